@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 /// @param timeout for one attempt
 /// @param preferredNode is tried first, unless it has failed recently
 /// @param retryable which problems are retried; a missing reply always is
+/// @param hedgeDelay see [#hedgedAfter]
 public record ApiRequest(
     String method,
     String path,
@@ -20,7 +21,8 @@ public record ApiRequest(
     byte[] body,
     Duration timeout,
     Optional<URI> preferredNode,
-    Predicate<ClusterException> retryable) {
+    Predicate<ClusterException> retryable,
+    Optional<Duration> hedgeDelay) {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(15);
 
   public static ApiRequest get(String path) {
@@ -39,24 +41,36 @@ public record ApiRequest(
         body,
         DEFAULT_TIMEOUT,
         Optional.empty(),
-        ClusterException::isTransient);
+        ClusterException::isTransient,
+        Optional.empty());
   }
 
   public ApiRequest withHeader(String name, String value) {
     var more = new TreeMap<>(headers);
     more.put(name, value);
-    return new ApiRequest(method, path, more, body, timeout, preferredNode, retryable);
+    return new ApiRequest(method, path, more, body, timeout, preferredNode, retryable, hedgeDelay);
   }
 
   public ApiRequest withTimeout(Duration timeout) {
-    return new ApiRequest(method, path, headers, body, timeout, preferredNode, retryable);
+    return new ApiRequest(
+        method, path, headers, body, timeout, preferredNode, retryable, hedgeDelay);
   }
 
   public ApiRequest preferring(URI node) {
-    return new ApiRequest(method, path, headers, body, timeout, Optional.of(node), retryable);
+    return new ApiRequest(
+        method, path, headers, body, timeout, Optional.of(node), retryable, hedgeDelay);
+  }
+
+  /// Also sends the request to a second node, once the first has answered nothing at all, to any
+  /// request of the connection, for this long. The first success counts. A node that is only busy
+  /// goes on answering, and a budget limits the hedges that do not help.
+  public ApiRequest hedgedAfter(Duration delay) {
+    return new ApiRequest(
+        method, path, headers, body, timeout, preferredNode, retryable, Optional.of(delay));
   }
 
   public ApiRequest retryingOnly(Predicate<ClusterException> retryable) {
-    return new ApiRequest(method, path, headers, body, timeout, preferredNode, retryable);
+    return new ApiRequest(
+        method, path, headers, body, timeout, preferredNode, retryable, hedgeDelay);
   }
 }

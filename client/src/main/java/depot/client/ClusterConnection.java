@@ -12,9 +12,11 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
@@ -34,8 +36,12 @@ public final class ClusterConnection implements AutoCloseable {
   /// A cluster that has never answered is more likely a mistyped address than an outage.
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(5);
 
+  /// How often a slow request checks whether it should be hedged.
+  private static final Duration HEDGE_CHECK_INTERVAL = Duration.ofMillis(25);
+
   private final HttpClient http;
   private final NodeRotation nodes;
+  private final HedgeBudget hedges = new HedgeBudget();
   private final Optional<String> token;
   private final Duration retryTimeout;
   private volatile boolean everAnswered;
@@ -101,6 +107,7 @@ public final class ClusterConnection implements AutoCloseable {
         HttpResponse<byte[]> response = attempt(node, request, timeout);
         everAnswered = true;
         if (response.statusCode() < 400) {
+          hedges.noteSuccess();
           return response;
         }
         retryAfterMillis = retryAfterMillis(response);
@@ -147,26 +154,78 @@ public final class ClusterConnection implements AutoCloseable {
 
   private HttpResponse<byte[]> attempt(URI node, ApiRequest request, Duration timeout)
       throws IOException {
+    long endNanos = System.nanoTime() + timeout.toNanos();
+    var outcome = new CompletableFuture<HttpResponse<byte[]>>();
+    var replies = new ArrayList<CompletableFuture<HttpResponse<byte[]>>>();
+    replies.add(start(node, request));
+    var _ =
+        replies
+            .getFirst()
+            .whenComplete((reply, failure) -> {
+              var _ =
+                  failure == null
+                      ? outcome.complete(reply)
+                      : outcome.completeExceptionally(failure);
+            });
+    try {
+      // The request's own timeout would end with the headers, and a node may pause after them.
+      for (Duration wait = request.hedgeDelay().orElse(timeout);
+          ;
+          wait = replies.size() > 1 ? timeout : HEDGE_CHECK_INTERVAL) {
+        try {
+          return outcome.get(Math.min(wait.toNanos(), endNanos - System.nanoTime()), NANOSECONDS);
+        } catch (TimeoutException late) {
+          if (System.nanoTime() - endNanos >= 0) {
+            throw new HttpTimeoutException("waited " + timeout.toSeconds() + " s");
+          }
+          hedge(node, request, outcome).ifPresent(replies::add);
+        }
+      }
+    } catch (ExecutionException failure) {
+      throw new IOException(failure.getCause());
+    } catch (InterruptedException interruption) {
+      throw interrupted();
+    } finally {
+      replies.stream().filter(reply -> !reply.isDone()).forEach(reply -> reply.cancel(true));
+    }
+  }
+
+  /// Sends the request to a second node, if the first is silent and the budget allows. Only a
+  /// success there ends the attempt.
+  private Optional<CompletableFuture<HttpResponse<byte[]>>> hedge(
+      URI silent, ApiRequest request, CompletableFuture<HttpResponse<byte[]>> outcome) {
+    Optional<Duration> delay =
+        request.hedgeDelay().filter(it -> !nodes.hasAnsweredWithin(silent, it));
+    Optional<URI> other = delay.flatMap(_ -> nodes.chooseOtherThan(silent));
+    if (other.isEmpty() || !hedges.tryTake()) {
+      return Optional.empty();
+    }
+    CompletableFuture<HttpResponse<byte[]>> reply = start(other.get(), request);
+    var _ =
+        reply.thenAccept(response -> {
+          if (response.statusCode() < 400 && !outcome.isDone()) {
+            if (!nodes.hasAnsweredWithin(silent, delay.orElseThrow())) {
+              hedges.noteHedgeWon();
+              nodes.markFailed(silent, false);
+            }
+            outcome.complete(response);
+          }
+        });
+    return Optional.of(reply);
+  }
+
+  private CompletableFuture<HttpResponse<byte[]>> start(URI node, ApiRequest request) {
     var builder =
         HttpRequest.newBuilder(URI.create(withoutFinalSlash(node) + request.path()))
             .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()));
     request.headers().forEach(builder::header);
     token.ifPresent(secret -> builder.header("Authorization", "Bearer " + secret));
-    // The request's own timeout would end with the headers, and a node may pause after them.
-    var reply = http.sendAsync(builder.build(), BodyHandlers.ofByteArray());
-    try {
-      return reply.get(timeout.toNanos(), NANOSECONDS);
-    } catch (ExecutionException failure) {
-      throw new IOException(failure.getCause());
-    } catch (TimeoutException late) {
-      throw new HttpTimeoutException("waited " + timeout.toSeconds() + " s");
-    } catch (InterruptedException interruption) {
-      throw interrupted();
-    } finally {
-      if (!reply.isDone()) {
-        reply.cancel(true);
-      }
-    }
+    return http.sendAsync(
+        builder.build(),
+        headers -> {
+          nodes.noteAnswer(node);
+          return BodyHandlers.ofByteArray().apply(headers);
+        });
   }
 
   private static String withoutFinalSlash(URI node) {

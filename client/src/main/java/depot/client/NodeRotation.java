@@ -8,8 +8,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /// The nodes that a client knows of, and which to ask next.
 final class NodeRotation {
@@ -22,6 +24,8 @@ final class NodeRotation {
 
   /// Those that the user gave come first. Each maps to when it may be tried again.
   private final Map<URI, Long> avoidUntilNanos = new LinkedHashMap<>();
+
+  private final Map<URI, Long> answeredAtNanos = new ConcurrentHashMap<>();
 
   NodeRotation(List<URI> given, LongSupplier nanoClock, RandomGenerator random) {
     this.random = random;
@@ -42,6 +46,29 @@ final class NodeRotation {
     avoidUntilNanos.computeIfPresent(node, (_, from) -> from - until > 0 ? from : until);
   }
 
+  void noteAnswer(URI node) {
+    answeredAtNanos.put(node, nanoClock.getAsLong());
+  }
+
+  boolean hasAnsweredWithin(URI node, Duration time) {
+    Long atNanos = answeredAtNanos.get(node);
+    return atNanos != null && nanoClock.getAsLong() - atNanos < time.toNanos();
+  }
+
+  /// Any other node that has not failed recently.
+  synchronized Optional<URI> chooseOtherThan(URI node) {
+    List<URI> others = usable(nanoClock.getAsLong()).filter(it -> !it.equals(node)).toList();
+    return others.isEmpty()
+        ? Optional.empty()
+        : Optional.of(others.get(random.nextInt(others.size())));
+  }
+
+  private Stream<URI> usable(long nowNanos) {
+    return avoidUntilNanos.entrySet().stream()
+        .filter(node -> node.getValue() - nowNanos <= 0)
+        .map(Map.Entry::getKey);
+  }
+
   /// The preferred node, or without one the first known, unless it has failed recently. Then any
   /// that has not, so that no one node takes over all its traffic; or else the one that failed
   /// longest ago.
@@ -51,11 +78,7 @@ final class NodeRotation {
     if (preferred.isPresent() && avoidUntilNanos.getOrDefault(preferred.get(), now) - now <= 0) {
       return preferred.get();
     }
-    List<URI> usable =
-        avoidUntilNanos.entrySet().stream()
-            .filter(node -> node.getValue() - now <= 0)
-            .map(Map.Entry::getKey)
-            .toList();
+    List<URI> usable = usable(now).toList();
     if (usable.isEmpty()) {
       return Collections.min(
               avoidUntilNanos.entrySet(), Comparator.comparingLong(node -> node.getValue() - now))

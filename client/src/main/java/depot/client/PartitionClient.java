@@ -31,7 +31,11 @@ public final class PartitionClient {
   /// By then a paused leader has been replaced, and another node can do better.
   private static final Duration SMALL_BATCH_TIMEOUT = Duration.ofMillis(2500);
 
+  /// The second node then has the batch by the time that a paused leader's successor is elected.
+  private static final Duration SMALL_BATCH_HEDGE_DELAY = Duration.ofMillis(300);
+
   private static final int MIN_BYTES_PER_MILLISECOND = 50;
+  private static final int USUAL_BYTES_PER_MILLISECOND = 5_000;
 
   /// What never changes about a cluster. Its partitions are numbered from 0.
   public record Shape(Space space, int partitions) {}
@@ -68,7 +72,9 @@ public final class PartitionClient {
     byte[] block = DropBinary.encode(drops);
     ApiRequest request =
         ApiRequest.of("PUT", path, DropBinary.MEDIA_TYPE, block)
-            .withTimeout(SMALL_BATCH_TIMEOUT.plusMillis(block.length / MIN_BYTES_PER_MILLISECOND));
+            .withTimeout(SMALL_BATCH_TIMEOUT.plusMillis(block.length / MIN_BYTES_PER_MILLISECOND))
+            .hedgedAfter(
+                SMALL_BATCH_HEDGE_DELAY.plusMillis(block.length / USUAL_BYTES_PER_MILLISECOND));
     URI leader = leaders.get(partition);
     HttpResponse<byte[]> reply =
         connection.send(leader == null ? request : request.preferring(leader));

@@ -104,6 +104,53 @@ class PartitionClientTest {
     assertThat(saved).hasValue(9);
   }
 
+  @Test
+  void everyBatchThatWaitsForAPausedNodeMovesToAnother() throws IOException {
+    URI paused = serve(_ -> {});
+    URI other = serve(acknowledge("other", Optional.empty()));
+    try (var connection = ClusterConnection.to(paused, other)) {
+      sendTogether(connection, 100);
+    }
+    assertThat(heard).hasSize(100);
+  }
+
+  @Test
+  void hedgesThatDoNotHelpStayWithinTheirBudget() throws IOException {
+    var hedges = new AtomicInteger();
+    var waiting = new CopyOnWriteArrayList<HttpExchange>();
+    URI slow = serve(waiting::add);
+    URI asSlow = serve(_ -> hedges.incrementAndGet());
+    Thread.startVirtualThread(() -> {
+      try {
+        while (waiting.size() < 100 || hedges.get() == 0) {
+          Thread.sleep(10);
+        }
+        Thread.sleep(300);
+        for (HttpExchange exchange : waiting) {
+          reply(exchange, 200, SAVED);
+        }
+      } catch (IOException | InterruptedException failure) {
+        throw new AssertionError(failure);
+      }
+    });
+    try (var connection = ClusterConnection.to(slow, asSlow)) {
+      sendTogether(connection, 100);
+    }
+    assertThat(hedges.get()).isBetween(1, 32 + 100 / 20);
+  }
+
+  /// Each request outlasts the test, so only a hedge can take it to a second node.
+  private static void sendTogether(ClusterConnection connection, int count) throws IOException {
+    ApiRequest request =
+        ApiRequest.get("/").withTimeout(Duration.ofHours(1)).hedgedAfter(Duration.ofMillis(50));
+    try (var uploader = new BatchUploader(count, _ -> {})) {
+      for (int i = 0; i < count; i++) {
+        uploader.add(() -> new BatchAcknowledgment(0, connection.send(request).statusCode(), 0));
+      }
+      uploader.finish();
+    }
+  }
+
   private HttpHandler acknowledge(String name, Optional<URI> leader) {
     return exchange -> {
       heard.add(name);
@@ -115,7 +162,7 @@ class PartitionClientTest {
 
   private URI serve(HttpHandler handler) throws IOException {
     var address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
-    var server = HttpServer.create(address, 0, "/", handler);
+    var server = HttpServer.create(address, 200, "/", handler);
     server.start();
     servers.add(server);
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort());

@@ -1,9 +1,11 @@
 package depot.raft;
 
+import depot.runtime.Timing;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /// Lengthens timeouts by a factor that follows how late this node's live peers have recently been.
 ///
@@ -11,13 +13,19 @@ import java.util.function.LongSupplier;
 /// discard every answer, and the elections and retries that follow add to the overload. A *stall*
 /// is a long wait that ended in an answer. The two longest of the last minute are ignored, so the
 /// death or pause of one peer lengthens no timeout.
+///
+/// The short timeouts of a failover ignore more. A starved machine has dozens of stalls a minute,
+/// most of them short, whereas a frozen node has one long one. So a few long stalls, or *pauses*,
+/// leave those timeouts alone, and the fifth failure in a row is noticed as soon as the first.
 public final class AdaptiveTimeout {
   private static final long WINDOW_NANOS = Duration.ofMinutes(1).toNanos();
-  private static final long MIN_STALL_NANOS = Duration.ofMillis(300).toNanos();
+  private static final long MIN_STALL_NANOS = Timing.Raft.TAKEOVER_AFTER.toNanos();
+  private static final long MIN_PAUSE_NANOS = Duration.ofMillis(1_500).toNanos();
+  private static final int IGNORED_PAUSES = 8;
   private static final int IGNORED_STALLS = 2;
   private static final int MAX_FACTOR = 8;
 
-  private record Stall(long endNanos, long nanos) {}
+  private record Stall(long endNanos, long nanos, boolean pause) {}
 
   private final LongSupplier nanoClock;
 
@@ -25,6 +33,7 @@ public final class AdaptiveTimeout {
   private final Deque<Stall> stalls = new ArrayDeque<>();
 
   private double factor = 1;
+  private double failoverFactor = 1;
 
   public AdaptiveTimeout(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
@@ -33,9 +42,16 @@ public final class AdaptiveTimeout {
   /// Records that a message has just arrived that was due at `expectedNanos`. Waits that overlap
   /// count once.
   public void noteArrival(long expectedNanos) {
+    noteArrival(expectedNanos, false);
+  }
+
+  /// @param afterTimeout whether the message before it was given up, so that the peer's silence was
+  ///   longer than this wait
+  public void noteArrival(long expectedNanos, boolean afterTimeout) {
     long now = nanoClock.getAsLong();
-    if (now - expectedNanos >= MIN_STALL_NANOS) {
-      add(new Stall(now, now - expectedNanos));
+    long nanos = now - expectedNanos;
+    if (nanos >= MIN_STALL_NANOS) {
+      add(new Stall(now, nanos, afterTimeout || nanos >= MIN_PAUSE_NANOS));
     }
   }
 
@@ -43,7 +59,8 @@ public final class AdaptiveTimeout {
     Stall last = stalls.peekLast();
     if (last != null && stall.endNanos - stall.nanos - last.endNanos < 0) {
       stalls.removeLast();
-      stalls.addLast(new Stall(last.endNanos, Math.max(last.nanos, stall.nanos)));
+      stalls.addLast(
+          new Stall(last.endNanos, Math.max(last.nanos, stall.nanos), last.pause || stall.pause));
     } else {
       stalls.addLast(stall);
     }
@@ -52,20 +69,38 @@ public final class AdaptiveTimeout {
 
   /// The usual timeout, or two to eight times that.
   public synchronized Duration stretch(Duration usual) {
+    dropExpired();
+    return Duration.ofNanos((long) (usual.toNanos() * factor));
+  }
+
+  /// The same for a timeout after which another node takes over.
+  public synchronized Duration stretchForFailover(Duration usual) {
+    dropExpired();
+    return Duration.ofNanos((long) (usual.toNanos() * failoverFactor));
+  }
+
+  private void dropExpired() {
     if (!stalls.isEmpty() && isExpired(stalls.getFirst())) {
       updateFactor();
     }
-    return Duration.ofNanos((long) (usual.toNanos() * factor));
   }
 
   private void updateFactor() {
     stalls.removeIf(this::isExpired);
-    long[] sorted = stalls.stream().mapToLong(Stall::nanos).sorted().toArray();
+    factor = factorFor(stalls.stream());
+    failoverFactor =
+        factorFor(
+            Stream.concat(
+                stalls.stream().filter(stall -> !stall.pause),
+                stalls.stream().filter(Stall::pause).skip(IGNORED_PAUSES)));
+  }
+
+  private static double factorFor(Stream<Stall> counted) {
+    long[] sorted = counted.mapToLong(Stall::nanos).sorted().toArray();
     int longestCounted = sorted.length - 1 - IGNORED_STALLS;
-    factor =
-        longestCounted < 0
-            ? 1
-            : Math.min(2.0 * sorted[longestCounted] / MIN_STALL_NANOS, MAX_FACTOR);
+    return longestCounted < 0
+        ? 1
+        : Math.min(2.0 * sorted[longestCounted] / MIN_STALL_NANOS, MAX_FACTOR);
   }
 
   private boolean isExpired(Stall stall) {

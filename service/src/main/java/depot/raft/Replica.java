@@ -2,8 +2,10 @@ package depot.raft;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /// This node's copy of one group. The futures always complete normally, within their timeout, and
 /// possibly on a shared timer thread: don't block in their callbacks.
@@ -11,14 +13,22 @@ public interface Replica {
   /// A mebibyte, and space for a header.
   int MAX_COMMAND_BYTES = (1 << 20) + (16 << 10);
 
+  /// What was read from one replica's state machine, which may be stale.
+  record Reading<R>(LogReport report, R value) {}
+
   /// Commits a command and applies it. The caller must not change the array afterwards.
   ///
-  /// This is also the only way to read the current state: submit a command that changes nothing. A
+  /// This is also the usual way to read the current state: submit a command that changes nothing. A
   /// deposed leader can't commit it, whereas its local state could be stale without any sign of it.
   /// The empty command is committed like any other, but reaches no state machine.
   ///
   /// @throws IllegalArgumentException if the command exceeds [#MAX_COMMAND_BYTES]
   CompletableFuture<RaftReply> submit(byte[] command, Duration timeout);
+
+  /// Runs a reader of the state machine between two commands, and may wait for one to end. The
+  /// result counts as current only once a second replica's report
+  /// [confirms][LogReport#isConfirmedBy] it. Empty unless this replica is running.
+  <R> Optional<Reading<R>> readLocally(Supplier<Optional<R>> reader);
 
   /// On the leader: tells the followers now what is committed, because they are about to be read.
   /// Otherwise they hear within a tenth of a second. Returns at once.

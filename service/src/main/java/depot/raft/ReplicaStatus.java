@@ -45,8 +45,10 @@ public record ReplicaStatus(
 
   /// @param lagEntries how many of the leader's entries it isn't known to hold
   /// @param silence the time since its node last answered this leader, even if only to say that the
-  ///   replica is still catching up; at most the time since the leader first called it
-  public record Follower(RaftMember peer, long lagEntries, Duration silence) {}
+  ///   replica is still catching up; at most the time since the leader first called it, unless the
+  ///   leader took over from it
+  /// @param slow whether it has lately been slow to sync, and so should not lead
+  public record Follower(RaftMember peer, long lagEntries, Duration silence, boolean slow) {}
 
   public ReplicaStatus {
     members = List.copyOf(members);

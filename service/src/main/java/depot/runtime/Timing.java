@@ -37,6 +37,30 @@ public final class Timing {
     /// Two heartbeats fall within the shortest election timeout.
     public static final Duration HEARTBEAT_PERIOD = MIN_ELECTION_TIMEOUT.dividedBy(2);
 
+    /// The period between two nodes while one sends the other entries, of any group. Traffic and
+    /// plans then wait less for a takeover, and an idle node does not pay for it.
+    public static final Duration BUSY_HEARTBEAT_PERIOD = Duration.ofMillis(100);
+
+    /// How long that lasts after the latest entry. A follower counts on half of it, which spans a
+    /// ten-second plan from its first pin to its last.
+    public static final Duration BUSY_AFTER_ENTRIES = Duration.ofSeconds(24);
+
+    /// A leader is replaced once its heartbeat is this late, or its disk this far behind its
+    /// followers'. It is also the shortest delay that `AdaptiveTimeout` learns from, so every
+    /// needless takeover counts towards lengthening it.
+    public static final Duration TAKEOVER_AFTER = Duration.ofMillis(300);
+
+    /// Between the polls of a follower that misses its leader.
+    public static final Duration TAKEOVER_POLL_INTERVAL = Duration.ofMillis(40);
+
+    /// Between polls that only keep two followers' connection open. In a large network the first
+    /// packet after half a minute of silence can take seconds, while the peer's address is
+    /// resolved.
+    public static final Duration FOLLOWER_KEEP_ALIVE_DELAY = Duration.ofSeconds(10);
+
+    /// A follower that was slow to sync is not offered the leadership for this long.
+    public static final Duration SLOW_FOLLOWER_PROBATION = Duration.ofSeconds(10);
+
     /// Writes are refused during a transfer of leadership, so Ratis gives it up early.
     public static final Duration TRANSFER_TIMEOUT = MIN_ELECTION_TIMEOUT.multipliedBy(2);
 

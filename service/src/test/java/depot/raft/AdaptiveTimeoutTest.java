@@ -28,6 +28,22 @@ class AdaptiveTimeoutTest {
   }
 
   @Test
+  void freezesInARowDoNotSlowAFailoverButStarvationDoes() {
+    for (int i = 0; i < 8; i++) {
+      waitFor(3_000);
+    }
+    assertThat(adaptiveTimeout.stretchForFailover(USUAL)).isEqualTo(USUAL);
+    for (int i = 0; i < 3; i++) {
+      waitFor(450);
+    }
+    assertThat(adaptiveTimeout.stretchForFailover(USUAL)).isEqualTo(USUAL.multipliedBy(3));
+    for (int i = 0; i < 3; i++) {
+      waitFor(3_000);
+    }
+    assertThat(adaptiveTimeout.stretchForFailover(USUAL)).isEqualTo(USUAL.multipliedBy(8));
+  }
+
+  @Test
   void timeoutsFollowTheThirdLongestStallUpToALimitAndComeBack() {
     waitFor(450);
     waitFor(5_000);

@@ -32,6 +32,16 @@ class ReplicationFormatTest {
         bytes -> ReplicationJson.decode(bytes, ReplicationMethod.Groups.class),
         ReplicationJson::encode);
     FormatSamples.check(
+        "takeover poll",
+        ReplicationMethod.TakeoverPoll.class,
+        bytes -> ReplicationJson.decode(bytes, ReplicationMethod.TakeoverPoll.class),
+        ReplicationJson::encode);
+    FormatSamples.check(
+        "takeover answer",
+        ReplicationMethod.TakeoverAnswer.class,
+        bytes -> ReplicationJson.decode(bytes, ReplicationMethod.TakeoverAnswer.class),
+        ReplicationJson::encode);
+    FormatSamples.check(
         "invitation",
         ReplicationMethod.LeaderNotice.class,
         bytes -> ReplicationJson.decode(bytes, ReplicationMethod.LeaderNotice.class),

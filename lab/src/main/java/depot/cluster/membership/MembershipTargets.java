@@ -49,7 +49,7 @@ public final class MembershipTargets {
             List.of(peer),
             2,
             9,
-            List.of(new ReplicaStatus.Follower(peer, 1, Duration.ofMillis(20))));
+            List.of(new ReplicaStatus.Follower(peer, 1, Duration.ofMillis(20), false)));
     var calls = new ArrayList<>(CatalogTargets.calls());
     calls.add(
         new BootstrapMessage(

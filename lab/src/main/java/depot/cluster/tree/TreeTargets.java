@@ -49,7 +49,7 @@ public final class TreeTargets {
         TreeResponse.unpack(operation, BranchCaller.GATHER.reply().decode(bytes));
     use(() -> {
       operation.merge(operation.none(), response.covered());
-      response.pack(operation);
+      response.pack(operation, List.of("n2"));
     });
   }
 
@@ -77,7 +77,8 @@ public final class TreeTargets {
                           operation,
                           new QueryOwner(7, AggregationTree.Priority.SCHEDULED),
                           tasks,
-                          1)
+                          1,
+                          List.of("n2"))
                       .pack()));
     }
     return requests;
@@ -103,6 +104,6 @@ public final class TreeTargets {
                     new CoveredResult<>(Coverage.of(ENTRY), result),
                     Map.of(ENTRY.partition(), "n1"),
                     99)
-                .pack(operation));
+                .pack(operation, List.of("n2")));
   }
 }

@@ -105,8 +105,9 @@ final class PlanBodyClient {
     }
   }
 
-  /// Saves a body on enough machines, turning to a further node when one fails or is slow, and then
-  /// starts the remaining copies. Returns the holders, or nothing if too few took it.
+  /// Saves a body on enough machines, turning to a further node when one fails or is slow. The
+  /// remaining copies may still be on their way. Returns the holders, or nothing if too few took
+  /// it.
   ///
   /// With three zones or more the saved copies must span two. With two zones they need not if the
   /// other is silent, or its loss would stop every plan.
@@ -115,6 +116,7 @@ final class PlanBodyClient {
     int needed = topology.map().copiesToSave();
     int zones = needed > 1 ? zonesOf(topology.map()).size() : 1;
     var candidates = new ArrayList<>(candidates(List.of(), _ -> true));
+    List<String> preferred = candidates.stream().map(Member::id).toList();
     var receipts = new LinkedBlockingQueue<Receipt>();
     var saved = new ArrayList<Member>();
     var inFlight = new ArrayList<Member>();
@@ -126,8 +128,8 @@ final class PlanBodyClient {
           inFlight.add(node);
           Thread.startVirtualThread(() -> receipts.add(new Receipt(node, put(node, body, key))));
         };
-    // With three zones all copies start at once, so that the loss of a zone delays nothing.
-    int wanted = zones >= COPIES ? COPIES : needed;
+    // All the copies start together, so that one paused node or slow disk delays nothing.
+    int wanted = COPIES;
     while (saved.size() < needed || (zones >= COPIES && new ZoneSpread(saved).zones().size() < 2)) {
       while ((saved.size() + inFlight.size() < wanted || inFlight.isEmpty())
           && !candidates.isEmpty()) {
@@ -152,6 +154,7 @@ final class PlanBodyClient {
         Stream.concat(ZoneSpread.interleave(saved, List.of()).stream(), inFlight.stream())
             .map(Member::id)
             .limit(COPIES)
+            .sorted(Comparator.comparingInt(preferred::indexOf))
             .toList());
   }
 

@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -43,6 +44,9 @@ public final class CatalogClient implements Catalog {
   /// A member's answer: the verdict, or its time, if it leads; else perhaps who does.
   record Answer(Optional<byte[]> verdict, Optional<String> leader) {}
 
+  /// A member that answered as the leader, and when it was asked.
+  private record KnownLeader(String member, long askedAtNanos) {}
+
   private final String process = UUID.randomUUID().toString();
   private final Peers peers;
   private final MapCache cache;
@@ -50,6 +54,8 @@ public final class CatalogClient implements Catalog {
   private final Function<Member, RpcEndpoint> endpoints;
 
   private volatile String likelyLeader = "";
+  private volatile KnownLeader successor = new KnownLeader("", System.nanoTime());
+  private final AtomicLong nextSearchNanos = new AtomicLong(System.nanoTime());
 
   /// @param endpoints where to reach each member
   /// @param state validates each command before this node sends or appends it
@@ -178,8 +184,14 @@ public final class CatalogClient implements Catalog {
         if (deadline.passed() || Thread.currentThread().isInterrupted()) {
           break;
         }
+        long startNanos = System.nanoTime();
         Optional<Answer> answer =
-            peers.tryCall(member, method, request, Timeouts.within(deadline, Timeouts.CALL));
+            peers.tryCallUnless(
+                member,
+                method,
+                request,
+                Timeouts.within(deadline, Timeouts.CALL),
+                () -> isReplaced(member, startNanos));
         Optional<byte[]> verdict = answer.flatMap(Answer::verdict);
         if (verdict.isPresent()) {
           likelyLeader = member;
@@ -190,8 +202,44 @@ public final class CatalogClient implements Catalog {
         }
         answer.flatMap(Answer::leader).ifPresent(selector::tryNext);
       }
-    } while (selector.awaitNextRound(Timeouts.SHARED_RETRY_PAUSE, deadline));
+    } while (selector.awaitNextRound(retryPause(deadline), deadline));
     return Optional.empty();
+  }
+
+  /// Short for as long as a takeover should take.
+  private static Duration retryPause(Deadline deadline) {
+    return deadline.secondsElapsed() < 1
+        ? Timeouts.PARTITION_RETRY_PAUSE
+        : Timeouts.SHARED_RETRY_PAUSE;
+  }
+
+  /// Whether a member is silent, and another has said since some time that it leads. Every node may
+  /// be waiting for the same slow leader, so all the calls of one node share a search for another.
+  private boolean isReplaced(String member, long sinceNanos) {
+    if (!peers.detector().isSuspected(member)) {
+      return false;
+    }
+    long now = System.nanoTime();
+    long due = nextSearchNanos.get();
+    if (now - due >= 0
+        && nextSearchNanos.compareAndSet(due, now + Timeouts.PARTITION_RETRY_PAUSE.toNanos())) {
+      likeliestFirst().stream()
+          .filter(other -> !other.equals(member) && leads(other))
+          .findFirst()
+          .ifPresent(leader -> {
+            likelyLeader = leader;
+            successor = new KnownLeader(leader, now);
+          });
+    }
+    KnownLeader known = successor;
+    return known.askedAtNanos - sinceNanos > 0 && !known.member.equals(member);
+  }
+
+  private boolean leads(String member) {
+    return peers
+        .tryCall(member, READ_CLOCK, new RpcMethod.Empty(), Timeouts.LEADER_HINT)
+        .flatMap(Answer::verdict)
+        .isPresent();
   }
 
   /// Suspected members are left out, unless all are: to wait for a paused one again would delay the

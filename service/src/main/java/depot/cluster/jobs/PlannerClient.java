@@ -8,6 +8,7 @@ import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.ReplicaSelector;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.search.Deadline;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -92,6 +93,13 @@ record PlannerClient(Topology topology, Peers peers) {
       String planner, RpcMethod<Q, R> method, Q request, Duration timeout) {
     // The ping runs beside the call, so other requests avoid a paused planner before this fails.
     peers.detector().probe(planner);
-    return peers.tryCall(planner, method, request, timeout);
+    Deadline silent = Timeouts.after(Timeouts.SILENT_PLANNER);
+    return peers.tryCallUnless(
+        planner, method, request, timeout, () -> silent.passed() && canReplace(planner));
+  }
+
+  private boolean canReplace(String planner) {
+    return peers.detector().isSuspected(planner)
+        && !peers.detector().unsuspected(planners()).isEmpty();
   }
 }

@@ -77,6 +77,7 @@ final class LeaderReconciler {
       return status.followers().stream()
           .anyMatch(follower ->
               follower.peer().id().equals(node)
+                  && !follower.slow()
                   && follower.lagEntries() <= MAX_SUCCESSOR_LAG_ENTRIES
                   && follower.silence().compareTo(Timing.Membership.HANDOVER_TIMEOUT) < 0);
     }

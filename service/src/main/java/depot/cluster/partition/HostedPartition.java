@@ -52,6 +52,12 @@ record HostedPartition(
     return answer;
   }
 
+  Optional<QuorumPins.LocalPin> pinLocally() {
+    return replica
+        .readLocally(machine::pinLocally)
+        .map(reading -> new QuorumPins.LocalPin(reading.report(), reading.value().encode()));
+  }
+
   private PartitionReply save(byte[] encoded, Duration timeout) throws InterruptedException {
     if (freeBytes.getAsLong() < 0) {
       return PartitionReply.of(Kind.REFUSED, "the disk of its leader is nearly full");

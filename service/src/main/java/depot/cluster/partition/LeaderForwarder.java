@@ -1,7 +1,5 @@
 package depot.cluster.partition;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
@@ -19,9 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 
 /// Sends a command to whichever node leads its partition, from any node. Commands are idempotent,
@@ -105,8 +101,9 @@ final class LeaderForwarder {
       return PartitionReply.of(Kind.NOT_LEADER, "");
     }
     // A batch may be large, so a node that probably does not lead is first asked whether it does.
+    // A suspected one is not: the wait for its answer would delay the search for its successor.
     Optional<LeaderHints.Hint> elsewhere =
-        isLeaderInDoubt(partition)
+        isLeaderInDoubt(partition) && !peers.detector().isSuspected(node)
             ? hints.from(node, partition).filter(hint -> !hint.names(node))
             : Optional.empty();
     return elsewhere.isPresent()
@@ -145,33 +142,18 @@ final class LeaderForwarder {
   /// so this waits for as long as the other replicas have elected nobody else.
   private PartitionReply forward(int partition, String node, byte[] command, Deadline deadline)
       throws InterruptedException {
-    var call = new FutureTask<>(() -> call(node, command, deadline));
-    Thread.startVirtualThread(call);
-    try {
-      while (!deadline.passed()) {
-        try {
-          return call.get(Timeouts.within(deadline, Timeouts.LEADER_HINT).toNanos(), NANOSECONDS);
-        } catch (TimeoutException slow) {
+    BooleanSupplier replaced =
+        () -> {
           Optional<String> successor = successorOf(node, partition, deadline);
-          if (successor.isPresent() && !call.isDone()) {
-            lastLeader.put(partition, successor.get());
-            peers.detector().probe(node);
-            return PartitionReply.of(Kind.UNKNOWN, "node %s no longer leads".formatted(node));
-          }
-        }
-      }
-      return PartitionReply.of(Kind.UNKNOWN, "node %s did not answer in time".formatted(node));
-    } catch (ExecutionException bug) {
-      throw new IllegalStateException(bug.getCause());
-    } finally {
-      call.cancel(true);
-    }
-  }
-
-  private PartitionReply call(String node, byte[] command, Deadline deadline) {
+          successor.ifPresent(leader -> lastLeader.put(partition, leader));
+          return successor.isPresent();
+        };
     try {
-      return peers.call(node, SUBMIT, command, deadline.timeLeft());
+      return peers.callUnless(node, SUBMIT, command, deadline.timeLeft(), replaced);
     } catch (RpcException failure) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
       Kind kind = failure.kind() == RpcException.Kind.OVERLOADED ? Kind.BUSY : Kind.UNKNOWN;
       return PartitionReply.of(kind, "node %s: %s".formatted(node, failure.getMessage()));
     }

@@ -8,10 +8,10 @@ import java.util.function.Function;
 
 /// What a plan needs of the partitions. Calls block; interrupt one to abandon it.
 public interface PartitionAccess {
-  /// The partition's version, confirmed through its log, so it includes every batch acknowledged
-  /// before this call. Every replica then keeps that version readable for as long as it is in use,
-  /// and for a while after. The coverage has that one entry, and the open loads that it holds a
-  /// part of.
+  /// The partition's version, confirmed through its log or by [two replicas][QuorumPins], so it
+  /// includes every batch acknowledged before this call. Every replica then keeps that version
+  /// readable for as long as it is in use, and for a while after. The coverage has that one entry,
+  /// and the open loads that it holds a part of.
   ///
   /// Works from any node, though best on a replica: it finds the leader and outlasts a change of
   /// leader. Empty if none answered in time.

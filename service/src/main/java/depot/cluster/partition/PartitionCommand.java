@@ -17,8 +17,9 @@ import java.util.stream.Stream;
 /// An entry of a partition's log. Each kind may be applied any number of times. Big-endian:
 ///
 /// ```
-/// command = format:1 partition:4 (pin | save | open | close | list | restore)
+/// command = format:1 partition:4 (pin | retain | save | open | close | list | restore)
 /// pin     = 'P'
+/// retain  = 'K' version:8
 /// save    = 'S' part request:8 (0 | 1 load:text sender:text index:4 rows:4) block
 /// open    = 'O' manifest
 /// close   = 'C' load:text
@@ -47,6 +48,15 @@ sealed interface PartitionCommand {
     @Override
     public byte[] encode() {
       return command(partition, 'P');
+    }
+  }
+
+  /// Keeps a version readable on every replica that still can read it, also across a restart. It
+  /// follows a pin that did not go through the log.
+  record Retain(int partition, long version) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return header(partition, 'K', Long.BYTES).putLong(version).array();
     }
   }
 
@@ -158,6 +168,7 @@ sealed interface PartitionCommand {
   private static PartitionCommand decodeBody(int partition, byte kind, ByteBuffer bytes) {
     return switch (kind) {
       case 'P' -> new Pin(partition);
+      case 'K' -> new Retain(partition, bytes.getLong());
       case 'S' ->
           new Save(
               partition, BatchPart.read(bytes), bytes.getLong(), Save.readLoadBatch(bytes), bytes);

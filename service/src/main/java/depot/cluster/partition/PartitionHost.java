@@ -12,6 +12,7 @@ import depot.query.PartitionSnapshot;
 import depot.query.QueryWarmUp;
 import depot.raft.Replica;
 import depot.raft.StateMachine;
+import depot.runtime.Timing;
 import depot.search.Deadline;
 import depot.store.BackupReceipt;
 import depot.store.BatchKey;
@@ -34,7 +35,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
@@ -50,6 +54,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   private final Map<Integer, HostedPartition> hosted = new ConcurrentHashMap<>();
   private final BatchAdmission admission = new BatchAdmission();
   private final LeaderForwarder forwarder;
+  private final QuorumPins quorumPins;
   private final CompactionThrottle throttle =
       new CompactionThrottle(System::nanoTime, LockSupport::parkNanos);
   private final PartitionMaintenance maintenance;
@@ -69,6 +74,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     this.clock = clock;
     this.disk = disk;
     this.forwarder = new LeaderForwarder(topology, peers, this::find);
+    this.quorumPins = new QuorumPins(topology, peers, this::find);
     this.maintenance = new PartitionMaintenance(hosted.values(), throttle);
   }
 
@@ -224,11 +230,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     throttle.noteQuery();
     Deadline deadline = Timeouts.after(timeout);
     try {
-      PartitionReply answer = forwarder.submit(new PartitionCommand.Pin(partition), deadline);
-      while (answer.kind() == Kind.BUSY && !deadline.passed()) {
-        Thread.sleep(BUSY_PAUSE);
-        answer = forwarder.submit(new PartitionCommand.Pin(partition), deadline);
-      }
+      PartitionReply answer = pinEitherWay(partition, deadline);
       return answer.kind() == Kind.DONE
           ? Optional.of(
               Coverage.of(
@@ -240,6 +242,63 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       Thread.currentThread().interrupt();
       return Optional.empty();
     }
+  }
+
+  /// The log is tried first, because a pin there reaches every replica. If it is slow, the replicas
+  /// are asked as well, and the first answer counts.
+  private PartitionReply pinEitherWay(int partition, Deadline deadline)
+      throws InterruptedException {
+    var pinned = new CompletableFuture<PartitionReply>();
+    Thread.startVirtualThread(() -> {
+      try {
+        pinned.complete(
+            submitDespiteBusy(
+                new PartitionCommand.Pin(partition), deadline.orWhen(pinned::isDone)));
+      } catch (InterruptedException | RuntimeException | Error failure) {
+        pinned.completeExceptionally(failure);
+      }
+    });
+    try {
+      try {
+        return pinned.get(Timeouts.FIRST_ABANDON_CHECK.toNanos(), TimeUnit.NANOSECONDS);
+      } catch (TimeoutException slow) {
+        quorumPins.start(
+            partition,
+            pinned::isDone,
+            reply -> {
+              if (pinned.complete(reply)) {
+                retain(partition, reply.version());
+              }
+            });
+        return pinned.get();
+      }
+    } catch (ExecutionException bug) {
+      throw new IllegalStateException(bug.getCause());
+    } finally {
+      pinned.cancel(false);
+    }
+  }
+
+  /// Logs a pin that only two replicas know of, as soon as there is a leader.
+  private void retain(int partition, long version) {
+    try {
+      var _ =
+          submitDespiteBusy(
+              new PartitionCommand.Retain(partition, version),
+              Timeouts.after(Timing.CLIENT_COMMIT));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private PartitionReply submitDespiteBusy(PartitionCommand command, Deadline deadline)
+      throws InterruptedException {
+    PartitionReply answer = forwarder.submit(command, deadline);
+    while (answer.kind() == Kind.BUSY && !deadline.passed()) {
+      Thread.sleep(BUSY_PAUSE);
+      answer = forwarder.submit(command, deadline);
+    }
+    return answer;
   }
 
   @Override

@@ -12,6 +12,7 @@ import depot.store.DurableFiles;
 import depot.store.PartitionStore;
 import depot.store.RefusedException;
 import depot.store.SaveResult;
+import depot.store.SnapshotHandle;
 import depot.store.StoreSettings;
 import depot.store.UnknownFormatException;
 import java.io.IOException;
@@ -180,6 +181,11 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
     }
     return switch (command) {
       case PartitionCommand.Pin _ -> current -> Optional.of(pin(current));
+      case PartitionCommand.Retain(int _, long version) ->
+          current -> {
+            current.read(version).ifPresent(SnapshotHandle::close);
+            return Optional.of(PartitionReply.of(List.of()));
+          };
       case PartitionCommand.Save save -> {
         var block = DropBinary.open(space, save.block());
         Points drops = block.drops(0, block.size());
@@ -197,6 +203,15 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
             return Optional.of(PartitionReply.of(List.of()));
           };
     };
+  }
+
+  /// Pins the version that this replica has, whether or not it is current.
+  Optional<PartitionReply> pinLocally() {
+    try {
+      return use(current -> Optional.of(pin(current)));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private static PartitionReply pin(PartitionStore current) {

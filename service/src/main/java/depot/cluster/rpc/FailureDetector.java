@@ -56,6 +56,13 @@ public final class FailureDetector {
     return suspected;
   }
 
+  /// Whether a node is more than slow: its latest ping or long call ended with no reply, or another
+  /// node has said so and it has not answered since.
+  public boolean hasFailed(String node) {
+    Ping ping = pings.get(node);
+    return ping != null && ping.failed();
+  }
+
   /// Those of the nodes that are not suspected, in the same order.
   public List<String> unsuspected(List<String> nodes) {
     return nodes.stream().filter(node -> !isSuspected(node)).toList();
@@ -72,7 +79,8 @@ public final class FailureDetector {
     }
     var next = new Ping(now, true, last != null && last.failed());
     if (last == null ? pings.putIfAbsent(node, next) == null : pings.replace(node, last, next)) {
-      Thread.startVirtualThread(() -> pings.put(node, new Ping(now, false, !answersPing(node))));
+      Thread.startVirtualThread(
+          () -> pings.put(node, new Ping(now, false, !answersPing(node, next.failed()))));
     }
   }
 
@@ -91,21 +99,30 @@ public final class FailureDetector {
       return;
     }
     if (kind == RpcException.Kind.NO_REPLY && timeout.compareTo(suspectAfter()) > 0) {
+      suspect(node);
+    } else {
+      probe(node);
+    }
+  }
+
+  /// Suspects a node until it answers a ping, as when another node has found it silent.
+  public void suspect(String node) {
+    if (!node.equals(self)) {
       var due = new Ping(nanoClock.getAsLong() - MIN_PING_INTERVAL_NANOS, false, true);
       pings.merge(node, due, (last, _) -> last.inFlight() ? last.withFailed(true) : due);
+      probe(node);
     }
-    probe(node);
   }
 
   private Duration suspectAfter() {
-    return adaptiveTimeout.stretch(Timeouts.SUSPECT_AFTER);
+    return adaptiveTimeout.stretchForFailover(Timeouts.PING);
   }
 
-  private boolean answersPing(String node) {
+  private boolean answersPing(String node, boolean failedBefore) {
     try {
       long sentNanos = nanoClock.getAsLong();
       pinger.ping(node, adaptiveTimeout.stretch(Timeouts.SLOW_CALL));
-      adaptiveTimeout.noteArrival(sentNanos);
+      adaptiveTimeout.noteArrival(sentNanos, failedBefore);
       return true;
     } catch (RpcException e) {
       return e.kind() == RpcException.Kind.OVERLOADED;

@@ -3,6 +3,11 @@ package depot.cluster.rpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -62,11 +67,60 @@ public final class Peers {
     }
   }
 
+  /// The same as [#call], but given up once there is a better node to ask. A slow node and a paused
+  /// one look alike, and a short timeout would discard a slow one's work, and add to it.
+  ///
+  /// @param abandon is asked repeatedly once the call is slow, and may block briefly
+  public <Q, R> R callUnless(
+      String node, RpcMethod<Q, R> method, Q request, Duration timeout, BooleanSupplier abandon)
+      throws RpcException {
+    var call = new FutureTask<>(() -> call(node, method, request, timeout));
+    Thread.startVirtualThread(call);
+    try {
+      for (Duration wait = Timeouts.FIRST_ABANDON_CHECK; ; wait = Timeouts.ABANDON_CHECK) {
+        try {
+          return call.get(wait.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException slow) {
+          detector.probe(node);
+          if (abandon.getAsBoolean() && !call.isDone()) {
+            throw new RpcException(
+                RpcException.Kind.NO_REPLY, node + " is silent, and another node has taken over");
+          }
+        }
+      }
+    } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof RpcException known) {
+        throw known;
+      }
+      throw new IllegalStateException(failure.getCause());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new RpcException(
+          RpcException.Kind.NO_REPLY, "the call to %s was cancelled".formatted(node));
+    } finally {
+      call.cancel(true);
+    }
+  }
+
   /// The same as [#call]; empty if it fails.
   public <Q, R> Optional<R> tryCall(
       String node, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return replyOf(() -> call(node, method, request, timeout));
+  }
+
+  /// The same as [#callUnless]; empty if it fails or is abandoned.
+  public <Q, R> Optional<R> tryCallUnless(
+      String node, RpcMethod<Q, R> method, Q request, Duration timeout, BooleanSupplier abandon) {
+    return replyOf(() -> callUnless(node, method, request, timeout, abandon));
+  }
+
+  private interface Call<R> {
+    R run() throws RpcException;
+  }
+
+  private static <R> Optional<R> replyOf(Call<R> call) {
     try {
-      return Optional.of(call(node, method, request, timeout));
+      return Optional.of(call.run());
     } catch (RpcException e) {
       if (e.kind() == RpcException.Kind.FAILED) {
         log.warn("A call failed: {}", e.getMessage());

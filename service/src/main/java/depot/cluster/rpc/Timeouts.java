@@ -20,11 +20,25 @@ public final class Timeouts {
   /// the caller turns to another node, or does without an optional answer.
   public static final Duration SUSPECT_AFTER = Duration.ofMillis(500);
 
-  /// Asking a replica who leads, and the interval at which a write to a silent leader asks. It adds
-  /// to the latency of writes during a change of leader.
+  /// The same for a ping, which the `FailureDetector` lengthens where live nodes have been slower.
+  /// It adds to the lateness of a plan that meets a paused node.
+  public static final Duration PING = Duration.ofMillis(300);
+
+  /// A call that may be abandoned is left alone for this long. Most have ended by then.
+  public static final Duration FIRST_ABANDON_CHECK = Duration.ofMillis(200);
+
+  /// Between its checks after that. It adds to the latency of writes during a change of leader.
+  public static final Duration ABANDON_CHECK = Duration.ofMillis(50);
+
+  /// A suspected planner is left once a poll has taken this long. That outlasts its usual pauses
+  /// for garbage collection, since a successor costs far more than another replica.
+  public static final Duration SILENT_PLANNER = Duration.ofMillis(750);
+
+  /// Asking a replica who leads.
   public static final Duration LEADER_HINT = Duration.ofMillis(300);
 
-  /// Between rounds of attempts on a partition's replicas. It adds to that latency too.
+  /// Between rounds of attempts on a partition's replicas. It adds to the latency of writes during
+  /// a change of leader.
   public static final Duration PARTITION_RETRY_PAUSE = Duration.ofMillis(100);
 
   /// Between rounds of attempts on the catalog's members or the planners. It is longer, because
@@ -54,8 +68,7 @@ public final class Timeouts {
     return transfer(bytes).multipliedBy(SLOW_TRANSFER_FACTOR);
   }
 
-  /// A call to a planner. A paused planner is replaced after this time, so it adds to the lateness
-  /// of the plan.
+  /// A call to a planner. See also [#SILENT_PLANNER].
   public static Duration plannerCall(long questionBytes) {
     return LONG_POLL
         .plus(SUSPECT_AFTER.multipliedBy(3))

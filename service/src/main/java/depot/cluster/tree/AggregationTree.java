@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -117,7 +118,32 @@ public final class AggregationTree {
   /// Only the root retries: retries at every level would multiply.
   private <R> HeaderAndPayload<TreeResponse.Header> answerParent(
       TreeRequest<R> request, Deadline deadline) {
-    return new ScatterGather<>(caller, fanIn, request, 0, deadline).run().pack(request.operation());
+    adoptSuspects(request);
+    TreeResponse<R> response = new ScatterGather<>(caller, fanIn, request, 0, deadline).run();
+    return response.pack(
+        request.operation(), nodesOf(request.tasks(), caller.peers().detector()::hasFailed));
+  }
+
+  /// Takes over only the suspicions of nodes that this one may have to call. Each costs a ping, and
+  /// thousands of nodes get the same list.
+  private void adoptSuspects(TreeRequest<?> request) {
+    if (!request.suspects().isEmpty()) {
+      request.tasks().stream()
+          .filter(task -> caller.isSelf(task.nodes().getFirst()))
+          .flatMap(task -> topology.map().replicas(task.partition()).stream())
+          .map(Member::id)
+          .filter(request.suspects()::contains)
+          .forEach(caller.peers().detector()::suspect);
+    }
+  }
+
+  private static List<String> nodesOf(List<PartitionTask> tasks, Predicate<String> filter) {
+    return tasks.stream()
+        .flatMap(task -> task.nodes().stream())
+        .distinct()
+        .filter(filter)
+        .limit(TreeRequest.MAX_SUSPECTS)
+        .toList();
   }
 
   private final class Root implements DropSource {
@@ -203,7 +229,11 @@ public final class AggregationTree {
         List<PartitionTask> tasks,
         Deadline retryUntil,
         Deadline deadline) {
-      var request = new TreeRequest<>(operation, owner, tasks, 0);
+      List<String> suspects =
+          operation instanceof TreeOperation.Pin
+              ? nodesOf(tasks, caller.peers().detector()::isSuspected)
+              : List.of();
+      var request = new TreeRequest<>(operation, owner, tasks, 0, suspects);
       TreeResponse<R> response =
           new ScatterGather<>(caller, fanIn, request, retryUntil.secondsLeft(), deadline).run();
       bytesMoved.addAndGet(response.bytesMoved());

@@ -132,9 +132,11 @@ record BranchCaller(
                 parent.operation().restrictedTo(asked),
                 parent.owner(),
                 branch.tasks(),
-                parent.depth() + 1)
+                parent.depth() + 1,
+                parent.suspects())
             .pack();
     var reply = peers.call(branch.node(), GATHER, request, deadline.timeLeft());
+    reply.header().failed().forEach(peers.detector()::suspect);
     TreeResponse<R> response = TreeResponse.unpack(parent.operation(), reply);
     return response.withBytesMoved(response.bytesMoved() + request.sizeBytes() + reply.sizeBytes());
   }

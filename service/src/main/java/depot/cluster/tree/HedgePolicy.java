@@ -6,7 +6,7 @@ package depot.cluster.tree;
 /// No call is hedged until one has ended: the operation is heavy or the cluster is overloaded, and
 /// to repeat the work would make either worse.
 final class HedgePolicy {
-  private static final double FIRST_CALL_SLACK_SECONDS = 0.5;
+  private static final double FIRST_CALL_SLACK_SECONDS = 0.3;
   private static final double LATER_CALL_SLACK_SECONDS = 3;
   private static final double TYPICAL_TIME_FACTOR = 3;
 

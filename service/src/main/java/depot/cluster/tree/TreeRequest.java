@@ -6,13 +6,27 @@ import java.util.List;
 /// The message that travels down the tree. Its payload is the encoded query, if there is one.
 ///
 /// @param depth of the node that receives it; the root is at 0
+/// @param suspects nodes that the root suspects. No task names them, but a pin goes on from its
+///   replica to the others
 record TreeRequest<R>(
-    TreeOperation<R> operation, QueryOwner owner, List<PartitionTask> tasks, int depth) {
+    TreeOperation<R> operation,
+    QueryOwner owner,
+    List<PartitionTask> tasks,
+    int depth,
+    List<String> suspects) {
+  /// Suspicions are only hints, so a message carries no more than this many.
+  static final int MAX_SUSPECTS = 32;
+
   /// Every level takes its own tasks out, so the descent ends; no real tree comes near this.
   private static final int MAX_DEPTH = 32;
 
   /// All but the query.
-  record Header(TreeOperation.Kind kind, QueryOwner owner, List<PartitionTask> tasks, int depth) {
+  record Header(
+      TreeOperation.Kind kind,
+      QueryOwner owner,
+      List<PartitionTask> tasks,
+      int depth,
+      List<String> suspects) {
     Header {
       if (depth < 1 || depth > MAX_DEPTH) {
         throw new IllegalArgumentException("a tree request at depth " + depth);
@@ -33,11 +47,12 @@ record TreeRequest<R>(
         TreeOperation.of(header.kind(), message.copyOfPayload()),
         header.owner(),
         header.tasks(),
-        header.depth());
+        header.depth(),
+        header.suspects());
   }
 
   HeaderAndPayload<Header> pack() {
     return HeaderAndPayload.of(
-        new Header(operation.kind(), owner, tasks, depth), operation.encodedQuery());
+        new Header(operation.kind(), owner, tasks, depth, suspects), operation.encodedQuery());
   }
 }

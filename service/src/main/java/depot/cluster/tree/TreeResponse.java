@@ -19,7 +19,10 @@ import java.util.Set;
 /// @param bytesMoved over the network, below the node that responds
 record TreeResponse<R>(CoveredResult<R> covered, Map<Integer, String> servedBy, long bytesMoved) {
   /// All but the result.
-  record Header(List<Served> partitions, List<OpenLoad> openLoads, long bytesMoved) {}
+  ///
+  /// @param failed nodes of the request that the responding node has found to be down
+  record Header(
+      List<Served> partitions, List<OpenLoad> openLoads, long bytesMoved, List<String> failed) {}
 
   /// A covered partition and the node that answered for it; an array, like a [PartitionTask].
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -49,13 +52,13 @@ record TreeResponse<R>(CoveredResult<R> covered, Map<Integer, String> servedBy, 
         header.bytesMoved());
   }
 
-  HeaderAndPayload<Header> pack(TreeOperation<R> operation) {
+  HeaderAndPayload<Header> pack(TreeOperation<R> operation, List<String> failed) {
     List<Served> partitions =
         covered.coverage().entries().stream()
             .map(entry -> new Served(entry, requireNonNull(servedBy.get(entry.partition()))))
             .toList();
     return HeaderAndPayload.of(
-        new Header(partitions, covered.coverage().openLoads(), bytesMoved),
+        new Header(partitions, covered.coverage().openLoads(), bytesMoved, failed),
         operation.encodeResult(covered.result()));
   }
 

@@ -27,14 +27,12 @@ import org.apache.ratis.util.ProtoUtils;
 /// this takes them one at a time, and passes on only what is new.
 public final class AppendEntriesHandler {
 
-  private record Contact(long term, long atNanos) {}
-
   private final AdaptiveTimeout adaptiveTimeout;
   private final RaftServer.Division division;
   private final RatisStateMachineAdapter adapter;
   private final ReentrantLock appendLock = new ReentrantLock();
 
-  private volatile Contact lastContact = new Contact(-1, System.nanoTime());
+  private final LeaderContact contact;
   private volatile LogPosition acknowledged = LogPosition.NONE;
 
   AppendEntriesHandler(
@@ -42,11 +40,13 @@ public final class AppendEntriesHandler {
       RatisStateMachineAdapter adapter,
       AdaptiveTimeout adaptiveTimeout) {
     this.adaptiveTimeout = adaptiveTimeout;
+    this.contact = new LeaderContact(adaptiveTimeout, System::nanoTime);
     this.division = division;
     this.adapter = adapter;
   }
 
   public AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+    contact.note(request.getLeaderTerm(), request.getEntriesCount() > 0);
     try {
       if (!request.hasPreviousLog()
           || !appendLock.tryLock(
@@ -56,7 +56,6 @@ public final class AppendEntriesHandler {
       try {
         AppendEntriesReplyProto reply = appendNew(withoutStoredEntries(request));
         if (reply.getResult() == AppendResult.SUCCESS) {
-          noteContact(request.getLeaderTerm());
           LogPosition last =
               request.getEntriesCount() == 0
                   ? LogPosition.of(TermIndex.valueOf(request.getPreviousLog()))
@@ -81,32 +80,25 @@ public final class AppendEntriesHandler {
   /// Never blocks. A replica that has restarted knows of no leader until an append has reached it,
   /// so a heartbeat cannot hide that its disk was rolled back.
   public boolean accept(GroupHeartbeat heartbeat) {
-    boolean accepted =
-        division.getInfo().getCurrentTerm() == heartbeat.term()
-            && division.getInfo().getLeaderId() != null
-            && division.getRaftLog().getLastCommittedIndex() >= heartbeat.commitIndex()
-            && RatisInternals.postponeElection(division);
-    if (accepted) {
-      noteContact(heartbeat.term());
-    }
-    return accepted;
+    contact.note(heartbeat.term(), false);
+    return division.getInfo().getCurrentTerm() == heartbeat.term()
+        && division.getInfo().getLeaderId() != null
+        && division.getRaftLog().getLastCommittedIndex() >= heartbeat.commitIndex()
+        && RatisInternals.postponeElection(division);
   }
 
-  private void noteContact(long term) {
-    Contact before = lastContact;
-    lastContact = new Contact(term, System.nanoTime());
-    if (before.term == term) {
-      adaptiveTimeout.noteArrival(before.atNanos + Timing.Raft.HEARTBEAT_PERIOD.toNanos());
-    }
+  LeaderContact contact() {
+    return contact;
   }
 
   /// If heartbeats from live leaders have recently been late, waits longer before an election.
   void postponeElectionIfLeadersAreSlow() {
-    Contact last = lastContact;
     Duration grace =
         adaptiveTimeout.stretch(Timing.Raft.HEARTBEAT_PERIOD).minus(Timing.Raft.HEARTBEAT_PERIOD);
-    if (last.term == division.getInfo().getCurrentTerm()
-        && System.nanoTime() - last.atNanos < grace.toNanos()) {
+    if (contact
+        .silence(division.getInfo().getCurrentTerm())
+        .filter(silence -> silence.compareTo(grace) < 0)
+        .isPresent()) {
       RatisInternals.postponeElection(division);
     }
   }

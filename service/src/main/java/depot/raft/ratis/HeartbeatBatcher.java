@@ -7,6 +7,7 @@ import depot.runtime.Timing;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,14 +17,19 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ClientCall;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.netty.channel.EventLoop;
 
 /// The heartbeats of all the groups that this node leads: one message to each peer, sent and
 /// answered on the network's own threads. An idle node spends its processor time on waking threads,
 /// and each of Ratis's own heartbeats wakes about a dozen.
+///
+/// A peer that is being sent entries gets heartbeats more often, so that its [Takeover] can notice
+/// a failure sooner.
 ///
 /// Only accepted heartbeats are handled here. A [GroupHeartbeat] that is refused, lost or late
 /// wakes its [LogSender], which then sends an ordinary append.
@@ -39,13 +45,26 @@ final class HeartbeatBatcher implements AutoCloseable {
   /// Only the timer uses this.
   private final Map<String, HeartbeatStream> streams = new HashMap<>();
 
+  /// The peers whose latest stream was given up as overdue. Only the timer adds to this.
+  private final Set<String> timedOut = ConcurrentHashMap.newKeySet();
+
+  private final EventLoop thread;
   private final Future<?> timer;
+  private final AtomicBoolean busyTimerSet = new AtomicBoolean();
 
   HeartbeatBatcher(ReplicationClient peerClient, NettyResources network) {
     this.peerClient = peerClient;
     long nanos = Timing.Raft.HEARTBEAT_PERIOD.toNanos();
-    timer =
-        network.loop().scheduleWithFixedDelay(this::sendAll, nanos, nanos, TimeUnit.NANOSECONDS);
+    thread = network.loop().next();
+    timer = thread.scheduleWithFixedDelay(this::sendAll, nanos, nanos, TimeUnit.NANOSECONDS);
+  }
+
+  /// Starts the faster heartbeats, which go on for as long as a sender [is busy][LogSender#isBusy].
+  void noteBusy() {
+    if (!busyTimerSet.get() && busyTimerSet.compareAndSet(false, true)) {
+      long nanos = Timing.Raft.BUSY_HEARTBEAT_PERIOD.toNanos();
+      var _ = thread.schedule(this::sendToBusyPeers, nanos, TimeUnit.NANOSECONDS);
+    }
   }
 
   void add(LogSender sender) {
@@ -57,14 +76,30 @@ final class HeartbeatBatcher implements AutoCloseable {
   }
 
   private void sendAll() {
+    Map<String, List<Entry>> byPeer = collect(senders);
+    streams.values().removeIf(stream -> stream.closeUnless(byPeer.containsKey(stream.peer)));
+    timedOut.retainAll(byPeer.keySet());
+    byPeer.forEach(this::send);
+  }
+
+  private void sendToBusyPeers() {
+    busyTimerSet.set(false);
+    List<LogSender> busy = senders.stream().filter(LogSender::isBusy).toList();
+    if (!busy.isEmpty() && !timer.isCancelled()) {
+      noteBusy();
+      streams.values().removeIf(stream -> stream.closeUnless(true));
+      collect(busy).forEach(this::send);
+    }
+  }
+
+  private static Map<String, List<Entry>> collect(Collection<LogSender> senders) {
     var byPeer = new HashMap<String, List<Entry>>();
     for (LogSender sender : senders) {
       List<Entry> entries = byPeer.computeIfAbsent(sender.peer(), _ -> new ArrayList<>());
       sender.markFollowerResponsive();
       sender.heartbeat().ifPresent(heartbeat -> entries.add(new Entry(sender, heartbeat)));
     }
-    streams.values().removeIf(stream -> stream.closeUnless(byPeer.containsKey(stream.peer)));
-    byPeer.forEach(this::send);
+    return byPeer;
   }
 
   private void send(String peer, List<Entry> entries) {
@@ -109,6 +144,9 @@ final class HeartbeatBatcher implements AutoCloseable {
       if (wanted && !broken && !isOverdue() && !connection.channel.isShutdown()) {
         return false;
       }
+      if (isOverdue()) {
+        timedOut.add(peer);
+      }
       wakeUnanswered();
       call.cancel("ended by the caller", null);
       return true;
@@ -126,7 +164,7 @@ final class HeartbeatBatcher implements AutoCloseable {
       connection.noteReply();
       BitSet accepted = BitSet.valueOf(reply);
       Message answered = unanswered.remove();
-      peerClient.adaptiveTimeout().noteArrival(answered.sentAtNanos);
+      peerClient.adaptiveTimeout().noteArrival(answered.sentAtNanos, timedOut.remove(peer));
       List<Entry> entries = answered.entries;
       for (int i = 0; i < entries.size(); i++) {
         if (accepted.get(i)) {

@@ -1,5 +1,6 @@
 package depot.raft.ratis;
 
+import depot.raft.AdaptiveTimeout;
 import depot.raft.storage.GroupMembers;
 import depot.raft.transport.PeerRefusedException;
 import depot.raft.transport.ReplicationClient;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -35,17 +37,27 @@ import org.slf4j.LoggerFactory;
 public final class LogSender extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(LogSender.class);
 
+  /// The slowest rate at which a sound follower receives and syncs entries.
+  private static final int MIN_BYTES_PER_MILLISECOND = 2_000;
+
   private final ReplicationClient peerClient;
   private final HeartbeatBatcher heartbeatBatcher;
   private final RatisStateMachineAdapter adapter;
   private final String followerId;
   private final ReplicationStream<AppendEntriesRequestProto, AppendEntriesReplyProto> appends;
   private final Semaphore wakeups = new Semaphore(0);
-  private volatile long contactAtNanos = System.nanoTime();
+  private volatile long contactAtNanos;
   private volatile long raftReplyAtNanos = System.nanoTime();
   private volatile Optional<GroupHeartbeat> heartbeat = Optional.empty();
   private volatile boolean waiting;
   private volatile boolean appendRequested;
+  private volatile long busyUntilNanos = System.nanoTime();
+  private volatile long slowUntilNanos = System.nanoTime();
+
+  /// When the append in flight counts as slow. Empty between appends.
+  private volatile OptionalLong replyDueNanos = OptionalLong.empty();
+
+  private volatile boolean everSynced;
   private long sentAtNanos;
   private long sentCommitIndex = -1;
   private boolean reachable;
@@ -64,6 +76,7 @@ public final class LogSender extends LogAppenderBase {
     this.heartbeatBatcher = heartbeatBatcher;
     this.adapter = (RatisStateMachineAdapter) division.getStateMachine();
     this.followerId = follower.getId().toString();
+    this.contactAtNanos = adapter.silentSinceNanos(followerId, division.getInfo().getCurrentTerm());
     this.appends = new ReplicationStream<>(peerClient, followerId, ReplicationMethod.APPEND);
     follower.setAttemptedToInstallSnapshot();
     follower.setNextIndex(division.getRaftLog().getNextIndex());
@@ -77,6 +90,26 @@ public final class LogSender extends LogAppenderBase {
   /// The time since the follower last took part in Raft.
   public Duration timeSinceRaftReply() {
     return Duration.ofNanos(System.nanoTime() - raftReplyAtNanos);
+  }
+
+  /// Whether entries have been sent lately, so that the follower expects the faster heartbeats.
+  boolean isBusy() {
+    return busyUntilNanos - System.nanoTime() > 0;
+  }
+
+  /// Whether the follower has lately been slow to sync, or has yet to sync an entry of this term.
+  boolean isFollowerSlow() {
+    return !everSynced || slowUntilNanos - System.nanoTime() > 0 || isReplyLate();
+  }
+
+  private boolean isReplyLate() {
+    OptionalLong due = replyDueNanos;
+    return due.isPresent() && System.nanoTime() - due.getAsLong() > 0;
+  }
+
+  private void markBusy() {
+    busyUntilNanos = System.nanoTime() + Timing.Raft.BUSY_AFTER_ENTRIES.toNanos();
+    heartbeatBatcher.noteBusy();
   }
 
   String peer() {
@@ -225,6 +258,7 @@ public final class LogSender extends LogAppenderBase {
     switch (reply.getResult()) {
       case SUCCESS -> {
         advance(previous.getIndex() + entries.size(), reply.getNextIndex());
+        everSynced = everSynced || !entries.isEmpty() || previous.getTerm() == reply.getTerm();
         // Ratis admits a newcomer only after real appends, not heartbeats.
         heartbeat =
             request.getInitializing()
@@ -243,11 +277,28 @@ public final class LogSender extends LogAppenderBase {
 
   private AppendEntriesReplyProto ask(AppendEntriesRequestProto request, Duration timeout)
       throws IOException, InterruptedException {
+    AdaptiveTimeout adaptiveTimeout = peerClient.adaptiveTimeout();
+    if (request.getEntriesCount() > 0) {
+      markBusy();
+    }
+    Duration usual =
+        Timing.Raft.TAKEOVER_AFTER.plusMillis(
+            request.getSerializedSize() / MIN_BYTES_PER_MILLISECOND);
+    replyDueNanos = OptionalLong.of(sentAtNanos + adaptiveTimeout.stretch(usual).toNanos());
     waiting = true;
     try {
-      return appends.ask(request, peerClient.adaptiveTimeout().stretch(timeout));
+      AppendEntriesReplyProto reply = appends.ask(request, adaptiveTimeout.stretch(timeout));
+      if (isReplyLate()) {
+        slowUntilNanos = System.nanoTime() + Timing.Raft.SLOW_FOLLOWER_PROBATION.toNanos();
+      }
+      if (!reachable) {
+        // A follower that was paused may only now have read the entries sent before.
+        markBusy();
+      }
+      return reply;
     } finally {
       waiting = false;
+      replyDueNanos = OptionalLong.empty();
     }
   }
 

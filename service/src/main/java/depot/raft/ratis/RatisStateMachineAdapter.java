@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
@@ -58,6 +59,9 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
     }
   }
 
+  /// The leader of a term, and when it was last heard before this replica stood against it.
+  record SilentLeader(String id, long term, long heardAtNanos) {}
+
   private final ReplicaDirectory replicaDir;
   private final StateMachine machine;
   private final Runnable wake;
@@ -73,6 +77,7 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
   private volatile @Nullable UnknownFormatException unknownEntry;
   private volatile RaftServer.@Nullable Division division;
   private volatile GroupMembers members;
+  private volatile Optional<SilentLeader> silentLeader = Optional.empty();
   private LogPosition marked;
 
   /// @param wake is run when the replica's own thread has something to do
@@ -120,6 +125,18 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
     logChecked = true;
   }
 
+  void noteSilentLeader(SilentLeader leader) {
+    silentLeader = Optional.of(leader);
+  }
+
+  /// When a peer's silence began, for a leader that has just been elected in this term.
+  long silentSinceNanos(String peerId, long term) {
+    return silentLeader
+        .filter(leader -> leader.id.equals(peerId) && leader.term + 1 == term)
+        .map(SilentLeader::heardAtNanos)
+        .orElseGet(System::nanoTime);
+  }
+
   /// How many requests for votes this replica has sent.
   AtomicLong voteRequests() {
     return voteRequests;
@@ -155,6 +172,17 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
     machineLock.lock();
     try {
       stopped = true;
+    } finally {
+      machineLock.unlock();
+    }
+  }
+
+  /// Runs an action between two commands. Empty once the state machine has stopped: the applied
+  /// index then goes on rising, and the state does not.
+  <R> Optional<R> whileIdle(Supplier<Optional<R>> action) {
+    machineLock.lock();
+    try {
+      return stopped ? Optional.empty() : action.get();
     } finally {
       machineLock.unlock();
     }

@@ -1,6 +1,8 @@
 package depot.raft.ratis;
 
+import depot.raft.LogReport;
 import depot.raft.RaftMember;
+import depot.raft.Replica;
 import depot.raft.ReplicaStatus;
 import depot.raft.recovery.RecoveryTarget;
 import depot.raft.storage.GroupMembers;
@@ -12,6 +14,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -59,6 +63,7 @@ public final class RunningReplica {
   private final RaftServer.Division division;
   private final AppendEntriesHandler appendHandler;
   private final RatisRequests requests;
+  private final Takeover takeover;
 
   public RunningReplica(SharedRatisServer ratisServer, RatisStateMachineAdapter adapter)
       throws IOException {
@@ -69,6 +74,7 @@ public final class RunningReplica {
     this.appendHandler =
         new AppendEntriesHandler(division, adapter, ratisServer.peerClient.adaptiveTimeout());
     this.requests = new RatisRequests(ratisServer, division, this::leader);
+    this.takeover = new Takeover(this, division, appendHandler.contact(), ratisServer.peerClient);
   }
 
   /// Ratis reads the files for itself, and takes a missing end of the log for a torn write. The
@@ -84,6 +90,7 @@ public final class RunningReplica {
               .formatted(adapter.replicaDir().log()));
     }
     adapter.markLogChecked();
+    ratisServer.takeoverTimer.add(takeover);
   }
 
   public RatisStateMachineAdapter adapter() {
@@ -96,6 +103,46 @@ public final class RunningReplica {
 
   public AppendEntriesHandler appendHandler() {
     return appendHandler;
+  }
+
+  public Takeover takeover() {
+    return takeover;
+  }
+
+  /// Whether this replica has promised to ignore a peer. It never blocks.
+  public boolean ignores(String peerId) {
+    return false;
+  }
+
+  /// See [Replica#readLocally].
+  public <R> Optional<Replica.Reading<R>> readLocally(Supplier<Optional<R>> reader) {
+    return adapter.whileIdle(() -> {
+      // A promise that holds at either end of the reading counts.
+      var ignored = new TreeSet<>(ignoredMembers());
+      long lastIndex = lastEntry().index();
+      GroupMembers latest = members();
+      ignored.addAll(ignoredMembers());
+      var report =
+          new LogReport(
+              ratisServer.self.id(),
+              lastIndex,
+              adapter.getLastAppliedTermIndex().getIndex(),
+              latest.current().stream().map(RaftMember::id).toList(),
+              latest.index(),
+              !latest.previous().isEmpty(),
+              List.copyOf(ignored));
+      return reader.get().map(value -> new Replica.Reading<>(report, value));
+    });
+  }
+
+  private List<String> ignoredMembers() {
+    return members().everyone().stream().map(RaftMember::id).filter(this::ignores).toList();
+  }
+
+  /// @throws IllegalStateException if the log has closed
+  LogPosition lastEntry() {
+    TermIndex entry = log().getLastEntryTermIndex();
+    return entry == null ? adapter.checkpoint().position() : LogPosition.of(entry);
   }
 
   public RaftLog log() {
@@ -132,8 +179,7 @@ public final class RunningReplica {
   ///
   /// @throws IllegalStateException if the log has closed or can't be read
   public PeerState peerState() {
-    TermIndex entry = log().getLastEntryTermIndex();
-    LogPosition last = entry == null ? adapter.checkpoint().position() : LogPosition.of(entry);
+    LogPosition last = lastEntry();
     long applied = adapter.getLastAppliedTermIndex().getIndex();
     GroupMembers committed = adapter.members();
     GroupMembers latest = members();
@@ -187,7 +233,8 @@ public final class RunningReplica {
       if (leading && sender != null) {
         long lag = log().getFlushIndex() - sender.getFollower().getMatchIndex();
         followers.add(
-            new ReplicaStatus.Follower(member, Math.max(0, lag), sender.timeSinceContact()));
+            new ReplicaStatus.Follower(
+                member, Math.max(0, lag), sender.timeSinceContact(), sender.isFollowerSlow()));
       }
     }
     return new ReplicaStatus(
@@ -206,6 +253,7 @@ public final class RunningReplica {
   }
 
   public FinalState stop() {
+    ratisServer.takeoverTimer.remove(takeover);
     requests.close();
     adapter.stop();
     // Ratis closes safely only once its threads have run out of entries.

@@ -51,6 +51,7 @@ public final class SharedRatisServer implements AutoCloseable {
 
   private final Map<RaftGroupId, RatisStateMachineAdapter> adapters = new ConcurrentHashMap<>();
   private final HeartbeatBatcher heartbeatBatcher;
+  final TakeoverTimer takeoverTimer;
   private final RaftServer server;
 
   public SharedRatisServer(
@@ -59,6 +60,7 @@ public final class SharedRatisServer implements AutoCloseable {
     this.self = settings.self();
     this.peerClient = peerClient;
     this.heartbeatBatcher = new HeartbeatBatcher(peerClient, network);
+    this.takeoverTimer = new TakeoverTimer(network.loop().next(), peerClient.adaptiveTimeout());
     this.peerStateCollector = new PeerStateCollector(peerClient, self.id());
     Function<RaftGroupId, RatisStateMachineAdapter> adapterOf =
         id -> requireNonNull(adapters.get(id));
@@ -112,6 +114,7 @@ public final class SharedRatisServer implements AutoCloseable {
   @Override
   public void close() {
     heartbeatBatcher.close();
+    takeoverTimer.close();
     peerClient.close();
     try {
       server.close();

@@ -31,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -331,6 +332,15 @@ public final class ReplicaLifecycle implements Replica {
       Duration timeout, CompletableFuture<RaftReply> reply) {
     var late = new RaftReply.Unavailable("no majority answered in time");
     return reply.completeOnTimeout(late, timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public <R> Optional<Reading<R>> readLocally(Supplier<Optional<R>> reader) {
+    try {
+      return handle.running().flatMap(running -> running.readLocally(reader));
+    } catch (IllegalStateException logClosed) {
+      return Optional.empty();
+    }
   }
 
   @Override

@@ -46,6 +46,11 @@ public record ReplicationMethod<Q, R>(MethodDescriptor<Q, R> method) {
 
   public record LeaderNotice(String group, String leader) {}
 
+  public record TakeoverPoll(String group, String sender) {}
+
+  /// @param missesLeader whether the heartbeat of that term's leader is overdue
+  public record TakeoverAnswer(long term, boolean missesLeader, LogPosition last) {}
+
   public record EntriesAfter(String group, LogPosition position) {}
 
   public record FileRange(String group, String digest, long offset) {}
@@ -73,6 +78,10 @@ public record ReplicationMethod<Q, R>(MethodDescriptor<Q, R> method) {
               "TakeOver",
               proto(StartLeaderElectionRequestProto.getDefaultInstance()),
               proto(StartLeaderElectionReplyProto.getDefaultInstance()));
+
+  /// Asks another follower whether it misses the leader too. It changes nothing.
+  public static final ReplicationMethod<TakeoverPoll, TakeoverAnswer> TAKEOVER_POLL =
+      of("TakeoverPoll", json(TakeoverPoll.class), json(TakeoverAnswer.class));
 
   public static final ReplicationMethod<Groups, PeerStates> PEER_STATES =
       of("Standings", json(Groups.class), json(PeerStates.class));

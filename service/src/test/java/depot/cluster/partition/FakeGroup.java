@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import depot.raft.LogReport;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
@@ -19,7 +20,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /// A group that applies each command to all its machines at once, and whose leader the test picks.
 final class FakeGroup {
@@ -32,6 +35,10 @@ final class FakeGroup {
   /// Committed just after the next command, as if by other senders.
   final Queue<byte[]> interleaved = new ConcurrentLinkedQueue<>();
 
+  /// Entries that every log holds and none has applied. With none, two replicas can confirm a pin.
+  volatile int uncommitted = 1;
+
+  final List<PartitionCommand> applied = new CopyOnWriteArrayList<>();
   private final Map<String, StateMachine> machines = new TreeMap<>();
 
   Replica join(String node, StateMachine machine, Path emptyDirectory) {
@@ -61,6 +68,7 @@ final class FakeGroup {
         throw new UncheckedIOException(e);
       }
     }
+    applied.add(PartitionCommand.decode(command));
     return value;
   }
 
@@ -82,6 +90,22 @@ final class FakeGroup {
       }
       return CompletableFuture.completedFuture(
           node.equals(leader) ? commit(command) : new RaftReply.NotLeader(leaderPeer()));
+    }
+
+    @Override
+    public <R> Optional<Reading<R>> readLocally(Supplier<Optional<R>> reader) {
+      synchronized (FakeGroup.this) {
+        var report =
+            new LogReport(
+                node,
+                applied.size() + uncommitted,
+                applied.size(),
+                List.copyOf(machines.keySet()),
+                0,
+                false,
+                List.of());
+        return reader.get().map(value -> new Reading<>(report, value));
+      }
     }
 
     @Override

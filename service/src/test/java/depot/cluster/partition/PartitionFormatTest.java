@@ -17,6 +17,8 @@ class PartitionFormatTest {
     FormatSamples.checkJson("partition reply kinds", PartitionReply.Kind[].class);
     FormatSamples.checkCodec("leader request", LeaderHints.Request.class);
     FormatSamples.checkCodec("leader hint", LeaderHints.Hint.class);
+    FormatSamples.checkCodec("local pin request", QuorumPins.Request.class);
+    FormatSamples.checkCodec("local pin", QuorumPins.Answer.class);
     FormatSamples.checkCodec("page request", DropExporter.PageRequest.class);
     FormatSamples.checkCodec("receipts request", DropExporter.ReceiptsRequest.class);
     FormatSamples.checkCodec("read statuses", DropExporter.ReadStatus[].class);

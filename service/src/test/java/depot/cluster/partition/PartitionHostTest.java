@@ -110,6 +110,20 @@ class PartitionHostTest {
   }
 
   @Test
+  void twoReplicasPinWithNoLeaderAndThePinIsLoggedOnceThereIsOne() throws Exception {
+    save("a", 5);
+    network.paused.add("n0");
+    group.uncommitted = 0;
+    assertThat(outsider().pin(0, TIMEOUT).orElseThrow().entries().getFirst())
+        .returns(1L, Coverage.Entry::version)
+        .returns(5L, Coverage.Entry::drops);
+    assertThat(group.applied).hasSize(1);
+
+    group.leader = "n1";
+    await().until(() -> group.applied.contains(new PartitionCommand.Retain(0, 1)));
+  }
+
+  @Test
   void withNoLeaderNothingIsConfirmed() throws Exception {
     network.dead.add("n0");
     Duration brief = Duration.ofMillis(200);

@@ -1,5 +1,6 @@
 package depot.cluster.tree;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +11,7 @@ import depot.audit.AuditResult;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
 import depot.cluster.partition.PartitionAccess;
+import depot.cluster.rpc.Peers;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
@@ -24,6 +26,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -31,6 +34,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +57,7 @@ class AggregationTreeTest {
       new Coverage(SNAPSHOTS.stream().map(PartitionSnapshot::entry).toList());
 
   private final FakeNetwork network = new FakeNetwork(NODES, PARTITIONS);
+  private final Map<String, Peers> peers = new ConcurrentHashMap<>();
   private final Set<String> stuck = ConcurrentHashMap.newKeySet();
   private final Set<String> behind = ConcurrentHashMap.newKeySet();
   private final Set<String> mistaken = ConcurrentHashMap.newKeySet();
@@ -189,6 +195,33 @@ class AggregationTreeTest {
   }
 
   @Test
+  void aDeathFoundDeepInTheTreeReachesTheRootAndThenTheOtherReplicas() {
+    assertWhole(ask(60));
+    Set<String> children =
+        network.sent.stream()
+            .filter(call -> call.from().equals("n0"))
+            .map(FakeNetwork.Sent::to)
+            .collect(Collectors.toSet());
+    int dead =
+        IntStream.range(10, NODES - 2)
+            .filter(node -> !children.contains("n" + node))
+            .findFirst()
+            .orElseThrow();
+    network.dead.add("n" + dead);
+    Predicate<String> knows =
+        node -> requireNonNull(peers.get(node)).detector().hasFailed("n" + dead);
+
+    await()
+        .until(() -> {
+          assertThat(trees.getFirst().drops().pin(deadline(60))).isEqualTo(CUT);
+          return knows.test("n0") && knows.test("n" + (dead + 1)) && knows.test("n" + (dead - 1));
+        });
+    assertThat(network.members())
+        .filteredOn(member -> knows.test(member.id()))
+        .hasSizeLessThan(NODES / 4);
+  }
+
+  @Test
   void aNodeThatAnswersPingsButNeverFinishesIsHedged() {
     stuck.addAll(List.of("n0", "n17"));
     assertWhole(ask(60));
@@ -309,11 +342,13 @@ class AggregationTreeTest {
   }
 
   private AggregationTree treeOn(FakeNetwork network, Member member) {
+    Peers own = network.peersOf(member.id());
+    peers.put(member.id(), own);
     var topology = network.topologyOf(member.id());
 
     return new AggregationTree(
         topology,
-        network.peersOf(member.id()),
+        own,
         new FakePartitions(member.id()),
         Executors.newVirtualThreadPerTaskExecutor(),
         Integer.MAX_VALUE,

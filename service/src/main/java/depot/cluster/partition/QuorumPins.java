@@ -1,0 +1,80 @@
+package depot.cluster.partition;
+
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.Topology;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.RpcMethod;
+import depot.cluster.rpc.Timeouts;
+import depot.raft.LogReport;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/// Pins a partition with no leader, by asking its replicas. Each pins the version that it has, and
+/// reports how far its log reaches. [LogReport#isConfirmedBy] says when two reports prove that such
+/// a version includes every acknowledged batch.
+final class QuorumPins {
+  static final RpcMethod<Request, Answer> PIN_LOCALLY =
+      RpcMethod.of("partition.pin-locally", Request.class, Answer.class);
+
+  record Request(int partition) {}
+
+  /// @param pin empty if the replica is not running
+  record Answer(Optional<LocalPin> pin) {}
+
+  /// @param reply the encoded [PartitionReply] that a pin through the log would give
+  record LocalPin(LogReport report, byte[] reply) {}
+
+  private final Topology topology;
+  private final Peers peers;
+
+  QuorumPins(Topology topology, Peers peers, IntFunction<Optional<HostedPartition>> local) {
+    this.topology = topology;
+    this.peers = peers;
+    peers.serve(
+        PIN_LOCALLY,
+        (request, _) ->
+            new Answer(local.apply(request.partition()).flatMap(HostedPartition::pinLocally)));
+  }
+
+  /// Asks every replica again and again in the background, until `done`. An answer stays valid
+  /// however old it grows, because it was given after this call began.
+  void start(int partition, BooleanSupplier done, Consumer<PartitionReply> onPinned) {
+    Map<String, LocalPin> latest = new ConcurrentHashMap<>();
+    for (Member replica : topology.map().replicas(partition)) {
+      Thread.startVirtualThread(() -> {
+        try {
+          while (!done.getAsBoolean()) {
+            peers
+                .tryCall(replica.id(), PIN_LOCALLY, new Request(partition), Timeouts.CALL)
+                .flatMap(Answer::pin)
+                .ifPresent(pin -> latest.put(replica.id(), pin));
+            confirmed(latest.values()).ifPresent(onPinned);
+            Thread.sleep(Timeouts.PARTITION_RETRY_PAUSE);
+          }
+        } catch (InterruptedException _) {
+          Thread.currentThread().interrupt();
+        }
+      });
+    }
+  }
+
+  /// Both replicas must also have pinned the same version. Otherwise only one would keep it
+  /// readable, and a plan would not survive the loss of that one.
+  static Optional<PartitionReply> confirmed(Collection<LocalPin> pins) {
+    for (LocalPin pin : pins) {
+      PartitionReply reply = PartitionReply.decode(pin.reply());
+      for (LocalPin other : pins) {
+        if (pin.report().isConfirmedBy(other.report())
+            && PartitionReply.decode(other.reply()).version() == reply.version()) {
+          return Optional.of(reply);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,58 @@
+package depot.raft;
+
+import java.util.List;
+
+/// How far one running replica's log reaches, and how much of it a reading of its state includes.
+/// Two reports can prove that a reading is current with no leader: see [#isConfirmedBy].
+///
+/// @param lastIndex of its log, committed or not
+/// @param appliedIndex exactly the entries in the reading
+/// @param members the latest list in its log, which is read after `lastIndex`
+/// @param membersIndex the entry of that list
+/// @param joint whether that list is one half of a joint change
+/// @param ignored the members that it has promised to ignore
+public record LogReport(
+    String replica,
+    long lastIndex,
+    long appliedIndex,
+    List<String> members,
+    long membersIndex,
+    boolean joint,
+    List<String> ignored) {
+  private static final int GROUP_SIZE = 3;
+
+  public LogReport {
+    members = List.copyOf(members);
+    ignored = List.copyOf(ignored);
+  }
+
+  /// Whether this replica's reading includes every command that was acknowledged before both
+  /// reports were asked for.
+  ///
+  /// Such a command is on two of the three members, and so in one of these two logs; and this
+  /// replica has applied as much as either holds. Other members cannot have committed it, because
+  /// the change to them would be in one of the two logs too. A replica that is ignored may have
+  /// lost what it acknowledged, without the other having waited for it to catch up.
+  public boolean isConfirmedBy(LogReport other) {
+    return isSecondOfThree(other) && !ignoresEither(other) && hasAppliedBothLogs(other);
+  }
+
+  private boolean isSecondOfThree(LogReport other) {
+    return !replica.equals(other.replica)
+        && !joint
+        && !other.joint
+        && membersIndex == other.membersIndex
+        && members.equals(other.members)
+        && members.size() == GROUP_SIZE
+        && members.contains(replica)
+        && members.contains(other.replica);
+  }
+
+  private boolean ignoresEither(LogReport other) {
+    return ignored.contains(other.replica) || other.ignored.contains(replica);
+  }
+
+  private boolean hasAppliedBothLogs(LogReport other) {
+    return appliedIndex >= Math.max(membersIndex, Math.max(lastIndex, other.lastIndex));
+  }
+}
