@@ -12,6 +12,10 @@ import depot.formats.QuestionJson;
 import depot.geometry.Points;
 import depot.lab.DepotProcess;
 import depot.lab.benchmark.NewPlaceTraffic.SavedBatch;
+import depot.lab.faults.rig.FaultyCluster;
+import depot.lab.faults.rig.FaultyLink;
+import depot.lab.faults.rig.FaultyMachine;
+import depot.lab.faults.rig.FaultyNetwork.Ports;
 import depot.lab.faults.rig.HardwareControls;
 import depot.lab.faults.rig.SlowDisks;
 import depot.plan.Plan;
@@ -40,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,6 +70,7 @@ final class BenchmarkCluster implements AutoCloseable {
   private final ClusterFile clusterFile;
   private final ClusterConnection connection;
   private final NewPlaceTraffic newPlaces;
+  private Optional<FaultyCluster> relayed = Optional.empty();
 
   BenchmarkCluster(BenchmarkOptions options, long seed) throws IOException, InterruptedException {
     this.options = options;
@@ -239,8 +245,30 @@ final class BenchmarkCluster implements AutoCloseable {
     return disks;
   }
 
+  /// The same, and deals the nodes into three zones, between which relays hold each packet for half
+  /// the round trip. Packets wait for each other, so a busy connection sees up to twice that.
+  Map<String, HardwareControls> restartFarApart(Duration roundTrip)
+      throws IOException, InterruptedException {
+    NodeProcesses.kill(processes());
+    var rig = new FaultyCluster(directory, UnaryOperator.identity(), seed);
+    relayed = Optional.of(rig);
+    List<FaultyMachine> machines = rig.machines();
+    FaultyLink far = FaultyLink.slow(roundTrip.dividedBy(2));
+    for (int i = 0; i < machines.size(); i++) {
+      int zone = i % REPLICAS;
+      List<FaultyMachine> elsewhere =
+          machines.stream().filter(other -> machines.indexOf(other) % REPLICAS != zone).toList();
+      var _ = rig.network().impair(List.of(machines.get(i)), elsewhere, Ports.ALL, far);
+    }
+    startStoppedNodes();
+    return machines.stream().collect(Collectors.toMap(FaultyMachine::id, FaultyMachine::controls));
+  }
+
   /// Starts the nodes that are down, and returns once all is healthy.
   void startStoppedNodes() throws IOException, InterruptedException {
+    for (FaultyMachine machine : relayed.map(FaultyCluster::machines).orElse(List.of())) {
+      machine.start();
+    }
     DepotProcess.run("up", "--dir", directory);
   }
 
@@ -311,6 +339,9 @@ final class BenchmarkCluster implements AutoCloseable {
   public void close() throws IOException {
     connection.close();
     senders.forEach(ClusterConnection::close);
+    if (relayed.isPresent()) {
+      relayed.get().close();
+    }
     try {
       LocalCluster.down(directory);
     } catch (InterruptedException interruption) {

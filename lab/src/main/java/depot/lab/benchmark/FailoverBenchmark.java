@@ -2,6 +2,7 @@ package depot.lab.benchmark;
 
 import static depot.lab.benchmark.MeasurementPrinter.print;
 import static depot.lab.benchmark.MeasurementPrinter.spread;
+import static java.time.temporal.ChronoUnit.MILLIS;
 
 import depot.cluster.membership.ClusterStatus;
 import depot.lab.benchmark.BenchmarkCluster.Timed;
@@ -9,6 +10,7 @@ import depot.lab.benchmark.LiveTraffic.Write;
 import depot.lab.faults.rig.HardwareControls;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -92,6 +94,11 @@ public final class FailoverBenchmark implements Callable<Integer> {
   @Option(names = "--sync", description = "Milliseconds that a slow disk takes for each sync.")
   private int slowSyncMillis = 2_000;
 
+  @Option(
+      names = "--round-trip",
+      description = "Milliseconds between three zones, through relays. 0 for one zone and none.")
+  private int roundTripMillis;
+
   @Option(names = "--ramp", description = "Seconds in which the traffic reaches its rate.")
   private int rampSeconds = 30;
 
@@ -104,6 +111,9 @@ public final class FailoverBenchmark implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     try (var bench = new BenchmarkCluster(options, options.seed)) {
       bench.ingest();
+      if (roundTripMillis > 0) {
+        disks = bench.restartFarApart(Duration.ofMillis(roundTripMillis));
+      }
       try (LiveTraffic traffic = bench.startTraffic()) {
         warmUp(bench, traffic);
         long baselineNanos = System.nanoTime();
@@ -230,9 +240,10 @@ public final class FailoverBenchmark implements Callable<Integer> {
   private String describe(Trial trial, List<Write> writes) {
     return String.format(
         Locale.ROOT,
-        "  %s, %s: longest write %.3f s, plan %.3f s late, factor %.4f",
+        "  %s, %s at %s: longest write %.3f s, plan %.3f s late, factor %.4f",
         trial.fault,
         trial.failure.node,
+        Instant.now().minusNanos(System.nanoTime() - trial.failure.atNanos).truncatedTo(MILLIS),
         trial.longestWrite(writes),
         lateness(trial.plan),
         trial.plan.plan().factor());

@@ -36,6 +36,9 @@ public enum FaultSchedule {
   MIXED_VERSIONS(Upgrades::mixedVersions),
   LOST_NODE_RETURNS(ReplicaMoveSchedules::lostNodeReturns),
   OLD_COPY_FROM_A_LOSS(OldDiskSchedules::oldCopyFromALoss),
+  BRIEF_FREEZES(FailoverSchedules::briefFreezes),
+  SLOW_LEADER_LOSES_POWER(FailoverSchedules::slowLeaderLosesPower),
+  PIN_WITHOUT_LEADER(FailoverSchedules::pinWithoutLeader),
 
   // From here on, an operator's procedures. They damage any disk, so they stay out of random
   // trials.
