@@ -7,7 +7,7 @@ import java.util.Optional;
 
 /// What a replica believes about itself and its group. It may be stale.
 ///
-/// @param detail for an operator: what the replica is waiting for; empty while it runs
+/// @param detail for an operator: what the replica is waiting for; while it runs, whom it ignores
 /// @param members the latest known; during a change, the old and the new together
 /// @param followers the other members' progress; empty unless this replica leads
 public record ReplicaStatus(
@@ -53,5 +53,9 @@ public record ReplicaStatus(
   public ReplicaStatus {
     members = List.copyOf(members);
     followers = List.copyOf(followers);
+  }
+
+  public ReplicaStatus withDetail(String text) {
+    return new ReplicaStatus(phase, text, leader, members, term, appliedIndex, followers);
   }
 }

@@ -58,8 +58,18 @@ public interface Replication extends AutoCloseable {
   /// leaves itself out can never found the group anew, whatever disks are emptied.
   ///
   /// @param group lower-case letters, digits and hyphens
+  /// @param fences present on all the group's members, or on none
   /// @throws IllegalStateException if the group is already hosted
-  Replica host(String group, List<RaftMember> members, StateMachine machine);
+  Replica host(
+      String group, List<RaftMember> members, StateMachine machine, Optional<FenceRegistry> fences);
+
+  /// The same, for a group that never fences a member.
+  default Replica host(String group, List<RaftMember> members, StateMachine machine) {
+    return host(group, members, machine, Optional.empty());
+  }
+
+  /// Follows how late this node's live peers have recently been.
+  AdaptiveTimeout adaptiveTimeout();
 
   /// The groups that have a replica on this disk, hosted or not.
   List<String> stored() throws IOException;

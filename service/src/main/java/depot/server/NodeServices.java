@@ -4,6 +4,7 @@ import depot.cluster.archive.PlanChain;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.CatalogTable;
 import depot.cluster.catalog.DiskLevel;
+import depot.cluster.catalog.FenceTable;
 import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.NightlySchedule;
 import depot.cluster.jobs.NightlyScheduler;
@@ -33,7 +34,7 @@ import java.util.function.Supplier;
 final class NodeServices implements PartitionLifecycle, AutoCloseable {
   /// The tables that the catalog keeps in addition to the map.
   static final Map<String, Supplier<CatalogTable>> CATALOG_TABLES =
-      Map.of(PlanChain.NAME, PlanChain::new);
+      Map.of(PlanChain.NAME, PlanChain::new, FenceTable.NAME, FenceTable::new);
 
   private static final long ARCHIVE_LIMIT_BYTES = 2L << 30;
 

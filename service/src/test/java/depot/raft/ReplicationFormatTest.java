@@ -47,6 +47,11 @@ class ReplicationFormatTest {
         bytes -> ReplicationJson.decode(bytes, ReplicationMethod.LeaderNotice.class),
         ReplicationJson::encode);
     FormatSamples.check(
+        "promise request",
+        ReplicationMethod.PromiseRequest.class,
+        bytes -> ReplicationJson.decode(bytes, ReplicationMethod.PromiseRequest.class),
+        ReplicationJson::encode);
+    FormatSamples.check(
         "entries request",
         ReplicationMethod.EntriesAfter.class,
         bytes -> ReplicationJson.decode(bytes, ReplicationMethod.EntriesAfter.class),

@@ -46,6 +46,7 @@ public final class TestGroup implements AutoCloseable {
   private final Map<List<String>, TcpRelay> links = new HashMap<>();
   private final List<String> acknowledged = Collections.synchronizedList(new ArrayList<>());
   private final Map<Thread, List<String>> byWriter = new ConcurrentHashMap<>();
+  private final Optional<FenceRegistry> fences;
   private final AtomicInteger serial = new AtomicInteger();
 
   public final class Node {
@@ -86,7 +87,7 @@ public final class TestGroup implements AutoCloseable {
 
     public void start() throws IOException {
       listen();
-      replica = replication().host(GROUP, knownMembers, machine);
+      replica = replication().host(GROUP, knownMembers, machine, fences);
     }
 
     public void stop() {
@@ -141,6 +142,11 @@ public final class TestGroup implements AutoCloseable {
 
   /// Starts the first `members` of `count` nodes, and waits until they run.
   public TestGroup(Path root, int members, int count) throws IOException {
+    this(root, members, count, Optional.empty());
+  }
+
+  TestGroup(Path root, int members, int count, Optional<FenceRegistry> fences) throws IOException {
+    this.fences = fences;
     for (char id = 'a'; id < 'a' + count; id++) {
       nodes.put(String.valueOf(id), new Node(String.valueOf(id), root));
     }

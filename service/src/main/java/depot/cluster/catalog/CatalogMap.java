@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /// The whole [ClusterMap], as the catalog keeps it.
@@ -111,14 +112,22 @@ public final class CatalogMap implements ClusterMap {
   /// Whether no single machine holds a majority of these nodes. Every configuration through which a
   /// group passes during a move must satisfy this, unless the cluster keeps single copies.
   public boolean majoritySpansMachines(List<String> nodes) {
-    return config.replicas() == 1
-        || nodes.stream()
-            .collect(
-                Collectors.groupingBy(
-                    node -> member(node).map(Member::machine).orElse(""), Collectors.counting()))
-            .values()
-            .stream()
-            .allMatch(count -> 2 * count <= nodes.size());
+    return config.replicas() == 1 || majoritySpans(nodes, Member::machine);
+  }
+
+  /// Whether no zone holds a majority of these nodes.
+  public boolean majoritySpansZones(List<String> nodes) {
+    return majoritySpans(nodes, Member::zone);
+  }
+
+  private boolean majoritySpans(List<String> nodes, Function<Member, String> place) {
+    return nodes.stream()
+        .collect(
+            Collectors.groupingBy(
+                node -> member(node).map(place).orElse(""), Collectors.counting()))
+        .values()
+        .stream()
+        .allMatch(count -> 2 * count <= nodes.size());
   }
 
   /// The next epoch's map, at another format level.

@@ -34,6 +34,28 @@ public final class PlacementPolicy {
     return enough ? initialPlacement(map) : List.of();
   }
 
+  /// The nodes on which to rebuild a partition that only `survivor` still holds, that one first.
+  /// Usable nodes that are already meant to hold it stay. Empty if there are too few machines.
+  public static Optional<List<String>> aroundSurvivor(
+      CatalogMap map, GroupAssignment group, String survivor) {
+    var counts = new ReplicaCounts(map);
+    var nodes = new ArrayList<>(List.of(survivor));
+    while (nodes.size() < group.replicas().size()) {
+      Optional<String> next =
+          group.target().stream()
+              .filter(node -> map.requireNode(node).usable())
+              .filter(node ->
+                  !counts.machinesOf(nodes).contains(map.requireNode(node).member().machine()))
+              .findFirst()
+              .or(() -> counts.choose(group.group(), nodes, _ -> true));
+      if (next.isEmpty()) {
+        return Optional.empty();
+      }
+      nodes.add(next.get());
+    }
+    return Optional.of(nodes);
+  }
+
   /// Assigns every partition its leader before any gets a follower, so leaders are spread as evenly
   /// as replicas. In each round the partitions with home nodes are assigned first, so that the
   /// others can restore the balance.

@@ -23,8 +23,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BinaryOperator;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +35,8 @@ import org.slf4j.LoggerFactory;
 ///
 /// Each round compares a group with the map again, so a step that a failure interrupted is repeated
 /// by whichever node leads then.
+///
+/// The catalog's leader also drops silent members and adds them again: see [CatalogMembers].
 final class LeaderReconciler {
   private static final Logger log = LoggerFactory.getLogger(LeaderReconciler.class);
 
@@ -46,10 +50,11 @@ final class LeaderReconciler {
   private final ReplacementTimer replacementTimer;
   private final LongSupplier nanoClock;
   private final Set<Integer> busy = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean dropping = new AtomicBoolean();
   private final Map<Integer, Long> lastTransferNanos = new ConcurrentHashMap<>();
 
-  /// Joining nodes that do not answer. They are not yet members, so their groups cannot report them
-  /// silent.
+  /// Joining and dropped nodes that do not answer. They are not members, so their groups cannot
+  /// report them silent.
   private final Map<String, Long> silentSinceNanos = new ConcurrentHashMap<>();
 
   LeaderReconciler(
@@ -69,8 +74,20 @@ final class LeaderReconciler {
 
   private record LedGroup(GroupAssignment group, Replica replica, ReplicaStatus status) {
     boolean matchesMap() {
-      List<String> members = status.members().stream().map(RaftMember::id).toList();
-      return !group.moving() && Set.copyOf(members).equals(Set.copyOf(group.target()));
+      return isSettledAs(group.target());
+    }
+
+    boolean isSettledAs(List<String> nodes) {
+      return !group.moving() && Set.copyOf(members()).equals(Set.copyOf(nodes));
+    }
+
+    List<String> members() {
+      return status.members().stream().map(RaftMember::id).toList();
+    }
+
+    /// The nodes that should be members, and are not.
+    List<String> absent() {
+      return group.target().stream().filter(node -> !members().contains(node)).toList();
     }
 
     boolean keepsUp(String node) {
@@ -96,6 +113,9 @@ final class LeaderReconciler {
     for (LedGroup one : led) {
       String preferred = one.group().target().getFirst();
       boolean partition = one.group().group() != GroupAssignment.CATALOG;
+      if (!partition) {
+        dropSilentMember(map, one);
+      }
       Optional<String> relief =
           one.group().replicas().stream()
               .filter(node ->
@@ -138,7 +158,10 @@ final class LeaderReconciler {
     BinaryOperator<Duration> shorter = BinaryOperator.minBy(Comparator.naturalOrder());
     silentSinceNanos
         .keySet()
-        .retainAll(led.stream().flatMap(it -> it.group().joining().stream()).toList());
+        .retainAll(
+            led.stream()
+                .flatMap(it -> Stream.concat(it.group().joining().stream(), it.absent().stream()))
+                .toList());
     silentSinceNanos.forEach(
         (node, since) -> silences.put(node, Duration.ofNanos(nanoClock.getAsLong() - since)));
     led.stream()
@@ -165,14 +188,17 @@ final class LeaderReconciler {
   /// otherwise undo a newer move.
   private void move(CatalogMap map, LedGroup led) {
     GroupAssignment group = led.group();
+    List<String> wanted =
+        group.group() == GroupAssignment.CATALOG ? reachableTarget(map, led) : group.target();
     var confirm = new MapChange.Confirm(group.group(), group.epoch());
-    if (!(catalog.change(confirm, Timing.Membership.BACKGROUND_COMMIT)
+    if (led.isSettledAs(wanted)
+        || !(catalog.change(confirm, Timing.Membership.BACKGROUND_COMMIT)
             instanceof CatalogClient.Outcome.Accepted)
         || !group.joining().stream()
             .allMatch(node -> notifyJoiningNode(map.requireNode(node).member()))) {
       return;
     }
-    List<RaftMember> target = LocalReplicas.peers(map, group.target());
+    List<RaftMember> target = LocalReplicas.peers(map, wanted);
     if (led.replica()
             .changeMembers(
                 target,
@@ -180,12 +206,52 @@ final class LeaderReconciler {
                 Timing.Membership.BACKGROUND_COMMIT)
             .join()
         instanceof RaftReply.Done) {
-      log.info("{} has moved to {}", LocalReplicas.name(group.group()), group.target());
+      log.info("{} has moved to {}", LocalReplicas.name(group.group()), wanted);
       catalog.change(
           new MapChange.Moved(group.group(), group.epoch()), Timing.Membership.BACKGROUND_COMMIT);
       BoundedFanOut.map(
           group.hosts(), node -> cache.exchange(map.requireNode(node).member().endpoint()));
     }
+  }
+
+  /// One at a time, so that each step sees who is silent then. It does not wait for a move.
+  private void dropSilentMember(CatalogMap map, LedGroup led) {
+    var members = new CatalogMembers(map, led.group(), led.members());
+    Optional<List<String>> rest = members.withoutOneOf(silentMembers(led));
+    if (rest.isEmpty() || !dropping.compareAndSet(false, true)) {
+      return;
+    }
+    var _ =
+        led.replica()
+            .changeMembers(
+                LocalReplicas.peers(map, rest.get()),
+                members::mayShrinkTo,
+                Timing.Membership.BACKGROUND_COMMIT)
+            .handle((reply, _) -> reply instanceof RaftReply.Done)
+            .thenAccept(done -> {
+              if (done) {
+                log.warn("a member of the catalog is silent: it goes on with {}", rest.get());
+              }
+              dropping.set(false);
+            });
+  }
+
+  /// The longest silent first.
+  private List<String> silentMembers(LedGroup led) {
+    Duration limit = replicas.stretch(Timing.Membership.DROP_FROM_CATALOG_AFTER);
+    return led.status().followers().stream()
+        .filter(follower -> follower.silence().compareTo(limit) > 0)
+        .sorted(Comparator.comparing(ReplicaStatus.Follower::silence).reversed())
+        .map(follower -> follower.peer().id())
+        .toList();
+  }
+
+  private List<String> reachableTarget(CatalogMap map, LedGroup led) {
+    var members = new CatalogMembers(map, led.group(), led.members());
+    List<String> dropped = members.dropped();
+    List<Boolean> answered =
+        BoundedFanOut.map(dropped, node -> notifyJoiningNode(map.requireNode(node).member()));
+    return members.wanted(node -> answered.get(dropped.indexOf(node)));
   }
 
   /// Sends a joining node the map that tells it to host the group. Returns whether it answered.

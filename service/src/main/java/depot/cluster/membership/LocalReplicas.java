@@ -3,11 +3,13 @@ package depot.cluster.membership;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
+import depot.raft.FenceRegistry;
 import depot.raft.RaftMember;
 import depot.raft.Replica;
 import depot.raft.Replication;
 import depot.raft.StateMachine;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -41,9 +43,19 @@ public final class LocalReplicas {
   }
 
   Replica host(int group, List<RaftMember> members, StateMachine machine) {
-    Replica replica = replication.host(name(group), members, machine);
+    return host(group, members, machine, Optional.empty());
+  }
+
+  Replica host(
+      int group, List<RaftMember> members, StateMachine machine, Optional<FenceRegistry> fences) {
+    Replica replica = replication.host(name(group), members, machine, fences);
     replicas.put(group, replica);
     return replica;
+  }
+
+  /// A timeout, lengthened if live peers have recently been late.
+  Duration stretch(Duration usual) {
+    return replication.adaptiveTimeout().stretch(usual);
   }
 
   /// The replica stops even if its files can't be retired, as on a full disk. It is forgotten

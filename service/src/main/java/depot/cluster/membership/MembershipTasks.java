@@ -47,7 +47,7 @@ public final class MembershipTasks implements AutoCloseable {
     reports = new NodeReporter(parts.transport(), cache, replicas, partitions, directory);
     var lostNodes = new LostNodes(parts.transport(), cache, catalog, replicas);
     administration = new NodeAdministration(cache, catalog, reports, lostNodes);
-    var replicaReconciler = new ReplicaReconciler(parts, partitions, reports);
+    var replicaReconciler = new ReplicaReconciler(parts, partitions, reports, repairDelay);
     var placement =
         new PlacementDriver(cache, catalog, replicas, reports, repairDelay, System::nanoTime);
     var registration =

@@ -105,9 +105,12 @@ final class ReplicaCopies {
     if (lags(group, node)) {
       return Optional.of("it lacks entries that its group has committed");
     }
-    return members(group)
-        .filter(members -> running(group, node).isPresent() && !members.contains(node))
-        .map(_ -> "its leader does not count it as a member");
+    boolean unlisted = members(group).filter(members -> !members.contains(node)).isPresent();
+    if (unlisted && running(group, node).isPresent()) {
+      return Optional.of("its leader does not count it as a member");
+    }
+    return Optional.of("dropped until it answers again")
+        .filter(_ -> unlisted && group == GroupAssignment.CATALOG && report(node).isEmpty());
   }
 
   /// Whether the leader has a member that the map does not, as after a move that was cancelled.

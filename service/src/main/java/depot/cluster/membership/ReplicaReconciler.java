@@ -3,15 +3,18 @@ package depot.cluster.membership;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.CatalogState;
+import depot.cluster.catalog.FenceClient;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.NodeRecord;
+import depot.raft.FenceRegistry;
 import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Phase;
 import depot.runtime.Timing;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,12 +33,17 @@ final class ReplicaReconciler {
   private final AddressAnnouncements announcements;
   private final PartitionLifecycle partitions;
   private final NodeReporter reports;
+  private final FenceClient fenceClient;
+  private final Duration repairDelay;
   private final String self;
   private final Map<String, NodeRecord> knownPeers = new HashMap<>();
   private long hostedEpoch;
 
   ReplicaReconciler(
-      MembershipTasks.Parts parts, PartitionLifecycle partitions, NodeReporter reports) {
+      MembershipTasks.Parts parts,
+      PartitionLifecycle partitions,
+      NodeReporter reports,
+      Duration repairDelay) {
     this.cache = parts.cache();
     this.replicas = parts.replicas();
     this.catalogState = parts.state();
@@ -43,6 +51,8 @@ final class ReplicaReconciler {
     this.announcements = parts.announcements();
     this.partitions = partitions;
     this.reports = reports;
+    this.fenceClient = new FenceClient(catalog);
+    this.repairDelay = repairDelay;
     this.self = cache.self().id();
   }
 
@@ -98,7 +108,11 @@ final class ReplicaReconciler {
     if (group == GroupAssignment.CATALOG) {
       replicas.host(group, members, catalogState);
     } else {
-      partitions.host(group, machine -> replicas.host(group, members, machine));
+      Optional<FenceRegistry> fences =
+          cache.map().config().replicas() == 1
+              ? Optional.empty()
+              : Optional.of(new PartitionFences(group, fenceClient, cache, catalog, repairDelay));
+      partitions.host(group, machine -> replicas.host(group, members, machine, fences));
     }
   }
 

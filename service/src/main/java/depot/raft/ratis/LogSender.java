@@ -254,6 +254,7 @@ public final class LogSender extends LogAppenderBase {
     follower.updateLastRpcSendTime(entries.isEmpty());
     Duration timeout = entries.isEmpty() ? Timing.Raft.SMALL_CALL : Timing.Raft.BULK_CALL;
     AppendEntriesReplyProto reply = ask(request, timeout);
+    adapter.refuseIfFenced(followerId);
     noteAnswer();
     switch (reply.getResult()) {
       case SUCCESS -> {

@@ -10,6 +10,7 @@ import depot.raft.storage.LogDirectorySync;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.RepairMarkers;
 import depot.raft.storage.ReplicaDirectory;
+import depot.raft.transport.PeerRefusedException;
 import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -64,6 +66,7 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
 
   private final ReplicaDirectory replicaDir;
   private final StateMachine machine;
+  private final Predicate<String> ignored;
   private final Runnable wake;
   private final LogDirectorySync logDirectorySync;
   private final Map<String, LogSender> senders = new ConcurrentHashMap<>();
@@ -80,13 +83,19 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
   private volatile Optional<SilentLeader> silentLeader = Optional.empty();
   private LogPosition marked;
 
+  /// @param ignored whether the replica has promised to ignore a peer
   /// @param wake is run when the replica's own thread has something to do
   public RatisStateMachineAdapter(
-      ReplicaDirectory replicaDir, StateMachine machine, Checkpoint checkpoint, Runnable wake)
+      ReplicaDirectory replicaDir,
+      StateMachine machine,
+      Checkpoint checkpoint,
+      Predicate<String> ignored,
+      Runnable wake)
       throws IOException {
     this.replicaDir = replicaDir;
     this.machine = machine;
     this.checkpoint = checkpoint;
+    this.ignored = ignored;
     this.wake = wake;
     this.logDirectorySync = new LogDirectorySync(replicaDir.log());
     this.members = checkpoint.manifest().members();
@@ -104,6 +113,20 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
 
   public StateMachine machine() {
     return machine;
+  }
+
+  boolean ignores(String peer) {
+    return ignored.test(peer);
+  }
+
+  /// Call it on each request from a peer, and on each reply before Ratis counts it. A check before
+  /// sending would not do, since the sender may stall there until a promise has been given.
+  ///
+  /// @throws PeerRefusedException if the replica has promised to ignore the peer
+  public void refuseIfFenced(String peer) throws PeerRefusedException {
+    if (ignores(peer)) {
+      throw new PeerRefusedException(peer + " is fenced");
+    }
   }
 
   /// The latest list of members that has been applied, and so is committed.

@@ -90,7 +90,10 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
       // Ratis has renamed its new term into place, but syncs no directory.
       DurableFiles.sync(adapter.replicaDir().log());
     }
-    return peerClient.probe(header.getReplyId().toStringUtf8(), ReplicationMethod.VOTE, request);
+    String voter = header.getReplyId().toStringUtf8();
+    RequestVoteReplyProto reply = peerClient.probe(voter, ReplicationMethod.VOTE, request);
+    adapter.refuseIfFenced(voter);
+    return reply;
   }
 
   @Override

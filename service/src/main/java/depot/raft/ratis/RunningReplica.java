@@ -111,7 +111,7 @@ public final class RunningReplica {
 
   /// Whether this replica has promised to ignore a peer. It never blocks.
   public boolean ignores(String peerId) {
-    return false;
+    return adapter.ignores(peerId);
   }
 
   /// See [Replica#readLocally].

@@ -8,17 +8,20 @@ import depot.raft.transport.ReplicationClient;
 import depot.raft.transport.ReplicationMethod;
 import depot.runtime.Timing;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /// Asks peers for their [PeerState]. The requests of all this node's groups for one peer are
 /// batched. A request joins only a batch that has not been sent yet, so no answer is stale.
@@ -26,6 +29,8 @@ public final class PeerStateCollector {
   private static final int MAX_PEERS = 64;
 
   private record Batch(Set<String> groups, CompletableFuture<Map<String, PeerState>> answers) {}
+
+  private record Arrival(String id, Optional<PeerState> answer) {}
 
   private final ReplicationClient peerClient;
   private final String self;
@@ -37,27 +42,45 @@ public final class PeerStateCollector {
   }
 
   /// The answers, by id, of these peers and of all that they name in turn.
-  public Map<String, PeerState> ask(String group, Collection<RaftMember> known) {
+  ///
+  /// @param enough whether the answers so far will do. Peers that are slow to add theirs then count
+  ///   as silent, so that a frozen one does not delay a start that has no need of it
+  public Map<String, PeerState> ask(
+      String group, Collection<RaftMember> known, Predicate<Map<String, PeerState>> enough)
+      throws InterruptedException {
     var answers = new TreeMap<String, PeerState>();
     var asked = new HashSet<>(Set.of(self));
-    for (var next = List.copyOf(known); !next.isEmpty() && asked.size() < MAX_PEERS; ) {
-      peerClient.suggest(next);
-      var pending = new TreeMap<String, CompletableFuture<Map<String, PeerState>>>();
-      next.stream()
-          .map(RaftMember::id)
-          .filter(asked::add)
-          .forEach(id -> pending.put(id, add(id, group)));
-      var named = new ArrayList<RaftMember>();
-      pending.forEach((id, batch) -> {
-        PeerState answer = batch.join().get(group);
-        if (answer != null) {
-          answers.put(id, answer);
-          named.addAll(answer.referrals());
-        }
+    var arrivals = new LinkedBlockingQueue<Arrival>();
+    Consumer<Collection<RaftMember>> askAll =
+        peers -> {
+          peerClient.suggest(peers);
+          for (RaftMember peer : peers) {
+            if (asked.size() < MAX_PEERS && asked.add(peer.id())) {
+              Thread.startVirtualThread(
+                  () -> arrivals.add(new Arrival(peer.id(), askOne(group, peer.id()))));
+            }
+          }
+        };
+    askAll.accept(known);
+    for (int arrived = 0; arrived < asked.size() - 1; arrived++) {
+      Arrival next =
+          enough.test(answers)
+              ? arrivals.poll(Timing.Replicas.SPARE_ANSWER_WAIT.toNanos(), TimeUnit.NANOSECONDS)
+              : arrivals.take();
+      if (next == null) {
+        break;
+      }
+      next.answer.ifPresent(answer -> {
+        answers.put(next.id, answer);
+        askAll.accept(answer.referrals());
       });
-      next = named;
     }
     return answers;
+  }
+
+  /// Empty if the peer is silent, or does not know its state at the moment.
+  public Optional<PeerState> askOne(String group, String id) {
+    return Optional.ofNullable(add(id, group).join().get(group));
   }
 
   private synchronized CompletableFuture<Map<String, PeerState>> add(String id, String group) {

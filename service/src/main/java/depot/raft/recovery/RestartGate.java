@@ -1,5 +1,6 @@
 package depot.raft.recovery;
 
+import depot.raft.FenceRecord;
 import depot.raft.RaftMember;
 import depot.raft.storage.GroupMembers;
 import depot.raft.storage.PeerState;
@@ -27,12 +28,15 @@ import org.jspecify.annotations.Nullable;
 /// @param knownMembers the members that the node was told of
 /// @param answers one round of answers, by peer id
 /// @param lost the peers that an operator has declared lost
+/// @param record from the registry, after the replica last ran and before the answers were asked
+///   for
 public record RestartGate(
     String self,
     List<RaftMember> knownMembers,
     PeerState own,
     Map<String, PeerState> answers,
-    Predicate<String> lost) {
+    Predicate<String> lost,
+    Optional<FenceRecord> record) {
 
   /// Whether this is a new group, and not an emptied disk: all its members say they have nothing. A
   /// minority may be silent, if declared lost.
@@ -64,7 +68,7 @@ public record RestartGate(
 
   /// The peers whose answers are still needed.
   public List<String> awaited() {
-    List<RaftMember> voters = mostAdvanced().map(PeerState::voters).orElse(List.of());
+    List<RaftMember> voters = voters();
     if (ids(voters).equals(Set.of(self))) {
       // The disk may date from before the group grew, when only the hints can tell.
       return others(knownMembers).filter(id -> !answers.containsKey(id) && !lost.test(id)).toList();
@@ -73,7 +77,42 @@ public record RestartGate(
     if (!ids(voters).contains(self) && members().majority(peer -> answeredOrLost(peer.id()))) {
       return List.of();
     }
-    return others(voters).filter(id -> !answeredOrLost(id)).toList();
+    return fenceEndsWait(voters)
+        ? List.of()
+        : others(voters).filter(id -> !answeredOrLost(id)).toList();
+  }
+
+  /// While a member is fenced, only the two holders can elect or commit, and only together. So
+  /// either needs to hear only from the other, and the fenced member only from one that has passed
+  /// this gate. A declared loss does not stand in for that answer: the fenced member may then be
+  /// the only one with entries that this disk has forgotten.
+  private boolean fenceEndsWait(List<RaftMember> voters) {
+    Optional<FenceRecord.Fence> fence = record.flatMap(FenceRecord::fence);
+    if (fence.isEmpty()) {
+      return false;
+    }
+    var recorded = new TreeSet<>(fence.get().holders());
+    recorded.add(fence.get().peer());
+    boolean isFenced = fence.get().peer().equals(self);
+    // A holder that runs without a promise has seen a later record.
+    return recorded.equals(ids(voters))
+        && recorded.contains(self)
+        && holders().stream()
+            .filter(answer -> fence.get().holders().contains(answer.getKey()))
+            .map(Map.Entry::getValue)
+            .anyMatch(holder -> holder.running() ? holder.promised() : !isFenced);
+  }
+
+  /// Whether the group may have a fence. If it has, both holders have promised, and with one faulty
+  /// disk at least one still says so, unless it is declared lost.
+  public boolean mayHaveFence() {
+    return answers.values().stream().anyMatch(PeerState::promised)
+        || others(voters()).anyMatch(lost);
+  }
+
+  /// Everyone who may still vote, according to the most advanced log.
+  public List<RaftMember> voters() {
+    return mostAdvanced().map(PeerState::voters).orElse(List.of());
   }
 
   /// The members that have lost entries beyond the target, if this is one of them and they are a

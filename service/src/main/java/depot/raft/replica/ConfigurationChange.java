@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /// Moves a group to a new list of members: one at a time, and additions first, unless the caller
@@ -31,6 +32,7 @@ final class ConfigurationChange {
   private final RunningReplica replica;
   private final GroupMembers target;
   private final Predicate<List<String>> permitted;
+  private final Optional<FenceKeeper> fenceKeeper;
   private final CompletableFuture<RaftReply> outcome;
   private volatile String lastFailure = "its first step has not finished";
 
@@ -38,11 +40,13 @@ final class ConfigurationChange {
       SharedRatisServer ratisServer,
       RunningReplica replica,
       List<RaftMember> target,
-      Predicate<List<String>> permitted) {
+      Predicate<List<String>> permitted,
+      Optional<FenceKeeper> fenceKeeper) {
     this.ratisServer = ratisServer;
     this.replica = replica;
     this.target = GroupMembers.of(target);
     this.permitted = permitted;
+    this.fenceKeeper = fenceKeeper;
     this.outcome = new CompletableFuture<>();
   }
 
@@ -51,8 +55,9 @@ final class ConfigurationChange {
       RunningReplica replica,
       List<RaftMember> target,
       Predicate<List<String>> permitted,
+      Optional<FenceKeeper> fenceKeeper,
       Duration timeout) {
-    var change = new ConfigurationChange(ratisServer, replica, target, permitted);
+    var change = new ConfigurationChange(ratisServer, replica, target, permitted, fenceKeeper);
     ratisServer.peerClient.suggest(target);
     Thread.startVirtualThread(change::run);
     return change
@@ -100,9 +105,15 @@ final class ConfigurationChange {
             .filter(this::permits)
             .reduce((_, lessRecent) -> lessRecent);
     if (rest.isPresent()) {
-      return requests.setMembers(now.current(), rest.get()).join();
+      return setMembers(now.current(), rest.get());
     }
     return target.includes(ratisServer.self.id()) ? confirm(now) : handOver();
+  }
+
+  private RaftReply setMembers(List<RaftMember> expected, List<RaftMember> members) {
+    Supplier<CompletableFuture<RaftReply>> change =
+        () -> replica.requests().setMembers(expected, members);
+    return fenceKeeper.map(keeper -> keeper.unfenced(change)).orElseGet(() -> change.get().join());
   }
 
   private boolean permits(List<RaftMember> members) {
@@ -135,7 +146,7 @@ final class ConfigurationChange {
     } catch (IOException e) {
       return new RaftReply.Unavailable(e.toString());
     }
-    return replica.requests().setMembers(members, with(members, newcomer)).join();
+    return setMembers(members, with(members, newcomer));
   }
 
   /// Ratis accepts a change to the same members only once they are committed. The command that

@@ -60,7 +60,8 @@ final class PeerCheck {
         return;
       }
       Map<String, PeerState> answers =
-          ratisServer.peerStateCollector.ask(replicaDir.group(), replica.peerState().referrals());
+          ratisServer.peerStateCollector.ask(
+              replicaDir.group(), replica.peerState().referrals(), _ -> false);
       PeerState own = replica.peerState();
       if (allMembersCaughtUp(own, answers) || replicaDir.freeBytes() < MIN_FREE_BYTES) {
         ReplacedFiles.delete(setAside);
@@ -72,7 +73,7 @@ final class PeerCheck {
           && answers.values().stream().anyMatch(peer -> own.last().precedes(peer.last()))) {
         restart.run();
       }
-    } catch (IOException | IllegalStateException e) {
+    } catch (IOException | IllegalStateException | InterruptedException e) {
       LOG.debug("{}: the check will be repeated", replicaDir.group(), e);
     }
   }

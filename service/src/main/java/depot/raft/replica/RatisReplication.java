@@ -1,5 +1,7 @@
 package depot.raft.replica;
 
+import depot.raft.AdaptiveTimeout;
+import depot.raft.FenceRegistry;
 import depot.raft.RaftMember;
 import depot.raft.Replica;
 import depot.raft.Replication;
@@ -87,6 +89,8 @@ public final class RatisReplication implements Replication {
     peerServer.on(ReplicationMethod.PEER_STATES, this::peerStates);
     peerServer.on(ReplicationMethod.INVITE, call -> hosted(call.group()).invite(call.leader()));
     peerServer.on(
+        ReplicationMethod.PROMISE, call -> hosted(call.group()).promise(call.peer(), call.epoch()));
+    peerServer.on(
         ReplicationMethod.LOG_TRIMMED,
         call -> {
           hosted(call.group()).requestRestart();
@@ -143,7 +147,9 @@ public final class RatisReplication implements Replication {
 
   private RunningReplica serving(RaftRpcRequestProto header) throws IOException {
     RaftGroupId id = ProtoUtils.toRaftGroupId(header.getRaftGroupId());
-    return find(byId, id).handle().serving();
+    RunningReplica replica = find(byId, id).handle().serving();
+    replica.adapter().refuseIfFenced(header.getRequestorId().toStringUtf8());
+    return replica;
   }
 
   private ReplicaLifecycle hosted(String group) throws IOException {
@@ -169,9 +175,13 @@ public final class RatisReplication implements Replication {
   }
 
   @Override
-  public Replica host(String group, List<RaftMember> members, StateMachine machine) {
+  public Replica host(
+      String group,
+      List<RaftMember> members,
+      StateMachine machine,
+      Optional<FenceRegistry> fences) {
     ReplicaDirectory replicaDir = ReplicaDirectory.of(root, cluster, group);
-    var replica = new ReplicaLifecycle(ratisServer, replicaDir, members, machine);
+    var replica = new ReplicaLifecycle(ratisServer, replicaDir, members, machine, fences);
     if (byName.putIfAbsent(group, replica) != null) {
       throw new IllegalStateException(group + " is already hosted");
     }
@@ -179,6 +189,11 @@ public final class RatisReplication implements Replication {
     ratisServer.hostedGroups.incrementAndGet();
     replica.start();
     return replica;
+  }
+
+  @Override
+  public AdaptiveTimeout adaptiveTimeout() {
+    return ratisServer.peerClient.adaptiveTimeout();
   }
 
   @Override

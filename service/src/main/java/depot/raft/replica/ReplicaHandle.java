@@ -5,6 +5,7 @@ import depot.raft.RaftReply;
 import depot.raft.ReplicaStatus;
 import depot.raft.ratis.RunningReplica;
 import depot.raft.recovery.CatchUpSource;
+import depot.raft.recovery.FencePromise;
 import depot.raft.storage.CheckpointManifest;
 import depot.raft.storage.GroupMembers;
 import depot.raft.storage.LogPosition;
@@ -43,6 +44,7 @@ public final class ReplicaHandle {
   private final ReplicaDirectory replicaDir;
   private final String self;
   private final List<RaftMember> knownMembers;
+  private final FencePromise promise;
   private final CatchUpSource catchUpSource;
   private final AtomicReference<@Nullable String> damage = new AtomicReference<>();
   private final AtomicInteger failuresInARow = new AtomicInteger();
@@ -60,10 +62,12 @@ public final class ReplicaHandle {
       ReplicaDirectory replicaDir,
       String self,
       List<RaftMember> knownMembers,
+      FencePromise promise,
       Consumer<String> onDamage) {
     this.replicaDir = replicaDir;
     this.self = self;
     this.knownMembers = List.copyOf(knownMembers);
+    this.promise = promise;
     this.catchUpSource = new CatchUpSource(replicaDir, onDamage);
     this.members = this.knownMembers;
   }
@@ -147,10 +151,13 @@ public final class ReplicaHandle {
   }
 
   public Optional<PeerState> peerState() {
+    // A promise that ends after this is one that the log, as read next, may still depend on.
+    boolean promised = promise.exists();
     try {
       return running()
           .map(RunningReplica::peerState)
-          .or(() -> Optional.ofNullable(stopped).map(Stopped::peerState));
+          .or(() -> Optional.ofNullable(stopped).map(Stopped::peerState))
+          .map(state -> state.withPromise(promised || promise.exists()));
     } catch (IllegalStateException logClosed) {
       return Optional.empty();
     }
@@ -209,11 +216,26 @@ public final class ReplicaHandle {
   ReplicaStatus status() {
     Optional<RunningReplica> replica = running();
     if (replica.isPresent()) {
-      return replica.get().status();
+      ReplicaStatus status = replica.get().status();
+      return promise
+          .peer()
+          .map(peer -> status.withDetail(describeFence(peer, status)))
+          .orElse(status);
     }
     ReplicaRecovery.Blocked now = blocked();
     long term = Optional.ofNullable(stopped).map(it -> it.peerState.term()).orElse(0L);
     return new ReplicaStatus(
         now.phase(), now.detail(), Optional.empty(), members, term, 0, List.of());
+  }
+
+  private String describeFence(String peer, ReplicaStatus status) {
+    if (!promise.recorded()) {
+      return "it ignores %s until that runs again".formatted(peer);
+    }
+    return status.leader().isPresent()
+        ? "%s is fenced until it runs again".formatted(peer)
+        : ("%s is fenced, so this replica holds all that was acknowledged. If the other stays silent,"
+                + " the partition is rebuilt from this one, given two more machines")
+            .formatted(peer);
   }
 }

@@ -1,5 +1,8 @@
 package depot.raft.replica;
 
+import depot.raft.FenceCommand;
+import depot.raft.FenceRecord;
+import depot.raft.FenceRegistry;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
@@ -11,9 +14,12 @@ import depot.raft.ratis.RatisStateMachineAdapter;
 import depot.raft.ratis.RatisWatchdog;
 import depot.raft.ratis.RunningReplica;
 import depot.raft.ratis.SharedRatisServer;
+import depot.raft.recovery.FencePromise;
 import depot.raft.recovery.RecoveryTarget;
+import depot.raft.recovery.StartRecord;
 import depot.raft.storage.Checkpoint;
 import depot.raft.storage.GroupMembers;
+import depot.raft.storage.LogPosition;
 import depot.raft.storage.RepairMarkers;
 import depot.raft.storage.ReplicaDirectory;
 import depot.raft.storage.StoredReplica;
@@ -49,11 +55,17 @@ public final class ReplicaLifecycle implements Replica {
   private final ReplicaDirectory replicaDir;
   private final List<RaftMember> knownMembers;
   private final StateMachine machine;
+  private final Optional<FenceRegistry> fences;
+  private final FencePromise promise;
   private final ReplicaHandle handle;
   private final Thread thread;
   private final Semaphore wakeups = new Semaphore(0);
   private final AtomicBoolean checkpointRequested = new AtomicBoolean();
   private volatile @Nullable Invitation invitation;
+
+  /// That of the latest run.
+  private volatile Optional<FenceKeeper> fenceKeeper = Optional.empty();
+
   private volatile boolean restartRequested;
   private volatile boolean closed;
   private Optional<RecoveryTarget> remembered = Optional.empty();
@@ -61,17 +73,24 @@ public final class ReplicaLifecycle implements Replica {
   /// How the last run ended, until the disk has been compared with it.
   private Optional<RunningReplica.FinalState> lastRun = Optional.empty();
 
+  /// A rebuild has been asked for since the last run. It may yet take effect, whatever the answer.
+  private boolean rebuildRequested;
+
   ReplicaLifecycle(
       SharedRatisServer ratisServer,
       ReplicaDirectory replicaDir,
       List<RaftMember> knownMembers,
-      StateMachine machine) {
+      StateMachine machine,
+      Optional<FenceRegistry> fences) {
     this.ratisServer = ratisServer;
     this.replicaDir = replicaDir;
     this.knownMembers = List.copyOf(knownMembers);
     this.machine = machine;
+    this.fences = fences;
+    this.promise = new FencePromise(new RepairMarkers(replicaDir), ratisServer.self.id());
     this.handle =
-        new ReplicaHandle(replicaDir, ratisServer.self.id(), knownMembers, this::reportDamage);
+        new ReplicaHandle(
+            replicaDir, ratisServer.self.id(), knownMembers, promise, this::reportDamage);
     this.thread = Threads.virtual("replica-" + replicaDir.group()).unstarted(this::runUntilClosed);
   }
 
@@ -166,11 +185,22 @@ public final class ReplicaLifecycle implements Replica {
     StoredReplica stored = inspect(delay);
     long readAtNanos = System.nanoTime();
     Duration retry = Timing.Replicas.MIN_RETRY_DELAY;
+    requestRebuildIfPrepared(stored);
+    var startRecord = new StartRecord(fences);
+    if (rebuildRequested || (remembered.isEmpty() && promise.exists())) {
+      startRecord.require();
+    }
     while (true) {
-      switch (new ReplicaRecovery(ratisServer, stored, knownMembers, remembered, handle)
+      switch (new ReplicaRecovery(
+              ratisServer, stored, knownMembers, remembered, handle, promise, startRecord)
           .attempt(inviter())) {
         case ReplicaRecovery.Ready(RecoveryTarget target) -> {
           if (handle.reportedDamage().isEmpty()) {
+            if (startRecord.latest().isPresent()) {
+              promise.learn(startRecord.latest().get(), stored.log().last());
+            }
+            promise.repairMarker();
+            rebuildRequested = false;
             return restore(stored, target.term());
           }
         }
@@ -187,6 +217,27 @@ public final class ReplicaLifecycle implements Replica {
         readAtNanos = System.nanoTime();
       }
     }
+  }
+
+  /// The replica has stopped, so its log holds all that the group has committed or ever can.
+  private void requestRebuildIfPrepared(StoredReplica stored) {
+    Optional<FenceKeeper.RebuildRequest> prepared =
+        fenceKeeper
+            .flatMap(FenceKeeper::rebuildRequest)
+            .filter(it -> stored.damage().isEmpty() && stored.log().last().equals(it.last()));
+    fenceKeeper = Optional.empty();
+    prepared.ifPresent(request -> {
+      long term = Math.max(remembered.orElseThrow().term(), stored.peerState().term()) + 1;
+      LogPosition last = request.last();
+      var rebuild = new FenceRecord.Rebuild(last.term(), last.index(), term, request.members());
+      LOG.warn(
+          "{}: rebuilding from entry {} on {}",
+          replicaDir.group(),
+          last.index(),
+          request.members());
+      rebuildRequested = true;
+      var _ = fences.orElseThrow().submit(new FenceCommand.SetRebuild(request.epoch(), rebuild));
+    });
   }
 
   private RatisStateMachineAdapter restore(StoredReplica stored, long targetTerm)
@@ -207,7 +258,8 @@ public final class ReplicaLifecycle implements Replica {
       reportDamage(e.toString());
       throw e;
     }
-    return new RatisStateMachineAdapter(replicaDir, machine, checkpoint, wakeups::release);
+    return new RatisStateMachineAdapter(
+        replicaDir, machine, checkpoint, promise::ignores, wakeups::release);
   }
 
   private void run(RatisStateMachineAdapter adapter, RecoveryTarget checked)
@@ -218,6 +270,9 @@ public final class ReplicaLifecycle implements Replica {
     try {
       running.requireLogMatches(checked);
       RatisInternals.allowEviction(running.log(), checked.entry().index());
+      fenceKeeper =
+          fences.map(
+              it -> new FenceKeeper(ratisServer, running, promise, it, this::requestRestart));
       handle.showRunning(running);
       RatisWatchdog watchdog = running.newWatchdog();
       var checkpointPolicy = new CheckpointPolicy(adapter, running.log(), handle.catchUpSource());
@@ -225,6 +280,7 @@ public final class ReplicaLifecycle implements Replica {
       while (running.alive() && adapter.failure().isEmpty() && !mustRestart(running)) {
         watchdog.check();
         peerCheck.startIfDue();
+        fenceKeeper.ifPresent(FenceKeeper::startChecks);
         adapter.markApplied();
         checkpointPolicy.maintain(checkpointRequested.getAndSet(false));
         // All the replicas of a node wake together, which costs little more than one.
@@ -280,6 +336,11 @@ public final class ReplicaLifecycle implements Replica {
     return handle.running().isPresent();
   }
 
+  /// @return whether the replica has promised to ignore the peer
+  boolean promise(String peer, long epoch) throws IOException {
+    return fences.isPresent() && handle.running().isPresent() && promise.give(peer, epoch);
+  }
+
   void requestRestart() {
     restartRequested = true;
     wakeups.release();
@@ -293,6 +354,7 @@ public final class ReplicaLifecycle implements Replica {
 
   void awaitClosed() {
     Uninterruptibles.joinUninterruptibly(thread);
+    promise.close();
     handle.show(new ReplicaRecovery.Blocked(ReplicaStatus.Phase.OUTSIDE, "no longer hosted"));
   }
 
@@ -316,8 +378,13 @@ public final class ReplicaLifecycle implements Replica {
     if (members.isEmpty() || GroupMembers.of(members).everyone().size() != members.size()) {
       throw new IllegalArgumentException("members must be distinct, and not none: " + members);
     }
-    return whileRunning(
-        running -> ConfigurationChange.start(ratisServer, running, members, permitted, timeout));
+    return whileRunning(running -> {
+      Optional<FenceKeeper> keeper = fenceKeeper;
+      // The keeper is absent if the run has just ended.
+      return keeper.isPresent() == fences.isPresent()
+          ? ConfigurationChange.start(ratisServer, running, members, permitted, keeper, timeout)
+          : CompletableFuture.completedFuture(handle.unavailable());
+    });
   }
 
   private CompletableFuture<RaftReply> whileRunning(

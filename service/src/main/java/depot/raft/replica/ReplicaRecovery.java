@@ -1,11 +1,15 @@
 package depot.raft.replica;
 
+import depot.raft.FenceRecord;
 import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
 import depot.raft.ratis.SharedRatisServer;
 import depot.raft.recovery.CatchUp;
+import depot.raft.recovery.FencePromise;
+import depot.raft.recovery.RebuildEntries;
 import depot.raft.recovery.RecoveryTarget;
 import depot.raft.recovery.RestartGate;
+import depot.raft.recovery.StartRecord;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.PeerState;
 import depot.raft.storage.StoredReplica;
@@ -14,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.function.Function;
 
 /// Takes a stopped replica from whatever is on its disk to the point where Ratis may run it. Each
 /// [attempt][#attempt] asks the peers anew, so the target can also fall.
@@ -30,11 +34,15 @@ final class ReplicaRecovery {
 
   record Blocked(ReplicaStatus.Phase phase, String detail) implements Outcome {}
 
+  private record Round(RestartGate gate, List<String> silentWitnesses) {}
+
   private final SharedRatisServer ratisServer;
   private final StoredReplica stored;
   private final List<RaftMember> knownMembers;
   private final Optional<RecoveryTarget> remembered;
   private final ReplicaHandle handle;
+  private final FencePromise promise;
+  private final StartRecord startRecord;
   private final String self;
 
   /// @param remembered the highest term and entry that this process knows the replica to have voted
@@ -44,12 +52,16 @@ final class ReplicaRecovery {
       StoredReplica stored,
       List<RaftMember> knownMembers,
       Optional<RecoveryTarget> remembered,
-      ReplicaHandle handle) {
+      ReplicaHandle handle,
+      FencePromise promise,
+      StartRecord startRecord) {
     this.ratisServer = ratisServer;
     this.stored = stored;
     this.knownMembers = knownMembers;
     this.remembered = remembered;
     this.handle = handle;
+    this.promise = promise;
+    this.startRecord = startRecord;
     this.self = ratisServer.self.id();
   }
 
@@ -75,27 +87,25 @@ final class ReplicaRecovery {
   /// @param inviter the leader that is waiting to add this replica, if any
   /// @throws IOException if this replica's own disk fails
   Outcome attempt(Optional<String> inviter) throws IOException, InterruptedException {
-    PeerState own = handle.publish(stored);
-    List<RaftMember> known =
-        Stream.concat(Stream.of(knownMembers, own.referrals()), losses().values().stream())
-            .flatMap(List::stream)
-            .toList();
-    Map<String, PeerState> answers =
-        ratisServer.peerStateCollector.ask(stored.replicaDir().group(), known);
-    Map<String, List<RaftMember>> losses = losses();
-    var gate = new RestartGate(self, knownMembers, own, answers, losses::containsKey);
+    Optional<FenceRecord> record = startRecord.refresh();
+    record.ifPresent(promise::noteRebuild);
+    if (promise.rebuild().isPresent()) {
+      RebuildEntries.append(promise.rebuild().get(), stored);
+    }
+    Round round = askPeers(record, inviter);
+    RestartGate gate = round.gate();
+    Map<String, PeerState> answers = gate.answers();
     LogPosition target = gate.target().entry();
     boolean forgotNothing = remembered.filter(it -> !target.precedes(it.entry())).isPresent();
-    List<String> witnesses = silentWitnesses(gate, losses);
-    if (!forgotNothing && !witnesses.isEmpty()) {
-      return waiting(witnesses + ", since the group has moved to them");
+    if (!forgotNothing && !round.silentWitnesses().isEmpty()) {
+      return waiting(round.silentWitnesses() + ", since the group has moved to them");
     }
     if (gate.isNewGroup()) {
       stored.foundGroup(knownMembers);
       return new Ready(new RecoveryTarget(LogPosition.GENESIS.term(), LogPosition.GENESIS));
     }
     if (gate.members().current().isEmpty()) {
-      List<String> ids = knownMembers.stream().map(RaftMember::id).toList();
+      List<String> ids = ids(knownMembers);
       if (ids.stream().allMatch(self::equals)) {
         return noOtherCopy("");
       }
@@ -104,13 +114,28 @@ final class ReplicaRecovery {
               ? ids + " to found the group, or one that holds it"
               : "a copy from one of " + ids);
     }
+    if (!forgotNothing && (promise.exists() || gate.mayHaveFence()) && startRecord.require()) {
+      return attempt(inviter);
+    }
+    if (startRecord.isMissing()) {
+      return waiting("the catalog, to learn whether a member is fenced");
+    }
+    if (isInvitedToRebuild(gate, inviter)) {
+      return copyWithoutRunning(gate, "it has a copy, in case the group must be rebuilt");
+    }
+    if (promise.isBeforeRebuild(target)) {
+      List<RaftMember> members = promise.rebuild().orElseThrow().members();
+      return waiting(ids(members) + ", on which the group was rebuilt");
+    }
     if (!forgotNothing && !gate.awaited().isEmpty()) {
       return waiting(gate.awaited() + ", since this disk may have been rolled back");
     }
     if (!gate.members().includes(self) && inviter.filter(answers::containsKey).isEmpty()) {
-      return new Blocked(
-          ReplicaStatus.Phase.OUTSIDE,
-          "the members are " + gate.members().everyone().stream().map(RaftMember::id).toList());
+      String detail = "the members are " + ids(gate.members().everyone());
+      // Until its removal is committed, its peers wait to hear what it holds.
+      return stored.blank() && ids(gate.voters()).contains(self)
+          ? copyWithoutRunning(gate, detail)
+          : new Blocked(ReplicaStatus.Phase.OUTSIDE, detail);
     }
     if (!gate.damagedMajority().isEmpty()) {
       return waitingForOperator(gate.damagedMajority());
@@ -118,6 +143,68 @@ final class ReplicaRecovery {
     stored.beginRepair(target);
     long term = Math.max(gate.target().term(), remembered.map(RecoveryTarget::term).orElse(0L));
     return catchUp(gate, new RecoveryTarget(term, target));
+  }
+
+  /// One round of questions. It ends early if more answers could not change what happens next.
+  private Round askPeers(Optional<FenceRecord> record, Optional<String> inviter)
+      throws InterruptedException {
+    PeerState own = handle.publish(stored);
+    var known = new ArrayList<>(knownMembers);
+    known.addAll(own.referrals());
+    losses().values().forEach(known::addAll);
+    if (promise.isBeforeRebuild(own.last())) {
+      known.addAll(promise.rebuild().orElseThrow().members());
+    }
+    Function<Map<String, PeerState>, Round> roundOf =
+        answers -> {
+          Map<String, List<RaftMember>> losses = losses();
+          var gate = new RestartGate(self, knownMembers, own, answers, losses::containsKey, record);
+          return new Round(gate, silentWitnesses(gate, losses));
+        };
+    return roundOf.apply(
+        ratisServer.peerStateCollector.ask(
+            stored.replicaDir().group(),
+            known,
+            answers -> suffices(roundOf.apply(answers), inviter)));
+  }
+
+  private boolean suffices(Round round, Optional<String> inviter) {
+    if (!round.silentWitnesses().isEmpty()) {
+      return false;
+    }
+    RestartGate gate = round.gate();
+    boolean belongs =
+        gate.members().includes(self) || inviter.filter(gate.answers()::containsKey).isPresent();
+    boolean passes =
+        belongs && gate.awaited().isEmpty() && !promise.isBeforeRebuild(gate.target().entry());
+    boolean needsRecordFirst =
+        gate.record().isEmpty() && gate.answers().values().stream().anyMatch(PeerState::promised);
+    return (passes && stored.damage().isEmpty())
+        || needsRecordFirst
+        || isInvitedToRebuild(gate, inviter);
+  }
+
+  /// Whether a running holder has invited this outsider, and no majority answers.
+  private boolean isInvitedToRebuild(RestartGate gate, Optional<String> inviter) {
+    return !ids(gate.voters()).contains(self)
+        && !gate.awaited().isEmpty()
+        && inviter
+            .filter(id -> gate.record().filter(record -> record.isHolder(id)).isPresent())
+            .map(gate.answers()::get)
+            .filter(PeerState::running)
+            .isPresent();
+  }
+
+  private Outcome copyWithoutRunning(RestartGate gate, String detail)
+      throws IOException, InterruptedException {
+    stored.beginRepair(gate.target().entry());
+    return catchUp(gate, gate.target()) instanceof Blocked blocked
+        ? blocked
+        : new Blocked(ReplicaStatus.Phase.OUTSIDE, detail);
+  }
+
+  private static List<String> ids(List<RaftMember> members) {
+    return members.stream().map(RaftMember::id).toList();
   }
 
   /// Tries the peers in turn, and copies from each that is still ahead.

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 /// @param members the latest in the log if it holds one; otherwise the members that it was told of
 /// @param voters everyone who may still vote or lead, whether or not `members` is committed
 /// @param running whether it takes part in Raft
+/// @param promised whether it has promised to ignore a peer, so that the group may have a fence
 public record PeerState(
     Kind kind,
     long term,
@@ -20,7 +21,8 @@ public record PeerState(
     LogPosition reached,
     GroupMembers members,
     List<RaftMember> voters,
-    boolean running) {
+    boolean running,
+    boolean promised) {
   /// Of a replica whose directory can't be read at all.
   public static final PeerState UNREADABLE =
       holding(0, LogPosition.NONE, LogPosition.UNKNOWN, GroupMembers.UNKNOWN, List.of(), -1, false);
@@ -39,7 +41,8 @@ public record PeerState(
 
   public static PeerState withNothing(Kind kind, List<RaftMember> referrals) {
     GroupMembers members = GroupMembers.of(referrals);
-    return new PeerState(kind, 0, LogPosition.NONE, LogPosition.NONE, members, List.of(), false);
+    return new PeerState(
+        kind, 0, LogPosition.NONE, LogPosition.NONE, members, List.of(), false, false);
   }
 
   /// Recovery rule 3. A newly elected leader appends a list of members that may never be committed,
@@ -71,7 +74,12 @@ public record PeerState(
         reached.max(last),
         changes.isEmpty() ? committed : changes.getLast(),
         GroupMembers.of(voters).everyone(),
-        running);
+        running,
+        false);
+  }
+
+  public PeerState withPromise(boolean exists) {
+    return new PeerState(kind, term, last, reached, members, voters, running, exists);
   }
 
   /// The further peers that a starting replica must ask.

@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 /// ```
 /// damaged                 a file of the checkpoint failed its check: read them all at the next start
 /// must-reach-TERM-INDEX   a log that ends before this has lost entries, or is still being repaired
+/// promised                it has promised to ignore a peer: a start must ask the catalog which
 /// ```
 public record RepairMarkers(ReplicaDirectory replicaDir) {
   private static final Pattern MUST_REACH = Pattern.compile("must-reach-(\\d{1,18})-(\\d{1,18})");
@@ -64,6 +65,24 @@ public record RepairMarkers(ReplicaDirectory replicaDir) {
 
   void clearDamaged() throws IOException {
     Files.deleteIfExists(replicaDir.directory().resolve("damaged"));
+  }
+
+  /// True also if the directory can't be read.
+  public boolean promised() {
+    return !Files.notExists(promisedMarker());
+  }
+
+  public void markPromised() throws IOException {
+    create(promisedMarker());
+  }
+
+  public void clearPromised() throws IOException {
+    Files.deleteIfExists(promisedMarker());
+    DurableFiles.sync(replicaDir.directory());
+  }
+
+  private Path promisedMarker() {
+    return replicaDir.directory().resolve("promised");
   }
 
   private Path mustReach(LogPosition position) {

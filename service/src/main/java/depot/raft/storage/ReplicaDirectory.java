@@ -28,7 +28,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 /// GROUP/incoming/        files copied from a peer, named by digest
 /// GROUP/UUID/current/    Ratis's log, and its term and vote; the UUID is the group's id
 /// GROUP/replaced-*       see ReplacedFiles; there may be more beside the log
-/// GROUP/damaged          see RepairMarkers, also for `must-reach-*`
+/// GROUP/damaged          see RepairMarkers, also for `must-reach-*` and `promised`
 /// GROUP/retired          all that is left of a discarded replica: the members to ask instead
 /// ```
 public record ReplicaDirectory(UUID cluster, String group, Path directory) {

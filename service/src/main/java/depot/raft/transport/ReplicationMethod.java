@@ -51,6 +51,9 @@ public record ReplicationMethod<Q, R>(MethodDescriptor<Q, R> method) {
   /// @param missesLeader whether the heartbeat of that term's leader is overdue
   public record TakeoverAnswer(long term, boolean missesLeader, LogPosition last) {}
 
+  /// @param epoch of the group's record of fences
+  public record PromiseRequest(String group, String peer, long epoch) {}
+
   public record EntriesAfter(String group, LogPosition position) {}
 
   public record FileRange(String group, String digest, long offset) {}
@@ -89,6 +92,10 @@ public record ReplicationMethod<Q, R>(MethodDescriptor<Q, R> method) {
   /// Asks a newcomer to copy the group and start. The reply says whether it is running.
   public static final ReplicationMethod<LeaderNotice, Boolean> INVITE =
       of("Invite", json(LeaderNotice.class), json(Boolean.class));
+
+  /// Asks a follower to promise that it will ignore a peer. The reply says whether it has.
+  public static final ReplicationMethod<PromiseRequest, Boolean> PROMISE =
+      of("Promise", json(PromiseRequest.class), json(Boolean.class));
 
   /// Tells a follower that the entries it needs are trimmed, so it must copy a checkpoint.
   public static final ReplicationMethod<LeaderNotice, Boolean> LOG_TRIMMED =

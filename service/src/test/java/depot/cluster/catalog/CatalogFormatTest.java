@@ -16,6 +16,9 @@ class CatalogFormatTest {
     FormatSamples.checkCodec("spaces", Space[].class);
     FormatSamples.checkCodec("catalog result", CatalogState.Verdict.class);
     FormatSamples.checkCodec("catalog reply", CatalogClient.Answer.class);
+    FormatSamples.checkCodec("fences entry", FenceTable.Commands.class);
+    FormatSamples.checkCodec("fences reply", FenceTable.Reply.class);
+    FormatSamples.checkCodec("fences checkpoint", FenceTable.Saved.class);
     FormatSamples.checkCodec("map exchange", MapCache.Offer.class);
   }
 }

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogMap;
-import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.ClusterConfig;
+import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.NodeState;

@@ -101,6 +101,71 @@ class RepairIT {
     }
   }
 
+  @Test
+  void nodesRestartBesideADeadOneAndTheCatalogGrowsBack() throws IOException {
+    try (var cluster = TestCluster.up(directory, 5, PARTITIONS, "--", "--repair-after", "3600")) {
+      var deliveries = new AcknowledgedBatches(cluster, PARTITIONS);
+      deliveries.saveRound();
+      List<String> replicas = cluster.replicas(0);
+      cluster.kill(replicas.get(0));
+      awaitFences(cluster, replicas.get(0));
+      deliveries.saveRound();
+
+      cluster.kill(replicas.get(1));
+      cluster.wipe(replicas.get(1));
+      cluster.start(replicas.get(1));
+      deliveries.saveRound();
+      deliveries.assertNothingIsLost();
+
+      cluster.start(replicas.get(0));
+      cluster.awaitHealthy();
+      assertThat(cluster.status().catalog().replicas()).hasSize(5).allMatch(Copy::caughtUp);
+      deliveries.assertNothingIsLost();
+    }
+  }
+
+  @Test
+  void aPartitionIsRebuiltAfterTwoDeathsInTurn() throws IOException {
+    try (var cluster = TestCluster.up(directory, 5, 1, "--", "--repair-after", "15")) {
+      var deliveries = new AcknowledgedBatches(cluster, 1);
+      deliveries.saveRound();
+      List<String> replicas = cluster.replicas(0);
+      cluster.kill(replicas.get(2));
+      awaitFences(cluster, replicas.get(2));
+      deliveries.saveRound();
+      cluster.kill(replicas.get(0));
+
+      cluster.awaitStatus(status ->
+          assertThat(status.partitions().getFirst())
+              .returns("healthy", ClusterStatus.Group::state)
+              .satisfies(group ->
+                  assertThat(group.replicas())
+                      .map(Copy::node)
+                      .doesNotContain(replicas.get(0), replicas.get(2))));
+      deliveries.saveRound();
+      deliveries.assertNothingIsLost();
+
+      cluster.start(replicas.get(0), replicas.get(2));
+      cluster.awaitHealthy();
+      deliveries.saveRound();
+      deliveries.assertNothingIsLost();
+    }
+  }
+
+  /// Until no group needs to hear from the node, or it has been replaced.
+  private static void awaitFences(TestCluster cluster, String node) {
+    cluster.awaitStatus(status ->
+        assertThat(status.groupsOf(node))
+            .allMatch(
+                group -> group.replicas().stream().anyMatch(copy -> tellsOfFence(copy, node))));
+  }
+
+  private static boolean tellsOfFence(Copy copy, String node) {
+    String detail = copy.detail().orElse("");
+    return detail.startsWith(node + " is fenced")
+        || (copy.node().equals(node) && detail.contains("dropped"));
+  }
+
   /// Two replicas of a partition are a majority of it, but not of a catalog of four.
   private static void assertIngestionNeedsNoCatalog(TestCluster cluster) throws IOException {
     cluster.awaitStatus(status ->

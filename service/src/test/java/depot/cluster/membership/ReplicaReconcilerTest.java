@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -71,7 +72,7 @@ class ReplicaReconcilerTest {
     var partitions = fake(PartitionLifecycle.class, (_, _, _) -> Optional.empty());
     var reporter = new NodeReporter(rpc, cache, replicas, partitions, directory);
 
-    new ReplicaReconciler(parts, partitions, reporter).removeReleased();
+    new ReplicaReconciler(parts, partitions, reporter, Duration.ZERO).removeReleased();
 
     assertThat(replicas.get(GROUP).isEmpty()).isEqualTo(released);
   }

@@ -70,7 +70,11 @@ class AppendEntriesHandlerTest {
         new RunningReplica(
             ratisServer,
             new RatisStateMachineAdapter(
-                stored.replicaDir(), machine, stored.checkpoint().orElseThrow(), () -> {}));
+                stored.replicaDir(),
+                machine,
+                stored.checkpoint().orElseThrow(),
+                _ -> false,
+                () -> {}));
   }
 
   @AfterEach

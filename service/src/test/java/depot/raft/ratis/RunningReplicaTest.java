@@ -40,7 +40,7 @@ class RunningReplicaTest {
     var machine = new LineListMachine(root.resolve("state"));
     var adapter =
         new RatisStateMachineAdapter(
-            directory, machine, stored.checkpoint().orElseThrow(), () -> {});
+            directory, machine, stored.checkpoint().orElseThrow(), _ -> false, () -> {});
     NettyResources network = NettyResources.create();
     try (var server =
         new SharedRatisServer(settings, new ReplicationClient(settings, network), network)) {

@@ -1,0 +1,43 @@
+package depot.raft;
+
+import java.util.List;
+import java.util.Optional;
+
+/// What the [FenceRegistry] knows of one group.
+///
+/// @param epoch rises with every change
+/// @param fence while it is set, its two holders each have every committed entry
+/// @param rebuild the latest. A log that ends before it is of the former members, and must not run
+public record FenceRecord(long epoch, Optional<Fence> fence, Optional<Rebuild> rebuild) {
+  public static final FenceRecord FIRST = new FenceRecord(0, Optional.empty(), Optional.empty());
+
+  /// @param peer the member that the other two have promised to ignore
+  /// @param holders those two
+  public record Fence(String peer, List<String> holders) {
+    public Fence {
+      holders = List.copyOf(holders);
+    }
+  }
+
+  /// The group goes on with new members, from the log of its one survivor.
+  ///
+  /// @param lastTerm with `lastIndex`, where that log ended
+  /// @param term later than any in which a former member can have led
+  public record Rebuild(long lastTerm, long lastIndex, long term, List<RaftMember> members) {
+    public Rebuild {
+      members = List.copyOf(members);
+    }
+  }
+
+  public boolean fences(String peer) {
+    return fence.filter(it -> it.peer.equals(peer)).isPresent();
+  }
+
+  public boolean isHolder(String peer) {
+    return fence.filter(it -> it.holders.contains(peer)).isPresent();
+  }
+
+  FenceRecord next(Optional<Fence> nextFence) {
+    return new FenceRecord(epoch + 1, nextFence, rebuild);
+  }
+}

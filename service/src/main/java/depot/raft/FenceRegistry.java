@@ -1,0 +1,23 @@
+package depot.raft;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/// The third party that keeps one group's [FenceRecord]. With it, a group of three can restart a
+/// replica beside a dead one, and outlive two deaths in turn. See "Fencing" in docs/guarantees.md.
+public interface FenceRegistry {
+  /// Whether a silent member should be fenced. It should not if the registry is likely to fail
+  /// together with the group, since only the registry can lift a fence.
+  boolean mayFence();
+
+  /// Applies a command in one order with all others, and returns the record after it: never one
+  /// from a cache. Blocks for a few seconds at most. If there is no answer, it may still be
+  /// applied.
+  Optional<FenceRecord> submit(FenceCommand command);
+
+  /// This replica is its group's only survivor. Returns the three members to rebuild the group
+  /// with, this node among them, once the others have been silent for long enough and their
+  /// replacements have been told to host it. May block for a few seconds.
+  Optional<List<RaftMember>> membersToRebuildWith(List<String> silent, Duration silence);
+}

@@ -1,0 +1,45 @@
+package depot.raft.recovery;
+
+import depot.raft.FenceCommand;
+import depot.raft.FenceRecord;
+import depot.raft.FenceRegistry;
+import java.util.Optional;
+
+/// The registry's record, as one recovery of a replica knows it. It must not outlive that recovery:
+/// once the replica has run, it may have committed entries with the peer that the record fences.
+///
+/// Most starts do not need the record, and do not ask for it.
+public final class StartRecord {
+  private final Optional<FenceRegistry> registry;
+  private boolean required;
+  private Optional<FenceRecord> latest = Optional.empty();
+
+  public StartRecord(Optional<FenceRegistry> registry) {
+    this.registry = registry;
+  }
+
+  /// The replica must not run without the record. Returns whether that is news.
+  public boolean require() {
+    boolean news = !required && registry.isPresent();
+    required |= news;
+    return news;
+  }
+
+  /// Call it before each round of questions to the peers. Only the first answer raises the epoch,
+  /// so that a replica that waits for long does not keep voiding its peers' commands.
+  public Optional<FenceRecord> refresh() {
+    if (required) {
+      FenceCommand command = latest.isEmpty() ? new FenceCommand.Start() : new FenceCommand.Read();
+      latest = registry.orElseThrow().submit(command).or(() -> latest);
+    }
+    return latest;
+  }
+
+  public Optional<FenceRecord> latest() {
+    return latest;
+  }
+
+  public boolean isMissing() {
+    return required && latest.isEmpty();
+  }
+}

@@ -1,0 +1,56 @@
+package depot.raft;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/// A registry for a [TestGroup], which can be switched off and can delay commands.
+final class MemoryFenceRegistry implements FenceRegistry {
+  volatile boolean down;
+  volatile Predicate<FenceCommand> delays = _ -> false;
+
+  /// Given the silent members.
+  volatile Function<List<String>, Optional<List<RaftMember>>> successors = _ -> Optional.empty();
+
+  private final List<FenceCommand> delayed = new ArrayList<>();
+  private FenceRecord record = FenceRecord.FIRST;
+
+  @Override
+  public boolean mayFence() {
+    return true;
+  }
+
+  @Override
+  public synchronized Optional<FenceRecord> submit(FenceCommand command) {
+    if (down) {
+      return Optional.empty();
+    }
+    if (delays.test(command)) {
+      delayed.add(command);
+      return Optional.empty();
+    }
+    record = command.applyTo(record);
+    return Optional.of(record);
+  }
+
+  @Override
+  public Optional<List<RaftMember>> membersToRebuildWith(List<String> silent, Duration silence) {
+    return successors.apply(silent);
+  }
+
+  synchronized FenceRecord record() {
+    return record;
+  }
+
+  synchronized boolean hasDelayed() {
+    return !delayed.isEmpty();
+  }
+
+  synchronized void deliverDelayed() {
+    delayed.forEach(command -> record = command.applyTo(record));
+    delayed.clear();
+  }
+}
