@@ -21,6 +21,7 @@ import depot.lab.faults.matrix.PowerLossCommand;
 import depot.lab.files.CertificateBench;
 import depot.lab.files.FilesBench;
 import depot.lab.fuzz.FuzzCommand;
+import depot.lab.model.RestartModelCommand;
 import depot.lab.plans.FactorCurve;
 import depot.lab.replication.ReplicationBench;
 import depot.lab.solver.RadiusCurve;
@@ -64,6 +65,7 @@ import picocli.CommandLine.Command;
       DiskMatrixCommand.class,
       PowerLossCommand.class,
       SabotageCommand.class,
+      RestartModelCommand.class,
       TrafficCommand.class,
       CheckHistoryCommand.class,
       FuzzCommand.class,

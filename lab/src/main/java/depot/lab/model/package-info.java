@@ -1,0 +1,3 @@
+/// An executable model of restarts, fencing and rebuilding, and a random search for schedules that
+/// break it. See `journal/fencing.md`.
+package depot.lab.model;
