@@ -49,6 +49,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [Which disk is foreign](cluster-identity.md) | Decide before touching the disk; a running cluster prevails, or else the later one with a quorum |
 | [Upgrades that lose nothing](format-levels.md) | Stop at an unknown entry, and raise one level in the catalog once every member supports it |
 | [Placement and repair without heartbeats](placement-and-repair.md) | Gossip of differences; Raft's own heartbeats notice a failure |
+| [Fencing](fencing.md) | Two replicas promise to ignore the silent third, and the catalog records it, so that a restart need not wait |
 | [Declared losses](declared-losses.md) | It covers only replicas that have not run since, and never comes from a disk |
 | [Counting real copies](counting-copies.md) | `healthy`, `ready` and removal ask the disks, of plans too |
 | [What many machines showed](many-machines.md) | Three partners to gossip with, a map that is seldom saved, and a status through aggregators |

@@ -30,7 +30,7 @@ tell that its own disk is old, so every start is suspect.
 - Requests to one peer are batched for 20 ms, so 150 groups cost one call a round.
 
 **The cost** is the same as in the trial: a restart while a peer is away stalls the group, until the peer returns or an operator
-declares it lost.
+declares it lost. [Fencing](fencing.md) later removed most of that cost on five machines or more.
 
 ## The other three guards
 
