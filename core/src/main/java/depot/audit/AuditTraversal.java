@@ -6,9 +6,9 @@ import depot.index.Segment;
 import depot.index.SegmentLeaf;
 import depot.index.SegmentNode;
 import depot.index.SegmentReader;
-import depot.spatial.KdTree;
 import depot.spatial.Vectors;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /// The filtering algorithm of Kanungo and others, turned to finding the farthest drops.
 ///
@@ -17,15 +17,15 @@ import java.util.Arrays;
 /// in a counting audit, one candidate is nearest to them all. So only leaves on the border between
 /// sites, or near the radius of one, are ever read.
 ///
-/// Where a segment's drops are sparser than the sites, filtering stops paying, and each drop looks
-/// its site up in a tree of them all.
+/// Where a segment has only a few leaves for each site, as when every partition spans the whole
+/// space, filtering stops paying. Each drop then finds its site among the [SiteNeighbours] of the
+/// last drop's.
 final class AuditTraversal {
-  /// A k-d tree query costs about as much as trying this many candidates.
-  private static final int MAX_CANDIDATES_TO_SCAN = 256;
+  /// Trying this many candidates costs no more than a search among neighbours.
+  private static final int MAX_CANDIDATES_TO_SCAN = 8;
 
-  /// With more candidates than this per drop, k-d tree queries are cheaper than filtering a
-  /// subtree.
-  private static final int MAX_CANDIDATES_PER_DROP = 4;
+  /// With fewer drops for each candidate, filtering a subtree would spare few of its leaves.
+  private static final int MIN_DROPS_PER_CANDIDATE = 16;
 
   private final AuditRequest audit;
   private final Points sites;
@@ -39,6 +39,8 @@ final class AuditTraversal {
 
   /// The candidates of every node on the current path, each node's after its parent's.
   private int[] candidates;
+
+  private @Nullable SiteNeighbours neighbours;
 
   AuditTraversal(AuditRequest audit, FarthestDrops farthest) {
     this.audit = audit;
@@ -67,11 +69,8 @@ final class AuditTraversal {
     int nearest = candidates[from];
     if ((!counts || to - from == 1) && !mayHoldFartherDrop(ball, from, to)) {
       farthest.count(nearest, node.drops());
-    } else if (to - from > MAX_CANDIDATES_TO_SCAN
-        && (node.isLeaf() || to - from > MAX_CANDIDATES_PER_DROP * node.drops())) {
-      lookUp(reader, node, from, to);
-    } else if (node.isLeaf()) {
-      scan(reader.places(node), from, to);
+    } else if (node.isLeaf() || node.drops() < (long) MIN_DROPS_PER_CANDIDATE * (to - from)) {
+      scanAll(reader, node, nearest, from, to);
     } else {
       SegmentNode left = reader.left(node);
       SegmentNode right = reader.right(node);
@@ -137,39 +136,63 @@ final class AuditTraversal {
     return false;
   }
 
-  private void scan(SegmentLeaf leaf, int from, int to) {
-    double[] places = leaf.coordinates();
-    double threshold = farthest.threshold();
-    int site = candidates[from];
-    for (int index = 0, offset = 0; index < leaf.size(); index++, offset += space.axes()) {
-      space.embed(places, offset, place, 0);
-      // Neighbours in Z-order mostly share a site, and any site within the threshold ends the
-      // search.
-      double minSquared = squaredChord(site, place);
-      for (int i = from; i < to && minSquared > threshold; i++) {
-        double square = squaredChord(candidates[i], place);
-        if (square < minSquared) {
-          minSquared = square;
-          site = candidates[i];
-        }
-      }
-      offer(leaf, index, site, minSquared, from, to);
+  /// Reads every leaf under a node. Returns the site of the last place: the guess for the next.
+  private int scanAll(SegmentReader reader, SegmentNode node, int guess, int from, int to) {
+    if (node.isLeaf()) {
+      return scan(reader.places(node), guess, from, to);
     }
+    int last = scanAll(reader, reader.left(node), guess, from, to);
+    return scanAll(reader, reader.right(node), last, from, to);
   }
 
-  private void lookUp(SegmentReader reader, SegmentNode node, int from, int to) {
-    if (!node.isLeaf()) {
-      lookUp(reader, reader.left(node), from, to);
-      lookUp(reader, reader.right(node), from, to);
-      return;
-    }
-    KdTree tree = audit.tree();
-    SegmentLeaf leaf = reader.places(node);
-    for (int index = 0; index < leaf.size(); index++) {
-      space.embed(leaf.coordinates(), index * space.axes(), place, 0);
-      int site = tree.nearEnough(place, 0, farthest.threshold());
+  /// Neighbours in Z-order mostly share a site, so most places need one bound on a distance.
+  private int scan(SegmentLeaf leaf, int guess, int from, int to) {
+    SiteNeighbours near = to - from > MAX_CANDIDATES_TO_SCAN ? neighbours() : null;
+    double[] places = leaf.coordinates();
+    int site = guess;
+    double settled = settledSquare(site, near);
+    for (int index = 0, offset = 0; index < leaf.size(); index++, offset += space.axes()) {
+      if (audit.maxSquaredChord(site, places, offset) < settled) {
+        farthest.count(site, leaf.count(index));
+        continue;
+      }
+      space.embed(places, offset, place, 0);
+      site =
+          near == null
+              ? nearEnoughCandidate(site, from, to)
+              : near.nearEnough(place, site, farthest.threshold());
       offer(leaf, index, site, squaredChord(site, place), from, to);
+      settled = settledSquare(site, near);
     }
+    return site;
+  }
+
+  /// A drop within this squared chord of a site is no finding, and is counted for that site.
+  private double settledSquare(int site, @Nullable SiteNeighbours near) {
+    return counts && near != null
+        ? Math.min(near.ownSquare(site), farthest.farthestSoFar(site, place, 0))
+        : farthest.threshold();
+  }
+
+  /// Any candidate within the threshold of the current place; if there is none, the nearest.
+  private int nearEnoughCandidate(int guess, int from, int to) {
+    int site = guess;
+    double minSquared = squaredChord(site, place);
+    for (int i = from; i < to && minSquared > farthest.threshold(); i++) {
+      double square = squaredChord(candidates[i], place);
+      if (square < minSquared) {
+        minSquared = square;
+        site = candidates[i];
+      }
+    }
+    return site;
+  }
+
+  private SiteNeighbours neighbours() {
+    if (neighbours == null) {
+      neighbours = audit.neighbours();
+    }
+    return neighbours;
   }
 
   /// Records the current place. `site` is the nearest by chords, which is checked if they are

@@ -1,5 +1,7 @@
 package depot.index;
 
+import java.util.Arrays;
+
 /// The places of one leaf, and their packing into bits. One instance is filled again and again.
 ///
 /// Each axis is a column of integer codes, less the code of the box's low edge, in as few bits as
@@ -47,24 +49,48 @@ public final class SegmentLeaf {
     return Math.ceilDiv(bitsEach * leaf.places(), Byte.SIZE);
   }
 
-  /// Unpacks the first `places` only.
-  void unpack(SegmentNode leaf, int places) {
+  /// Unpacks the first `places` only, and says whether they all lie in the node's box.
+  boolean unpack(SegmentNode leaf, int places) {
     size = places;
     int column = 0;
+    boolean inBox = true;
     for (int axis = 0; axis < axes; axis++) {
       boolean decimal = isDecimal(leaf, axis);
       long base = code(leaf.low(axis), decimal);
+      long span = code(leaf.high(axis), decimal) - base;
       int width = width(leaf, axis);
-      for (int place = 0; place < places; place++) {
-        coordinates[place * axes + axis] =
-            value(base + get(column + place * width, width), decimal);
-      }
+      inBox &= unpackAxis(axis, column, width, base, span, decimal);
       column += width * leaf.places();
     }
     int width = countWidth(leaf);
-    for (int place = 0; place < places; place++) {
+    if (width == 0) {
+      Arrays.fill(counts, 0, places, 1);
+    }
+    for (int place = 0; width > 0 && place < places; place++) {
       counts[place] = 1 + get(column + place * width, width);
     }
+    return inBox;
+  }
+
+  private boolean unpackAxis(
+      int axis, int column, int width, long base, long span, boolean decimal) {
+    long outside = 0;
+    int end = size * axes;
+    if (width > 56) {
+      for (int at = axis, bit = column; at < end; at += axes, bit += width) {
+        long offset = get(bit, width);
+        outside |= Long.compareUnsigned(offset, span) > 0 ? -1 : 0;
+        coordinates[at] = value(base + offset, decimal);
+      }
+      return outside == 0;
+    }
+    long mask = (1L << width) - 1;
+    for (int at = axis, bit = column; at < end; at += axes, bit += width) {
+      long offset = (long) SegmentFormat.LONG.get(bytes, bit >>> 3) >>> (bit & 7) & mask;
+      outside |= span - offset;
+      coordinates[at] = value(base + offset, decimal);
+    }
+    return outside >= 0;
   }
 
   private long get(int bit, int width) {

@@ -63,9 +63,23 @@ public class SegmentReader {
         SegmentFormat.checksum(leaf.bytes, 0, length) == node.link(),
         node,
         "has places that fail their checksum");
-    leaf.unpack(node, places);
-    require(areAllowed(leaf.coordinates, places), node, "has a place outside its space");
+    boolean inBox = leaf.unpack(node, places);
+    require(
+        (inBox && allowsAllOfBox(node)) || areAllowed(leaf.coordinates, places),
+        node,
+        "has a place outside its space");
     return leaf;
+  }
+
+  /// The corners of a box that has been read are allowed. So is all between them, except for
+  /// magnitudes just above zero.
+  private static boolean allowsAllOfBox(SegmentNode node) {
+    for (int axis = 0; axis < node.axes(); axis++) {
+      if (!(node.low(axis) * node.high(axis) > 0 && node.low(axis) <= node.high(axis))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean areAllowed(double[] coordinates, int places) {

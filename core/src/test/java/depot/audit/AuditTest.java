@@ -44,6 +44,34 @@ class AuditTest {
     var drops = new Points(space, random.doubles(30_000L * space.axes(), -90, 90).toArray());
     var sites =
         new Points(space, random.doubles(random.nextLong(1, 30) * space.axes(), -90, 90).toArray());
+    assertCountsAsAScan(drops, sites, random);
+  }
+
+  /// With a few drops for each site, all are found among neighbours. The patch has any width, and
+  /// may reach a pole or the date line.
+  @Property(seed = "5", tries = 60)
+  void auditsSparseSegmentsAsAScanDoes(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    Space space = random.nextBoolean() ? Space.GEO : Shapes.anySpace(random);
+    double width = 90 * Math.pow(10, -random.nextDouble(4));
+    double north = random.nextBoolean() ? 90 : random.nextDouble(90);
+    var coordinates = new double[4_300 * space.axes()];
+    for (int at = 0; at < coordinates.length; at++) {
+      double east = 180 + random.nextDouble(-width, width);
+      coordinates[at] =
+          at % space.axes() == 0 ? north - random.nextDouble(width) : Math.IEEEremainder(east, 360);
+    }
+    var both = new Points(space, coordinates);
+    Points sites = both.select(IntStream.range(0, 300).toArray());
+    Points drops = both.select(IntStream.range(300, both.size()).toArray());
+    double radius = Shapes.radius(drops, sites);
+
+    assertCountsAsAScan(drops, sites, random);
+    assertThat(run(AuditRequest.beyond(sites, 0.9999 * radius), drops, random).radius())
+        .isCloseTo(radius, withinPercentage(4e-6));
+  }
+
+  private static void assertCountsAsAScan(Points drops, Points sites, SplittableRandom random) {
     var counts = new long[sites.size()];
     var radii = new double[sites.size()];
     for (int drop = 0; drop < drops.size(); drop++) {
@@ -60,7 +88,7 @@ class AuditTest {
     assertThat(counts).containsOnly(0);
   }
 
-  /// With more sites than drops, these are looked up in a tree and not filtered.
+  /// With more sites than drops, these are found among neighbours and not filtered.
   @Property(seed = "4", tries = 20)
   void findsTheRadiusAmongManySites(@ForAll long seed) {
     var random = new SplittableRandom(seed);

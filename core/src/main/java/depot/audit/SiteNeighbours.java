@@ -1,0 +1,120 @@
+package depot.audit;
+
+import depot.spatial.KdTree;
+import depot.spatial.Vectors;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// Finds the nearest site from a guess, by Orchard's algorithm. A site that is nearer to a point
+/// than the guess is within twice the point's distance of the guess. So each site lists its
+/// neighbours, nearest first, and a search reads a list only that far.
+///
+/// Lists are made when they are first needed, and are shared by all the partitions that a node
+/// audits. Safe to share between threads: a list is immutable, and any list of a site is true.
+final class SiteNeighbours {
+  /// A k-d tree query costs less than trying more neighbours than this.
+  private static final int MAX_NEIGHBOURS = 128;
+
+  /// A new list reaches this much farther than the point that called for it needs.
+  private static final double REACH_MARGIN = 1.3;
+
+  /// Outweighs the rounding of squared chords.
+  private static final double SQUARE_SLACK = 1 + 1e-12;
+
+  /// @param limits for each neighbour, the squared chord from a point to the site below which
+  ///   neither that neighbour nor a later one is nearer. The last is for the sites not listed.
+  private record Neighbours(int[] sites, double[] limits) {}
+
+  /// For a site that has too many neighbours to list.
+  private static final Neighbours CROWDED = new Neighbours(new int[0], new double[1]);
+
+  private final double[] vectors;
+  private final int components;
+  private final KdTree tree;
+  private final @Nullable Neighbours[] bySite;
+
+  SiteNeighbours(Vectors sites) {
+    vectors = sites.values();
+    components = sites.components();
+    tree = new KdTree(sites);
+    bySite = new Neighbours[sites.size()];
+  }
+
+  /// A site is the nearest to every vector that is within less than this squared chord of it.
+  double ownSquare(int site) {
+    Neighbours near = bySite[site];
+    return near == null ? 0 : near.limits()[0];
+  }
+
+  /// Any site within a squared chord of a vector; if there is none, the nearest.
+  int nearEnough(double[] vector, int guess, double enough) {
+    int site = guess;
+    double square = squaredChord(site, vector);
+    while (square > enough) {
+      Neighbours near = bySite[site];
+      if (near == null) {
+        return lookUp(vector, enough);
+      }
+      int[] others = near.sites();
+      double[] limits = near.limits();
+      int start = site;
+      for (int i = 0; site == start; i++) {
+        if (square < limits[i]) {
+          return site;
+        }
+        if (i == others.length) {
+          return lookUp(vector, enough);
+        }
+        double other = squaredChord(others[i], vector);
+        if (other < square) {
+          square = other;
+          site = others[i];
+        }
+      }
+    }
+    return site;
+  }
+
+  /// Asks the tree, and lengthens the list of the site that it finds, for the next such vector.
+  @SuppressWarnings("ReferenceEquality") // There is one such instance.
+  private int lookUp(double[] vector, double enough) {
+    int site = tree.nearest(vector, 0);
+    double square = Math.max(squaredChord(site, vector), enough);
+    Neighbours near = bySite[site];
+    if (near == null || (near != CROWDED && square >= near.limits()[near.sites().length])) {
+      bySite[site] = within(site, 2 * REACH_MARGIN * Math.sqrt(square));
+    }
+    return site;
+  }
+
+  private Neighbours within(int site, double reach) {
+    IntStream.Builder found = IntStream.builder();
+    tree.within(vectors, site * components, reach, MAX_NEIGHBOURS + 1, found);
+    int[] near = found.build().filter(other -> other != site).toArray();
+    if (near.length >= MAX_NEIGHBOURS) {
+      return CROWDED;
+    }
+    // The index takes the place of a limit's last bits, which rounds it down.
+    var keys = new long[near.length];
+    for (int i = 0; i < near.length; i++) {
+      double square =
+          Vectors.squaredChord(
+              vectors, site * components, vectors, near[i] * components, components);
+      keys[i] = (Double.doubleToRawLongBits(square / 4 / SQUARE_SLACK) & -MAX_NEIGHBOURS) | i;
+    }
+    Arrays.sort(keys);
+    var sites = new int[near.length];
+    var limits = new double[near.length + 1];
+    for (int i = 0; i < near.length; i++) {
+      sites[i] = near[(int) keys[i] & (MAX_NEIGHBOURS - 1)];
+      limits[i] = Double.longBitsToDouble(keys[i] & -MAX_NEIGHBOURS);
+    }
+    limits[near.length] = reach * reach / 4 / SQUARE_SLACK;
+    return new Neighbours(sites, limits);
+  }
+
+  private double squaredChord(int site, double[] vector) {
+    return Vectors.squaredChord(vectors, site * components, vector, 0, components);
+  }
+}
