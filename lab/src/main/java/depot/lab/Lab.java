@@ -24,6 +24,7 @@ import depot.lab.fuzz.FuzzCommand;
 import depot.lab.model.RestartModelCommand;
 import depot.lab.plans.FactorCurve;
 import depot.lab.replication.ReplicationBench;
+import depot.lab.simulation.SimulateCommand;
 import depot.lab.solver.RadiusCurve;
 import depot.lab.solver.TerrainBenchmark;
 import depot.lab.solver.TsplibBenchmark;
@@ -66,6 +67,7 @@ import picocli.CommandLine.Command;
       PowerLossCommand.class,
       SabotageCommand.class,
       RestartModelCommand.class,
+      SimulateCommand.class,
       TrafficCommand.class,
       CheckHistoryCommand.class,
       FuzzCommand.class,

@@ -15,6 +15,8 @@ public enum Promise {
   /// A valid request is served, delayed or refused for now, and an invalid one never served. None
   /// meets an internal error, which is how a node reports a broken invariant of its own.
   NEVER_WRONG,
+  /// A node answers or refuses a question by `seconds` plus 10, and a read of plans within 2 s.
+  ON_TIME,
   /// While the status says `healthy`, every group and every plan is on three disks.
   REAL_COPIES,
   /// Within 60 s of the last fault, every group takes writes and every replica has caught up.

@@ -18,6 +18,7 @@ import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +50,18 @@ public final class PlantedMethods {
 
   public static boolean never(Object position, Object other) {
     return false;
+  }
+
+  public static boolean always(Object set, Object other) {
+    return true;
+  }
+
+  public static Optional<?> onlyFirst(Optional<?> first, Object otherwise) {
+    return first;
+  }
+
+  public static Duration anHour(Duration instead) {
+    return Duration.ofHours(1);
   }
 
   public static void skip(Object receiver, long index) {}
