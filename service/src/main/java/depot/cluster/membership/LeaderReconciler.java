@@ -202,7 +202,7 @@ final class LeaderReconciler {
     if (led.replica()
             .changeMembers(
                 target,
-                nodes -> cache.map().majoritySpansMachines(nodes),
+                nodes -> isStillTarget(group) && cache.map().majoritySpansMachines(nodes),
                 Timing.Membership.BACKGROUND_COMMIT)
             .join()
         instanceof RaftReply.Done) {
@@ -212,6 +212,16 @@ final class LeaderReconciler {
       BoundedFanOut.map(
           group.hosts(), node -> cache.exchange(map.requireNode(node).member().endpoint()));
     }
+  }
+
+  /// A move that was called off takes no further step. It would otherwise remove a member that
+  /// should stay, for a newcomer that is about to delete its replica.
+  private boolean isStillTarget(GroupAssignment group) {
+    return cache
+        .map()
+        .assignment(group.group())
+        .filter(now -> now.target().containsAll(group.target()))
+        .isPresent();
   }
 
   /// One at a time, so that each step sees who is silent then. It does not wait for a move.

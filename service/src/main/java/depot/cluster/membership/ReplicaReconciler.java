@@ -133,13 +133,19 @@ final class ReplicaReconciler {
             .flatMap(group -> map.assignment(group).stream())
             .filter(group -> !group.hosts().contains(self))
             .toList();
+    List<Optional<ReplicaStatus>> before = lost.stream().map(this::ownStatus).toList();
     List<Boolean> released =
         BoundedFanOut.map(lost, group -> releasedByLeader(map, group) && confirmed(group));
     for (int i = 0; i < lost.size(); i++) {
       if (released.get(i)) {
-        discard(map, lost.get(i));
+        discard(map, lost.get(i), before.get(i));
       }
     }
+  }
+
+  /// Without the details, which may change while nothing else does.
+  private Optional<ReplicaStatus> ownStatus(GroupAssignment group) {
+    return replicas.get(group.group()).map(replica -> replica.status().withDetail(""));
   }
 
   private boolean confirmed(GroupAssignment group) {
@@ -168,8 +174,12 @@ final class ReplicaReconciler {
         .isPresent();
   }
 
-  private synchronized void discard(CatalogMap map, GroupAssignment group) throws IOException {
-    if (cache.map().assignment(group.group()).filter(it -> it.hosts().contains(self)).isPresent()) {
+  /// A leader may still be carrying out a move that was called off, and may have added this replica
+  /// since it answered. So a replica that has changed since `before` is kept for now.
+  private synchronized void discard(
+      CatalogMap map, GroupAssignment group, Optional<ReplicaStatus> before) throws IOException {
+    if (cache.map().assignment(group.group()).filter(it -> it.hosts().contains(self)).isPresent()
+        || !ownStatus(group).equals(before)) {
       return;
     }
     log.info(

@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,11 +36,18 @@ class ReplicaReconcilerTest {
   private static final int GROUP = GroupAssignment.CATALOG;
 
   /// The move to `n3` was called off, so the map does not list it. It has applied entry 20, in term
-  /// 5. `n0` says that it leads, and that `n3` is no member.
+  /// 5. `n0` says that it leads, and that `n3` is no member. It may add `n3` just after that.
   @ParameterizedTest
-  @CsvSource({"4, 20, false", "5, 19, false", "5, 20, true", "6, 30, true"})
+  @CsvSource({
+    "4, 20, false, false",
+    "5, 19, false, false",
+    "5, 20, false, true",
+    "6, 30, false, true",
+    "5, 20, true, false"
+  })
   void onlyALeaderThatIsAsAdvancedReleasesAReplica(
-      long term, long applied, boolean released, @TempDir Path directory) throws IOException {
+      long term, long applied, boolean addsIt, boolean released, @TempDir Path directory)
+      throws IOException {
     var network = new FakeNetwork(4, 1);
     List<Member> founders = network.members().subList(0, 3);
     List<RaftMember> members = founders.stream().map(LocalReplicas::peer).toList();
@@ -48,15 +57,21 @@ class ReplicaReconcilerTest {
     var config = new ClusterConfig(Space.GEO, 1, 3, 3);
     state.apply(CatalogState.founding(new MapChange.Found("identity", config, founders)));
 
-    Replica leader = replica(state, status(Phase.LEADING, members, term, applied));
+    var ownMembers = new CopyOnWriteArrayList<>(members);
+    Replica leader = replica(state, () -> status(Phase.LEADING, members, term, applied));
     var leadersRpc = network.peersOf("n0");
     var _ =
         new CatalogClient(leadersRpc, cache, Member::endpoint, state, () -> Optional.of(leader));
     leadersRpc.serve(
         NodeReporter.REPLICA_STATUS,
-        (_, _) -> new NodeReporter.OneReplica(Optional.of(leader.status())));
+        (_, _) -> {
+          if (addsIt) {
+            ownMembers.addIfAbsent(LocalReplicas.peer(network.members().getLast()));
+          }
+          return new NodeReporter.OneReplica(Optional.of(leader.status()));
+        });
 
-    Replica own = replica(state, status(Phase.FOLLOWING, members, 5, 20));
+    Replica own = replica(state, () -> status(Phase.FOLLOWING, ownMembers, 5, 20));
     var replicas = new LocalReplicas(fake(Replication.class, (_, _, _) -> own));
     replicas.host(GROUP, members, state);
     var peers = network.peersOf("n3");
@@ -82,14 +97,14 @@ class ReplicaReconcilerTest {
     return new ReplicaStatus(phase, "", Optional.empty(), members, term, applied, List.of());
   }
 
-  private static Replica replica(CatalogState state, ReplicaStatus status) {
+  private static Replica replica(CatalogState state, Supplier<ReplicaStatus> status) {
     return fake(
         Replica.class,
         (_, method, arguments) ->
             method.getName().equals("submit")
                 ? CompletableFuture.completedFuture(
                     new RaftReply.Done(state.apply((byte[]) arguments[0])))
-                : status);
+                : status.get());
   }
 
   private static <T> T fake(Class<T> type, InvocationHandler handler) {
