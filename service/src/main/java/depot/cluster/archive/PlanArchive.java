@@ -119,8 +119,9 @@ public final class PlanArchive {
   }
 
   /// A plan whose certificate has its bound but not its rows.
-  public Plan readWithoutRows(PlanListing listing) throws ArchiveUnavailableException {
-    return front(listing, Timing.CLIENT_READ).plan().published(listing.id(), listing.publishedAt());
+  public Plan readWithoutRows(PlanListing listing, Duration timeout)
+      throws ArchiveUnavailableException {
+    return front(listing, timeout).plan().published(listing.id(), listing.publishedAt());
   }
 
   /// A plan's JSON as it was stored, which is before it had an id.
@@ -129,12 +130,15 @@ public final class PlanArchive {
   }
 
   public Plan read(PlanListing listing) throws ArchiveUnavailableException {
+    return read(listing, Timing.CLIENT_READ);
+  }
+
+  /// @param timeout a large body gets the time for its bytes besides
+  public Plan read(PlanListing listing, Duration timeout) throws ArchiveUnavailableException {
     Duration forBytes =
         Timeouts.slowTransfer(listing.header().bodyBytes()).minus(Timeouts.slowTransfer(0));
     return awaitBody(
-            listing,
-            Timing.CLIENT_READ.plus(forBytes),
-            () -> bodies.fetch(listing, PlanBody.Extent.WHOLE))
+            listing, timeout.plus(forBytes), () -> bodies.fetch(listing, PlanBody.Extent.WHOLE))
         .plan()
         .published(listing.id(), listing.publishedAt());
   }

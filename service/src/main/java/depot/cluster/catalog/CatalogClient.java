@@ -191,7 +191,7 @@ public final class CatalogClient implements Catalog {
                 method,
                 request,
                 Timeouts.within(deadline, Timeouts.CALL),
-                () -> isReplaced(member, startNanos));
+                () -> isReplaced(member, startNanos, deadline));
         Optional<byte[]> verdict = answer.flatMap(Answer::verdict);
         if (verdict.isPresent()) {
           likelyLeader = member;
@@ -215,7 +215,7 @@ public final class CatalogClient implements Catalog {
 
   /// Whether a member is silent, and another has said since some time that it leads. Every node may
   /// be waiting for the same slow leader, so all the calls of one node share a search for another.
-  private boolean isReplaced(String member, long sinceNanos) {
+  private boolean isReplaced(String member, long sinceNanos, Deadline deadline) {
     if (!peers.detector().isSuspected(member)) {
       return false;
     }
@@ -224,7 +224,7 @@ public final class CatalogClient implements Catalog {
     if (now - due >= 0
         && nextSearchNanos.compareAndSet(due, now + Timeouts.PARTITION_RETRY_PAUSE.toNanos())) {
       likeliestFirst().stream()
-          .filter(other -> !other.equals(member) && leads(other))
+          .filter(other -> !other.equals(member) && !deadline.passed() && leads(other, deadline))
           .findFirst()
           .ifPresent(leader -> {
             likelyLeader = leader;
@@ -235,9 +235,13 @@ public final class CatalogClient implements Catalog {
     return known.askedAtNanos - sinceNanos > 0 && !known.member.equals(member);
   }
 
-  private boolean leads(String member) {
+  private boolean leads(String member, Deadline deadline) {
     return peers
-        .tryCall(member, READ_CLOCK, new RpcMethod.Empty(), Timeouts.LEADER_HINT)
+        .tryCall(
+            member,
+            READ_CLOCK,
+            new RpcMethod.Empty(),
+            Timeouts.within(deadline, Timeouts.LEADER_HINT))
         .flatMap(Answer::verdict)
         .isPresent();
   }

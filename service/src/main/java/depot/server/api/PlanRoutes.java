@@ -5,6 +5,7 @@ import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanChainReply;
 import depot.cluster.archive.PlanHeader;
 import depot.cluster.archive.PlanListing;
+import depot.cluster.rpc.Timeouts;
 import depot.formats.CertificateCsv;
 import depot.formats.DropCsv;
 import depot.formats.PlanJson;
@@ -14,6 +15,7 @@ import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.Siting;
 import depot.runtime.Timing;
+import depot.search.Deadline;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
@@ -38,8 +40,13 @@ public final class PlanRoutes {
   /// The same for a certificate, as a multiple of its size in the archive.
   private static final long CERTIFICATE_HEAP_MULTIPLE = 8;
 
+  private interface Lookup {
+    PlanListing find(HttpCall call) throws ArchiveUnavailableException;
+  }
+
   private interface FileOfPlan {
-    HttpReply of(PlanListing plan) throws Exception;
+    /// @param timeout for reading the plan's body
+    HttpReply of(PlanListing plan, Duration timeout) throws Exception;
   }
 
   private final PlanArchive archive;
@@ -52,33 +59,39 @@ public final class PlanRoutes {
   public void addTo(Router router) {
     router
         .get("/v1/plans", orUnavailable(this::list))
-        .get("/v1/plans/latest", orUnavailable(call -> show(latest(call))))
-        .get("/v1/plans/{id}", orUnavailable(call -> show(find(call))))
+        .get("/v1/plans/latest", read(this::latest, this::show))
+        .get("/v1/plans/{id}", read(this::find, this::show))
         .delete("/v1/plans/{id}", orUnavailable(this::delete))
         .get(
             "/v1/plans/{id}/certificate.csv",
-            file("certificate.csv", plan -> certificate(plan, CertificateCsv::write)))
+            file("certificate.csv", certificate(CertificateCsv::write)))
         .get(
             "/v1/plans/{id}/discs.csv",
-            file("discs.csv", plan -> certificate(plan, it -> CertificateCsv.write(it.discs()))))
+            file("discs.csv", certificate(it -> CertificateCsv.write(it.discs()))))
         .get("/v1/plans/{id}/candidate-sites.csv", file("candidate-sites.csv", this::candidates))
-        .get("/v1/plans/{id}/sites.csv", file("sites.csv", plan -> render(plan, PlanRoutes::sites)))
-        .get(
-            "/v1/plans/{id}/sites.geojson",
-            file("sites.geojson", plan -> render(plan, PlanRoutes::geoJson)));
+        .get("/v1/plans/{id}/sites.csv", file("sites.csv", render(PlanRoutes::sites)))
+        .get("/v1/plans/{id}/sites.geojson", file("sites.geojson", render(PlanRoutes::geoJson)));
   }
 
   /// A file of the plan with an id, or of the latest. The latest changes between calls, so the
   /// reply says which plan it is from.
   private Router.Route file(String name, FileOfPlan file) {
+    FileOfPlan located =
+        (plan, timeout) ->
+            file.of(plan, timeout)
+                .withHeader("Content-Location", pathOf(plan.id()) + "/" + name)
+                .withHeader("Cache-Control", "no-store");
+    return call ->
+        (call.path("id").equals("latest") ? read(this::latest, located) : read(this::find, file))
+            .answer(call);
+  }
+
+  /// The catalog and the plan's holders share one read's time.
+  private static Router.Route read(Lookup lookup, FileOfPlan file) {
     return orUnavailable(call -> {
-      if (!call.path("id").equals("latest")) {
-        return file.of(find(call));
-      }
-      PlanListing latest = latest(call);
-      return file.of(latest)
-          .withHeader("Content-Location", pathOf(latest.id()) + "/" + name)
-          .withHeader("Cache-Control", "no-store");
+      Deadline deadline = Timeouts.after(Timing.CLIENT_READ);
+      PlanListing plan = lookup.find(call);
+      return file.of(plan, deadline.timeLeft());
     });
   }
 
@@ -146,18 +159,20 @@ public final class PlanRoutes {
     return HttpReply.json(200, page).withHeader("Cache-Control", "no-store");
   }
 
-  private HttpReply certificate(PlanListing listing, Function<Certificate, byte[]> csv)
-      throws Exception {
-    return memoryLimit.withReservation(
-        CERTIFICATE_HEAP_MULTIPLE * listing.header().bodyBytes(),
-        () -> HttpReply.of(200, "text/csv", csv.apply(archive.read(listing).certificate())));
+  private FileOfPlan certificate(Function<Certificate, byte[]> csv) {
+    return (listing, timeout) ->
+        memoryLimit.withReservation(
+            CERTIFICATE_HEAP_MULTIPLE * listing.header().bodyBytes(),
+            () ->
+                HttpReply.of(
+                    200, "text/csv", csv.apply(archive.read(listing, timeout).certificate())));
   }
 
-  private HttpReply candidates(PlanListing listing) throws Exception {
+  private HttpReply candidates(PlanListing listing, Duration timeout) throws Exception {
     return memoryLimit.withReservation(
         CERTIFICATE_HEAP_MULTIPLE * listing.header().bodyBytes(),
         () -> {
-          if (archive.read(listing).question().siting() instanceof Siting.Among among) {
+          if (archive.read(listing, timeout).question().siting() instanceof Siting.Among among) {
             return HttpReply.of(200, "text/csv", DropCsv.write(among.candidates()));
           }
           throw new ProblemException(404, "plan %s had no candidate sites".formatted(listing.id()));
@@ -165,10 +180,11 @@ public final class PlanRoutes {
   }
 
   /// Builds a reply from a plan's sites, within the memory limit.
-  private HttpReply render(PlanListing listing, Function<Plan, HttpReply> form) throws Exception {
-    return memoryLimit.withReservation(
-        PLAN_HEAP_MULTIPLE * listing.header().frontBytes(),
-        () -> form.apply(archive.readWithoutRows(listing)));
+  private FileOfPlan render(Function<Plan, HttpReply> form) {
+    return (listing, timeout) ->
+        memoryLimit.withReservation(
+            PLAN_HEAP_MULTIPLE * listing.header().frontBytes(),
+            () -> form.apply(archive.readWithoutRows(listing, timeout)));
   }
 
   private static HttpReply sites(Plan plan) {
@@ -182,10 +198,9 @@ public final class PlanRoutes {
     return HttpReply.of(200, "application/geo+json", SiteFormats.geoJson(plan));
   }
 
-  private HttpReply show(PlanListing listing) throws Exception {
+  private HttpReply show(PlanListing listing, Duration timeout) throws Exception {
     return memoryLimit.withReservation(
-        PLAN_HEAP_MULTIPLE * listing.header().frontBytes(),
-        () -> json(200, listing, Timing.CLIENT_READ));
+        PLAN_HEAP_MULTIPLE * listing.header().frontBytes(), () -> json(200, listing, timeout));
   }
 
   /// A cache could show a client an older plan after a newer one, so none may keep the reply.

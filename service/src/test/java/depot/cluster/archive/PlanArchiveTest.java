@@ -14,6 +14,7 @@ import depot.cluster.catalog.Member;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.planner.PlanPublisher;
+import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -75,7 +76,8 @@ class PlanArchiveTest {
     PlanListing listing = archives.get(4).latest("nightly").first().orElseThrow();
 
     assertThat(archives.get(4).read(listing)).usingRecursiveComparison().isEqualTo(plan);
-    assertThat(archives.get(4).readWithoutRows(listing).lowerBound()).isEqualTo(2);
+    assertThat(archives.get(4).readWithoutRows(listing, Timing.CLIENT_READ).lowerBound())
+        .isEqualTo(2);
     assertThat(archives.get(1).earlier(plan.question()).map(Plan::id)).hasValue(1L);
   }
 
