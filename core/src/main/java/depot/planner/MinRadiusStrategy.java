@@ -24,6 +24,7 @@ import depot.search.schedule.Scheduler;
 import depot.search.workingset.NetSizes;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Finds the smallest radius for k sites. Its draft outlives any one cut, so that a lost partition
@@ -67,6 +68,9 @@ final class MinRadiusStrategy implements PlanStrategy {
   /// A slower pin waited for an election or for cold code, which the next will not.
   private static final double TYPICAL_PIN_SECONDS = 0.1;
 
+  /// With less time, a planner that takes over could not fetch its nets and improve on its draft.
+  private static final double MIN_SECONDS_TO_RESUME_SEARCH = 1.1;
+
   private static final double PUBLISHED_ROWS_PER_SECOND = 2e6;
   private static final double CERTIFICATE_SHARE = 0.01;
   private static final double MAX_CERTIFICATE_SECONDS = 0.5;
@@ -84,7 +88,11 @@ final class MinRadiusStrategy implements PlanStrategy {
   private final @Nullable Plan earlier;
   private final SiteExchange exchange;
   private final MoveLimit limit;
+  private final DraftHandover handover;
   private @Nullable DraftPlan draft;
+
+  /// A lost planner's draft, until a search has tried to take it up.
+  private @Nullable SearchDraft inherited;
 
   /// The search did without this many sites. After it, they are the last of the draft's.
   private int spareSites;
@@ -107,7 +115,8 @@ final class MinRadiusStrategy implements PlanStrategy {
       Deadline deadline,
       StepTimer timer,
       Consumer<PlanProgress> progress,
-      Planner planner) {
+      Planner planner,
+      DraftHandover handover) {
     this.question = question;
     this.problem = problem;
     this.deadline = deadline;
@@ -126,42 +135,90 @@ final class MinRadiusStrategy implements PlanStrategy {
             ? earlier.newSites()
             : requireNonNullElse(question.from(), Points.of(problem.space()));
     this.limit = new MoveLimit(origin, question.maxMoved(), exchange);
-    this.draft =
-        earlier == null
-            ? null
-            : new DraftPlan(
-                problem, earlier.newSites(), earlier.certificate(), earlier.coverage(), true);
+    this.handover = handover;
+    this.inherited = handover.inherited().orElse(null);
+    if (inherited != null) {
+      this.draft =
+          new DraftPlan(
+              problem,
+              inherited.sites(),
+              inherited.certificate(),
+              inherited.cut(),
+              !origin.isEmpty());
+    } else if (earlier != null) {
+      this.draft =
+          new DraftPlan(
+              problem, earlier.newSites(), earlier.certificate(), earlier.coverage(), true);
+    }
   }
 
   /// Summarises, solves and audits on an early cut, for as long as the question allows.
   @Override
   public void search(Cut cut, double pinSeconds) {
+    if (resumedInheritedSearch(cut, pinSeconds)) {
+      return;
+    }
     DraftPlan start = draftOn(cut);
     if (deadline.passed()) {
       return;
     }
     boolean brief = start.searched() && deadline.secondsLeft() < MIN_SECONDS_TO_UPDATE_NETS;
     NetFetcher nets = brief ? NetFetcher.updatingCoarseLevels(cut, cache, maxCells) : nets(cut);
-    start = withRoomForNewPlaces(start, cut, nets);
+    searchFrom(withRoomForNewPlaces(start, cut, nets), cut, nets, pinSeconds);
+  }
+
+  /// Goes on where a lost planner stopped, and on its cut, so that the drops which have arrived
+  /// since are absorbed at the end as usual. If batches were lost meanwhile, or other partitions
+  /// are missing, its draft is only a start that [#draftOn] checks like any other.
+  private boolean resumedInheritedSearch(Cut newest, double pinSeconds) {
+    SearchDraft taken = inherited;
+    inherited = null;
+    if (taken == null
+        || !taken.cut().partitions().equals(newest.coverage().partitions())
+        || !newest.descendsFrom(taken.cut())) {
+      return false;
+    }
+    timer.charge("take over");
+    Cut cut = newest.at(taken.cut());
+    DraftPlan start = draftOn(cut);
+    spareSites = taken.spareSites().size();
+    if (deadline.secondsLeft() >= MIN_SECONDS_TO_RESUME_SEARCH) {
+      searchFrom(start, cut, nets(cut), pinSeconds);
+    } else {
+      endSearch(start, taken.radius(), taken.spareSites(), cut);
+    }
+    return true;
+  }
+
+  private void searchFrom(DraftPlan start, Cut cut, NetFetcher nets, double pinSeconds) {
     // A trial of the final audit tells how much time to leave for it.
     AuditResult tally = cut.tally(start.allSites());
     double reserve = timer.charge("audit") + secondsToPinAndPublish(pinSeconds, start);
+    Points farthest = tally.drops(problem.space());
+    Points filled = exchange.extended(start.sites(), farthest, spareSites, 0);
+    Points spare = filled.select(IntStream.range(start.sites().size(), filled.size()).toArray());
     var searches =
         searches(start, tally.radius(), cut, nets, new HoleFetcher(cut, cache, heapBytes));
+    searches.reportDraftsTo((best, radius) ->
+        handover.offer(
+            new SearchDraft(cut.coverage(), best.sites(), radius, spare, best.certificate())));
     try {
       searches.run(problem.k() - spareSites, scheduler(deadline.secondsLeft() - reserve));
     } finally {
-      DraftPlan best = searches.best();
-      Points farthest = tally.drops(problem.space());
-      draft = best.withSites(exchange.extended(best.sites(), farthest, spareSites, 0));
-      displacedSites = 0;
+      endSearch(searches.best(), searches.radius(), farthest, cut);
       forAnyCentre = searches.forAnyCentre();
-      searchedCoverage = cut.coverage();
-      searchedRadius = searches.radius();
       timer.charge("search");
       searches.siteMethod().ifPresent(timer::name);
       searches.boundMethod().ifPresent(method -> timer.name(method.stepName()));
     }
+  }
+
+  /// @param places where the spare sites may stand
+  private void endSearch(DraftPlan best, double radius, Points places, Cut cut) {
+    draft = best.withSites(exchange.extended(best.sites(), places, spareSites, 0));
+    displacedSites = 0;
+    searchedCoverage = cut.coverage();
+    searchedRadius = radius;
   }
 
   /// Gives sites to the places that are new since an earlier plan, and sets spare sites aside.

@@ -57,17 +57,19 @@ final class PlanExecution {
       Question question,
       Deadline deadline,
       @Nullable Plan earlier,
-      Consumer<PlanProgress> progress) {
+      Consumer<PlanProgress> progress,
+      DraftHandover handover) {
     this.planner = planner;
     this.question = question;
     this.earlier = earlier;
     this.limit = RefusalDeadline.of(deadline, question.seconds());
     this.pinner = new CutPinner(planner.drops(), question.allowPartial(), limit);
     this.timer = new StepTimer(planner.drops(), deadline);
-    this.strategy = strategy(deadline, progress);
+    this.strategy = strategy(deadline, progress, handover);
   }
 
-  private PlanStrategy strategy(Deadline deadline, Consumer<PlanProgress> progress) {
+  private PlanStrategy strategy(
+      Deadline deadline, Consumer<PlanProgress> progress, DraftHandover handover) {
     Space space = planner.drops().space();
     Points fixed = question.fixedIn(space);
     return switch (question.kind()) {
@@ -76,7 +78,8 @@ final class PlanExecution {
           yield new OneRoundStrategy(question);
         }
         Problem problem = Problem.of(question, space, question.k());
-        yield new MinRadiusStrategy(question, problem, earlier, deadline, timer, progress, planner);
+        yield new MinRadiusStrategy(
+            question, problem, earlier, deadline, timer, progress, planner, handover);
       }
       case FEWEST -> new MinSitesStrategy(question, deadline, planner, timer, progress);
       case SCORE ->

@@ -47,6 +47,16 @@ public record Planner(
       Deadline deadline,
       @Nullable Plan earlier,
       Consumer<PlanProgress> progress) {
+    return answer(question, deadline, earlier, progress, DraftHandover.NONE);
+  }
+
+  /// The same, for a planner that may replace another, or be replaced.
+  public PlanOutcome answer(
+      Question question,
+      Deadline deadline,
+      @Nullable Plan earlier,
+      Consumer<PlanProgress> progress,
+      DraftHandover handover) {
     question.requireCompatible(drops.space(), drops.partitions());
     boolean warm =
         earlier != null
@@ -58,7 +68,7 @@ public record Planner(
           "moves are limited, but no earlier plan for the same question was found; give the sites to start from");
     }
     return new PlanExecution(
-            within(question.scope()), question, deadline, warm ? earlier : null, progress)
+            within(question.scope()), question, deadline, warm ? earlier : null, progress, handover)
         .run();
   }
 

@@ -19,6 +19,7 @@ import depot.solver.RadiusSearch;
 import depot.spatial.Rounding;
 import depot.spatial.Slack;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ final class Searches {
   private final Deadline clock;
   private final Consumer<PlanProgress> progress;
   private @Nullable MoveLimit limit;
+  private BiConsumer<DraftPlan, Double> observer = (_, _) -> {};
   private Certificate boundStart;
   private Certificate forAnyCentre;
   private volatile DraftPlan best;
@@ -109,6 +111,11 @@ final class Searches {
   /// Only solutions within this limit will count.
   void keepWithin(MoveLimit moves) {
     limit = moves;
+  }
+
+  /// The observer will get each better draft, and its radius.
+  void reportDraftsTo(BiConsumer<DraftPlan, Double> drafts) {
+    observer = drafts;
   }
 
   /// The search for a bound will start from this certificate. The draft's is kept until it is
@@ -224,6 +231,7 @@ final class Searches {
   }
 
   private void report() {
+    observer.accept(best, radius);
     progress.accept(
         new PlanProgress(
             clock.secondsElapsed(), Rounding.radiusUp(radius), best.certificate().lowerBound()));

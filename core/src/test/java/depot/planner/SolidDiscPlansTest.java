@@ -25,6 +25,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
@@ -32,6 +33,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -189,19 +191,77 @@ class SolidDiscPlansTest {
     withDiscs(plan(QUESTION.withScope(new Scope(List.of(0), List.of(), List.of())), whole));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "1.2"})
+  void aSuccessorPublishesTheLastDraftWithItsDiscsOrABetterOne(double secondsLeft) {
+    SearchDraft draft = lastDraft();
+    // The draft's radius does not hold for this drop, and its bound does.
+    batches.set(1, List.of(PATCH, Points.of(PLANE, 1.01, 1.01)));
+
+    Plan plan = withDiscs(takenOver(QUESTION, draft, secondsLeft));
+
+    assertThat(plan.coverage().versionOf(1)).isEqualTo(2);
+    assertThat(plan.lowerBound()).isGreaterThanOrEqualTo(draft.certificate().lowerBound());
+    assertThat(plan.radius()).isLessThan(1.1 * draft.radius());
+    assertThat(plan.steps()).extracting(Plan.Step::name).contains("take over");
+  }
+
+  @Test
+  void aSuccessorWithdrawsTheDiscsOfBatchesThatWereLostAndReplaced() {
+    SearchDraft draft = lastDraft();
+    batches.set(1, List.of(where(square(PATCH.size() * 2, 3), drop -> !isInPatch(drop))));
+
+    assertThat(takenOver(QUESTION, draft, 0).certificate().discs().count()).isZero();
+  }
+
+  @Test
+  void aSuccessorWithdrawsTheDiscsIfAPartitionIsMissing() {
+    SearchDraft draft = lastDraft();
+    unreachable.add(1);
+
+    Plan partial = takenOver(QUESTION.withAllowPartial(true), draft, 0);
+
+    assertThat(partial.missing()).containsExactly(1);
+    assertThat(partial.certificate().discs().count()).isZero();
+  }
+
+  private record Handover(Optional<SearchDraft> inherited, List<SearchDraft> offered)
+      implements DraftHandover {
+    @Override
+    public void offer(SearchDraft draft) {
+      offered.add(draft);
+    }
+  }
+
+  private SearchDraft lastDraft() {
+    var handover = new Handover(Optional.empty(), new ArrayList<>());
+    Plan plan = withDiscs(plan(QUESTION, null, QUESTION.seconds(), handover));
+    assertThat(handover.offered().getLast().certificate()).isSameAs(plan.certificate());
+    return handover.offered().getLast();
+  }
+
+  private Plan takenOver(Question question, SearchDraft draft, double secondsLeft) {
+    return plan(question, null, secondsLeft, new Handover(Optional.of(draft), new ArrayList<>()));
+  }
+
   private static Plan withDiscs(Plan plan) {
     assertThat(plan.certificate().discs().count()).isPositive();
     return plan;
   }
 
   private Plan plan(Question question, @Nullable Plan earlier) {
+    return plan(question, earlier, question.seconds(), DraftHandover.NONE);
+  }
+
+  private Plan plan(
+      Question question, @Nullable Plan earlier, double seconds, DraftHandover handover) {
     var clock = new WorkClock();
     var planner =
         new Planner(
             new Cluster(clock), PlanPublisher.ALONE, cache, 1L << 30, InstantSource.system(), 1);
     Plan plan =
         Plans.issued(
-            planner.answer(question, Deadline.after(question.seconds(), clock), earlier, _ -> {}));
+            planner.answer(question, Deadline.after(seconds, clock), earlier, _ -> {}, handover));
     var verifier = new Verifier(plan);
     for (int partition : plan.coverage().partitions()) {
       batches.get(partition).forEach(batch -> verifier.accept(partition, batch));
@@ -226,26 +286,38 @@ class SolidDiscPlansTest {
   /// The batches as they are when a plan begins. A pin waits for unreachable partitions in vain.
   private final class Cluster implements DropSource {
     private final WorkClock clock;
+    private final List<List<Layer>> layers;
     private final DropSource local;
     private int pins;
 
     Cluster(WorkClock clock) {
       this.clock = clock;
-      List<PartitionSnapshot> partitions =
-          IntStream.range(0, batches.size()).mapToObj(this::snapshot).toList();
-      local =
-          new LocalDropSource(
-              batches.getFirst().getFirst().space(), partitions, ForkJoinPool.commonPool());
+      layers = batches.stream().map(Cluster::layersOf).toList();
+      local = at(partition -> batches.get(partition).size());
     }
 
-    private PartitionSnapshot snapshot(int partition) {
-      List<Points> own = batches.get(partition);
-      List<Layer> layers =
-          IntStream.range(0, own.size())
-              .mapToObj(n -> new Layer(Segment.of(own.get(n)), n + 1))
+    private static List<Layer> layersOf(List<Points> own) {
+      return IntStream.range(0, own.size())
+          .mapToObj(n -> new Layer(Segment.of(own.get(n)), n + 1))
+          .toList();
+    }
+
+    private DropSource at(IntToLongFunction versions) {
+      List<PartitionSnapshot> partitions =
+          IntStream.range(0, layers.size())
+              .mapToObj(partition -> snapshot(partition, (int) versions.applyAsLong(partition)))
               .toList();
+      return new LocalDropSource(
+          batches.getFirst().getFirst().space(), partitions, ForkJoinPool.commonPool());
+    }
+
+    private PartitionSnapshot snapshot(int partition, int upTo) {
+      List<Points> own = batches.get(partition);
       return new PartitionSnapshot(
-          partition, own.size(), layers, version -> own.subList(0, (int) version).hashCode());
+          partition,
+          upTo,
+          layers.get(partition).subList(0, upTo),
+          version -> own.subList(0, (int) version).hashCode());
     }
 
     @Override
@@ -273,7 +345,7 @@ class SolidDiscPlansTest {
       if (query instanceof OccupancyQuery occupancy) {
         bitmapQueries.add(occupancy);
       }
-      return local.ask(cut, query, deadline);
+      return at(cut::versionOf).ask(cut, query, deadline);
     }
 
     @Override

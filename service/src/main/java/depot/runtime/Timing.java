@@ -227,6 +227,9 @@ public final class Timing {
     /// idle connection is kept.
     public static final Duration TREE_KEEP_ALIVE_DELAY = Duration.ofSeconds(10);
 
+    /// A planner's standby gets a better draft at most this long after it was found.
+    public static final Duration DRAFT_PERIOD = Duration.ofMillis(50);
+
     /// A scheduled plan is requested at most this long after it is due.
     public static final Duration SCHEDULE_CHECK_DELAY = Duration.ofSeconds(1);
   }

@@ -73,8 +73,8 @@ final class PlanningServices implements AutoCloseable {
     requests = new PlanRequests(topology, peers, archive, System::nanoTime, InstantSource.system());
     if (topology.self().has(NodeRole.PLANNER)) {
       var capacity = new PlannerCapacity(runtime.availableProcessors(), runtime.maxMemory());
-      jobServer = new PlanJobServer(topology.self().id(), capacity, jobRunner, System::nanoTime);
-      jobServer.serve(peers);
+      jobServer = new PlanJobServer(topology, peers, capacity, jobRunner, System::nanoTime);
+      jobServer.serve();
     }
     treeKeepAlive =
         PeriodicTask.withFixedDelay(

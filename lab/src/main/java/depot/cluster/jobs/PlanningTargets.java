@@ -5,19 +5,25 @@ import depot.cluster.archive.PlanHeader;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.archive.Requester;
 import depot.cluster.rpc.MessageCodec;
+import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.lab.fuzz.FuzzSeeds;
 import depot.lab.fuzz.FuzzTarget;
 import depot.lab.fuzz.NullnessCheck;
+import depot.plan.Certificate;
+import depot.plan.Coverage;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
+import depot.plan.SolidDiscs;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /// Fuzzing of what a node and a planner tell each other about a request.
 public final class PlanningTargets {
   private static final List<MessageCodec<?>> CODECS =
-      List.of(PlanJobServer.POLL.request(), PlanJobServer.POLL.reply());
+      List.of(PlanJobServer.POLL.request(), PlanJobServer.POLL.reply(), DraftUpdate.CODEC);
 
   private PlanningTargets() {}
 
@@ -41,7 +47,6 @@ public final class PlanningTargets {
             "a",
             PlanJob.of(Question.of(2, 1), Requester.USER),
             0.5,
-            0.25,
             PlanJobServer.Action.START,
             "f",
             false);
@@ -59,7 +64,23 @@ public final class PlanningTargets {
                 PlanJobServer.POLL.reply().encode(PlanJobServer.PollReply.of(state, false)))
             .map(reply -> FuzzSeeds.choosing(1, reply));
     return Stream.concat(
-            Stream.of(FuzzSeeds.choosing(0, PlanJobServer.POLL.request().encode(poll))), replies)
+            Stream.of(
+                FuzzSeeds.choosing(0, PlanJobServer.POLL.request().encode(poll)),
+                FuzzSeeds.choosing(2, DraftUpdate.CODEC.encode(update()))),
+            replies)
         .toList();
+  }
+
+  private static DraftUpdate update() {
+    var points = new Points(Space.EUCLIDEAN_2, new double[] {1, 2, 3, 4});
+    var discs = new SolidDiscs(points, new double[] {2, 2}, new double[2], new long[] {5, 6});
+    var certificate =
+        new Certificate(points, new long[] {1, 2}, 1, discs, Certificate.Centres.ANYWHERE);
+    return new DraftUpdate(
+        new Standby.Key("a", "d"),
+        "p",
+        1.5,
+        Optional.of(new DraftUpdate.Sites(points, 2, points)),
+        Optional.of(new DraftUpdate.Proof(Coverage.of(new Coverage.Entry(0, 1, 2)), certificate)));
   }
 }

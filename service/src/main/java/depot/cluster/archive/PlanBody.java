@@ -14,15 +14,13 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /// A plan as the archive stores and sends it, before it has an id.
 ///
 /// ```
 /// front: format u8 | length of the JSON i32 | the plan's JSON
 /// back:  how many coordinates of candidate sites i32 | those f64...
-///        | for as many discs as the JSON says: their coordinates, sizes and holes f64..., weights i64...
-///        | the certificate's coordinates f64... | its weights i64...
+///        | the certificate, as CertificateCodec writes it
 /// ```
 ///
 /// The back can be a hundred times the front, and most readers want only the front. So each has its
@@ -35,7 +33,6 @@ record PlanBody(byte[] bytes) {
 
   private static final byte FORMAT = 2;
   private static final int DIGEST_BYTES = 16;
-  private static final int WORDS_PER_DISC = 5;
   private static final Pattern KEY = Pattern.compile("[0-9a-f]{64}");
 
   /// How much of a body is wanted.
@@ -48,27 +45,18 @@ record PlanBody(byte[] bytes) {
 
   static PlanBody of(Plan plan) {
     byte[] json = PlanJson.write(plan);
-    double[] coordinates = plan.certificate().rows().coordinates();
-    long[] weights = plan.certificate().weights();
     double[] candidates =
         plan.question().siting() instanceof Siting.Among among
             ? among.candidates().coordinates()
             : new double[0];
-    SolidDiscs discs = plan.certificate().discs();
-    if (discs.kernelTables() != null) {
-      throw new IllegalArgumentException("the archive stores only discs with the proved kernels");
-    }
-    int words =
-        candidates.length + WORDS_PER_DISC * discs.count() + coordinates.length + weights.length;
-    var bytes =
-        ByteBuffer.allocate(PREFIX_BYTES + json.length + Integer.BYTES + Long.BYTES * words);
+    int backBytes =
+        Integer.BYTES
+            + Double.BYTES * candidates.length
+            + CertificateCodec.sizeBytes(plan.certificate());
+    var bytes = ByteBuffer.allocate(PREFIX_BYTES + json.length + backBytes);
     bytes.put(FORMAT).putInt(json.length).put(json).putInt(candidates.length);
-    Stream.of(candidates, discs.centres().coordinates(), discs.sizes(), discs.holes())
-        .flatMapToDouble(Arrays::stream)
-        .forEachOrdered(bytes::putDouble);
-    Arrays.stream(discs.weights()).forEachOrdered(bytes::putLong);
-    Arrays.stream(coordinates).forEachOrdered(bytes::putDouble);
-    Arrays.stream(weights).forEachOrdered(bytes::putLong);
+    Arrays.stream(candidates).forEachOrdered(bytes::putDouble);
+    CertificateCodec.write(plan.certificate(), bytes);
     return new PlanBody(bytes.array());
   }
 
@@ -137,48 +125,17 @@ record PlanBody(byte[] bytes) {
 
   private Certificate certificate(CertificateHeader header) {
     var back = ByteBuffer.wrap(bytes).position(frontLength());
-    int discCount = 0;
-    if (back.hasRemaining()) {
-      int candidateBytes = Double.BYTES * candidateCoordinates(back);
-      back.position(back.position() + candidateBytes);
-      discCount = header.discs();
+    if (!back.hasRemaining()) {
+      Space space = header.space();
+      return new Certificate(
+          Points.of(space),
+          new long[0],
+          header.lowerBound(),
+          SolidDiscs.none(space),
+          header.centres());
     }
-    Space space = header.space();
-    if (discCount > back.remaining() / Long.BYTES / (space.axes() + 3)) {
-      throw new IllegalArgumentException(
-          "%s discs in %s bytes".formatted(discCount, back.remaining()));
-    }
-    var discs =
-        new SolidDiscs(
-            points(back, space, discCount),
-            doubles(back, discCount),
-            doubles(back, discCount),
-            longs(back, discCount));
-    int rows = back.remaining() / Long.BYTES / (space.axes() + 1);
-    return new Certificate(
-        points(back, space, rows), longs(back, rows), header.lowerBound(), discs, header.centres());
-  }
-
-  private static Points points(ByteBuffer in, Space space, int count) {
-    var points = new Points(space, doubles(in, count * space.axes()));
-    points
-        .firstError()
-        .ifPresent(objection -> {
-          throw new IllegalArgumentException("in the certificate, " + objection);
-        });
-    return points;
-  }
-
-  private static double[] doubles(ByteBuffer in, int count) {
-    var values = new double[count];
-    Arrays.setAll(values, _ -> in.getDouble());
-    return values;
-  }
-
-  private static long[] longs(ByteBuffer in, int count) {
-    var values = new long[count];
-    Arrays.setAll(values, _ -> in.getLong());
-    return values;
+    int candidateBytes = Double.BYTES * candidateCoordinates(back);
+    return CertificateCodec.read(header, back.position(back.position() + candidateBytes));
   }
 
   int frontLength() {

@@ -22,19 +22,12 @@ import org.slf4j.LoggerFactory;
 final class PlanJobClient {
   private static final Logger log = LoggerFactory.getLogger(PlanJobClient.class);
 
-  /// A successor gets back this much of the time that was lost. It must usually wait for an
-  /// election first, and the plan should still be less than five seconds late.
-  private static final double TAKEOVER_CREDIT_SECONDS = 3.5;
-
   private final String id = UUID.randomUUID().toString();
   private final PlannerClient planners;
   private final String request;
   private final PlanJob question;
   private final Deadline deadline;
   private final @Nullable BooleanSupplier clientDisconnected;
-
-  /// How much longer a successor may search. It does not move the refusal.
-  private double creditedSeconds;
 
   private boolean joined;
 
@@ -89,13 +82,12 @@ final class PlanJobClient {
             .filter(planner -> !planners.peers().detector().isSuspected(planner))
             .flatMap(planner -> poll(planner, PlanJobServer.Action.START_IF_IDLE, question))
             .filter(answer -> !(answer instanceof RequestState.Busy));
-    return state.isPresent() ? state.get() : place();
+    return state.isPresent() ? state.get() : place(planners.select());
   }
 
-  /// Gives the request to a planner: the first that is idle, so that one of them stays warm, or
-  /// failing that any with room.
-  private RequestState place() throws InterruptedException {
-    ReplicaSelector selector = planners.select();
+  /// Gives the request to a planner: the first that holds its draft or is idle, so that one of them
+  /// stays warm, or failing that any with room.
+  private RequestState place(ReplicaSelector selector) throws InterruptedException {
     Deadline limit =
         RefusalDeadline.of(deadline, question.seconds()).deadline().orWhen(this::isAbandoned);
     if (isAbandoned()) {
@@ -129,7 +121,6 @@ final class PlanJobClient {
   /// leaves, that is [RequestState.Withdrawn], though the request goes on for any other client that
   /// waits.
   RequestState follow(RequestState first, JobStatus status) throws InterruptedException {
-    creditedSeconds = TAKEOVER_CREDIT_SECONDS;
     RequestState state = first;
     while (state instanceof RequestState.Working working) {
       if (isAbandoned()) {
@@ -146,7 +137,8 @@ final class PlanJobClient {
             working.planner(),
             request);
       }
-      state = polled.isPresent() ? polled.get() : place();
+      state =
+          polled.isPresent() ? polled.get() : place(planners.selectSuccessorOf(working.planner()));
       if (state instanceof RequestState.Working && replyLimit().passed()) {
         return overdue(state);
       }
@@ -189,14 +181,7 @@ final class PlanJobClient {
   }
 
   private PlanJobServer.Poll message(PlanJobServer.Action action, PlanJob job) {
-    double elapsed = deadline.secondsElapsed();
     return new PlanJobServer.Poll(
-        request,
-        job,
-        elapsed,
-        Math.min(creditedSeconds, elapsed),
-        action,
-        id,
-        clientDisconnected == null);
+        request, job, deadline.secondsElapsed(), action, id, clientDisconnected == null);
   }
 }

@@ -10,6 +10,7 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
+import depot.planner.DraftHandover;
 import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
 import depot.planner.Planner;
@@ -69,7 +70,8 @@ public final class PlanJobRunner implements PlanJobServer.Work {
       Question question,
       Deadline deadline,
       long heapBytes,
-      Consumer<PlanProgress> progress) {
+      Consumer<PlanProgress> progress,
+      DraftHandover handover) {
     Plan earlier = question.startsWarm() ? archive.earlier(question).orElse(null) : null;
     ArchivePublisher publication =
         archive.publisherFor(
@@ -81,7 +83,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     var planner =
         new Planner(
             tree.drops(priority), publication, nets, heapBytes, calendar, request.hashCode());
-    PlanOutcome outcome = planner.answer(question, deadline, earlier, progress);
+    PlanOutcome outcome = planner.answer(question, deadline, earlier, progress, handover);
     if (outcome instanceof PlanOutcome.Issued(Plan plan)) {
       log.info("Published plan {} for {}, with factor {}", plan.id(), question, plan.factor());
     } else if (deadline.cancelled().getAsBoolean()) {

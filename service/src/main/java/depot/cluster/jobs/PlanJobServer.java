@@ -3,6 +3,7 @@ package depot.cluster.jobs;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.archive.Requester;
+import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
@@ -12,6 +13,7 @@ import depot.cut.RefusalDeadline;
 import depot.formats.QuestionJson;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
+import depot.planner.DraftHandover;
 import depot.runtime.Threads;
 import depot.search.Deadline;
 import java.util.LinkedHashMap;
@@ -56,6 +58,10 @@ public final class PlanJobServer {
 
   private static final double MAX_LATE_START_SECONDS = 1.5;
 
+  /// A planner that takes over a draft gets this much longer, for the time that the takeover lost.
+  /// With the last steps of a plan, that is under 1.5 s late.
+  private static final double TAKEOVER_CREDIT_SECONDS = 0.75;
+
   /// Answers a question, and publishes the plan under the request's id. Returns a final state.
   @FunctionalInterface
   public interface Work {
@@ -65,7 +71,8 @@ public final class PlanJobServer {
         Question question,
         Deadline deadline,
         long heapBytes,
-        Consumer<PlanProgress> progress);
+        Consumer<PlanProgress> progress,
+        DraftHandover handover);
   }
 
   /// What to do about a request.
@@ -82,20 +89,18 @@ public final class PlanJobServer {
   }
 
   /// @param secondsElapsed since the request was asked, from which its refusal is counted
-  /// @param secondsCredited how much of that time a planner that takes it over gets back
   /// @param client the caller's unique id
   /// @param detached the request goes on whether or not the caller calls again
   record Poll(
       String request,
       PlanJob question,
       double secondsElapsed,
-      double secondsCredited,
       Action action,
       String client,
       boolean detached) {
     private Poll withJson(byte[] json) {
       var job = new PlanJob(json, question.seconds(), question.requester());
-      return new Poll(request, job, secondsElapsed, secondsCredited, action, client, detached);
+      return new Poll(request, job, secondsElapsed, action, client, detached);
     }
   }
 
@@ -134,8 +139,7 @@ public final class PlanJobServer {
       leases.renew(first.client(), first.detached());
       Deadline overdue =
           RefusalDeadline.of(asked, seconds).deadline().extendedBy(STOP_SECONDS_PAST_REFUSAL);
-      deadline =
-          asked.extendedBy(first.secondsCredited()).orWhen(() -> !isOpen() || overdue.passed());
+      deadline = asked.orWhen(() -> !isOpen() || overdue.passed());
     }
 
     boolean isOpen() {
@@ -149,6 +153,8 @@ public final class PlanJobServer {
   }
 
   private final String node;
+  private final PlannerClient planners;
+  private final Standby standby;
   private final PlannerCapacity capacity;
   private final Work work;
   private final LongSupplier nanoClock;
@@ -161,14 +167,19 @@ public final class PlanJobServer {
 
   private volatile boolean closed;
 
-  public PlanJobServer(String node, PlannerCapacity capacity, Work work, LongSupplier nanoClock) {
-    this.node = node;
+  public PlanJobServer(
+      Topology topology, Peers peers, PlannerCapacity capacity, Work work, LongSupplier nanoClock) {
+    this.node = topology.self().id();
+    this.planners = new PlannerClient(topology, peers);
+    this.standby = new Standby(nanoClock);
     this.capacity = capacity;
     this.work = work;
     this.nanoClock = nanoClock;
   }
 
-  public void serve(Peers peers) {
+  public void serve() {
+    Peers peers = planners.peers();
+    standby.serve(peers);
     peers.serve(
         POLL,
         (poll, deadline) -> {
@@ -188,7 +199,7 @@ public final class PlanJobServer {
   /// loaded.
   public static void warmUp(Question question, PlanListing answer) {
 
-    var poll = new Poll("", PlanJob.of(question, Requester.USER), 0, 0, Action.START, "", false);
+    var poll = new Poll("", PlanJob.of(question, Requester.USER), 0, Action.START, "", false);
     QuestionJson.read(POLL.request().decode(POLL.request().encode(poll)).question().json());
     for (RequestState state :
         List.of(
@@ -260,7 +271,12 @@ public final class PlanJobServer {
         open.stream().filter(job -> job.requester == asked.requester()).count() >= MAX_OPEN_REQUESTS
             || (asked.requester() != Requester.SCHEDULE
                 && largeBytes + asked.largeBytes() > PlanRequests.MAX_LARGE_QUESTIONS_BYTES);
-    if (full || (poll.action() == Action.START_IF_IDLE && !open.isEmpty())) {
+    boolean welcome =
+        poll.action() == Action.START
+            || open.isEmpty()
+            || (standby.holds(poll.request())
+                && capacity.hasSlotFor(asked.seconds(), asked.requester()));
+    if (full || !welcome) {
       String reason = "%s is working on %s plans".formatted(node, open.size());
       return PollReply.of(new RequestState.Busy(reason), false);
     }
@@ -287,7 +303,7 @@ public final class PlanJobServer {
       Question question = QuestionJson.read(asked.json());
       job.name = question.name();
       job.k = question.k();
-      end = runUntilNotPreempted(job, question);
+      end = runUntilNotPreempted(job, question, Standby.Key.of(job.request, asked));
     } catch (InterruptedException | RuntimeException | Error e) {
       log.error("Request {} failed", job.request, e);
       end = new RequestState.Failed("the planner on %s failed: %s".formatted(node, e));
@@ -302,7 +318,7 @@ public final class PlanJobServer {
   }
 
   /// A pre-empted plan queues again, and starts over with the time that it has left.
-  private RequestState runUntilNotPreempted(Job job, Question question)
+  private RequestState runUntilNotPreempted(Job job, Question question, Standby.Key key)
       throws InterruptedException {
     Deadline timeout = job.deadline.extendedBy(QUEUEING_SECONDS_PAST_DEADLINE);
     while (job.isOpen()) {
@@ -312,7 +328,7 @@ public final class PlanJobServer {
         break;
       }
       try (PlannerCapacity.Slot slot = granted.get()) {
-        RequestState end = runIn(slot, job, question);
+        RequestState end = runIn(slot, job, question, key);
         if (end instanceof RequestState.Published || !slot.isPreempted()) {
           return end;
         }
@@ -325,17 +341,40 @@ public final class PlanJobServer {
         node + " was busy with other plans for all of this one's time. See GET /v1/requests");
   }
 
-  private RequestState runIn(PlannerCapacity.Slot slot, Job job, Question question) {
+  private RequestState runIn(
+      PlannerCapacity.Slot slot, Job job, Question question, Standby.Key key) {
     job.threads = slot.threads();
-    Deadline deadline = job.deadline.orWhen(slot::isPreempted);
+    Optional<Standby.Inheritance> inherited = standby.take(key);
+    inherited.ifPresent(
+        _ -> log.info("Request {} goes on from another planner's draft", job.request));
+    Deadline deadline = searchDeadline(job.deadline.orWhen(slot::isPreempted), question, inherited);
+    DraftSender drafts =
+        DraftSender.start(planners, key, deadline, inherited.map(Standby.Inheritance::draft));
+    try {
+      return work.answer(
+          job.request,
+          job.requester,
+          question.withThreads(slot.threads()),
+          deadline,
+          slot.heapBytes(),
+          progress -> job.status.post(new RequestState.Working(node, progress)),
+          drafts);
+    } finally {
+      drafts.stop(closed);
+    }
+  }
+
+  /// A planner with another's draft counts from the time that the other had left, even if the
+  /// client has asked again and the request seems new.
+  private static Deadline searchDeadline(
+      Deadline asked, Question question, Optional<Standby.Inheritance> inherited) {
+    if (inherited.isPresent()) {
+      double left = inherited.get().secondsLeft() + TAKEOVER_CREDIT_SECONDS;
+      return endingIn(
+          asked, Math.min(left, asked.extendedBy(TAKEOVER_CREDIT_SECONDS).secondsLeft()));
+    }
     double minSeconds = Math.min(LATE_START_SHARE * question.seconds(), MAX_LATE_START_SECONDS);
-    return work.answer(
-        job.request,
-        job.requester,
-        question.withThreads(slot.threads()),
-        deadline.secondsLeft() >= minSeconds ? deadline : endingIn(deadline, minSeconds),
-        slot.heapBytes(),
-        progress -> job.status.post(new RequestState.Working(node, progress)));
+    return asked.secondsLeft() >= minSeconds ? asked : endingIn(asked, minSeconds);
   }
 
   private static Deadline endingIn(Deadline deadline, double seconds) {

@@ -143,11 +143,22 @@ public final class PlannerCapacity {
     }
   }
 
+  /// Whether a plan with these seconds would get a slot without waiting for another to end.
+  synchronized boolean hasSlotFor(double seconds, Requester requester) {
+    SlotPool pool = usualPool(seconds);
+    return requester != Requester.USER
+        || in(pool, running).count() + in(pool, queued).count() < pool.slots;
+  }
+
+  private SlotPool usualPool(double seconds) {
+    return seconds > LONG_SECONDS ? longSlots : shortSlots;
+  }
+
   private SlotPool poolFor(Question question, Requester requester) {
     if (requester != Requester.USER) {
       return longSlots;
     }
-    SlotPool usual = question.seconds() > LONG_SECONDS ? longSlots : shortSlots;
+    SlotPool usual = usualPool(question.seconds());
     boolean spare =
         question.allowPartial()
             && in(usual, running).count() >= usual.slots

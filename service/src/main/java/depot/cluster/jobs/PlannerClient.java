@@ -11,6 +11,7 @@ import depot.cluster.rpc.Timeouts;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -28,8 +29,44 @@ record PlannerClient(Topology topology, Peers peers) {
   /// Offers the planners to which a request may be given. Suspected ones are left out, since a busy
   /// planner is a better choice than a wait for a paused one.
   ReplicaSelector select() {
+    return select(this::planners);
+  }
+
+  /// The same, with the standby of a lost planner first.
+  ReplicaSelector selectSuccessorOf(String lost) {
+    return select(() -> successorsOf(lost));
+  }
+
+  private ReplicaSelector select(Supplier<List<String>> order) {
     return peers.select(
-        () -> peers.detector().unsuspected(planners()).stream().limit(MAX_CANDIDATES).toList());
+        () -> peers.detector().unsuspected(order.get()).stream().limit(MAX_CANDIDATES).toList());
+  }
+
+  /// The planner that would be asked first to take over this node's requests.
+  Optional<String> standby() {
+    String self = topology.self().id();
+    return successorsOf(self).stream()
+        .filter(planner -> !planner.equals(self) && !peers.detector().isSuspected(planner))
+        .findFirst();
+  }
+
+  /// All the planners, first those that are least likely to fail together with one.
+  private List<String> successorsOf(String planner) {
+    Comparator<String> sharedFate =
+        Comparator.<String, Boolean>comparing(planner::equals)
+            .thenComparing(other -> haveSame(Member::machine, planner, other))
+            .thenComparing(other -> haveSame(Member::zone, planner, other));
+    return planners().stream().sorted(sharedFate).toList();
+  }
+
+  private boolean haveSame(Function<Member, String> label, String one, String other) {
+    var map = topology.map();
+    return map.member(one).map(label).equals(map.member(other).map(label));
+  }
+
+  /// Empty if the standby does not answer.
+  Optional<Boolean> update(String standby, DraftUpdate update) {
+    return call(standby, Standby.UPDATE, update, Timeouts.plannerCall(update.sizeBytes()));
   }
 
   /// Empty if the planner does not answer, or neither knows the request nor was told its question.

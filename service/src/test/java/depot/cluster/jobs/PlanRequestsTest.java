@@ -16,10 +16,15 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Certificate;
+import depot.plan.Coverage;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.plan.Siting;
+import depot.plan.SolidDiscs;
+import depot.planner.DraftHandover;
 import depot.planner.PlanPublisher;
+import depot.planner.SearchDraft;
 import depot.search.Deadline;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,7 +56,11 @@ class PlanRequestsTest {
   private static final PlanProgress PROGRESS = new PlanProgress(1, 3, 2);
   private static final RequestState PUBLISHED = new RequestState.Published(SamplePlans.listed(7));
 
-  private record Job(int threads, Deadline deadline, CompletableFuture<RequestState> outcome) {}
+  private record Job(
+      int threads,
+      Deadline deadline,
+      DraftHandover handover,
+      CompletableFuture<RequestState> outcome) {}
 
   @TempDir Path directory;
   private final FakeNetwork network = new FakeNetwork(5, 1);
@@ -82,11 +91,12 @@ class PlanRequestsTest {
       if (member.has(NodeRole.PLANNER)) {
         servers.add(
             new PlanJobServer(
-                member.id(),
+                topology,
+                peers,
                 new PlannerCapacity(16, 0),
                 workOn(member.id()),
                 () -> System.nanoTime() + skippedNanosOnPlanners));
-        servers.getLast().serve(peers);
+        servers.getLast().serve();
       }
     }
   }
@@ -136,12 +146,111 @@ class PlanRequestsTest {
     job("a on n0");
     skippedNanos = 100_000_000_000L;
     network.paused.add("n0");
-    // A successor gets back 3.5 of the 100 seconds, and no more.
-    assertThat(job("a on n1").deadline().secondsLeft()).isLessThan(503.5);
+    // A successor with no draft gets none of the 100 seconds back.
+    assertThat(job("a on n1").deadline().secondsLeft()).isLessThan(500);
     network.dead.add("n1");
     job("a on n2").outcome().complete(PUBLISHED);
 
     assertThat(answer.get()).isEqualTo(PUBLISHED);
+  }
+
+  @Test
+  void theStandbyGetsTheRequestAndTheLatestDraftThoughAnotherPlannerIsIdle() throws Exception {
+    start(3, "a", LONG);
+    start(3, "other", Question.of(5, 5));
+    job("other on n1");
+    SearchDraft first = draft(3, 1);
+    offer("a on n0", first);
+    // Only the sites are sent now.
+    offer(
+        "a on n0",
+        new SearchDraft(
+            first.cut(), draft(2, 1).sites(), 2, first.spareSites(), first.certificate()));
+    network.dead.add("n0");
+
+    assertThat(job("a on n1").handover().inherited().orElseThrow())
+        .usingRecursiveComparison()
+        .isEqualTo(draft(2, 1));
+  }
+
+  @Test
+  void anIdlePlannerStartsAfreshIfTheStandbyHasNoSlot() throws Exception {
+    start(3, "a", LONG);
+    start(3, "other", LONG);
+    job("other on n1");
+    offer("a on n0", draft(3, 1));
+    network.dead.add("n0");
+
+    assertThat(job("a on n2").handover().inherited()).isEmpty();
+  }
+
+  @Test
+  void aQuestionThatIsAskedAgainAfterItsNodeDiedGetsOnlyTheTimeThatWasLeft() throws Exception {
+    var _ = inBackground(() -> answer(0, "a", () -> false));
+    job("a on n0");
+    skippedNanosOnPlanners = 2_000_000_000L;
+    offer("a on n0", draft(3, 1));
+    var again = new PlanJobClient(plannersOf("n4"), "a", PlanJob.of(LONG, USER), after(600), null);
+
+    again.place(Optional.of("n1"));
+
+    assertThat(job("a on n1").deadline().secondsLeft()).isBetween(500.0, 599.0);
+  }
+
+  /// As when the schedules of two planners differ.
+  @Test
+  void aDraftServesNoOtherQuestionUnderTheSameId() throws Exception {
+    start(3, "a", LONG);
+    offer("a on n0", draft(3, 1));
+    PlanJob other = PlanJob.of(Question.of(6, 600), USER);
+
+    new PlanJobClient(plannersOf("n4"), "a", other, after(600), null).place(Optional.of("n1"));
+
+    assertThat(job("a on n1").handover().inherited()).isEmpty();
+  }
+
+  @Test
+  void aStandbyThatHasRestartedIsSentTheWholeDraftAgain() throws Exception {
+    start(3, "a", LONG);
+    SearchDraft draft = draft(3, 2);
+    offer("a on n0", draft);
+    var restarted = new Standby(System::nanoTime);
+    restarted.serve(network.peersOf("n1"));
+
+    await().until(() -> restarted.holds("a"));
+    assertThat(restarted.take(Standby.Key.of("a", PlanJob.of(LONG, USER))).orElseThrow().draft())
+        .usingRecursiveComparison()
+        .isEqualTo(draft);
+
+    await().until(() -> restarted.holds("a"));
+    job("a on n0").outcome().complete(new RequestState.Unavailable("gone", List.of(2)));
+    await().until(() -> !restarted.holds("a"));
+  }
+
+  private PlannerClient plannersOf(String node) {
+    return new PlannerClient(network.topologyOf(node), network.peersOf(node));
+  }
+
+  /// Returns once the standby has it. One update may be under way, and a third follows the second.
+  private void offer(String job, SearchDraft draft) {
+    job(job).handover().offer(draft);
+    network.sent.clear();
+    await()
+        .until(() ->
+            network.sent.stream().filter(it -> it.method().equals(Standby.UPDATE.name())).count()
+                >= 3);
+  }
+
+  private static SearchDraft draft(double radius, long version) {
+    Points sites = Points.of(Space.EUCLIDEAN_2, radius, 0, 5, 5);
+    Points rows = Points.of(Space.EUCLIDEAN_2, 1, 2, 3, 4);
+    var discs = new SolidDiscs(rows, new double[] {2, 3}, new double[] {0, 1}, new long[] {5, 6});
+    return new SearchDraft(
+        Coverage.of(new Coverage.Entry(0, version, 9, -7)),
+        sites,
+        radius,
+        Points.of(Space.EUCLIDEAN_2, 7, 7),
+        new Certificate(rows, new long[] {1, 2}, 1.5, discs, Certificate.Centres.ANYWHERE));
   }
 
   @Test
@@ -527,8 +636,8 @@ class PlanRequestsTest {
   }
 
   private PlanJobServer.Work workOn(String node) {
-    return (request, _, question, deadline, _, progress) -> {
-      var job = new Job(question.threads(), deadline, new CompletableFuture<>());
+    return (request, _, question, deadline, _, progress, handover) -> {
+      var job = new Job(question.threads(), deadline, handover, new CompletableFuture<>());
       jobs.put(request + " on " + node, job);
       progress.accept(PROGRESS);
       return ended ? PUBLISHED : job.outcome().join();

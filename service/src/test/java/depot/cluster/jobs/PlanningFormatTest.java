@@ -12,6 +12,7 @@ class PlanningFormatTest {
     FormatSamples.checkJson("request note", PlanRequests.Note.class);
     FormatSamples.checkCodec("request to a planner", PlanJobServer.Poll.class);
     FormatSamples.checkCodec("reply of a planner", PlanJobServer.PollReply.class);
+    FormatSamples.checkCodec("update of a draft", DraftUpdate.Header.class);
     FormatSamples.checkCodec("open request", OpenRequest.class);
     FormatSamples.checkJson("requesters", Requester[].class);
     FormatSamples.checkJson("planner actions", PlanJobServer.Action[].class);

@@ -32,6 +32,7 @@ public enum FaultSchedule {
   STORM_WHILE_MOVING(ReplicaMoveSchedules::stormWhileMoving),
   ZONE_LOST(ZoneSchedules::lost),
   ZONE_CUT_OFF(ZoneSchedules::cutOff),
+  PLANNER_LOST(PlannerSchedules::lostInMidSearch),
   ROLLING_UPGRADE(Upgrades::rollingUpgrade),
   MIXED_VERSIONS(Upgrades::mixedVersions),
   LOST_NODE_RETURNS(ReplicaMoveSchedules::lostNodeReturns),

@@ -1,0 +1,24 @@
+package depot.planner;
+
+import java.util.Optional;
+
+/// Passes the drafts of one question from a planner to the one that may have to replace it.
+public interface DraftHandover {
+  /// For a planner that has no predecessor and no standby.
+  DraftHandover NONE =
+      new DraftHandover() {
+        @Override
+        public Optional<SearchDraft> inherited() {
+          return Optional.empty();
+        }
+
+        @Override
+        public void offer(SearchDraft draft) {}
+      };
+
+  /// The last draft of a planner that was lost while it worked on this question.
+  Optional<SearchDraft> inherited();
+
+  /// Called by the searches with each better draft, so it must not block.
+  void offer(SearchDraft draft);
+}

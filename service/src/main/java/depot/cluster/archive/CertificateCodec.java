@@ -1,0 +1,91 @@
+package depot.cluster.archive;
+
+import depot.formats.CertificateHeader;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Certificate;
+import depot.plan.SolidDiscs;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.stream.Stream;
+
+/// The binary form of a certificate's discs and rows. It ends its message, and has its
+/// [CertificateHeader] elsewhere.
+///
+/// ```
+/// the discs' coordinates, sizes and holes f64... | their weights i64...
+/// | the rows' coordinates f64... | their weights i64...
+/// ```
+public final class CertificateCodec {
+  private static final int WORDS_PER_DISC = 5;
+
+  private CertificateCodec() {}
+
+  public static int sizeBytes(Certificate certificate) {
+    return Long.BYTES
+        * (WORDS_PER_DISC * certificate.discs().count()
+            + certificate.rows().coordinates().length
+            + certificate.weights().length);
+  }
+
+  public static void write(Certificate certificate, ByteBuffer out) {
+    SolidDiscs discs = certificate.discs();
+    if (discs.kernelTables() != null) {
+      throw new IllegalArgumentException("a cluster stores only discs with the proved kernels");
+    }
+    Stream.of(discs.centres().coordinates(), discs.sizes(), discs.holes())
+        .flatMapToDouble(Arrays::stream)
+        .forEachOrdered(out::putDouble);
+    Arrays.stream(discs.weights()).forEachOrdered(out::putLong);
+    writePoints(certificate.rows(), out);
+    Arrays.stream(certificate.weights()).forEachOrdered(out::putLong);
+  }
+
+  /// Takes all the bytes that remain.
+  public static Certificate read(CertificateHeader header, ByteBuffer in) {
+    Space space = header.space();
+    int discCount = header.discs();
+    if (discCount > in.remaining() / Long.BYTES / (space.axes() + 3)) {
+      throw new IllegalArgumentException(
+          "%s discs in %s bytes".formatted(discCount, in.remaining()));
+    }
+    var discs =
+        new SolidDiscs(
+            readPoints(in, space, discCount),
+            doubles(in, discCount),
+            doubles(in, discCount),
+            longs(in, discCount));
+    int rows = in.remaining() / Long.BYTES / (space.axes() + 1);
+    return new Certificate(
+        readPoints(in, space, rows), longs(in, rows), header.lowerBound(), discs, header.centres());
+  }
+
+  public static void writePoints(Points points, ByteBuffer out) {
+    Arrays.stream(points.coordinates()).forEachOrdered(out::putDouble);
+  }
+
+  public static Points readPoints(ByteBuffer in, Space space, int count) {
+    if (count < 0 || count > in.remaining() / Double.BYTES / space.axes()) {
+      throw new IllegalArgumentException("%s points in %s bytes".formatted(count, in.remaining()));
+    }
+    var points = new Points(space, doubles(in, count * space.axes()));
+    points
+        .firstError()
+        .ifPresent(objection -> {
+          throw new IllegalArgumentException("in the certificate or its sites, " + objection);
+        });
+    return points;
+  }
+
+  private static double[] doubles(ByteBuffer in, int count) {
+    var values = new double[count];
+    Arrays.setAll(values, _ -> in.getDouble());
+    return values;
+  }
+
+  private static long[] longs(ByteBuffer in, int count) {
+    var values = new long[count];
+    Arrays.setAll(values, _ -> in.getLong());
+    return values;
+  }
+}

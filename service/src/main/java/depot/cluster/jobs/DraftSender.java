@@ -1,0 +1,122 @@
+package depot.cluster.jobs;
+
+import depot.cluster.rpc.Timeouts;
+import depot.planner.DraftHandover;
+import depot.planner.SearchDraft;
+import depot.runtime.Timing;
+import depot.search.Deadline;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/// Keeps the [Standby] of one running plan up to date. It sends from a thread of its own, so a slow
+/// or dead standby costs the search nothing.
+final class DraftSender implements DraftHandover {
+  /// An unchanged draft is confirmed in one period of this many, for its time left and its expiry.
+  private static final int PERIODS_PER_CONFIRMATION = 5;
+
+  /// A failed update is not repeated at once, since it may be megabytes.
+  private static final int PERIODS_AFTER_FAILURE = 5;
+
+  /// What a standby is known to hold.
+  private record Delivered(String standby, String proofId, SearchDraft draft) {}
+
+  private final PlannerClient planners;
+  private final Standby.Key key;
+  private final Deadline deadline;
+  private final Optional<SearchDraft> inherited;
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private volatile @Nullable SearchDraft latest;
+  private volatile boolean discard;
+
+  private DraftSender(
+      PlannerClient planners, Standby.Key key, Deadline deadline, Optional<SearchDraft> inherited) {
+    this.planners = planners;
+    this.key = key;
+    this.deadline = deadline;
+    this.inherited = inherited;
+    this.latest = inherited.orElse(null);
+  }
+
+  static DraftSender start(
+      PlannerClient planners, Standby.Key key, Deadline deadline, Optional<SearchDraft> inherited) {
+    var sender = new DraftSender(planners, key, deadline, inherited);
+    Thread.startVirtualThread(sender::sendUntilClosed);
+    return sender;
+  }
+
+  @Override
+  public Optional<SearchDraft> inherited() {
+    return inherited;
+  }
+
+  @Override
+  public void offer(SearchDraft draft) {
+    latest = draft;
+  }
+
+  /// @param needsSuccessor the plan was stopped because this node is shutting down, so the standby
+  ///   keeps the draft
+  void stop(boolean needsSuccessor) {
+    discard = !needsSuccessor;
+    closed.countDown();
+  }
+
+  private void sendUntilClosed() {
+    Optional<Delivered> delivered = Optional.empty();
+    Optional<String> holder = Optional.empty();
+    try {
+      for (int quiet = 0; !isClosedAfter(1); quiet++) {
+        SearchDraft draft = latest;
+        boolean changed = delivered.filter(it -> it.draft().equals(draft)).isEmpty();
+        if (draft == null || (!changed && quiet < PERIODS_PER_CONFIRMATION)) {
+          continue;
+        }
+        quiet = 0;
+        holder = planners.standby();
+        Optional<Delivered> before = delivered;
+        delivered = holder.flatMap(standby -> send(standby, draft, before));
+        if (delivered.isEmpty() && isClosedAfter(PERIODS_AFTER_FAILURE)) {
+          break;
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    holder
+        .filter(_ -> discard)
+        .ifPresent(standby -> {
+          var _ = planners.peers().tryCall(standby, Standby.DISCARD, key, Timeouts.CALL);
+        });
+  }
+
+  private boolean isClosedAfter(int periods) throws InterruptedException {
+    return closed.await(periods * Timing.Planning.DRAFT_PERIOD.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private Optional<Delivered> send(String standby, SearchDraft draft, Optional<Delivered> before) {
+    var proof = DraftUpdate.Proof.of(draft);
+    var sites = DraftUpdate.Sites.of(draft);
+    Optional<Delivered> sameProof =
+        before.filter(
+            it -> it.standby().equals(standby) && DraftUpdate.Proof.of(it.draft()).equals(proof));
+    boolean sameSites =
+        sameProof.filter(it -> DraftUpdate.Sites.of(it.draft()).equals(sites)).isPresent();
+    var update =
+        new DraftUpdate(
+            key,
+            sameProof.map(Delivered::proofId).orElseGet(() -> UUID.randomUUID().toString()),
+            deadline.secondsLeft(),
+            sameSites ? Optional.empty() : Optional.of(sites),
+            sameProof.isPresent() ? Optional.empty() : Optional.of(proof));
+    if (update.sizeBytes() > Standby.MAX_BYTES) {
+      return Optional.empty();
+    }
+    return planners
+        .update(standby, update)
+        .filter(whole -> whole)
+        .map(_ -> new Delivered(standby, update.proofId(), draft));
+  }
+}
