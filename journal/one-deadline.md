@@ -24,7 +24,7 @@ Every poll of a planner carries the request's age, so a successor has the same d
 **What it costs.** A first plan that needs over ten seconds, as on a starved cluster, was once late and is now refused. The refusal says to allow more seconds.
 
 **Limits.** A plan that was published in the last moments may still be reported as refused; the same key then returns it. An asynchronous request is refused for good only
-once the catalog has closed it, so without a catalog its overdue polls get a 503 that has no `state`. A node that is itself frozen answers nothing, and only the client can ask another.
+once the catalog has closed it, so without a catalog its overdue polls get a 503 that has no `state`. A node that is itself frozen answers nothing, and only the client can ask another: ours does after half a second of silence, under the same key.
 
 **Reads** wait 1.85 s for the catalog, a partition or a plan's holders, where they waited up to 8 s. A read changes nothing, and another node may be better placed. A plan's
 body that arrives too late is still cached for the next try, and a large certificate gets more time by its size.

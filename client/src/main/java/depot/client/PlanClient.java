@@ -29,6 +29,15 @@ public final class PlanClient {
   /// A node answers a poll within a quarter of a second, unless it is paused.
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
 
+  /// Twice the time for which a node holds a poll. A node that is silent for longer may be paused,
+  /// and any other knows the request by its key.
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(500);
+
+  /// A large question takes a while to send and to check, and a certificate to fetch and to write.
+  private static final int QUESTION_BYTES_PER_MILLISECOND = 2_000;
+
+  private static final Duration FILE_HEDGE_DELAY = Duration.ofSeconds(1);
+
   private final ClusterConnection connection;
   private final AtomicLong newestSeen = new AtomicLong();
 
@@ -50,7 +59,7 @@ public final class PlanClient {
     /// @throws ClusterException if the request was refused; a 503 lists the `missing` partitions
     public Plan await(Consumer<PlanProgress> progress) throws IOException {
       ApiRequest poll =
-          ApiRequest.get(path).withTimeout(POLL_TIMEOUT).retryingOnly(PlanClient::isRetryable);
+          hedgedGet(path).withTimeout(POLL_TIMEOUT).retryingOnly(PlanClient::isRetryable);
       while (true) {
         JsonNode status = json(connection.send(poll));
         if (status.has("plan")) {
@@ -79,10 +88,12 @@ public final class PlanClient {
     return ask(question).await(_ -> {});
   }
 
-  /// Returns once a planner has taken the question. Retries make no second plan.
+  /// Returns once a planner has taken the question. Retries and hedges make no second plan.
   public Pending ask(Question question) throws IOException {
+    byte[] json = QuestionJson.write(question);
     ApiRequest request =
-        ApiRequest.of("POST", "/v1/plans", "application/json", QuestionJson.write(question))
+        ApiRequest.of("POST", "/v1/plans", "application/json", json)
+            .hedgedAfter(HEDGE_DELAY.plusMillis(json.length / QUESTION_BYTES_PER_MILLISECOND))
             .withHeader("Prefer", "respond-async")
             .withHeader("Idempotency-Key", UUID.randomUUID().toString())
             .retryingOnly(problem -> isRetryable(problem) || problem.status() == 429);
@@ -111,13 +122,13 @@ public final class PlanClient {
   ///
   /// @throws ClusterException 404 if there is none, and 410 if it has expired or was deleted
   public Plan get(long id) throws IOException {
-    return withCertificate(connection.send(ApiRequest.get("/v1/plans/" + id)));
+    return withCertificate(connection.send(hedgedGet("/v1/plans/" + id)));
   }
 
   private Optional<Plan> latestWhere(String condition) throws IOException {
     String path = "/v1/plans/latest?atLeast=" + newestSeen.get() + condition;
     try {
-      return Optional.of(withCertificate(connection.send(ApiRequest.get(path))));
+      return Optional.of(withCertificate(connection.send(hedgedGet(path))));
     } catch (ClusterException problem) {
       if (problem.status() == 404) {
         return Optional.empty();
@@ -139,12 +150,18 @@ public final class PlanClient {
 
   private byte[] file(long id, String name) {
     ApiRequest file =
-        ApiRequest.get("/v1/plans/%s/%s".formatted(id, name)).withTimeout(FILE_TIMEOUT);
+        ApiRequest.get("/v1/plans/%s/%s".formatted(id, name))
+            .withTimeout(FILE_TIMEOUT)
+            .hedgedAfter(FILE_HEDGE_DELAY);
     try {
       return connection.send(file).body();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static ApiRequest hedgedGet(String path) {
+    return ApiRequest.get(path).hedgedAfter(HEDGE_DELAY);
   }
 
   /// A problem with a `state` is the request's final refusal, which a retry would only repeat.

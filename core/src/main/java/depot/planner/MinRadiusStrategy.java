@@ -69,7 +69,7 @@ final class MinRadiusStrategy implements PlanStrategy {
   private static final double TYPICAL_PIN_SECONDS = 0.1;
 
   /// With less time, a planner that takes over could not fetch its nets and improve on its draft.
-  private static final double MIN_SECONDS_TO_RESUME_SEARCH = 1.1;
+  private static final double MIN_SECONDS_TO_RESUME_SEARCH = 1.5;
 
   private static final double PUBLISHED_ROWS_PER_SECOND = 2e6;
   private static final double CERTIFICATE_SHARE = 0.01;

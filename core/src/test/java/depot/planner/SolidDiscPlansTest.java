@@ -192,7 +192,7 @@ class SolidDiscPlansTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0", "1.2"})
+  @CsvSource({"0", "1.6"})
   void aSuccessorPublishesTheLastDraftWithItsDiscsOrABetterOne(double secondsLeft) {
     SearchDraft draft = lastDraft();
     // The draft's radius does not hold for this drop, and its bound does.
