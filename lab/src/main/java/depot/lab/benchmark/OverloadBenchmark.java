@@ -113,7 +113,7 @@ public final class OverloadBenchmark implements Callable<Integer> {
     double seconds = options.seconds;
     double capacity = client.run(CLOSED_LOOP, closedLoopBatches, seconds).saved / seconds;
     print("  capacity: %.0f batches a second", capacity);
-    double share = flood("alone", client, capacity);
+    double saved = flood("alone", client, capacity);
     CompletableFuture<String> plan =
         CompletableFuture.supplyAsync(() -> askForPlan(plans), Thread::startVirtualThread);
     var _ = flood("beside a plan", client, capacity);
@@ -121,20 +121,25 @@ public final class OverloadBenchmark implements Callable<Integer> {
       client.run(times * capacity, connections, 0.1);
     }
     print("  %s", plan.join());
-    // The next capacity must not include this flood's backlog.
-    client.run(0, 0, 2);
+    // The capacity must not include this flood's backlog.
+    client.run(0, 0, 3);
+    // The compilers are still at work, so a capacity measured only beforehand would flatter.
+    double after = client.run(CLOSED_LOOP, closedLoopBatches, seconds).saved / seconds;
+    double share = saved / Math.max(capacity, after);
+    print("  capacity afterwards: %.0f; %.0f%% of the higher was saved alone", after, 100 * share);
     return share;
   }
 
+  /// Returns the batches saved in a second.
   private double flood(String name, OpenLoopClient client, double capacity) throws IOException {
     Outcomes outcomes = client.run(times * capacity, connections, options.seconds);
-    double share = outcomes.saved / options.seconds / capacity;
+    double saved = outcomes.saved / options.seconds;
     print(
-        "  %s: saved %.0f%% of the capacity; %d refused, %d failed, %d found no free connection",
-        name, 100 * share, outcomes.refused, outcomes.failed, outcomes.unsent);
+        "  %s: saved %.0f a second; %d refused, %d failed, %d found no free connection",
+        name, saved, outcomes.refused, outcomes.failed, outcomes.unsent);
     MeasurementPrinter.spread("    saved", outcomes.savedSeconds.build());
     MeasurementPrinter.spread("    refused", outcomes.refusedSeconds.build());
-    return share;
+    return saved;
   }
 
   private String askForPlan(PlanClient plans) {

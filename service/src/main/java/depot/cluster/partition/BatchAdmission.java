@@ -5,27 +5,52 @@ import java.util.Map;
 
 /// Bounds the batches that a node has taken from its clients and not yet answered. With more, waits
 /// outgrow the clients' timeouts, and the node is soon busy with nothing but abandoned requests.
+///
+/// Each partition has a congestion window. It shrinks to what the leader has taken whenever the
+/// leader refuses a batch, so the excess is refused here and never reaches it.
 final class BatchAdmission {
-  private static final int MAX_BATCHES = 384;
+  static final int MAX_BATCHES = 384;
 
   /// Lower, so that a partition that is overloaded or has no leader cannot block the others.
-  private static final int MAX_BATCHES_PER_PARTITION = 256;
+  static final int MAX_BATCHES_PER_PARTITION = 256;
 
-  private final Map<Integer, Integer> byPartition = new HashMap<>();
+  /// A window grows by one for so many batches that the leader takes. So an overloaded leader
+  /// refuses about one batch for every so many that it saves, whatever the clients offer.
+  static final int BATCHES_PER_INCREASE = 16;
+
+  private static final class Window {
+    int inFlight;
+    double size = MAX_BATCHES_PER_PARTITION;
+  }
+
+  /// Only of partitions with a batch in flight.
+  private final Map<Integer, Window> windows = new HashMap<>();
+
   private int batches;
 
+  synchronized boolean hasRoom(int partition) {
+    Window window = windows.get(partition);
+    return batches < MAX_BATCHES && (window == null || window.inFlight + 1 <= window.size);
+  }
+
   synchronized boolean tryEnter(int partition) {
-    if (batches == MAX_BATCHES
-        || byPartition.getOrDefault(partition, 0) == MAX_BATCHES_PER_PARTITION) {
+    if (!hasRoom(partition)) {
       return false;
     }
     batches++;
-    byPartition.merge(partition, 1, Integer::sum);
+    windows.computeIfAbsent(partition, _ -> new Window()).inFlight++;
     return true;
   }
 
-  synchronized void leave(int partition) {
+  synchronized void leave(int partition, boolean leaderWasBusy) {
     batches--;
-    byPartition.compute(partition, (_, count) -> count == null || count == 1 ? null : count - 1);
+    windows.computeIfPresent(partition, (_, window) -> {
+      window.inFlight--;
+      window.size =
+          leaderWasBusy
+              ? window.inFlight
+              : Math.min(window.size + 1.0 / BATCHES_PER_INCREASE, MAX_BATCHES_PER_PARTITION);
+      return window.inFlight == 0 ? null : window;
+    });
   }
 }

@@ -46,6 +46,8 @@ import java.util.function.Function;
 /// leader.
 public final class PartitionHost implements PartitionAccess, AutoCloseable {
   private static final Duration BUSY_PAUSE = Duration.ofMillis(10);
+  private static final PartitionReply NO_ROOM =
+      PartitionReply.of(Kind.BUSY, "this node has too many batches in flight");
 
   private final Topology topology;
   private final Path scratch;
@@ -144,6 +146,11 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     }
   }
 
+  /// The refusal that a batch would get now, if any, so that it need not be parsed first.
+  public Optional<PartitionReply> earlyRefusal(int partition) {
+    return admission.hasRoom(partition) ? Optional.empty() : Optional.of(NO_ROOM);
+  }
+
   /// Has the partition's leader save a batch, from any node. Never answers [Kind#NOT_LEADER].
   ///
   /// @param timeout for each part of the batch
@@ -164,12 +171,15 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       int partition, Batch batch, Optional<LoadBatch> inLoad, Duration timeout)
       throws InterruptedException {
     if (!admission.tryEnter(partition)) {
-      return PartitionReply.of(Kind.BUSY, "this node has too many batches in flight");
+      return NO_ROOM;
     }
+    boolean leaderWasBusy = false;
     try {
-      return saveParts(partition, batch, inLoad, timeout);
+      PartitionReply reply = saveParts(partition, batch, inLoad, timeout);
+      leaderWasBusy = reply.kind() == Kind.BUSY;
+      return reply;
     } finally {
-      admission.leave(partition);
+      admission.leave(partition, leaderWasBusy);
     }
   }
 

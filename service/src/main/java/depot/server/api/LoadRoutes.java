@@ -75,7 +75,7 @@ public final class LoadRoutes {
     int partition = batches.partition(call);
     String id = id(call);
     int index = parse(() -> Integer.parseInt(call.path("n")));
-    Batch batch = batches.batch(call, id);
+    Batch batch = batches.batch(call, partition, id);
     LoadBatch place =
         parse(() -> new LoadBatch(id, index, batch.drops(), call.query("sender").orElse("")));
     return batches.replyToBatch(

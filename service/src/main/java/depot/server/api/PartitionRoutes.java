@@ -74,11 +74,17 @@ public final class PartitionRoutes {
       throw new ProblemException(
           400, "a batch id has at most %s characters, not %s".formatted(MAX_ID_CHARS, id.length()));
     }
-    PartitionReply outcome = host.save(partition, batch(call, id), Timing.CLIENT_COMMIT);
+    PartitionReply outcome =
+        host.save(partition, batch(call, partition, id), Timing.CLIENT_COMMIT);
     return replyToBatch(partition, "batch '%s'".formatted(id), outcome);
   }
 
-  Batch batch(HttpCall call, String id) {
+  /// @throws ProblemException 429, before the body is read, if the node has no room for the batch
+  Batch batch(HttpCall call, int partition, String id) {
+    Optional<PartitionReply> refusal = host.earlyRefusal(partition);
+    if (refusal.isPresent()) {
+      throw tryAgain(429, partition, refusal.get());
+    }
     return BatchBodyParser.parse(
         topology.map().space(),
         id,

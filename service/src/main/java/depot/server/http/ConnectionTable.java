@@ -43,6 +43,10 @@ final class ConnectionTable {
     this.capacity = capacity;
   }
 
+  int capacity() {
+    return capacity;
+  }
+
   void opened(EndPoint socket) {
     add(new Entry(socket, AccessLog.addressOf(socket.getRemoteSocketAddress())))
         .forEach(evicted -> evicted.socket.close());

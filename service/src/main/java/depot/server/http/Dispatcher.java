@@ -32,6 +32,7 @@ final class Dispatcher extends Handler.Abstract {
   private final boolean tls;
   private final ConnectionTable connections;
   private final AccessLog accessLog;
+  private final RefusalPacer refusals;
 
   /// Separate limits, so that a flood of batches, of questions or of calls between nodes cannot
   /// starve the other two.
@@ -58,6 +59,7 @@ final class Dispatcher extends Handler.Abstract {
     this.tls = tls;
     this.connections = connections;
     this.accessLog = accessLog;
+    refusals = new RefusalPacer(connections.capacity() * 3 / 4);
     requests =
         Counter.builder()
             .name("depot_http_requests_total")
@@ -97,7 +99,11 @@ final class Dispatcher extends Handler.Abstract {
     }
     requests.labelValues(match.pattern(), Integer.toString(reply.status())).inc();
     seconds.labelValues(match.pattern()).observe((System.nanoTime() - start) / 1e9);
-    write(call.discardRest() ? reply : reply.withHeader("Connection", "close"), response, callback);
+    boolean reusable = call.discardRest();
+    if (reply.status() == 429 && !betweenNodes(match)) {
+      refusals.awaitTurn();
+    }
+    write(reusable ? reply : reply.withHeader("Connection", "close"), response, callback);
     return true;
   }
 

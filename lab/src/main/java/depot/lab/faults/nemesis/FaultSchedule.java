@@ -48,6 +48,7 @@ public enum FaultSchedule {
   MAJORITY_DOWN(Procedures::majorityDown),
   TWO_DISKS_GONE(Procedures::twoDisksGone),
   DISK_FILLS(Procedures::diskFills),
+  DISK_NEARLY_FULL(Procedures::diskNearlyFull),
   LOST_FOR_GOOD(Procedures::lostForGood),
   MACHINE_REPLACEMENT(Procedures::machineReplacement),
   DRAIN_AND_ACTIVATE(Procedures::drainAndActivate),

@@ -27,6 +27,9 @@ import java.util.stream.Stream;
 final class Procedures {
   private static final Duration POLL = Duration.ofMillis(20);
 
+  /// Inside a node's reserve, and yet enough for all that it writes in a round.
+  private static final long NEARLY_FULL_BYTES = 500 << 20;
+
   private Procedures() {}
 
   /// "Upgrade or reboot".
@@ -143,6 +146,29 @@ final class Procedures {
   /// "A disk fills".
   static void diskFills(FaultContext context) throws IOException, InterruptedException {
     Fault.FULL_DISK.inject(context, context.any(holders(context)));
+  }
+
+  /// "Full disks". Nobody frees any space until a leader has handed over and, if there is a spare
+  /// machine, its replicas have moved.
+  static void diskNearlyFull(FaultContext context) throws IOException, InterruptedException {
+    FaultyMachine full = context.leaderOf(context.any(context.status().partitions()));
+    context.faultLog().inject("disk-nearly-full", full);
+    full.controls().fillDisk(NEARLY_FULL_BYTES);
+    await(
+        context,
+        full + " to hand over its partitions",
+        status ->
+            status.partitions().stream()
+                .allMatch(it -> it.leader().filter(id -> !id.equals(full.id())).isPresent()));
+    if (context.rig().machines().size() > 3) {
+      await(
+          context,
+          "its replicas to move",
+          status -> status.groupsOf(full.id()).stream().allMatch(it -> it.partition().isEmpty()));
+    }
+    var copies = CopyCountCheck.take(context);
+    full.controls().freeDisk();
+    awaitHealthy(context, copies);
   }
 
   /// "Backup and restore". The restored cluster, backed up in turn, must give the same drops.
