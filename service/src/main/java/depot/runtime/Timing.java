@@ -296,9 +296,9 @@ public final class Timing {
     /// The same for a page of drops. The wait is shorter, because any other node can serve it.
     public static final Duration PAGE_PERMIT_TIMEOUT = Duration.ofSeconds(2);
 
-    /// The longest that a 429 is held in a flood. It is below the time after which our clients
-    /// give up on a node.
-    public static final Duration MAX_REFUSAL_DELAY = Duration.ofSeconds(2);
+    /// The longest that a 429 is held in a flood. It is below the time after which our clients give
+    /// up on a node.
+    public static final Duration MAX_REFUSAL_DELAY = Duration.ofMillis(1_500);
 
     /// Repeated lines of the access log are counted, and written once in this time.
     public static final Duration ACCESS_LOG_FLUSH_DELAY = Duration.ofSeconds(10);

@@ -44,13 +44,15 @@ final class BatchAdmission {
 
   synchronized void leave(int partition, boolean leaderWasBusy) {
     batches--;
-    windows.computeIfPresent(partition, (_, window) -> {
-      window.inFlight--;
-      window.size =
-          leaderWasBusy
-              ? window.inFlight
-              : Math.min(window.size + 1.0 / BATCHES_PER_INCREASE, MAX_BATCHES_PER_PARTITION);
-      return window.inFlight == 0 ? null : window;
-    });
+    windows.computeIfPresent(
+        partition,
+        (_, window) -> {
+          window.inFlight--;
+          window.size =
+              leaderWasBusy
+                  ? window.inFlight
+                  : Math.min(window.size + 1.0 / BATCHES_PER_INCREASE, MAX_BATCHES_PER_PARTITION);
+          return window.inFlight == 0 ? null : window;
+        });
   }
 }

@@ -74,8 +74,7 @@ public final class PartitionRoutes {
       throw new ProblemException(
           400, "a batch id has at most %s characters, not %s".formatted(MAX_ID_CHARS, id.length()));
     }
-    PartitionReply outcome =
-        host.save(partition, batch(call, partition, id), Timing.CLIENT_COMMIT);
+    PartitionReply outcome = host.save(partition, batch(call, partition, id), Timing.CLIENT_COMMIT);
     return replyToBatch(partition, "batch '%s'".formatted(id), outcome);
   }
 

@@ -18,6 +18,8 @@ public record AllowedHosts(Set<String> names, boolean checksHost) {
   /// Addresses, names without a dot and `*.localhost`: nobody can register one of these.
   private static final Pattern UNREGISTRABLE = Pattern.compile("[0-9.]+|[^.]*|.*\\.localhost");
 
+  private static final Pattern PORT = Pattern.compile(":\\d*$");
+
   public AllowedHosts {
     names = names.stream().map(AllowedHosts::normalized).collect(Collectors.toUnmodifiableSet());
   }
@@ -52,10 +54,10 @@ public record AllowedHosts(Set<String> names, boolean checksHost) {
   }
 
   private static String nameIn(String authority) {
-    return normalized(authority.replaceFirst(":\\d*$", ""));
+    return normalized(PORT.matcher(authority).replaceFirst(""));
   }
 
   private static String normalized(String name) {
-    return name.toLowerCase(Locale.ROOT).replaceFirst("\\.$", "");
+    return name.substring(0, name.length() - (name.endsWith(".") ? 1 : 0)).toLowerCase(Locale.ROOT);
   }
 }

@@ -43,7 +43,8 @@ class BatchAdmissionTest {
 
   @Test
   void aPartitionWithNothingInFlightHasItsWholeWindowAgain() {
-    assertThat(admission.tryEnter(0) && admission.tryEnter(0)).isTrue();
+    assertThat(admission.tryEnter(0)).isTrue();
+    assertThat(admission.tryEnter(0)).isTrue();
     admission.leave(0, true);
     assertThat(admission.hasRoom(0)).isFalse();
     admission.leave(0, true);
