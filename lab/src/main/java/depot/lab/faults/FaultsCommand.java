@@ -116,6 +116,9 @@ public final class FaultsCommand implements Callable<Integer> {
   private FaultTrial trial(long own) {
     var random = new SplittableRandom(own);
     int nodes = List.of(3, 4, 4, 5, 6).get(random.nextInt(5));
+    if (rounds != null) {
+      nodes = rounds.stream().mapToInt(FaultSchedule::minNodes).reduce(nodes, Math::max);
+    }
     Space space = random.nextBoolean() ? Space.GEO : Space.euclidean(2 + random.nextInt(3));
     var variant = new ProgramVariant(random.nextInt(4) > 0, Optional.ofNullable(sabotage));
     TrafficRates rates =

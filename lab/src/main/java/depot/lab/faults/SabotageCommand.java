@@ -50,9 +50,16 @@ public final class SabotageCommand implements Callable<Integer> {
     DurableFiles.deleteTree(home);
     TrafficRates rates = TrafficRates.forCores(Runtime.getRuntime().availableProcessors());
     var variant = new ProgramVariant(true, Optional.of(bug));
+    int nodes = bug.exposure().minNodes();
     TrialResults found =
         new FaultTrial(
-                seed, 3, 4, Space.GEO, variant, rates, Collections.nCopies(rounds, bug.exposure()))
+                seed,
+                nodes,
+                nodes + 1,
+                Space.GEO,
+                variant,
+                rates,
+                Collections.nCopies(rounds, bug.exposure()))
             .run(home);
     List<Violation> expected =
         found.violations().stream().filter(violation -> bug.explains(violation.promise())).toList();

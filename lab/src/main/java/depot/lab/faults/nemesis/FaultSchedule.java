@@ -40,6 +40,10 @@ public enum FaultSchedule {
   BRIEF_FREEZES(FailoverSchedules::briefFreezes),
   SLOW_LEADER_LOSES_POWER(FailoverSchedules::slowLeaderLosesPower),
   PIN_WITHOUT_LEADER(FailoverSchedules::pinWithoutLeader),
+  RESTART_BESIDE_DEAD_NODE(FencingSchedules::restartBesideDeadNode),
+  FENCED_REPLICA_RETURNS(FencingSchedules::fencedReplicaReturns),
+  OLD_COPY_OF_A_HOLDER(FencingSchedules::oldCopyOfAHolder),
+  TWO_DEATHS_IN_TURN(FencingSchedules::twoDeathsInTurn),
 
   // From here on, an operator's procedures. They damage any disk, so they stay out of random
   // trials.
@@ -86,6 +90,13 @@ public enum FaultSchedule {
   /// Whether its cluster must have three zones. The trial's other rounds then have them too.
   public boolean needsZones() {
     return this == ZONE_LOST || this == ZONE_CUT_OFF;
+  }
+
+  /// With fewer nodes it still runs, but misses what it is for.
+  public int minNodes() {
+    return EnumSet.range(RESTART_BESIDE_DEAD_NODE, TWO_DEATHS_IN_TURN).contains(this)
+        ? FencingSchedules.MIN_MACHINES
+        : 3;
   }
 
   @Override

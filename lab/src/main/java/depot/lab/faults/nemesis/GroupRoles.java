@@ -32,6 +32,10 @@ record GroupRoles(
         context.shuffled(context.groupsOf(context.damageable())).stream()
             .min(Comparator.comparing(it -> context.leaderOf(it).equals(context.damageable())))
             .orElseThrow();
+    return withDamageableB(context, group);
+  }
+
+  static GroupRoles withDamageableB(FaultContext context, Group group) {
     return assign(context, group, context.damageable());
   }
 

@@ -132,6 +132,11 @@ final class OldDiskSchedules {
     for (FaultyMachine machine : starting) {
       machine.start();
     }
+    sendTrafficToB(roles);
+  }
+
+  /// For as long as B would take to be elected, or to elect another.
+  static void sendTrafficToB(GroupRoles roles) throws InterruptedException {
     for (int second = 0; second < UNSAFE_ELECTION_SECONDS; second++) {
       Thread.sleep(Duration.ofSeconds(1));
       roles.context().traffic().sendWriteAndRead(roles.b().url(), roles.partition());

@@ -44,6 +44,19 @@ public enum PlantedBug {
       new BytecodeEdit.Call(RAFT + "ratis.LogSender", "rewind", "resignAfterDiskLoss", "skip"),
       new BytecodeEdit.Call(RAFT + "replica.ReplicaRecovery", "catchUp", "precedes", "never")),
 
+  /// The holders of a fence do not keep their promise to ignore the fenced replica.
+  FENCED_REPLICA_COUNTS(
+      FaultSchedule.FENCED_REPLICA_RETURNS,
+      Set.of(Promise.SAVED_ONCE),
+      new BytecodeEdit.Call(
+          RAFT + "ratis.RatisStateMachineAdapter", "refuseIfFenced", "ignores", "never")),
+
+  /// A fence lets a holder start without hearing from the other.
+  HOLDER_STARTS_ALONE(
+      FaultSchedule.OLD_COPY_OF_A_HOLDER,
+      Set.of(Promise.SAVED_ONCE),
+      new BytecodeEdit.Call(RAFT + "recovery.RestartGate", "fenceEndsWait", "anyMatch", "always")),
+
   /// The log is synced, but nobody waits for it.
   ACKNOWLEDGE_BEFORE_SYNC(
       FaultSchedule.BLACKOUT,
