@@ -3,7 +3,9 @@ package depot.raft;
 import depot.runtime.Timing;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -77,6 +79,13 @@ public final class AdaptiveTimeout {
   public synchronized Duration stretchForFailover(Duration usual) {
     dropExpired();
     return Duration.ofNanos((long) (usual.toNanos() * failoverFactor));
+  }
+
+  /// The silence after which a member is fenced. It grows half as fast as a failover's timeout,
+  /// since a fence is of use only if it is set before the next failure.
+  public Duration fenceAfter() {
+    Duration usual = Timing.Replicas.FENCE_AFTER;
+    return Collections.max(List.of(usual, stretchForFailover(usual).dividedBy(2)));
   }
 
   private void dropExpired() {

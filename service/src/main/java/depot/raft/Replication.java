@@ -5,6 +5,7 @@ import depot.raft.storage.ReplicaDirectory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -68,8 +69,8 @@ public interface Replication extends AutoCloseable {
     return host(group, members, machine, Optional.empty());
   }
 
-  /// Follows how late this node's live peers have recently been.
-  AdaptiveTimeout adaptiveTimeout();
+  /// See [AdaptiveTimeout#fenceAfter].
+  Duration fenceAfter();
 
   /// The groups that have a replica on this disk, hosted or not.
   List<String> stored() throws IOException;

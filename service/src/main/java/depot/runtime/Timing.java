@@ -147,11 +147,11 @@ public final class Timing {
     /// whether it is behind.
     public static final Duration PEER_CHECK_PERIOD = Duration.ofSeconds(10);
 
-    /// Once a starting replica has the answers that it needs, it waits only this long for others.
+    /// Once a starting node or replica has the answers that it needs, it waits only this long for others.
     public static final Duration SPARE_ANSWER_WAIT = Duration.ofMillis(200);
 
-    /// A follower that is silent for this long is fenced. That is two missed heartbeats, and a
-    /// needless fence costs only a few small commits.
+    /// A follower that is silent for this long is fenced or, in the catalog, dropped. That is two
+    /// missed heartbeats, and a mistake costs only a few small commits.
     public static final Duration FENCE_AFTER = Duration.ofSeconds(1);
 
     /// How long a peer's request for data waits for other copies. The other half of the call is
@@ -207,10 +207,6 @@ public final class Timing {
     /// A change of a node's own record: its joining, or an operator's command. It outlasts several
     /// elections.
     public static final Duration NODE_STATE_COMMIT = Duration.ofSeconds(10);
-
-    /// A member of the catalog that is silent for this long leaves its Raft configuration, until it
-    /// answers again. With the pause between checks, that is within two seconds.
-    public static final Duration DROP_FROM_CATALOG_AFTER = Duration.ofMillis(1500);
 
     /// A move of leadership to the preferred node. Writes wait meanwhile, so it is short.
     public static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);

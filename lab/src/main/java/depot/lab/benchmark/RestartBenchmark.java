@@ -48,6 +48,9 @@ public final class RestartBenchmark implements Callable<Integer> {
   @Option(names = "--ramp", description = "Seconds in which the traffic reaches its rate.")
   private int rampSeconds = 10;
 
+  @Option(names = "--rest", description = "Seconds between trials, with no group moving.")
+  private int restSeconds = 10;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (var bench = new BenchmarkCluster(options, options.seed)) {
@@ -70,7 +73,7 @@ public final class RestartBenchmark implements Callable<Integer> {
   /// Infinite if writes had to wait for the dead node.
   private double runTrial(BenchmarkCluster bench, LiveTraffic traffic, int number)
       throws IOException, InterruptedException {
-    ClusterStatus status = bench.status();
+    ClusterStatus status = awaitRest(bench);
     List<ClusterStatus.Copy> replicas =
         status.partitions().get(number / 2 % options.partitions).replicas();
     String dead = replicas.get(number % replicas.size()).node();
@@ -86,6 +89,9 @@ public final class RestartBenchmark implements Callable<Integer> {
     bench.signalAt(diedNanos + (long) (deadSeconds * 1e9), "KILL", restarted);
     long upNanos = start(bench.clusterFile(), restarted);
     OptionalLong resumedNanos = awaitWrites(traffic, common, upNanos);
+    if (resumedNanos.isEmpty()) {
+      print("  still stalled: %s", bench.status().problems());
+    }
     if (freeze) {
       bench.signalAt(System.nanoTime(), "CONT", dead);
     }
@@ -104,6 +110,16 @@ public final class RestartBenchmark implements Callable<Integer> {
         common.size(),
         seconds);
     return seconds;
+  }
+
+  /// Nodes that have just started are still compiling, and a group that is moving is never fenced.
+  private ClusterStatus awaitRest(BenchmarkCluster bench) throws IOException, InterruptedException {
+    ClusterStatus status;
+    do {
+      Thread.sleep(Duration.ofSeconds(restSeconds));
+      status = bench.status();
+    } while (!status.groups().allMatch(group -> group.state().equals("healthy")));
+    return status;
   }
 
   /// Returns the moment at which the node's port opened.

@@ -222,7 +222,7 @@ public final class Bootstrap {
             .isPresent();
   }
 
-  private IdentityPoll poll() {
+  private IdentityPoll poll() throws InterruptedException {
     List<RpcEndpoint> asked =
         Stream.concat(
                 seeds.stream(),
@@ -230,9 +230,15 @@ public final class Bootstrap {
                     .map(Bootstrap::anyNodeAt))
             .distinct()
             .toList();
-    List<Optional<BootstrapMessage>> answers = BoundedFanOut.map(asked, this::hello);
-    var poll =
-        new IdentityPoll(
+    IdentityPoll poll =
+        pollOf(asked, BoundedFanOut.mapUntil(asked, this::hello, answers -> pollOf(asked, answers).confirmsOwnCluster()));
+    isSeed = poll.isSeed();
+    catalogMembers = poll.catalogMembers();
+    return poll;
+  }
+
+  private IdentityPoll pollOf(List<RpcEndpoint> asked, List<Optional<BootstrapMessage>> answers) {
+    return new IdentityPoll(
             own.apply(Optional.of(self.endpoint())),
             answers.stream()
                 .flatMap(Optional::stream)
@@ -243,9 +249,6 @@ public final class Bootstrap {
                 .filter(seed -> answers.get(asked.indexOf(seed)).isEmpty())
                 .map(RpcEndpoint::address)
                 .toList());
-    isSeed = poll.isSeed();
-    catalogMembers = poll.catalogMembers();
-    return poll;
   }
 
   private static RpcEndpoint anyNodeAt(RpcEndpoint node) {

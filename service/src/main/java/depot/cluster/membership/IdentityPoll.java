@@ -66,6 +66,12 @@ record IdentityPoll(
         : decision;
   }
 
+  /// Whether the cluster on this node's disk runs and another seed holds it, so that further answers
+  /// could not change the decision.
+  boolean confirmsOwnCluster() {
+    return own.cluster().filter(it -> runs(it) && clustersOfOtherSeeds().contains(it)).isPresent();
+  }
+
   /// Whether no seed confirms the stored identity, a silent one could deny it, and that cluster
   /// does not expect this node here. A disk that was taken from a running cluster looks so.
   private boolean restsOnDiskAlone(UUID cluster) {

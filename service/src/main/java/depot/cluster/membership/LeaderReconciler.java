@@ -248,7 +248,7 @@ final class LeaderReconciler {
 
   /// The longest silent first.
   private List<String> silentMembers(LedGroup led) {
-    Duration limit = replicas.stretch(Timing.Membership.DROP_FROM_CATALOG_AFTER);
+    Duration limit = replicas.fenceAfter();
     return led.status().followers().stream()
         .filter(follower -> follower.silence().compareTo(limit) > 0)
         .sorted(Comparator.comparing(ReplicaStatus.Follower::silence).reversed())

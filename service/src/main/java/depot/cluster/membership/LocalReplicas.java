@@ -53,9 +53,8 @@ public final class LocalReplicas {
     return replica;
   }
 
-  /// A timeout, lengthened if live peers have recently been late.
-  Duration stretch(Duration usual) {
-    return replication.adaptiveTimeout().stretch(usual);
+  Duration fenceAfter() {
+    return replication.fenceAfter();
   }
 
   /// The replica stops even if its files can't be retired, as on a full disk. It is forgotten

@@ -107,7 +107,7 @@ final class FenceKeeper {
 
   /// If both are silent, it is more likely this node that was paused or cut off.
   private Optional<String> silentFollower() {
-    Duration limit = ratisServer.peerClient.adaptiveTimeout().stretch(Timing.Replicas.FENCE_AFTER);
+    Duration limit = ratisServer.peerClient.adaptiveTimeout().fenceAfter();
     List<ReplicaStatus.Follower> silent =
         replica.status().followers().stream()
             .filter(follower -> follower.silence().compareTo(limit) > 0)

@@ -1,6 +1,6 @@
 package depot.raft.replica;
 
-import depot.raft.AdaptiveTimeout;
+import java.time.Duration;
 import depot.raft.FenceRegistry;
 import depot.raft.RaftMember;
 import depot.raft.Replica;
@@ -192,8 +192,8 @@ public final class RatisReplication implements Replication {
   }
 
   @Override
-  public AdaptiveTimeout adaptiveTimeout() {
-    return ratisServer.peerClient.adaptiveTimeout();
+  public Duration fenceAfter() {
+    return ratisServer.peerClient.adaptiveTimeout().fenceAfter();
   }
 
   @Override
