@@ -34,6 +34,10 @@ public final class Timing {
     /// just started from disturbing a leader.
     public static final Duration MIN_FIRST_ELECTION_TIMEOUT = Duration.ofMillis(150);
 
+    /// A replica that starts beside a running peer leaves the election to it for this long. As the
+    /// leader, it would take no write until it had replayed its log.
+    public static final Duration CAMPAIGN_DEFERRAL = MAX_ELECTION_TIMEOUT.plusMillis(300);
+
     /// Two heartbeats fall within the shortest election timeout.
     public static final Duration HEARTBEAT_PERIOD = MIN_ELECTION_TIMEOUT.dividedBy(2);
 

@@ -44,6 +44,15 @@ class AdaptiveTimeoutTest {
   }
 
   @Test
+  void aFenceWaitsHalfAsMuchLongerAsAFailover() {
+    assertThat(adaptiveTimeout.fenceAfter()).isEqualTo(USUAL);
+    for (int i = 0; i < 3; i++) {
+      waitFor(450);
+    }
+    assertThat(adaptiveTimeout.fenceAfter()).isEqualTo(Duration.ofMillis(1_500));
+  }
+
+  @Test
   void timeoutsFollowTheThirdLongestStallUpToALimitAndComeBack() {
     waitFor(450);
     waitFor(5_000);

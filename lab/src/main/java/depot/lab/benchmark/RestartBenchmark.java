@@ -37,7 +37,7 @@ public final class RestartBenchmark implements Callable<Integer> {
   private static final Duration WRITES_POLL = Duration.ofMillis(500);
   private static final Duration GIVE_UP = Duration.ofSeconds(20);
 
-  @Mixin private BenchmarkOptions options = new BenchmarkOptions(1_000_000, 5, 10, 5_000);
+  @Mixin private BenchmarkOptions options = new BenchmarkOptions(1_000_000, 5, 5, 5_000);
 
   @Option(names = "--trials", description = "In a row on one cluster. Every second one freezes.")
   private int trials = 20;

@@ -90,6 +90,12 @@ final class LeaderReconciler {
       return group.target().stream().filter(node -> !members().contains(node)).toList();
     }
 
+    /// A replica that has just started may hold the whole log, and still be replaying it.
+    boolean isAppliedBy(ReplicaStatus other) {
+      return other.phase().running()
+          && status.appliedIndex() - other.appliedIndex() <= MAX_SUCCESSOR_LAG_ENTRIES;
+    }
+
     boolean keepsUp(String node) {
       return status.followers().stream()
           .anyMatch(follower ->
@@ -289,7 +295,7 @@ final class LeaderReconciler {
     boolean fit =
         cache.exchange(successor.endpoint())
             && cache.map().assignment(group).filter(led.group()::equals).isPresent()
-            && reports.of(successor, group).filter(it -> it.phase().running()).isPresent();
+            && reports.of(successor, group).filter(led::isAppliedBy).isPresent();
     if (fit) {
       lastTransferNanos.put(group, nanoClock.getAsLong());
       led.replica().transferLeadership(node, Timing.Membership.HANDOVER_TIMEOUT).join();

@@ -11,6 +11,7 @@ import depot.raft.storage.LogPosition;
 import depot.raft.storage.RepairMarkers;
 import depot.raft.storage.ReplicaDirectory;
 import depot.raft.transport.PeerRefusedException;
+import depot.runtime.Timing;
 import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -81,6 +82,7 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
   private volatile RaftServer.@Nullable Division division;
   private volatile GroupMembers members;
   private volatile Optional<SilentLeader> silentLeader = Optional.empty();
+  private volatile long campaignsFromNanos = System.nanoTime();
   private LogPosition marked;
 
   /// @param ignored whether the replica has promised to ignore a peer
@@ -113,6 +115,15 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
 
   public StateMachine machine() {
     return machine;
+  }
+
+  /// Leaves the next election to the peers, for as long as one of them should need to win it.
+  public void deferCampaign() {
+    campaignsFromNanos = System.nanoTime() + Timing.Raft.CAMPAIGN_DEFERRAL.toNanos();
+  }
+
+  boolean defersCampaign() {
+    return System.nanoTime() - campaignsFromNanos < 0;
   }
 
   boolean ignores(String peer) {

@@ -85,6 +85,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     if (!adapter.logChecked()) {
       throw new IOException("the log that was read at start has not been checked yet");
     }
+    if (request.getPreVote() && adapter.defersCampaign()) {
+      throw new IOException("a peer that has been running should lead");
+    }
     adapter.voteRequests().incrementAndGet();
     if (!request.getPreVote()) {
       // Ratis has renamed its new term into place, but syncs no directory.

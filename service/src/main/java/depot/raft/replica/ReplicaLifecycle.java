@@ -194,14 +194,18 @@ public final class ReplicaLifecycle implements Replica {
       switch (new ReplicaRecovery(
               ratisServer, stored, knownMembers, remembered, handle, promise, startRecord)
           .attempt(inviter())) {
-        case ReplicaRecovery.Ready(RecoveryTarget target) -> {
+        case ReplicaRecovery.Ready(RecoveryTarget target, boolean peerRuns) -> {
           if (handle.reportedDamage().isEmpty()) {
             if (startRecord.latest().isPresent()) {
               promise.learn(startRecord.latest().get(), stored.log().last());
             }
             promise.repairMarker();
             rebuildRequested = false;
-            return restore(stored, target.term());
+            RatisStateMachineAdapter adapter = restore(stored, target.term());
+            if (peerRuns) {
+              adapter.deferCampaign();
+            }
+            return adapter;
           }
         }
         case ReplicaRecovery.Blocked blocked -> handle.show(blocked);

@@ -30,7 +30,8 @@ final class ReplicaRecovery {
   /// How an attempt ended.
   sealed interface Outcome {}
 
-  record Ready(RecoveryTarget target) implements Outcome {}
+  /// @param peerRuns whether another member has been running meanwhile
+  record Ready(RecoveryTarget target, boolean peerRuns) implements Outcome {}
 
   record Blocked(ReplicaStatus.Phase phase, String detail) implements Outcome {}
 
@@ -102,7 +103,7 @@ final class ReplicaRecovery {
     }
     if (gate.isNewGroup()) {
       stored.foundGroup(knownMembers);
-      return new Ready(new RecoveryTarget(LogPosition.GENESIS.term(), LogPosition.GENESIS));
+      return new Ready(new RecoveryTarget(LogPosition.GENESIS.term(), LogPosition.GENESIS), false);
     }
     if (gate.members().current().isEmpty()) {
       List<String> ids = ids(knownMembers);
@@ -235,7 +236,7 @@ final class ReplicaRecovery {
       }
     }
     if (stored.hasValidCheckpoint() && !stored.log().last().precedes(target.entry())) {
-      return new Ready(target);
+      return new Ready(target, gate.answers().values().stream().anyMatch(PeerState::running));
     }
     if (ownFailure.isPresent()) {
       throw ownFailure.get();
