@@ -151,7 +151,8 @@ public final class Timing {
     /// whether it is behind.
     public static final Duration PEER_CHECK_PERIOD = Duration.ofSeconds(10);
 
-    /// Once a starting node or replica has the answers that it needs, it waits only this long for others.
+    /// Once a starting node or replica has the answers that it needs, it waits only this long for
+    /// others.
     public static final Duration SPARE_ANSWER_WAIT = Duration.ofMillis(200);
 
     /// A follower that is silent for this long is fenced or, in the catalog, dropped. That is two

@@ -10,6 +10,7 @@ import depot.raft.Replication;
 import depot.raft.StateMachine;
 import depot.store.DurableFiles;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,8 +71,8 @@ final class SimulatedReplication implements Replication {
   }
 
   @Override
-  public AdaptiveTimeout adaptiveTimeout() {
-    return new AdaptiveTimeout(process::clockNanos);
+  public Duration fenceAfter() {
+    return new AdaptiveTimeout(process::clockNanos).fenceAfter();
   }
 
   @Override

@@ -231,7 +231,10 @@ public final class Bootstrap {
             .distinct()
             .toList();
     IdentityPoll poll =
-        pollOf(asked, BoundedFanOut.mapUntil(asked, this::hello, answers -> pollOf(asked, answers).confirmsOwnCluster()));
+        pollOf(
+            asked,
+            BoundedFanOut.mapUntil(
+                asked, this::hello, answers -> pollOf(asked, answers).confirmsOwnCluster()));
     isSeed = poll.isSeed();
     catalogMembers = poll.catalogMembers();
     return poll;
@@ -239,16 +242,16 @@ public final class Bootstrap {
 
   private IdentityPoll pollOf(List<RpcEndpoint> asked, List<Optional<BootstrapMessage>> answers) {
     return new IdentityPoll(
-            own.apply(Optional.of(self.endpoint())),
-            answers.stream()
-                .flatMap(Optional::stream)
-                .filter(node -> !node.member().equals(self))
-                .toList(),
-            seeds.stream().flatMap(seed -> answers.get(asked.indexOf(seed)).stream()).toList(),
-            seeds.stream()
-                .filter(seed -> answers.get(asked.indexOf(seed)).isEmpty())
-                .map(RpcEndpoint::address)
-                .toList());
+        own.apply(Optional.of(self.endpoint())),
+        answers.stream()
+            .flatMap(Optional::stream)
+            .filter(node -> !node.member().equals(self))
+            .toList(),
+        seeds.stream().flatMap(seed -> answers.get(asked.indexOf(seed)).stream()).toList(),
+        seeds.stream()
+            .filter(seed -> answers.get(asked.indexOf(seed)).isEmpty())
+            .map(RpcEndpoint::address)
+            .toList());
   }
 
   private static RpcEndpoint anyNodeAt(RpcEndpoint node) {

@@ -66,8 +66,8 @@ record IdentityPoll(
         : decision;
   }
 
-  /// Whether the cluster on this node's disk runs and another seed holds it, so that further answers
-  /// could not change the decision.
+  /// Whether the cluster on this node's disk runs and another seed holds it, so that further
+  /// answers could not change the decision.
   boolean confirmsOwnCluster() {
     return own.cluster().filter(it -> runs(it) && clustersOfOtherSeeds().contains(it)).isPresent();
   }

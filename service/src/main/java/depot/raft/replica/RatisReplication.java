@@ -1,6 +1,5 @@
 package depot.raft.replica;
 
-import java.time.Duration;
 import depot.raft.FenceRegistry;
 import depot.raft.RaftMember;
 import depot.raft.Replica;
@@ -20,6 +19,7 @@ import depot.store.DurableFiles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
