@@ -41,7 +41,10 @@ public enum BoundMethod {
   private static final long MIN_SOLID_DROPS_PER_SITE = 2_000;
 
   /// Discs gain enough where this share of the area has holes of under so many bounds.
-  private static final double MIN_SOLID_SHARE = 0.04;
+  private static final double MIN_SOLID_SHARE = 0.15;
+
+  /// With so few discs, the raster beats the sweep only in a long search.
+  private static final double MIN_SOLID_SHARE_IN_LONG_SEARCH = 0.04;
 
   /// Where more of the rows are drops, a lone stage is too often late.
   private static final double MIN_SOLID_SHARE_IN_ONE_STAGE = 0.4;
@@ -118,9 +121,11 @@ public enum BoundMethod {
             .mapToObj(sample -> net.at((int) (sample * net.size() / SOLID_SAMPLES)))
             .filter(drop -> holes.estimate(drop, bound / 2) < NARROW_HOLE_BOUNDS * bound)
             .count();
-    return solid
-        >= (schedule.hasTimeForTwoStages() ? MIN_SOLID_SHARE : MIN_SOLID_SHARE_IN_ONE_STAGE)
-            * SOLID_SAMPLES;
+    double minShare =
+        schedule.isLong()
+            ? MIN_SOLID_SHARE_IN_LONG_SEARCH
+            : schedule.hasTimeForTwoStages() ? MIN_SOLID_SHARE : MIN_SOLID_SHARE_IN_ONE_STAGE;
+    return solid >= minShare * SOLID_SAMPLES;
   }
 
   /// The first of three tests for [#SOFT_BALLS], by what is known before any query.

@@ -56,7 +56,8 @@ public final class BitmapHoles {
       bitmap
           .pages()
           .forEach((key, page) ->
-              pages.put(key, new PageHoles(page, new AtomicReferenceArray<>(PAGE_BLOCKS))));
+              pages.put(
+                  key, new PageHoles(page.expanded(), new AtomicReferenceArray<>(PAGE_BLOCKS))));
     }
   }
 

@@ -2,6 +2,7 @@ package depot.coreset;
 
 import depot.geometry.Points;
 import depot.spatial.NestedGrid;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,12 +32,27 @@ public record OccupancyBitmap(int level, Map<Long, Page> pages) {
   static final long MAX_CELL_INDEX = 1L << 39;
 
   /// The blocks of a page, row by row. An empty block is null.
+  ///
+  /// A page with few cells may instead be a list of them, until it is [#expanded]. The blocks of a
+  /// partition whose drops are spread thinly over the whole map would take far more memory.
   public static final class Page {
     public static final Page EMPTY = new Page();
 
+    /// A longer list would take more memory than all the blocks.
+    static final int MAX_LISTED_CELLS = PAGE_BYTES / Integer.BYTES;
+
     private final long[] @Nullable [] blocks = new long[PAGE_BLOCKS][];
 
+    /// The cells of a page that has no blocks, in any order, and perhaps repeated. Each is its
+    /// block's index, its row and its column, in six bits each.
+    private int[] listed = {};
+
+    private int listedCount;
+
     public long @Nullable [] block(int index) {
+      if (isList()) {
+        throw new IllegalStateException("the page has not been expanded");
+      }
       return blocks[index];
     }
 
@@ -50,12 +66,47 @@ public record OccupancyBitmap(int level, Map<Long, Page> pages) {
       return block;
     }
 
+    /// For a page that is being built: lists a cell, and says whether the list has room for more.
+    boolean list(int block, int row, int column) {
+      if (listedCount == listed.length) {
+        listed = Arrays.copyOf(listed, Math.max(BLOCK_CELLS, 2 * listedCount));
+      }
+      listed[listedCount++] = (block << BLOCK_SHIFT | row) << BLOCK_SHIFT | column;
+      return listedCount < MAX_LISTED_CELLS;
+    }
+
+    boolean isList() {
+      return listedCount > 0;
+    }
+
+    /// The same cells, in blocks.
+    public Page expanded() {
+      if (!isList()) {
+        return this;
+      }
+      var page = new Page();
+      for (int at = 0; at < listedCount; at++) {
+        int cell = listed[at];
+        page.blockToFill(cell >> (2 * BLOCK_SHIFT))[(cell >> BLOCK_SHIFT) % BLOCK_CELLS] |=
+            1L << (cell % BLOCK_CELLS);
+      }
+      return page;
+    }
+
     /// Shares the blocks that only one of the two has.
     public Page union(Page other) {
       var union = new Page();
+      if (isList() && other.isList()) {
+        union.listedCount = listedCount + other.listedCount;
+        union.listed = Arrays.copyOf(listed, union.listedCount);
+        System.arraycopy(other.listed, 0, union.listed, listedCount, other.listedCount);
+        return union.listedCount < MAX_LISTED_CELLS ? union : union.expanded();
+      }
+      long[] @Nullable [] myBlocks = expanded().blocks;
+      long[] @Nullable [] theirBlocks = other.expanded().blocks;
       for (int index = 0; index < PAGE_BLOCKS; index++) {
-        long[] mine = blocks[index];
-        long[] theirs = other.blocks[index];
+        long[] mine = myBlocks[index];
+        long[] theirs = theirBlocks[index];
         if (mine == null || theirs == null) {
           union.blocks[index] = mine == null ? theirs : mine;
         } else {

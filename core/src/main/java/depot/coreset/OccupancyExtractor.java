@@ -14,8 +14,6 @@ import depot.spatial.NestedGrid;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /// Reads some pages of an [OccupancyBitmap] off segments' trees. It skips a subtree that lies
 /// outside the pages, in one cell, or in cells that are set already. So crowded places cost in
@@ -26,18 +24,25 @@ public final class OccupancyExtractor {
   private final double rowsPerUnit;
   private final double columnsPerUnit;
   private final long[] wanted;
-  private final Map<Long, Page> pages = new HashMap<>();
 
-  /// The block of the last cell that was looked up, or null if its page is not wanted.
-  private long @Nullable [] block;
+  /// For each wanted page, its cells so far: a list at first, and blocks once that is full.
+  private final Page[] pages;
 
-  private long blockRow = Long.MIN_VALUE;
-  private long blockColumn;
+  private final boolean[] expanded;
+
+  /// The last page that was looked up.
+  private long lastKey;
+
+  private int lastSlot;
 
   private OccupancyExtractor(int level, List<Long> pageKeys) {
     rowsPerUnit = 1 / NestedGrid.side(level, 0, 2);
     columnsPerUnit = 1 / NestedGrid.side(level, 1, 2);
-    wanted = pageKeys.stream().mapToLong(key -> key).sorted().toArray();
+    wanted = pageKeys.stream().mapToLong(key -> key).sorted().distinct().toArray();
+    pages = new Page[wanted.length];
+    Arrays.setAll(pages, _ -> new Page());
+    expanded = new boolean[wanted.length];
+    lastSlot = Arrays.binarySearch(wanted, lastKey);
   }
 
   /// The cells that the segments' drops occupy in some pages.
@@ -47,7 +52,13 @@ public final class OccupancyExtractor {
       SegmentReader reader = segment.reader();
       reader.root().ifPresent(root -> extractor.visit(reader, root));
     }
-    return new OccupancyBitmap(level, extractor.pages);
+    var found = new HashMap<Long, Page>();
+    for (int slot = 0; slot < extractor.pages.length; slot++) {
+      if (extractor.expanded[slot] || extractor.pages[slot].isList()) {
+        found.put(extractor.wanted[slot], extractor.pages[slot]);
+      }
+    }
+    return new OccupancyBitmap(level, found);
   }
 
   /// A node has at least one drop, and all its drops are in its box, even if it has been clipped.
@@ -69,10 +80,17 @@ public final class OccupancyExtractor {
   }
 
   private boolean mayAddCells(long firstRow, long lastRow, long firstColumn, long lastColumn) {
-    if (((firstRow ^ lastRow) | (firstColumn ^ lastColumn)) >> BLOCK_SHIFT == 0) {
-      long[] words = blockOf(firstRow, firstColumn);
+    long differing = (firstRow ^ lastRow) | (firstColumn ^ lastColumn);
+    if (differing >> CELL_TO_PAGE_SHIFT == 0) {
+      int slot = slotOf(firstRow, firstColumn);
+      if (slot < 0 || !expanded[slot] || differing >> BLOCK_SHIFT != 0) {
+        return slot >= 0;
+      }
+      long[] words =
+          pages[slot].blockToFill(
+              OccupancyBitmap.indexInPage(firstRow >> BLOCK_SHIFT, firstColumn >> BLOCK_SHIFT));
       long columns = (-1L << (firstColumn & 63)) & (-1L >>> (63 - (lastColumn & 63)));
-      for (long row = firstRow; words != null && row <= lastRow; row++) {
+      for (long row = firstRow; row <= lastRow; row++) {
         if ((words[(int) (row & 63)] & columns) != columns) {
           return true;
         }
@@ -100,24 +118,27 @@ public final class OccupancyExtractor {
   }
 
   private void set(long row, long column) {
-    long[] words = blockOf(row, column);
-    if (words != null && Math.abs(row) < MAX_CELL_INDEX && Math.abs(column) < MAX_CELL_INDEX) {
-      words[(int) (row & 63)] |= 1L << (column & 63);
+    int slot = slotOf(row, column);
+    if (slot < 0 || Math.abs(row) >= MAX_CELL_INDEX || Math.abs(column) >= MAX_CELL_INDEX) {
+      return;
+    }
+    Page page = pages[slot];
+    int block = OccupancyBitmap.indexInPage(row >> BLOCK_SHIFT, column >> BLOCK_SHIFT);
+    if (expanded[slot]) {
+      page.blockToFill(block)[(int) (row & 63)] |= 1L << (column & 63);
+    } else if (!page.list(block, (int) (row & 63), (int) (column & 63))) {
+      pages[slot] = page.expanded();
+      expanded[slot] = true;
     }
   }
 
-  private long @Nullable [] blockOf(long row, long column) {
-    if (row >> BLOCK_SHIFT != blockRow || column >> BLOCK_SHIFT != blockColumn) {
-      blockRow = row >> BLOCK_SHIFT;
-      blockColumn = column >> BLOCK_SHIFT;
-      long key = OccupancyBitmap.pageKey(blockRow, blockColumn);
-      block =
-          Arrays.binarySearch(wanted, key) < 0
-              ? null
-              : pages
-                  .computeIfAbsent(key, _ -> new Page())
-                  .blockToFill(OccupancyBitmap.indexInPage(blockRow, blockColumn));
+  /// The index of a cell's page among those that are wanted, or a negative number.
+  private int slotOf(long row, long column) {
+    long key = OccupancyBitmap.pageKey(row >> BLOCK_SHIFT, column >> BLOCK_SHIFT);
+    if (key != lastKey) {
+      lastKey = key;
+      lastSlot = Arrays.binarySearch(wanted, key);
     }
-    return block;
+    return lastSlot;
   }
 }

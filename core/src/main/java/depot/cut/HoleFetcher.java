@@ -122,7 +122,7 @@ public final class HoleFetcher implements HoleSource {
     Map<Long, Page> added = cut.ask(query).pages();
     var updated = new HashMap<Long, KnownPage>();
     for (Long key : query.pageKeys()) {
-      Page page = added.getOrDefault(key, Page.EMPTY);
+      Page page = added.getOrDefault(key, Page.EMPTY).expanded();
       KnownPage old = known.get(key);
       updated.put(key, new KnownPage(old == null ? page : old.page().union(page), cut.coverage()));
     }

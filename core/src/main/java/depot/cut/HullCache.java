@@ -1,8 +1,10 @@
 package depot.cut;
 
 import depot.coreset.HullExtractor;
+import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Sphere;
+import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.query.HullQuery;
 import depot.search.HullSource;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -57,15 +60,19 @@ public final class HullCache {
   private final Map<Integer, Long> sparseAtDrops = new ConcurrentHashMap<>();
 
   /// @param maxNetCells the largest net for which the plan has memory
-  public HullSource sourceFor(Cut cut, int maxNetCells) {
-    return new Source(cut, (int) Math.min(MAX_CELLS, (long) CELLS_PER_NET_CELL * maxNetCells));
+  /// @param guide gives a coarse net of the cut, for the places that a [PartitionSampling] misses
+  public HullSource sourceFor(Cut cut, int maxNetCells, Supplier<Points> guide) {
+    int maxCells = (int) Math.min(MAX_CELLS, (long) CELLS_PER_NET_CELL * maxNetCells);
+    return new Source(cut, maxCells, guide);
   }
 
   private final class Source implements HullSource {
     private final Cut cut;
     private final int maxCells;
+    private final Supplier<Points> guide;
 
-    Source(Cut cut, int maxCells) {
+    Source(Cut cut, int maxCells, Supplier<Points> guide) {
+      this.guide = guide;
       this.cut = cut;
       this.maxCells = maxCells;
     }
@@ -114,10 +121,22 @@ public final class HullCache {
         return CellHulls.EMPTY;
       }
       long expectedCells = (long) sample.size() * Long.SIZE / sampled;
-      return expectedCells > maxCells
-          ? CellHulls.OVERFLOW
-          : sample.merge(
-              askInParts(cut, exponent, sampled, expectedCells, Coverage.NONE), 2 * MAX_CELLS);
+      if (expectedCells > maxCells) {
+        return CellHulls.OVERFLOW;
+      }
+      Optional<Cut> few =
+          PartitionSampling.forHulls(
+              cut,
+              sample,
+              expectedCells,
+              from -> ask(from, exponent, slices(0, sampled), Coverage.NONE));
+      CellHulls rest = askInParts(few.orElse(cut), exponent, sampled, expectedCells, Coverage.NONE);
+      CellHulls missed =
+          few.isEmpty()
+              ? CellHulls.EMPTY
+              : HullExtractor.of(
+                  Segment.of(guide.get()), exponent, HullExtractor.ALL_SLICES, MAX_CELLS);
+      return sample.merge(rest, 2 * MAX_CELLS).merge(missed, 2 * MAX_CELLS);
     }
   }
 

@@ -1,20 +1,26 @@
 package depot.cut;
 
 import depot.coreset.Net;
+import depot.geometry.Points;
 import depot.plan.Coverage;
 import depot.query.NetQuery;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// The merged nets that a planner keeps from one plan to the next, one for each level, so that it
 /// fetches only what is new. They are hints: losing them costs time alone.
 public final class NetCache {
   /// Past this much growth, fetching afresh costs little more than fetching the difference.
   private static final double MAX_GROWTH = 1.25;
+
+  /// Until then, new drops move the faces of a volume by too little to matter to a bound.
+  private static final double MAX_OUTERMOST_GROWTH = 1.05;
 
   private static final long MAX_CELLS = 2L * NetQuery.MAX_CELLS;
 
@@ -45,7 +51,26 @@ public final class NetCache {
   /// last such net, for each level that had [#MIN_DROPS_PER_CELL].
   private int[] staleCellsByLevel = {};
 
+  /// The outermost drops of a level's border cells, at exactly these versions.
+  record Outermost(int level, Points drops, Coverage coverage) {}
+
+  private volatile @Nullable Outermost outermost;
+
   private final HullCache hulls = new HullCache();
+
+  /// The remembered outermost drops of a level, if they are drops of a cut that has hardly grown.
+  Optional<Points> outermost(Cut cut, int level) {
+    return Optional.ofNullable(outermost)
+        .filter(known ->
+            known.level() == level
+                && cut.coverage().drops() <= MAX_OUTERMOST_GROWTH * known.coverage().drops()
+                && cut.descendsFrom(known.coverage()))
+        .map(Outermost::drops);
+  }
+
+  void put(Outermost found) {
+    outermost = found;
+  }
 
   HullCache hulls() {
     return hulls;

@@ -53,7 +53,6 @@ public final class NetFetcher implements NetSource {
   private final int updatedCells;
   private final NavigableMap<Integer, CachedNet> nets;
   private final Map<Integer, Net> served = new ConcurrentHashMap<>();
-  private final Map<Integer, Points> outermostByLevel = new ConcurrentHashMap<>();
   private final ReentrantLock refineLock = new ReentrantLock();
 
   /// With nothing cached and every partition asked, so that every sample's error holds for all of
@@ -116,7 +115,12 @@ public final class NetFetcher implements NetSource {
 
   @Override
   public HullSource hulls() {
-    return cache.hulls().sourceFor(cut, maxCells);
+    return cache.hulls().sourceFor(cut, maxCells, this::coarseNet);
+  }
+
+  /// The finest coarse level that is at hand.
+  private Points coarseNet() {
+    return fetch(0, Math.clamp(cachedCells(), FIRST_NET_CELLS, COARSE_CELLS)).points();
   }
 
   private int finestLevelWith(int cells) {
@@ -145,12 +149,13 @@ public final class NetFetcher implements NetSource {
       return Points.of(space);
     }
     int level = NestedGrid.levelFor(space, net.error());
-    Points found = outermostByLevel.get(level);
-    if (found == null) {
-      var query = OutermostDropsQuery.ofBorder(net.points(), level);
-      found = query.sites().isEmpty() ? query.sites() : cut.ask(query).drops(space);
-      outermostByLevel.put(level, found);
-    }
+    return cache.outermost(cut, level).orElseGet(() -> fetchOutermost(net.points(), level));
+  }
+
+  private Points fetchOutermost(Points net, int level) {
+    var query = OutermostDropsQuery.ofBorder(net, level);
+    Points found = query.sites().isEmpty() ? query.sites() : cut.ask(query).drops(space);
+    cache.put(new NetCache.Outermost(level, found, cut.coverage()));
     return found;
   }
 

@@ -2,16 +2,17 @@ package depot.cut;
 
 import depot.coreset.Net;
 import depot.plan.Coverage;
+import depot.spatial.CellHulls;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.function.Function;
 
-/// Fetches a net from a sample of the partitions, when that represents all of them.
+/// Fetches a summary from a sample of the partitions, when that represents all of them.
 ///
 /// Where drops fill space solidly and every partition spans it, each would send every cell, and the
-/// planner would receive as many copies of the net as it has children. A search needs only one. The
-/// cells that the sample lacks are missing from it, so its error is a hint and no bound.
+/// planner would receive as many copies of the summary as it has children. A search needs only one.
+/// The cells that the sample lacks are missing from it, so its error is a hint and no bound.
 final class PartitionSampling {
   /// This many drops per cell leave one cell in fifty empty.
   private static final int DROPS_PER_CELL = 4;
@@ -22,7 +23,15 @@ final class PartitionSampling {
   /// The share of a coarser net's cells that the sample must occupy.
   private static final double MIN_OCCUPIED_SHARE = 0.95;
 
-  private static final double MAX_SAMPLED_SHARE = 0.25;
+  private static final double MAX_SAMPLED_SHARE = 0.5;
+
+  /// This many drops in a cell come near all its corners, in all but one cell of 600.
+  private static final int DROPS_PER_HULL = 250;
+
+  /// The share of the full cells that must also be full in a sample's hulls.
+  private static final double MIN_FULL_SHARE = 0.98;
+
+  private static final int SAMPLE_GROWTH = 3;
 
   private PartitionSampling() {}
 
@@ -42,6 +51,28 @@ final class PartitionSampling {
     return representative && isSolid(found)
         ? Optional.of(new Net(net.level(), net.points(), false).including(guide.net()))
         : Optional.empty();
+  }
+
+  /// A few partitions whose hulls are much like those of all, if there are such.
+  ///
+  /// @param some the hulls of the whole cut in some slices, which `fetch` asks a cut for
+  static Optional<Cut> forHulls(
+      Cut cut, CellHulls some, long expectedCells, Function<Cut, CellHulls> fetch) {
+    double maxDrops = MAX_SAMPLED_SHARE * cut.coverage().drops();
+    for (double drops = (double) DROPS_PER_HULL * expectedCells; ; drops *= SAMPLE_GROWTH) {
+      Coverage sample = largest(cut.coverage(), drops);
+      if (sample.drops() > maxDrops) {
+        return Optional.empty();
+      }
+      Cut few = cut.restrictedTo(sample.partitions());
+      CellHulls found = fetch.apply(few);
+      if (found.size() < MIN_OCCUPIED_SHARE * some.size()) {
+        return Optional.empty();
+      }
+      if (found.fullShare() * found.size() >= MIN_FULL_SHARE * some.fullShare() * some.size()) {
+        return Optional.of(few);
+      }
+    }
   }
 
   private static boolean isSolid(NetCache.CachedNet cached) {

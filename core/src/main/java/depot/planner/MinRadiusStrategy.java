@@ -293,17 +293,29 @@ final class MinRadiusStrategy implements PlanStrategy {
     var best = new AuditedDraft(last, cut.tally(last.allSites()));
     // After a slow tally no audit would end in time, and the next tally would queue behind it.
     boolean quickAudits = !repairWindow.passed();
-    AuditedDraft latest = best;
     for (int round = 0; round < MAX_ABSORBING_ROUNDS && hasGrown(best); round++) {
-      late = late.concat(latest.tally().drops(problem.space()));
+      late = late.concat(best.tally().drops(problem.space()));
       last = absorbing(late, best.draft(), cut);
-      if (MIN_GROWTH_TO_REPAIR * exchange.radius(last.sites(), late) >= best.radius()) {
+      if (!mayBeat(last, best.radius(), late, cut)) {
         break;
       }
-      latest = new AuditedDraft(last, cut.tally(last.allSites()));
-      best = latest.radius() < best.radius() ? latest : best;
+      var latest = new AuditedDraft(last, cut.tally(last.allSites()));
+      if (latest.radius() >= best.radius()) {
+        break;
+      }
+      best = latest;
     }
     return hasGrown(best) && quickAudits ? searchedAgain(best, cut) : best;
+  }
+
+  /// Whether changed sites are worth an audit. A displaced site leaves a gap that only a net shows.
+  private boolean mayBeat(DraftPlan changed, double radius, Points late, Cut cut) {
+    Points drops = displacedSites == 0 ? late : late.concat(cachedCoarseNet(cut));
+    return MIN_GROWTH_TO_REPAIR * exchange.radius(changed.sites(), drops) < radius;
+  }
+
+  private Points cachedCoarseNet(Cut cut) {
+    return DraftPlan.coarseNet(problem, NetFetcher.fromCache(cut, cache, maxCells));
   }
 
   private boolean hasGrown(AuditedDraft audited) {
@@ -319,7 +331,7 @@ final class MinRadiusStrategy implements PlanStrategy {
     }
     Points sites = exchange.withLastMoved(last.sites(), spareSites, drops, searchedRadius);
     if (exchange.isAnyRemote(sites, uncovered, searchedRadius)) {
-      Points net = DraftPlan.coarseNet(problem, NetFetcher.fromCache(cut, cache, maxCells));
+      Points net = cachedCoarseNet(cut);
       Points covering =
           exchange.covering(
               sites,

@@ -16,6 +16,11 @@ public record AreaQuery<R>(Area area, PartitionQuery<R> inner) implements Partit
   }
 
   @Override
+  public boolean isBulk() {
+    return inner.isBulk();
+  }
+
+  @Override
   public boolean mayRepeat() {
     return inner.mayRepeat();
   }

@@ -59,6 +59,11 @@ public record HullQuery(Space space, int exponent, long slices, Coverage known)
   }
 
   @Override
+  public boolean isBulk() {
+    return known.entries().isEmpty();
+  }
+
+  @Override
   public boolean returnsSummary() {
     return true;
   }

@@ -59,6 +59,11 @@ public record NetQuery(Space space, int level, int budget, Coverage known, ZOrde
   }
 
   @Override
+  public boolean isBulk() {
+    return known.entries().isEmpty();
+  }
+
+  @Override
   public boolean returnsSummary() {
     return true;
   }

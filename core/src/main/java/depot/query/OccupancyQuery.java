@@ -68,6 +68,11 @@ public record OccupancyQuery(Space space, int level, List<Long> pageKeys, Covera
   }
 
   @Override
+  public boolean isBulk() {
+    return known.entries().isEmpty();
+  }
+
+  @Override
   public boolean returnsSummary() {
     return true;
   }
@@ -92,7 +97,8 @@ public record OccupancyQuery(Space space, int level, List<Long> pageKeys, Covera
   public byte[] encodeResult(OccupancyBitmap result) {
     int maxPageBytes = 2 * Long.BYTES + PAGE_BLOCKS + OccupancyBitmap.PAGE_BYTES;
     ByteBuffer bytes = QueryFields.allocate(result.pages().size() * maxPageBytes);
-    new TreeMap<>(result.pages()).forEach((key, page) -> encodePage(page, bytes.putLong(key)));
+    new TreeMap<>(result.pages())
+        .forEach((key, page) -> encodePage(page.expanded(), bytes.putLong(key)));
     return Arrays.copyOf(bytes.array(), bytes.position());
   }
 

@@ -44,6 +44,12 @@ public interface PartitionQuery<R> {
     return false;
   }
 
+  /// Whether it builds a summary from nothing. That takes long, and a plan's other queries do not
+  /// wait for it.
+  default boolean isBulk() {
+    return false;
+  }
+
   /// Whether it is likely to be repeated on a slightly later cut, so that its result is worth
   /// caching.
   default boolean mayRepeat() {

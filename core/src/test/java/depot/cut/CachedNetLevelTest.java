@@ -12,6 +12,7 @@ import depot.query.PartitionQuery;
 import depot.search.Deadline;
 import depot.search.NetSource.Coreset;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,24 @@ class CachedNetLevelTest {
       assertThat(net.points().size()).isBetween(BUDGET / 2, BUDGET);
       assertThat(net.error()).isLessThan(side / 10);
     }
+  }
+
+  /// They become rows of a certificate, so they must be drops of the cut.
+  @Test
+  void outermostDropsAreRememberedOnlyForCutsThatHoldThem() {
+    var drops = new Counted(Plans.drops(List.of(square(20_000, 1), square(600, 1))));
+    Deadline clock = Deadline.after(60, System::nanoTime);
+    var cut = new Cut(drops, drops.pin(clock), clock, 60);
+    Coreset net = new NetFetcher(cut, memory, BUDGET).fetch(0, BUDGET);
+    Points ofAll = new NetFetcher(cut, memory, BUDGET).outermost(net);
+    trips = 0;
+
+    assertThat(new NetFetcher(cut, memory, BUDGET).outermost(net)).isEqualTo(ofAll);
+    assertThat(trips).isZero();
+    Cut partial = cut.restrictedTo(Set.of(0));
+    assertThat(new NetFetcher(partial, memory, BUDGET).outermost(net))
+        .isEqualTo(new NetFetcher(partial).outermost(net))
+        .isNotEqualTo(ofAll);
   }
 
   private static Points square(int drops, double side) {

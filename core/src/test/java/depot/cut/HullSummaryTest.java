@@ -179,12 +179,45 @@ class HullSummaryTest {
         .isEmpty();
   }
 
+  /// Only the last partition has a far drop, and only its reads are counted.
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFewPartitionsServeOnlyIfTheyAreLikeAllOthers(boolean alike) {
+    var reads = new AtomicLong();
+    Points far = Points.of(PLANE, 500.5, -700.5);
+    var snapshots = new ArrayList<PartitionSnapshot>();
+    for (int partition = 0; partition < 3; partition++) {
+      Points own = disc(alike ? 0 : 40 * partition, 0, 16, 250_000, partition);
+      snapshots.add(PartitionSnapshot.of(partition, 1, List.of(Segment.of(own))));
+    }
+    Segment last = Segment.of(disc(0, 0, 16, 100_000, 3).concat(far));
+    snapshots.add(PartitionSnapshot.of(3, 1, List.of(last.withYieldPoint(reads::incrementAndGet))));
+    var drops = new LocalDropSource(PLANE, snapshots, ForkJoinPool.commonPool());
+    Deadline clock = Deadline.after(600, System::nanoTime);
+    var cut = new Cut(drops, drops.pin(clock), clock, 600);
+    CellHulls all = cut.ask(UNIT_CELLS);
+    long readsOfAll = reads.getAndSet(0);
+
+    CellHulls hulls =
+        new HullCache()
+            .sourceFor(cut, 1 << 16, () -> far)
+            .fetch(RADIUS, 200, 0.5, false)
+            .orElseThrow()
+            .hulls();
+
+    assertThat(hulls.size()).isBetween(all.size() * 99 / 100, all.size());
+    assertThat(hulls.fullShare()).isGreaterThan(0.98 * all.fullShare());
+    assertThat(IntStream.range(0, hulls.size()).mapToLong(hulls::key))
+        .contains(CellHulls.keyOf(-701, 500));
+    assertThat(reads.get() < readsOfAll / 2).as("%s of %s", reads, readsOfAll).isEqualTo(alike);
+  }
+
   private static Optional<HullSummary> fetch(HullCache cache, Layer... layers) {
     var snapshot = new PartitionSnapshot(0, layers.length, List.of(layers));
     var drops = new LocalDropSource(PLANE, List.of(snapshot), ForkJoinPool.commonPool());
     Deadline clock = Deadline.after(600, System::nanoTime);
     return cache
-        .sourceFor(new Cut(drops, drops.pin(clock), clock, 600), 1 << 16)
+        .sourceFor(new Cut(drops, drops.pin(clock), clock, 600), 1 << 16, () -> Points.of(PLANE))
         .fetch(RADIUS, 20, 0.5, false);
   }
 }

@@ -4,6 +4,7 @@ import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
+import depot.cluster.jobs.PlanJobRunner;
 import depot.cluster.jobs.PlanJobServer;
 import depot.cluster.partition.PartitionHost;
 import depot.cut.NetCache;
@@ -80,11 +81,13 @@ final class JitWarmUp implements AutoCloseable {
       var drops = new WarmUpDropSource(topology.map().space());
       PlanOutcome sample = rehearse(drops, planner ? SITES : 1, 0);
       for (int search = 0; planner && search < SEARCHES; search++) {
+        awaitIdlePlanner();
         rehearse(drops, SITES, SEARCH_SECONDS);
       }
       if (planner && drops.space().axes() == 2) {
         var solid = WarmUpDropSource.solid(drops.space());
         for (int search = 0; search < SEARCHES; search++) {
+          awaitIdlePlanner();
           rehearse(solid, WarmUpDropSource.SOLID_SITES, SEARCH_SECONDS);
         }
       }
@@ -92,9 +95,15 @@ final class JitWarmUp implements AutoCloseable {
       runQueryRounds(0, EARLY_ROUNDS);
       rehearseCalls(sample);
       if (topology.isFirstPlanner()) {
-        rehearse(drops, TYPICAL_SITES, 0);
-        rehearse(drops, TYPICAL_SITES, 0);
-        encode(planning.jobRunner().dryRun(TYPICAL_SITES, Deadline.after(0, System::nanoTime)));
+        for (int draft = 0; draft < 2; draft++) {
+          awaitIdlePlanner();
+          rehearse(drops, TYPICAL_SITES, 0);
+        }
+        awaitIdlePlanner();
+        PlanJobRunner runner = planning.jobRunner();
+        encode(
+            runner.dryRun(
+                TYPICAL_SITES, Deadline.after(0, System::nanoTime).orWhen(runner::isBusy)));
       }
       runQueryRounds(EARLY_ROUNDS, ROUNDS);
       log.info("Warmed up");
@@ -111,10 +120,18 @@ final class JitWarmUp implements AutoCloseable {
     }
   }
 
+  /// A real question needs the cores, and warms the code up by itself.
+  private void awaitIdlePlanner() throws InterruptedException {
+    while (topology.self().has(NodeRole.PLANNER) && planning.jobRunner().isBusy()) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
   /// Runs sample queries. The pause lets the compiler finish, so that the next round runs the
   /// compiled code.
   private void runQueryRounds(int fromRound, int toRound) throws IOException, InterruptedException {
     for (int round = fromRound; round < toRound; round++) {
+      awaitIdlePlanner();
       Deadline deadline = Deadline.after(ROUND_SECONDS, System::nanoTime);
       for (int query = 0; query < QUERIES_PER_ROUND && !deadline.passed(); query++) {
         partitions.warmUp(round * QUERIES_PER_ROUND + query);

@@ -15,6 +15,9 @@ public final class RasterLpSchedule {
   /// With this much work in all, the shortest stage runs first, as a safeguard.
   private static final double MIN_WORK_FOR_TWO_STAGES = 3.5;
 
+  /// With this much, the raster matches the sweep on drops alone, even on cores half as fast.
+  private static final double MIN_WORK_OF_LONG_SEARCH = 6.5;
+
   /// The last stage has at least this many times the work of the one before.
   private static final double STAGE_RATIO = 8;
 
@@ -70,6 +73,10 @@ public final class RasterLpSchedule {
 
   public boolean hasTimeForTwoStages() {
     return workLeft() >= MIN_WORK_FOR_TWO_STAGES;
+  }
+
+  public boolean isLong() {
+    return workLeft() >= MIN_WORK_OF_LONG_SEARCH;
   }
 
   /// How long to wait for a map of holes before doing something else.

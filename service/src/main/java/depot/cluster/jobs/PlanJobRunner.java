@@ -17,6 +17,7 @@ import depot.planner.Planner;
 import depot.search.Deadline;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
   private static final long DRY_RUN_HEAP_BYTES = 128 << 20;
 
   private final NetCache nets = new NetCache();
+  private final AtomicInteger planning = new AtomicInteger();
   private final AggregationTree tree;
   private final PlanArchive archive;
   private final InstantSource calendar;
@@ -40,6 +42,11 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     this.tree = tree;
     this.archive = archive;
     this.calendar = calendar;
+  }
+
+  /// Whether a question is being answered.
+  public boolean isBusy() {
+    return planning.get() > 0;
   }
 
   /// Makes a first plan for the real drops and reserves a place for an empty cut, but publishes
@@ -83,7 +90,13 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     var planner =
         new Planner(
             tree.drops(priority), publication, nets, heapBytes, calendar, request.hashCode());
-    PlanOutcome outcome = planner.answer(question, deadline, earlier, progress, handover);
+    PlanOutcome outcome;
+    planning.incrementAndGet();
+    try {
+      outcome = planner.answer(question, deadline, earlier, progress, handover);
+    } finally {
+      planning.decrementAndGet();
+    }
     if (outcome instanceof PlanOutcome.Issued(Plan plan)) {
       log.info("Published plan {} for {}, with factor {}", plan.id(), question, plan.factor());
     } else if (deadline.cancelled().getAsBoolean()) {

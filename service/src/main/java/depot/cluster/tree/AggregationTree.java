@@ -89,7 +89,7 @@ public final class AggregationTree {
   }
 
   /// The cluster's drops, with this node as the root. Take one for each plan: it counts its bytes,
-  /// and its queries have one share of each node's cores.
+  /// and its queries have one share of each node's cores, with another for its bulk queries.
   public DropSource drops(Priority priority) {
     return new Root(priority);
   }
@@ -157,9 +157,13 @@ public final class AggregationTree {
 
     private final QueryOwner owner;
 
+    /// Bulk queries queue apart. An audit would otherwise wait for every slice of a large summary.
+    private final QueryOwner bulkOwner;
+
     Root(Priority priority) {
       long node = topology.self().id().hashCode();
       owner = new QueryOwner((node << 32) + rootsCreated.incrementAndGet(), priority);
+      bulkOwner = new QueryOwner((node << 32) + rootsCreated.incrementAndGet(), priority);
     }
 
     @Override
@@ -233,7 +237,8 @@ public final class AggregationTree {
           operation instanceof TreeOperation.Pin
               ? nodesOf(tasks, caller.peers().detector()::isSuspected)
               : List.of();
-      var request = new TreeRequest<>(operation, owner, tasks, 0, suspects);
+      boolean bulk = operation instanceof TreeOperation.Query<R> asked && asked.query().isBulk();
+      var request = new TreeRequest<>(operation, bulk ? bulkOwner : owner, tasks, 0, suspects);
       TreeResponse<R> response =
           new ScatterGather<>(caller, fanIn, request, retryUntil.secondsLeft(), deadline).run();
       bytesMoved.addAndGet(response.bytesMoved());
