@@ -27,3 +27,15 @@ reference system is unknown is refused instead of guessed at: metres read as deg
 
 **`--rejects` sets aside bad rows, never bad files.** After broken quotes or a truncation, nobody knows how many rows were lost, so no count could be accurate.
 It also changed how batches are named: see [batch-ids.md](batch-ids.md).
+
+**Files as they come.** A new user's files had semicolons, decimal commas, UTF-16, GeoJSON, nested directories and counts, and all failed. Each is now read with no option, where that cannot misread it:
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Which separator? | Counting characters in the first lines, which addresses with commas mislead | The first with which the header names the coordinates |
+| Is `1,234` one or a thousand? | Guessing from other rows: blocks are parsed in parallel, and could disagree | A decimal mark in degrees, or where fields end in semicolons. Otherwise a bad row |
+| Which files of a directory? | Everything below it, which would take a plan's `sites.csv` or an area's polygons for drops | Subdirectories named `key=value` always, and others or GeoJSON only where there is no table. A Delta table is refused, since its files include deleted rows |
+| A column of counts | Weights in batches, hashes and manifests: a second form of every load | The reader repeats the row, half a million drops at a time. The store merges equal places anyway |
+| Invalid polygons | Repairing silently: for a ring that crosses itself, the area is a guess | `--repair-polygons`, which the refusal names |
+
+The cost of the last but one is that a count of a billion takes as long as a billion rows.

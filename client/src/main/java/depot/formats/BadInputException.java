@@ -2,25 +2,55 @@ package depot.formats;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.zip.ZipException;
 
 /// Input that its author must correct. The message is one line that says where, and what is there.
 public final class BadInputException extends IllegalArgumentException {
+  /// What is wrong, for a caller that can offer a way around it.
+  public enum Fault {
+    /// One row. The others could still be read.
+    ROW,
+    /// No columns have the usual names of coordinates.
+    COLUMNS,
+    OTHER
+  }
+
   private static final int MAX_QUOTED_CHARS = 80;
 
+  private final String source;
   private final long line;
   private final String reason;
+  private final Fault fault;
 
   public BadInputException(String source, String reason) {
     this(source, 0, reason);
   }
 
   BadInputException(String source, long line, String reason) {
+    this(source, line, reason, Fault.OTHER);
+  }
+
+  BadInputException(String source, long line, String reason, Fault fault) {
     super(source + (line > 0 ? ":" + line : "") + ": " + reason);
+    this.source = source;
+    this.fault = fault;
     this.line = line;
     this.reason = reason;
+  }
+
+  public BadInputException withAdvice(String advice) {
+    return new BadInputException(source, line, reason + "; " + advice, fault);
+  }
+
+  BadInputException atLine(long number) {
+    return new BadInputException(source, number, reason, fault);
+  }
+
+  public Fault fault() {
+    return fault;
   }
 
   /// From 1, or 0 if no one line is at fault.
@@ -39,6 +69,7 @@ public final class BadInputException extends IllegalArgumentException {
           case NoSuchFileException _ -> "there is no such file";
           case AccessDeniedException _ -> "permission to read it is denied";
           case EOFException _ -> "it is cut off in the middle of its gzip";
+          case CharacterCodingException _ -> "its UTF-16 is damaged or cut off";
           case ZipException _ -> "its gzip is damaged: " + cause.getMessage();
           default -> "cannot be read: " + cause.getMessage();
         });

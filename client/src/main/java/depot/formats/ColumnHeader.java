@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import depot.formats.BadInputException.Fault;
 import depot.geometry.Space;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,65 +17,111 @@ import java.util.Optional;
 /// The names of a file's columns, which say what space its points are in and where their
 /// coordinates are.
 ///
-/// A row is read into *slots*: one for each axis, and then one for its partition.
+/// A row is read into *slots*: one for each axis, and then those of its partition and its count.
 ///
 /// @param names each column's name, in its canonical spelling
 /// @param slotByColumn -1 for a column that fills no slot
-public record ColumnHeader(String source, Space space, List<String> names, int[] slotByColumn) {
+/// @param partitionSlot -1 if rows name no partition
+/// @param countSlot -1 if each row is one drop
+/// @param separator of the fields, in CSV
+public record ColumnHeader(
+    String source,
+    Space space,
+    List<String> names,
+    int[] slotByColumn,
+    int partitionSlot,
+    int countSlot,
+    char separator) {
   static final int MAX_BYTES = 1 << 16;
-  private static final int MAX_PARTITIONS = 1_000_000;
+  private static final int MAX_PARTITION = 999_999;
+  private static final int MAX_COUNT = 1_000_000_000;
+  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
 
   /// The first space whose columns are all there is the file's.
   private static final List<Space> SPACES_BY_PRIORITY =
       List.of(Space.GEO, Space.EUCLIDEAN_4, Space.EUCLIDEAN_3, Space.EUCLIDEAN_2);
 
+  /// The separator is the first of [#SEPARATORS] with which the header names the wanted columns.
+  ///
   /// @param start a CSV file from its beginning, at least to the end of the header
   static ColumnHeader parse(String source, byte[] start, ColumnMapping columns) {
-    CsvRecord row = firstRow(source, start);
-    try {
-      return of(source, row.getFields(), columns);
-    } catch (BadInputException bad) {
-      throw new BadInputException(source, row.getStartingLineNumber(), bad.reason());
+    String text = new String(start, 0, Math.min(start.length, MAX_BYTES), UTF_8);
+    if (text.chars().allMatch(next -> next == '\n' || next == '\r')) {
+      throw new BadInputException(source, 1, "it is empty, without even a header like 'lat,lon'");
     }
+    var likeliest = new BadInputException(source, 1, "the quotes are broken in " + quote(text));
+    int mostFields = 0;
+    for (char separator : SEPARATORS) {
+      CsvRecord row = firstRow(text, separator).orElse(null);
+      if (row == null) {
+        // Broken quotes are a likelier fault than a header of one column.
+        mostFields = Math.max(mostFields, 1);
+        continue;
+      }
+      try {
+        return of(source, row.getFields(), columns, separator);
+      } catch (BadInputException bad) {
+        if (row.getFieldCount() > mostFields) {
+          mostFields = row.getFieldCount();
+          likeliest = bad.atLine(row.getStartingLineNumber());
+        }
+      }
+    }
+    throw likeliest;
   }
 
   public static ColumnHeader of(String source, List<String> written, ColumnMapping columns) {
+    return of(source, written, columns, ',');
+  }
+
+  private static ColumnHeader of(
+      String source, List<String> written, ColumnMapping columns, char separator) {
     Space space =
         columns
             .space()
             .or(() -> inferSpace(written))
-            .orElseThrow(
-                () -> headerError(source, written, "names neither lat,lon nor x,y[,z[,w]]"));
+            .orElseThrow(() ->
+                headerError(
+                    source, written, "names neither lat,lon nor x,y[,z[,w]]", Fault.COLUMNS));
     List<String> names = written.stream().map(ColumnHeader::canonicalName).toList();
     var wanted = new ArrayList<String>();
     space.axisNames().forEach(axis -> wanted.add(columns.byAxis().getOrDefault(axis, axis)));
+    int partitionSlot = columns.partition().isPresent() ? wanted.size() : -1;
     columns.partition().ifPresent(wanted::add);
+    int countSlot = columns.count().isPresent() ? wanted.size() : -1;
+    columns.count().ifPresent(wanted::add);
     var slotByColumn = new int[names.size()];
     Arrays.fill(slotByColumn, -1);
     for (int slot = 0; slot < wanted.size(); slot++) {
       // If the user named the column, an exact match is preferred to other spellings of it.
       boolean exact =
-          (slot == space.axes() || columns.space().isPresent())
+          (slot >= space.axes() || columns.space().isPresent())
               && written.contains(wanted.get(slot));
       List<String> among = exact ? written : names;
       String name = exact ? wanted.get(slot) : canonicalName(wanted.get(slot));
       int column = among.indexOf(name);
       if (column < 0) {
-        throw headerError(source, written, "has no column " + quote(wanted.get(slot)));
+        throw headerError(source, written, "has no column " + quote(wanted.get(slot)), Fault.OTHER);
       } else if (column != among.lastIndexOf(name)) {
-        throw headerError(source, written, "names %s twice".formatted(wanted.get(slot)));
+        throw headerError(
+            source, written, "names %s twice".formatted(wanted.get(slot)), Fault.OTHER);
       } else if (slotByColumn[column] >= 0) {
         throw new BadInputException(
             source, "the column %s is given two uses".formatted(quote(name)));
       }
       slotByColumn[column] = slot;
     }
-    return new ColumnHeader(source, space, names, slotByColumn);
+    return new ColumnHeader(
+        source, space, names, slotByColumn, partitionSlot, countSlot, separator);
   }
 
-  private static BadInputException headerError(String source, List<String> written, String fault) {
+  private static BadInputException headerError(
+      String source, List<String> written, String complaint, Fault fault) {
     return new BadInputException(
-        source, "the header %s %s".formatted(quote(String.join(",", written)), fault));
+        source,
+        0,
+        "the header %s %s".formatted(quote(String.join(",", written)), complaint),
+        fault);
   }
 
   /// The space that columns of these names are taken to be of.
@@ -92,14 +139,25 @@ public record ColumnHeader(String source, Space space, List<String> names, int[]
   public boolean allows(int slot, double value) {
     return slot < space.axes()
         ? space.allows(slot, value)
-        : value >= 0 && value < MAX_PARTITIONS && value == Math.rint(value);
+        : value >= 0 && value <= maxWholeNumber(slot) && value == Math.rint(value);
+  }
+
+  private int maxWholeNumber(int slot) {
+    return slot == partitionSlot ? MAX_PARTITION : MAX_COUNT;
+  }
+
+  /// Whether a comma in the slot's number is a decimal mark. It could also group thousands, but not
+  /// in degrees, nor where semicolons separate the fields, which is the sign of decimal commas.
+  boolean allowsDecimalComma(int slot) {
+    return slot < space.axes() && (space == Space.GEO || separator == ';');
   }
 
   /// Why a slot does not take a value, which the file gave as `text`.
   public String describeError(int slot, double value, String text) {
-    if (slot == space.axes()) {
-      return "partition %s is not a whole number from 0 to %s"
-          .formatted(quote(text), MAX_PARTITIONS - 1);
+    if (slot >= space.axes()) {
+      return "%s %s is not a whole number from 0 to %s"
+          .formatted(
+              slot == partitionSlot ? "partition" : "count", quote(text), maxWholeNumber(slot));
     }
     String name = space.axisNames().get(slot);
     return space
@@ -127,16 +185,12 @@ public record ColumnHeader(String source, Space space, List<String> names, int[]
     return marked ? Arrays.copyOfRange(start, mark.length, start.length) : start;
   }
 
-  private static CsvRecord firstRow(String source, byte[] start) {
-    String text = new String(start, 0, Math.min(start.length, MAX_BYTES), UTF_8);
+  /// Empty if its quotes are broken.
+  private static Optional<CsvRecord> firstRow(String text, char separator) {
     try {
-      var rows = CsvReader.builder().ofCsvRecord(text).iterator();
-      if (!rows.hasNext()) {
-        throw new BadInputException(source, 1, "it is empty, without even a header like 'lat,lon'");
-      }
-      return rows.next();
+      return CsvReader.builder().fieldSeparator(separator).ofCsvRecord(text).stream().findFirst();
     } catch (CsvParseException e) {
-      throw new BadInputException(source, 1, "the quotes are broken in " + quote(text));
+      return Optional.empty();
     }
   }
 

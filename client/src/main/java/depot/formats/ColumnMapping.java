@@ -14,8 +14,10 @@ import java.util.TreeMap;
 ///
 /// @param byAxis the column of each of a space's axes; empty to go by the usual names
 /// @param partition the column that gives each row's partition, if a file is not one partition
-public record ColumnMapping(SortedMap<String, String> byAxis, Optional<String> partition) {
-  public static final ColumnMapping DEFAULT = new ColumnMapping(new TreeMap<>(), Optional.empty());
+/// @param count the column that says how many drops a row stands for, if that is not one
+public record ColumnMapping(
+    SortedMap<String, String> byAxis, Optional<String> partition, Optional<String> count) {
+  public static final ColumnMapping DEFAULT = parse("", Optional.empty());
 
   public ColumnMapping {
     byAxis = Collections.unmodifiableSortedMap(new TreeMap<>(byAxis));
@@ -36,7 +38,19 @@ public record ColumnMapping(SortedMap<String, String> byAxis, Optional<String> p
             "name each axis's column once, as in lat=north,lon=east, not " + quote(coordinates));
       }
     }
-    return new ColumnMapping(byAxis, partition);
+    return new ColumnMapping(byAxis, partition, Optional.empty());
+  }
+
+  public ColumnMapping withAxes(SortedMap<String, String> columns) {
+    return new ColumnMapping(columns, partition, count);
+  }
+
+  public ColumnMapping withoutPartition() {
+    return new ColumnMapping(byAxis, Optional.empty(), count);
+  }
+
+  public ColumnMapping withCount(Optional<String> column) {
+    return new ColumnMapping(byAxis, partition, column);
   }
 
   /// Empty if no coordinates are named.

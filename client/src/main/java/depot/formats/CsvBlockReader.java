@@ -100,7 +100,7 @@ public final class CsvBlockReader implements AutoCloseable {
         closingQuote = i;
       } else if (next == '"') {
         // A quote opens a field, or is the second of an escaped pair; any other is plain text.
-        quoted = i == end || bytes[i - 1] == ',' || closingQuote == i - 1;
+        quoted = i == end || bytes[i - 1] == header.separator() || closingQuote == i - 1;
       }
     }
     return end;

@@ -12,6 +12,7 @@ import depot.geometry.Points;
 import java.io.ByteArrayInputStream;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.NumberInput;
@@ -70,6 +71,7 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   private static ParsedRows parse(CsvRowParser rows, CsvBlock block) {
     try {
       CsvReader.builder()
+          .fieldSeparator(rows.header.separator())
           .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
           .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
           .allowUnclosedQuote(false)
@@ -106,7 +108,7 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     }
     int slot = header.slotByColumn()[column];
     if (slot >= 0) {
-      slots[slot] = parseDecimal(text, offset, length);
+      slots[slot] = parseSlot(slot, text, offset, length);
       if (!header.allows(slot, slots[slot]) && error == null) {
         error = header.describeError(slot, slots[slot], new String(text, offset, length));
       }
@@ -168,14 +170,18 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   }
 
   private boolean looksLikeRow(String text) {
-    String[] values = text.split(",", -1);
+    String[] values = text.split(Pattern.quote(String.valueOf(header.separator())), -1);
     int[] slotByColumn = header.slotByColumn();
     return values.length == slotByColumn.length
         && IntStream.range(0, values.length)
             .filter(column -> slotByColumn[column] >= 0)
             .allMatch(column ->
                 !Double.isNaN(
-                    parseDecimal(values[column].toCharArray(), 0, values[column].length())));
+                    parseSlot(
+                        slotByColumn[column],
+                        values[column].toCharArray(),
+                        0,
+                        values[column].length())));
   }
 
   private String text() {
@@ -196,10 +202,20 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     return breaks;
   }
 
-  /// NaN unless the text is a number. Java's parser would also take "12f" and "0x1p3".
+  private double parseSlot(int slot, char[] text, int offset, int length) {
+    double value = parseDecimal(text, offset, length);
+    if (!Double.isNaN(value) || !header.allowsDecimalComma(slot)) {
+      return value;
+    }
+    char[] withPoint = new String(text, offset, length).replace(',', '.').toCharArray();
+    return parseDecimal(withPoint, 0, length);
+  }
+
+  /// NaN unless the text is a number. Java's parser would also take "12f" and "0x1p3". A comma is
+  /// refused here too, which saves an exception for each number with a decimal comma.
   public static double parseDecimal(char[] text, int offset, int length) {
     for (int i = offset; i < offset + length; i++) {
-      if (text[i] > '9' && text[i] != 'e' && text[i] != 'E') {
+      if (text[i] == ',' || (text[i] > '9' && text[i] != 'e' && text[i] != 'E')) {
         return Double.NaN;
       }
     }

@@ -7,37 +7,42 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /// The drops, rejected rows and warnings from consecutive rows of a file.
 public final class ParsedRows {
+  private static final int MAX_PART_DROPS = 1 << 19;
+
   private final ColumnHeader header;
   private final boolean keepRejects;
   private final Points.Builder drops;
   private final IntStream.Builder partitions = IntStream.builder();
+  private final IntStream.Builder counts = IntStream.builder();
   private final List<RejectedRow> rejects = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
-  private final boolean partitioned;
 
   /// @param keepRejects whether a bad row is recorded as a reject, instead of being an error
   public ParsedRows(ColumnHeader header, int expectedRows, boolean keepRejects) {
     this.header = header;
     this.keepRejects = keepRejects;
     this.drops = new Points.Builder(header.space(), expectedRows);
-    this.partitioned = header.slots() > header.space().axes();
   }
 
   /// @param slots all of which the header allows
   public void add(double[] slots) {
     drops.add(slots, 0);
-    if (partitioned) {
-      partitions.add((int) slots[header.space().axes()]);
+    if (header.partitionSlot() >= 0) {
+      partitions.add((int) slots[header.partitionSlot()]);
+    }
+    if (header.countSlot() >= 0) {
+      counts.add((int) slots[header.countSlot()]);
     }
   }
 
   public void reject(long line, String reason, String row) {
     if (!keepRejects) {
-      throw new BadInputException(header.source(), line, reason);
+      throw new BadInputException(header.source(), line, reason, BadInputException.Fault.ROW);
     }
     rejects.add(new RejectedRow(header.source(), line, reason, row));
   }
@@ -54,26 +59,50 @@ public final class ParsedRows {
     return rejects;
   }
 
+  /// One for each good row, whatever its count.
   public Points drops() {
     return drops.build();
   }
 
-  /// Splits [#drops] by partition, keeping their order. Call this once.
+  /// Hands over the drops in order, each as often as its row's count says. Call this once.
   ///
   /// @param defaultPartition the partition of rows that name none
-  public SortedMap<Integer, Points> byPartition(Points all, int defaultPartition) {
-    if (!partitioned) {
-      return new TreeMap<>(Map.of(defaultPartition, all));
+  /// @param sink gets a bounded number of drops at a time, and the same split by partition
+  public void forEachPart(
+      int defaultPartition, BiConsumer<Points, SortedMap<Integer, Points>> sink) {
+    Points rows = drops.build();
+    if (header.slots() == header.space().axes()) {
+      if (!rows.isEmpty()) {
+        sink.accept(rows, new TreeMap<>(Map.of(defaultPartition, rows)));
+      }
+      return;
     }
-    int[] partitionByDrop = partitions.build().toArray();
-    var builders = new HashMap<Integer, Points.Builder>();
-    for (int drop = 0; drop < partitionByDrop.length; drop++) {
-      builders
-          .computeIfAbsent(partitionByDrop[drop], _ -> new Points.Builder(all.space(), 1))
-          .add(all, drop);
+    int[] partitionByRow = partitions.build().toArray();
+    int[] countByRow = counts.build().toArray();
+    var part = new Points.Builder(rows.space(), rows.size());
+    var split = new HashMap<Integer, Points.Builder>();
+    for (int row = 0; row < rows.size(); row++) {
+      int partition = header.partitionSlot() < 0 ? defaultPartition : partitionByRow[row];
+      for (int left = header.countSlot() < 0 ? 1 : countByRow[row]; left > 0; left--) {
+        split.computeIfAbsent(partition, _ -> new Points.Builder(rows.space(), 1)).add(rows, row);
+        if (part.add(rows, row).size() == MAX_PART_DROPS) {
+          handOver(part, split, sink);
+        }
+      }
     }
-    var split = new TreeMap<Integer, Points>();
-    builders.forEach((partition, builder) -> split.put(partition, builder.build()));
-    return split;
+    if (part.size() > 0) {
+      handOver(part, split, sink);
+    }
+  }
+
+  private static void handOver(
+      Points.Builder part,
+      Map<Integer, Points.Builder> split,
+      BiConsumer<Points, SortedMap<Integer, Points>> sink) {
+    var byPartition = new TreeMap<Integer, Points>();
+    split.forEach((partition, builder) -> byPartition.put(partition, builder.build()));
+    sink.accept(part.build(), byPartition);
+    part.clear();
+    split.clear();
   }
 }

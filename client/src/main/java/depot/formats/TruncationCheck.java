@@ -18,7 +18,7 @@ public final class TruncationCheck {
   static final int MIN_LAST_BLOCK_BYTES = 8 << 10;
 
   private static final int COMPARED_ROWS = 100;
-  private static final Pattern LAST_DECIMALS = Pattern.compile("\\.(\\d*)[^,.]*$");
+  private static final Pattern LAST_DECIMALS = Pattern.compile("[.,](\\d*)[^,.]*$");
 
   private TruncationCheck() {}
 
@@ -29,7 +29,7 @@ public final class TruncationCheck {
     List<String> lines = last.lines();
     long line = last.firstLine() + lines.size() - 1;
     if (header.slotByColumn()[header.slotByColumn().length - 1] >= 0
-        && lastRowHasFewerDecimals(lines)) {
+        && lastRowHasFewerDecimals(lines, header.separator())) {
       throw new BadInputException(
           header.source(),
           line,
@@ -42,19 +42,24 @@ public final class TruncationCheck {
   }
 
   /// The first line is left out, as it may be the header.
-  private static boolean lastRowHasFewerDecimals(List<String> lines) {
+  private static boolean lastRowHasFewerDecimals(List<String> lines, char separator) {
     int last = lines.size() - 1;
     return last > 1
         && lines.subList(Math.max(1, last - COMPARED_ROWS), last).stream()
                 .filter(line -> !line.isEmpty())
-                .mapToInt(TruncationCheck::decimals)
+                .mapToInt(line -> decimals(line, separator))
                 .min()
                 .orElse(0)
-            > decimals(lines.getLast());
+            > decimals(lines.getLast(), separator);
   }
 
-  private static int decimals(String line) {
-    Matcher matcher = LAST_DECIMALS.matcher(line);
+  private static int decimals(String line, char separator) {
+    // A quoted number may have a decimal comma that is also the separator.
+    int start =
+        line.endsWith("\"")
+            ? line.lastIndexOf('"', line.length() - 2)
+            : line.lastIndexOf(separator);
+    Matcher matcher = LAST_DECIMALS.matcher(line.substring(start + 1));
     return matcher.find() ? matcher.group(1).length() : 0;
   }
 }

@@ -12,7 +12,8 @@ import java.util.function.Supplier;
 
 /// An open file of drops, which hands its rows to any number of threads, a chunk at a time. The
 /// same file is always cut into the same chunks.
-sealed interface ChunkReader extends AutoCloseable permits CsvChunkReader, ParquetChunkReader {
+sealed interface ChunkReader extends AutoCloseable
+    permits CsvChunkReader, GeoJsonChunkReader, ParquetChunkReader {
   /// Consecutive rows.
   ///
   /// @param number of the chunk in its file, from 0
@@ -37,7 +38,10 @@ sealed interface ChunkReader extends AutoCloseable permits CsvChunkReader, Parqu
         in.close();
         return ParquetChunkReader.open(file, options);
       }
-      return new CsvChunkReader(file.toString(), in, StrictGzipInputStream.isGzip(start), options);
+      var text = new TextInput(in, StrictGzipInputStream.isGzip(start));
+      return text.isJsonObject()
+          ? new GeoJsonChunkReader(file.toString(), text, options)
+          : new CsvChunkReader(file.toString(), text, options);
     } catch (IOException | RuntimeException failure) {
       in.close();
       throw failure;

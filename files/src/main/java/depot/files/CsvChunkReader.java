@@ -7,22 +7,18 @@ import depot.formats.CsvRowParser;
 import depot.formats.ParsedRows;
 import depot.formats.TruncationCheck;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /// CSV, plain or gzipped. A file's chunks are the same either way.
 final class CsvChunkReader implements ChunkReader {
-  private final @Nullable StrictGzipInputStream gunzip;
+  private final TextInput text;
   private final CsvBlockReader blocks;
   private final Options options;
   private long nextChunkNumber;
-  private long compressedBytesRead;
 
-  CsvChunkReader(String source, InputStream in, boolean gzipped, Options options)
-      throws IOException {
-    this.gunzip = gzipped ? StrictGzipInputStream.of(in) : null;
-    this.blocks = new CsvBlockReader(source, gunzip == null ? in : gunzip, options.columns());
+  CsvChunkReader(String source, TextInput text, Options options) throws IOException {
+    this.text = text;
+    this.blocks = new CsvBlockReader(source, text.utf8(), options.columns());
     this.options = options;
   }
 
@@ -35,12 +31,7 @@ final class CsvChunkReader implements ChunkReader {
   public synchronized Optional<RawChunk> next(byte[] buffer) throws IOException {
     return blocks
         .next(buffer)
-        .map(block -> {
-          long bytes =
-              gunzip == null ? block.length() : gunzip.compressedBytesRead() - compressedBytesRead;
-          compressedBytesRead += bytes;
-          return new RawChunk(nextChunkNumber++, bytes, () -> parse(block));
-        });
+        .map(block -> new RawChunk(nextChunkNumber++, text.takeBytesRead(), () -> parse(block)));
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.StreamSupport;
 
 /// One file of drops, in any format.
 ///
@@ -15,7 +16,8 @@ import java.util.regex.Pattern;
 /// @param content where its bytes are: the same, unless it is a pipe that was copied
 public record DropFile(Path path, Path content) {
   private static final Path STANDARD_INPUT = Path.of("-");
-  private static final String EXTENSION = "\\.(?i:csv|csv\\.gz|parquet|geoparquet)";
+  private static final String EXTENSION =
+      "\\.(?i:(?:[ct]sv|geojson[ls]?)(?:\\.gz)?|(?:geo)?parquet)";
   private static final Pattern SUPPORTED_NAME = Pattern.compile("(.*)" + EXTENSION);
   private static final Pattern NUMBERED_NAME = Pattern.compile("(\\d{1,9})" + EXTENSION);
 
@@ -27,6 +29,21 @@ public record DropFile(Path path, Path content) {
   public OptionalInt partitionInName() {
     Matcher name = NUMBERED_NAME.matcher(String.valueOf(path.getFileName()));
     return name.matches() ? OptionalInt.of(Integer.parseInt(name.group(1))) : OptionalInt.empty();
+  }
+
+  /// 17 for a file below `column=17/`, where Hive, Spark and DuckDB put the rows with that value.
+  Optional<Integer> partitionInPath(String column) {
+    Pattern directory = Pattern.compile(Pattern.quote(column) + "=(\\d{1,6})");
+    return StreamSupport.stream(path.spliterator(), false)
+        .map(name -> directory.matcher(name.toString()))
+        .filter(Matcher::matches)
+        .map(name -> Integer.parseInt(name.group(1)))
+        .reduce((_, inner) -> inner);
+  }
+
+  /// Whether its name is that of GeoJSON.
+  boolean isGeoJson() {
+    return path.toString().matches("(?is).*\\.geojson[ls]?(\\.gz)?");
   }
 
   /// Whether it can be read only once.

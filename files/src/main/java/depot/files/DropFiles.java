@@ -2,6 +2,7 @@ package depot.files;
 
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
+import depot.formats.PlanFiles;
 import depot.formats.RejectedRow;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -9,18 +10,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/// Files of drops: CSV as in [DropCsv], gzipped or not, Parquet or GeoParquet. Each is a partition,
-/// unless a column says otherwise.
+/// Files of drops: CSV as in [DropCsv], GeoJSON, either of them gzipped, Parquet or GeoParquet.
+/// Each is a partition, unless a column says otherwise.
 ///
 /// @param inOrder whether a reader gets each file's chunks one at a time, in the file's order
 public record DropFiles(
@@ -116,21 +116,58 @@ public record DropFiles(
     return files;
   }
 
-  private static Collection<DropFile> filesIn(Path directory) throws IOException {
-    var byStem = new LinkedHashMap<String, DropFile>();
-    try (Stream<Path> entries = Files.list(directory)) {
-      for (DropFile file : entries.sorted().map(DropFile::of).toList()) {
-        DropFile twin = file.stem().map(stem -> byStem.put(stem, file)).orElse(null);
-        if (twin != null) {
-          throw new BadInputException(
-              file.toString(),
-              "it may hold the same drops as %s; name the files that you mean".formatted(twin));
-        }
+  private static List<DropFile> filesIn(Path directory) throws IOException {
+    List<DropFile> files = filesBelow(directory);
+    if (files.isEmpty()) {
+      throw new BadInputException(
+          directory.toString(), "there is no CSV, Parquet or GeoJSON file in it");
+    }
+    return files;
+  }
+
+  /// Other things are often kept beside tables of drops: an area in GeoJSON, or a directory of
+  /// results. So those are read only where there is no table. Directories such as `year=2026` are
+  /// always part of the table.
+  private static List<DropFile> filesBelow(Path directory) throws IOException {
+    if (Files.isDirectory(directory.resolve("_delta_log"))) {
+      throw new BadInputException(
+          directory.toString(),
+          "it is a Delta table, whose files include deleted rows; export it as plain Parquet");
+    }
+    List<Path> entries;
+    try (Stream<Path> listed = Files.list(directory)) {
+      entries = listed.sorted().toList();
+    }
+    List<DropFile> named =
+        entries.stream()
+            .filter(entry -> !Files.isDirectory(entry))
+            .map(DropFile::of)
+            .filter(file -> file.stem().isPresent())
+            .toList();
+    List<DropFile> tables = named.stream().filter(file -> !file.isGeoJson()).toList();
+    var files = new ArrayList<>(withoutTwins(tables));
+    for (Path entry : entries) {
+      String name = String.valueOf(entry.getFileName());
+      if (Files.isDirectory(entry)
+          && !name.matches("(?s)[._].*")
+          && !Files.exists(entry.resolve(PlanFiles.PLAN))
+          && (tables.isEmpty() || name.contains("=") || DropFile.of(entry).stem().isPresent())) {
+        files.addAll(filesBelow(entry));
       }
     }
-    if (byStem.isEmpty()) {
-      throw new BadInputException(directory.toString(), "there is no CSV or Parquet file in it");
+    return files.isEmpty() ? withoutTwins(named) : files;
+  }
+
+  private static List<DropFile> withoutTwins(List<DropFile> files) {
+    var byStem = new HashMap<String, DropFile>();
+    for (DropFile file : files) {
+      DropFile twin = byStem.put(file.stem().orElseThrow(), file);
+      if (twin != null) {
+        throw new BadInputException(
+            file.toString(),
+            "it may hold the same drops as %s; name the files that you mean".formatted(twin));
+      }
     }
-    return byStem.values();
+    return files;
   }
 }

@@ -6,7 +6,6 @@ import depot.formats.ColumnHeader;
 import depot.formats.CsvBlockReader;
 import depot.formats.ParsedRows;
 import depot.formats.RejectedRow;
-import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.util.Comparator;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /// One pass over many files. Each thread takes a file of its own while there are any, and then
@@ -129,14 +129,22 @@ final class ParallelFileReader {
 
   private OpenFile open(Map.Entry<Integer, DropFile> entry) {
     try {
+      ChunkReader.Options own =
+          partitionInPath(entry.getValue()).isEmpty()
+              ? options
+              : new ChunkReader.Options(
+                  options.columns().withoutPartition(), options.keepRejects(), options.warnings());
       var file =
-          new OpenFile(
-              entry.getKey(), entry.getValue(), ChunkReader.open(entry.getValue(), options));
+          new OpenFile(entry.getKey(), entry.getValue(), ChunkReader.open(entry.getValue(), own));
       open.add(file);
       return file;
     } catch (IOException e) {
       throw BadInputException.unreadable(entry.getValue().toString(), e);
     }
+  }
+
+  private Optional<Integer> partitionInPath(DropFile file) {
+    return options.columns().partition().flatMap(file::partitionInPath);
   }
 
   private void drain(OpenFile file, byte[] buffer) {
@@ -169,13 +177,24 @@ final class ParallelFileReader {
       return;
     }
     rejects.accept(rows.rejects());
-    Points drops = rows.drops();
-    SortedMap<Integer, Points> byPartition = rows.byPartition(drops, file.partition);
+    int partition = partitionInPath(file.file).orElse(file.partition);
+    var parts = new AtomicLong();
+    rows.forEachPart(
+        partition,
+        (drops, byPartition) -> {
+          if (inOrder) {
+            previous.join();
+          }
+          long part = parts.getAndIncrement();
+          if (failures.isEmpty()) {
+            long number = chunk.number() << Integer.SIZE | part;
+            sink.accept(
+                new Chunk(file.file, number, drops, byPartition, part == 0 ? chunk.bytes() : 0));
+          }
+        });
+    // A chunk with no drops must not let the next one pass those before it.
     if (inOrder) {
       previous.join();
-    }
-    if (!drops.isEmpty() && failures.isEmpty()) {
-      sink.accept(new Chunk(file.file, chunk.number(), drops, byPartition, chunk.bytes()));
     }
   }
 }

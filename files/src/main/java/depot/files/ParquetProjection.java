@@ -31,10 +31,7 @@ record ParquetProjection(ColumnHeader header, List<ParquetField> fields) {
     List<String> names = all.stream().map(ParquetField::name).toList();
     boolean columnsKnown =
         asked.space().isPresent() || ColumnHeader.inferSpace(names).equals(Optional.of(Space.GEO));
-    ColumnMapping columns =
-        columnsKnown
-            ? asked
-            : new ColumnMapping(GeoParquet.columns(source, file), asked.partition());
+    ColumnMapping columns = columnsKnown ? asked : asked.withAxes(GeoParquet.columns(source, file));
     ColumnHeader header = ColumnHeader.of(source, names, columns);
     List<ParquetField> fields =
         IntStream.range(0, all.size())

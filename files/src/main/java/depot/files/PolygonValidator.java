@@ -2,15 +2,20 @@ package depot.files;
 
 import depot.geometry.Points;
 import depot.geometry.Polygon;
+import depot.geometry.Space;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.LinearRing;
+import org.locationtech.jts.geom.util.GeometryFixer;
 import org.locationtech.jts.index.chain.MonotoneChain;
 import org.locationtech.jts.index.chain.MonotoneChainBuilder;
 import org.locationtech.jts.index.hprtree.HPRtree;
@@ -34,21 +39,59 @@ public final class PolygonValidator implements Consumer<Polygon> {
   /// @throws IllegalArgumentException if it is not valid, or the budget does not suffice to tell
   @Override
   public void accept(Polygon polygon) {
+    requireValid(polygon, "");
+  }
+
+  /// @param advice ends the message for a polygon that is not valid
+  public void requireValid(Polygon polygon, String advice) {
+    TopologyValidationError error = new IsValidOp(withinBudget(polygon)).getValidationError();
+    if (error != null) {
+      throw new IllegalArgumentException(
+          "the polygon is not valid: %s at [%s, %s]%s"
+              .formatted(
+                  error.getMessage().toLowerCase(Locale.ROOT),
+                  error.getCoordinate().x,
+                  error.getCoordinate().y,
+                  advice));
+    }
+  }
+
+  /// Valid polygons for the area that one encloses, which may be none. A valid one is kept as it
+  /// is.
+  ///
+  /// @throws IllegalArgumentException if the budget does not suffice
+  public List<Polygon> repair(Polygon polygon) {
+    Geometry given = withinBudget(polygon);
+    if (given.isValid()) {
+      return List.of(polygon);
+    }
+    Geometry fixed = GeometryFixer.fix(given);
+    return IntStream.range(0, fixed.getNumGeometries())
+        .mapToObj(part -> fixed.getGeometryN(part).getBoundary())
+        .filter(rings -> !rings.isEmpty())
+        .map(rings ->
+            new Polygon(
+                IntStream.range(0, rings.getNumGeometries())
+                    .mapToObj(ring -> vertices(rings.getGeometryN(ring)))
+                    .toList()))
+        .toList();
+  }
+
+  private static Points vertices(Geometry ring) {
+    return Points.of(
+        Space.EUCLIDEAN_2,
+        Arrays.stream(ring.getCoordinates())
+            .flatMapToDouble(vertex -> DoubleStream.of(vertex.x, vertex.y))
+            .toArray());
+  }
+
+  private Geometry withinBudget(Polygon polygon) {
     List<LinearRing> rings = polygon.rings().stream().map(PolygonValidator::linearRing).toList();
     countOverlaps(rings.stream().map(LinearRing::getEnvelopeInternal).toList());
     countOverlaps(rings.stream().flatMap(ring -> chainBoxes(ring).stream()).toList());
     countOverlaps(rings.stream().flatMap(ring -> edgeBoxes(ring).stream()).toList());
-    LinearRing[] holes = rings.stream().skip(1).toArray(LinearRing[]::new);
-    TopologyValidationError error =
-        new IsValidOp(FACTORY.createPolygon(rings.getFirst(), holes)).getValidationError();
-    if (error != null) {
-      throw new IllegalArgumentException(
-          "the polygon is not valid: %s at [%s, %s]"
-              .formatted(
-                  error.getMessage().toLowerCase(Locale.ROOT),
-                  error.getCoordinate().x,
-                  error.getCoordinate().y));
-    }
+    return FACTORY.createPolygon(
+        rings.getFirst(), rings.stream().skip(1).toArray(LinearRing[]::new));
   }
 
   private void countOverlaps(List<Envelope> boxes) {

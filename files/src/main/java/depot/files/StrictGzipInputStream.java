@@ -7,7 +7,7 @@ import java.util.zip.ZipException;
 
 /// Reads gzip to its very end. The JDK takes a damaged or cut-off header of a later member for the
 /// end of the file, which would silently leave the remaining drops out.
-final class StrictGzipInputStream extends GZIPInputStream {
+public final class StrictGzipInputStream extends GZIPInputStream {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int TRAILER_BYTES = 8;
 
@@ -24,18 +24,21 @@ final class StrictGzipInputStream extends GZIPInputStream {
     return start.length >= 2 && start[0] == 0x1f && start[1] == (byte) 0x8b;
   }
 
-  static StrictGzipInputStream of(InputStream in) throws IOException {
-    return new StrictGzipInputStream(new CountingInputStream(in));
-  }
-
-  long compressedBytesRead() {
-    return counted.bytes;
+  public static StrictGzipInputStream of(InputStream in) throws IOException {
+    return new StrictGzipInputStream(
+        new CountingInputStream(in) {
+          // Makes the JDK look for a further member even if a pipe has none ready yet.
+          @Override
+          public int available() {
+            return 1;
+          }
+        });
   }
 
   @Override
   protected void fill() throws IOException {
     super.fill();
-    readAtLastFill = counted.bytes;
+    readAtLastFill = counted.bytes();
   }
 
   @Override
@@ -43,45 +46,11 @@ final class StrictGzipInputStream extends GZIPInputStream {
     int read = super.read(into, offset, length);
     if (read < 0 && !ended) {
       ended = true;
-      long afterLastMember = inf.getRemaining() + counted.bytes - readAtLastFill - TRAILER_BYTES;
+      long afterLastMember = inf.getRemaining() + counted.bytes() - readAtLastFill - TRAILER_BYTES;
       if (afterLastMember > 0 || counted.read() >= 0) {
         throw new ZipException("what follows a part of it is not gzip");
       }
     }
     return read;
-  }
-
-  private static final class CountingInputStream extends InputStream {
-    private final InputStream in;
-    private long bytes;
-
-    CountingInputStream(InputStream in) {
-      this.in = in;
-    }
-
-    @Override
-    public int read() throws IOException {
-      int next = in.read();
-      bytes += next < 0 ? 0 : 1;
-      return next;
-    }
-
-    @Override
-    public int read(byte[] into, int offset, int length) throws IOException {
-      int read = in.read(into, offset, length);
-      bytes += Math.max(read, 0);
-      return read;
-    }
-
-    /// Makes the JDK look for a further member even if a pipe has none ready yet.
-    @Override
-    public int available() {
-      return 1;
-    }
-
-    @Override
-    public void close() throws IOException {
-      in.close();
-    }
   }
 }

@@ -1,5 +1,6 @@
 package depot.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -13,13 +14,18 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.workload.Workload;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,7 +43,7 @@ class BatchIngestionIT {
 
   @BeforeAll
   static void up() throws IOException {
-    cluster = TestCluster.up(root.resolve("cluster"), 4, 6, "--space", "geo");
+    cluster = TestCluster.up(root.resolve("cluster"), 4, 7, "--space", "geo");
     connection = cluster.connect();
     client = new PartitionClient(connection);
   }
@@ -69,7 +75,7 @@ class BatchIngestionIT {
     assertThat(badRow.statusCode()).isEqualTo(400);
     assertThat(badRow.headers().firstValue("Content-Type")).contains("application/problem+json");
     assertThat(badRow.body()).contains("row 2", "95");
-    assertThat(put(node, "6/batches/b", "[[1,2]]").statusCode()).isEqualTo(404);
+    assertThat(put(node, "7/batches/b", "[[1,2]]").statusCode()).isEqualTo(404);
     assertThat(put(node, "0/batches/b", " ".repeat(33 << 20)).statusCode()).isEqualTo(413);
     assertThat(get(node, "0/drops?version=2").statusCode()).isEqualTo(404);
     // More than may be in flight at once: each must give its place back.
@@ -83,6 +89,37 @@ class BatchIngestionIT {
     assertThat(client.save(0, oddId, Points.of(Space.GEO, 1, 2)))
         .isEqualTo(new BatchAcknowledgment(0, 2, 1));
     assertThat(put(node, "0/batches/a;2", "[[1,2]]").body()).contains("\"version\":3");
+  }
+
+  @Test
+  void aGzippedBodyIsTheSameBatchAndIsLimitedOnceInflated() throws Exception {
+    byte[] gzip = gzip("lat;lon\n1,5;2\n");
+    assertThat(putEncoded("gzip", gzip).body()).contains("\"drops\":1");
+    assertThat(put(cluster.nodes().getLast(), "6/batches/gzip", "[[1.5,2]]").statusCode())
+        .isEqualTo(200);
+    assertThat(putEncoded("gzip", Arrays.copyOf(gzip, gzip.length - 1)).statusCode())
+        .isEqualTo(400);
+    assertThat(putEncoded("gzip", gzip(" ".repeat(33 << 20))).statusCode()).isEqualTo(413);
+    assertThat(putEncoded("br", gzip).statusCode()).isEqualTo(415);
+  }
+
+  private static byte[] gzip(String text) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var gzip = new GZIPOutputStream(bytes)) {
+      gzip.write(text.getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
+  }
+
+  private static HttpResponse<String> putEncoded(String encoding, byte[] body) throws Exception {
+    try (var http = HttpClient.newHttpClient()) {
+      return http.send(
+          HttpRequest.newBuilder(cluster.url().resolve("/v1/partitions/6/batches/gzip"))
+              .header("Content-Encoding", encoding)
+              .PUT(HttpRequest.BodyPublishers.ofByteArray(body))
+              .build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
   }
 
   @Test

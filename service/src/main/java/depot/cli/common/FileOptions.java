@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -17,9 +18,19 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
 
 /// How to read files of drops, the same for every command that does.
 public final class FileOptions {
+  private static final String COLUMNS_FILE = "columns.json";
+
+  private record SavedColumns(
+      @Nullable List<String> files,
+      @Nullable String columns,
+      @Nullable String partitionColumn,
+      @Nullable String countColumn) {}
+
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
 
@@ -38,6 +49,12 @@ public final class FileOptions {
   private @Nullable String partition;
 
   @Option(
+      names = "--count-column",
+      paramLabel = "NAME",
+      description = "The column that says how many drops each row stands for (default: one).")
+  private @Nullable String count;
+
+  @Option(
       names = "--rejects",
       paramLabel = "FILE",
       description =
@@ -45,8 +62,7 @@ public final class FileOptions {
   private @Nullable Path rejects;
 
   public DropFiles files(List<Path> paths) throws IOException {
-    DropFiles files =
-        DropFiles.of(paths, ColumnMapping.parse(coordinates, Optional.ofNullable(partition)));
+    DropFiles files = DropFiles.of(paths, columns());
     for (DropFile file : files.byPartition().values()) {
       if (rejects != null
           && Files.exists(rejects)
@@ -62,11 +78,50 @@ public final class FileOptions {
     return files;
   }
 
+  public ColumnMapping columns() {
+    return ColumnMapping.parse(coordinates, Optional.ofNullable(partition))
+        .withCount(Optional.ofNullable(count));
+  }
+
   public void requireNone() {
-    if (!coordinates.isEmpty() || partition != null || rejects != null) {
+    if (!columns().equals(ColumnMapping.DEFAULT) || rejects != null) {
       throw new IllegalArgumentException(
-          "--columns, --partition-column and --rejects are for files, not for --url");
+          "--columns, --partition-column, --count-column and --rejects are for files, not for --url");
     }
+  }
+
+  /// Notes beside a plan which columns were read, if not the usual ones.
+  public void saveColumns(List<Path> paths, Path planDirectory) throws IOException {
+    Path note = planDirectory.resolve(COLUMNS_FILE);
+    Files.deleteIfExists(note);
+    if (!columns().equals(ColumnMapping.DEFAULT)) {
+      JsonMapper.shared()
+          .writeValue(note, new SavedColumns(namesOf(paths), coordinates, partition, count));
+    }
+  }
+
+  /// Takes the columns that a plan noted, if none were given and the files have the same names.
+  public void restoreColumns(List<Path> paths, Path planDirectory, Terminal terminal) {
+    Path note = planDirectory.resolve(COLUMNS_FILE);
+    if (!Files.exists(note) || !columns().equals(ColumnMapping.DEFAULT)) {
+      return;
+    }
+    SavedColumns saved;
+    try {
+      saved = JsonMapper.shared().readValue(note, SavedColumns.class);
+    } catch (JacksonException bad) {
+      throw new BadInputException(note.toString(), "it is damaged; delete it, and give --columns");
+    }
+    if (saved != null && namesOf(paths).equals(saved.files())) {
+      coordinates = Objects.requireNonNullElse(saved.columns(), "");
+      partition = saved.partitionColumn();
+      count = saved.countColumn();
+      terminal.result("Reading the columns that the plan read, as noted in " + note);
+    }
+  }
+
+  private static List<String> namesOf(List<Path> paths) {
+    return paths.stream().map(path -> String.valueOf(path.getFileName())).toList();
   }
 
   /// Reads every drop, shows progress, and reports how many rows were set aside.
@@ -81,15 +136,23 @@ public final class FileOptions {
           meter.accept(chunk.bytes());
         });
     Space space;
-    if (rejects == null) {
-      space = files.read(threads, metered, terminal::warn);
-    } else {
-      try (var aside = new RejectsFile(rejects)) {
-        space = files.read(threads, metered, terminal::warn, aside::add);
-        terminal.result(
-            "Set %s aside in %s"
-                .formatted(PlanSummaryText.count(aside.count(), "bad row"), rejects));
+    try {
+      if (rejects == null) {
+        space = files.read(threads, metered, terminal::warn);
+      } else {
+        try (var aside = new RejectsFile(rejects)) {
+          space = files.read(threads, metered, terminal::warn, aside::add);
+          terminal.result(
+              "Set %s aside in %s"
+                  .formatted(PlanSummaryText.count(aside.count(), "bad row"), rejects));
+        }
       }
+    } catch (BadInputException bad) {
+      throw switch (bad.fault()) {
+        case ROW -> bad.withAdvice("correct it, or set bad rows aside with --rejects FILE");
+        case COLUMNS -> bad.withAdvice("name the columns with --columns lat=NAME,lon=NAME");
+        case OTHER -> bad;
+      };
     }
     // No warning if the user chose the columns explicitly.
     degrees.warning().filter(_ -> coordinates.isEmpty()).ifPresent(terminal::warn);

@@ -46,7 +46,7 @@ public final class IngestCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "FILE",
       arity = "1..*",
-      description = "As for 'depot plan': CSV, gzipped CSV, Parquet, directories, or - for stdin.")
+      description = "As for 'depot plan': CSV, Parquet, GeoJSON, directories, or - for stdin.")
   private List<Path> paths;
 
   @Spec private CommandSpec spec;

@@ -33,7 +33,7 @@ public final class PlanCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "FILE",
       description = {
-        "CSV, gzipped CSV or Parquet with the columns lat,lon or x,y[,z[,w]]; GeoParquet; a directory of such files; or - for stdin.",
+        "CSV or Parquet with the columns lat,lon or x,y[,z[,w]]; GeoParquet or GeoJSON points; a directory of such files; or - for stdin.",
         "Each is a partition: 17.csv is partition 17, and others are numbered by position."
       })
   private List<Path> files = List.of();
@@ -161,10 +161,13 @@ public final class PlanCommand implements Callable<Integer> {
     PlanOutput.requireWritable(spec, out);
     try (Terminal terminal = Terminal.of(spec);
         PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
-      return PlanOutput.deliver(
-          source.answer(question, space -> reach.ifPresent(length -> length.in(space))),
-          out,
-          terminal);
+      int exitCode =
+          PlanOutput.deliver(
+              source.answer(question, space -> reach.ifPresent(length -> length.in(space))),
+              out,
+              terminal);
+      reading.saveColumns(files, out);
+      return exitCode;
     }
   }
 }

@@ -75,7 +75,11 @@ public final class ScoreCommand implements Callable<Integer> {
     }
     try (Terminal terminal = Terminal.of(spec);
         PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
-      return PlanOutput.deliver(source.answer(question, _ -> {}), out, terminal);
+      int exitCode = PlanOutput.deliver(source.answer(question, _ -> {}), out, terminal);
+      if (out != null) {
+        reading.saveColumns(files, out);
+      }
+      return exitCode;
     }
   }
 }

@@ -63,9 +63,11 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (Terminal terminal = Terminal.of(spec);
-        PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
-      return verify(directory, expected, source, threads.here(), terminal);
+    try (Terminal terminal = Terminal.of(spec)) {
+      reading.restoreColumns(files, directory, terminal);
+      try (PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
+        return verify(directory, expected, source, threads.here(), terminal);
+      }
     }
   }
 

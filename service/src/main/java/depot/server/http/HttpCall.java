@@ -14,7 +14,7 @@ public interface HttpCall {
   /// Whether the caller gave the admin token or the cluster secret, or the cluster has no secret.
   boolean isAdministrator();
 
-  /// Reads the whole body, once, against the node's budget for bodies in memory.
+  /// Reads the whole body, once, against the node's budget for bodies in memory. Gzip is inflated.
   ///
   /// @throws ProblemException 413 if it is longer than the limit, 408 if it comes too slowly, 429
   ///   if the node has no room for it now

@@ -1,13 +1,18 @@
 package depot.server.http;
 
+import depot.files.StrictGzipInputStream;
 import depot.runtime.Timing;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.ZipException;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
@@ -19,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class JettyHttpCall implements HttpCall, AutoCloseable {
 
   private static final int PROBE_BYTES = 256;
+  private static final int INFLATED_PIECE_BYTES = 16 << 10;
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MIN_PROBE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -75,6 +81,10 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
 
   @Override
   public byte[] body(int limitBytes) {
+    String encoding = header("Content-Encoding").orElse("identity").toLowerCase(Locale.ROOT);
+    if (!encoding.matches("identity|gzip|x-gzip")) {
+      throw new ProblemException(415, "a body is plain or gzipped, not " + encoding);
+    }
     if (request.getLength() > limitBytes) {
       throw tooLong(limitBytes);
     }
@@ -95,13 +105,34 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
             }
           });
       allowProbes(true);
-      return buffer.finish(System.nanoTime() - startNanos);
+      byte[] sent = buffer.finish(System.nanoTime() - startNanos);
+      return encoding.equals("identity") ? sent : gunzip(sent, buffer, limitBytes);
     } catch (IOException e) {
       throw new ProblemException(503, "this node cannot keep the body in a temporary file: " + e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new ProblemException(503, "this node is stopping");
     }
+  }
+
+  /// The limit and the budget apply to the inflated body too, as it grows.
+  private byte[] gunzip(byte[] gzip, BodyBuffer compressed, int limitBytes)
+      throws IOException, InterruptedException {
+    var inflated = new BodyBuffer(budget, limitBytes);
+    body = inflated;
+    try (compressed;
+        var in = StrictGzipInputStream.of(new ByteArrayInputStream(gzip))) {
+      var piece = new byte[INFLATED_PIECE_BYTES];
+      for (int count; (count = in.read(piece)) >= 0; ) {
+        if (count > limitBytes - inflated.length()) {
+          throw tooLong(limitBytes);
+        }
+        inflated.append(ByteBuffer.wrap(piece, 0, count));
+      }
+    } catch (ZipException | EOFException bad) {
+      throw new ProblemException(400, "the body's gzip is damaged or cut off");
+    }
+    return inflated.finish(System.nanoTime() - startNanos);
   }
 
   /// Jetty does not read from a connection while its request is being answered, so this does. A

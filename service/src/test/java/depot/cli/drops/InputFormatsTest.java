@@ -3,6 +3,8 @@ package depot.cli.drops;
 import static depot.cli.CommandRun.depot;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -28,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// The fixtures were written by DuckDB, Arrow and GeoPandas: see `parquet/make.py`.
 class InputFormatsTest {
@@ -174,6 +178,8 @@ class InputFormatsTest {
         .extracting(entry -> entry.partition() + ":" + entry.drops())
         .containsExactly("0:14", "1:13", "2:14", "7:1");
     depot("verify", out(), more, CSV, "--partition-column", "region").exits(0);
+    depot("verify", out(), parquet, more).exits(0);
+    Files.delete(out().resolve("columns.json"));
     depot("verify", out(), parquet, more).exits(1);
 
     assertThat(
@@ -194,6 +200,97 @@ class InputFormatsTest {
     assertThat(PlanFiles.read(out()).coverage().partitions()).containsExactly(4, 17);
     Files.copy(CSV, files.resolve("4.csv"));
     plan(2, files).complains("may hold the same drops as");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Ort;lat;lon\n\"a;b\";1,5;-2\nc, d;3;4,25\n",
+        "name\tLatitude\tLongitude\na,b\t1.5\t-2\n\t3\t4,25\n",
+        "lon|lat\n-2|1.5\n4.25|3\n",
+        "\"lat\";\"lon\"\r\n\"1,5\";\"-2\"\r\n3;4.25\r\n",
+        "lat,lon\n\"1,5\",-2\n3,\"4,25\"\n",
+        """
+        {"features": [{"geometry": {"coordinates": [-2, 1.5, 9], "type": "Point"}, "properties": {"n": "\uD83D\uDE9A"}},
+        {"type": "Feature", "geometry": {"type": "Point", "coordinates": [4.25, 3]}}], "type": "FeatureCollection"}
+        """,
+        """
+        {"type": "Feature", "geometry": {"type": "Point", "coordinates": [-2, 1.5]}}
+        {"type": "Point", "coordinates": [4.25, 3]}
+        """,
+        "{\"type\": \"MultiPoint\", \"coordinates\": [[-2, 1.5], [4.25, 3]]}"
+      })
+  void otherSeparatorsDecimalCommasAndGeoJsonAreReadInAnyEncoding(String text) throws IOException {
+    Path plain = write("plain.csv", "lat,lon\n1.5,-2\n3,4.25\n".getBytes(UTF_8));
+    String marked = "\uFEFF" + text;
+    for (byte[] file :
+        List.of(
+            gzip(text),
+            marked.getBytes(UTF_8),
+            marked.getBytes(UTF_16LE),
+            marked.getBytes(UTF_16BE))) {
+      plan(2, write("drops", file)).exits(0);
+      assertThat(places(out().resolve("sites.csv"))).isEqualTo(places(plain));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          Ort;Breite;Laenge~a;1;2~                    @ with --columns
+          lat,lon,note~1,2,a~,,~                      @ with --rejects
+          x,y~"1,234",5~                              @ x '1,234' is not a finite number
+          x;y~1.234,5;5~                              @ x '1.234,5' is not a finite number
+          lat;lon~1,25;2,25~1,25;2,25~1,25;2,2        @ seems cut off
+          {"features": [{"geometry": null}]}          @ :1: the geometry is 'null', not a point
+          {"type": "Point", "coordinates": [2, 91]}   @ lat '91' is outside
+          {"features": [                              @ cut off or not JSON
+          {"features": [], "crs": {"properties": {"name": "EPSG:2263"}}} @ not known to be in degrees
+          """)
+  void textThatCouldBeMisreadIsRefused(String text, String complaint) throws IOException {
+    plan(1, write("drops", text.replace('~', '\n').getBytes(UTF_8))).complains(complaint);
+  }
+
+  @Test
+  void utf16ThatEndsWithinACharacterIsRefused() throws IOException {
+    byte[] whole = "\uFEFFlat,lon\n1,2\n3,4\n".getBytes(UTF_16LE);
+    plan(1, write("cut.csv", Arrays.copyOf(whole, whole.length - 1))).complains("UTF-16");
+  }
+
+  @Test
+  void aRowStandsForAsManyDropsAsItsCountAndVerifyReadsTheSameColumns() throws IOException {
+    Path counted = write("zips.csv", "n,e,people\n1,2,1200000\n50,2,0\n3,4,7\n".getBytes(UTF_8));
+    plan(2, counted, "--columns=lat=n,lon=e", "--count-column=people").exits(0);
+    assertThat(PlanFiles.read(out()).radius()).isZero();
+    assertThat(depot("verify", out(), counted).exits(0).out()).contains("1,200,007 drops");
+    plan(2, CSV, "--count-column=note").complains("count 'n0' is not a whole number");
+  }
+
+  @Test
+  void nestedDirectoriesAreReadAndTheirNamesCanGivePartitions() throws IOException {
+    for (String name :
+        List.of("year=1/zone=7/a", "year=2/zone=7/a", "year=2/zone=3/b", "_temporary/c")) {
+      Path file = directory.resolve("table/" + name + ".parquet");
+      Files.createDirectories(file.getParent());
+      Files.copy(FIXTURES.resolve("geo-wkb.parquet"), file);
+    }
+    Path table = directory.resolve("table");
+    assertThat(plan(2, table, "--partition-column=zone").exits(0).out()).contains("120 drops");
+    assertThat(PlanFiles.read(out()).coverage().partitions()).containsExactly(3, 7);
+    Files.createDirectory(table.resolve("_delta_log"));
+    plan(2, table).complains("Delta table");
+  }
+
+  @Test
+  void aPolygonThatCrossesItselfIsRepairedOnRequest() throws IOException {
+    Path drops = write("drops.csv", "lat,lon\n2,0.5\n2,3.5\n0.5,2\n".getBytes(UTF_8));
+    String bowTie = "{\"type\": \"Polygon\", \"coordinates\": [[[0,0],[4,4],[4,0],[0,4],[0,0]]]}";
+    String within = "--within=" + write("area.geojson", bowTie.getBytes(UTF_8));
+    plan(1, drops, within).complains("--repair-polygons");
+    assertThat(plan(1, drops, within, "--repair-polygons").exits(0).out()).contains("for 2 drops");
   }
 
   private CommandRun plan(int k, Object... more) {
