@@ -1,0 +1,148 @@
+"""Saving drops and asking for plans."""
+
+import contextlib
+import functools
+import hashlib
+import os
+import re
+import threading
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import quote, urlencode
+
+from depot import _points
+from depot._http import Connection, DepotError
+from depot._plan import Plan, Progress
+
+_BATCH_ROWS = 65_536
+_BATCHES_IN_FLIGHT = 8
+_LOAD_ID_HEX_DIGITS = 32
+_BULK_TIMEOUT_SECONDS = 60.0
+# A node answers a poll within a quarter of a second, unless it is paused.
+_POLL_TIMEOUT_SECONDS = 3.0
+_FIELDS_OF_POINTS = {"fixed", "from", "score", "sites"}
+
+
+class Cluster:
+    """A running cluster. Safe for any number of threads.
+
+    `urls` is one node's URL or a list of them. A request that fails goes to the next, for up to
+    `retry_seconds`. `token` and `ca_file` default to $DEPOT_TOKEN and $DEPOT_CA_FILE.
+    """
+
+    def __init__(self, urls, token=None, ca_file=None, retry_seconds=120.0):
+        self._connection = Connection(
+            urls.split(",") if isinstance(urls, str) else urls,
+            token or os.environ.get("DEPOT_TOKEN"),
+            ca_file or os.environ.get("DEPOT_CA_FILE"),
+            retry_seconds,
+        )
+        self._newest_seen = 0
+        self._lock = threading.Lock()
+
+    @functools.cached_property
+    def space(self):
+        """`geo`, or `euclidean:2` to `euclidean:4`."""
+        return self._connection.json("GET", "/v1/partitions")["space"]
+
+    def status(self):
+        return self._connection.json("GET", "/v1/status")
+
+    def ingest(self, drops, partition, load=None, columns=None, progress=None):
+        """Saves drops as one load of a partition, and returns how many rows were new.
+
+        A load counts once, so after any failure call this again. `load` is its id, by default a
+        hash of the rows, the same that `depot ingest` gives a file of them. `columns` names a data
+        frame's coordinates, latitude first. `progress` gets the rows saved and the rows in all.
+        """
+        array = _points.to_array(drops, self.space, columns)
+        sha256 = hashlib.sha256(array.astype(">f8", order="C")).hexdigest()
+        load = sha256[:_LOAD_ID_HEX_DIGITS] if load is None else load
+        path = f"/v1/partitions/{partition:d}/loads/{quote(load, safe='')}"
+        manifest = {"rows": len(array), "batchRows": _BATCH_ROWS, "sha256": sha256}
+        opened = self._connection.json("PUT", path, manifest)
+        if opened["savedRows"] == len(array):
+            return 0
+        batch_rows = opened["batchRows"]
+        sender = uuid.uuid4().hex
+
+        def save(start):
+            rows = array[start : start + batch_rows]
+            self._connection.json(
+                "PUT",
+                f"{path}/batches/{start // batch_rows}?sender={sender}",
+                _points.encode(rows),
+                {"Content-Type": _points.MEDIA_TYPE},
+                _BULK_TIMEOUT_SECONDS,
+            )
+            return start + len(rows)
+
+        pool = ThreadPoolExecutor(_BATCHES_IN_FLIGHT)
+        try:
+            for saved in pool.map(save, range(0, len(array), batch_rows)):
+                if progress:
+                    progress(saved, len(array))
+        finally:
+            pool.shutdown(cancel_futures=True)
+        return self._connection.json("PUT", path, manifest)["rowsBySender"].get(sender, 0)
+
+    def plan(self, k=None, progress=None, **question):
+        """Asks for a plan, and waits for it. Retries make no second plan.
+
+        The other arguments are the fields of `POST /v1/plans`, in Python's spelling: `seconds`,
+        `radius`, `allow_partial`, `from_` and so on. `fixed`, `sites`, `score` and `from_` take
+        arrays, data frames or plans. `progress` gets a `Progress` a few times a second. An
+        interrupt cancels the request.
+        """
+        fields = {_field_name(name): value for name, value in {"k": k, **question}.items()}
+        body = {name: self._to_json(name, it) for name, it in fields.items() if it is not None}
+        headers = {"Prefer": "respond-async", "Idempotency-Key": str(uuid.uuid4())}
+        accepted = self._connection.json("POST", "/v1/plans", body, headers)
+        path = "/v1/requests/" + quote(accepted["request"], safe="")
+        try:
+            return self.get(self._wait(path, progress))
+        except KeyboardInterrupt:
+            with contextlib.suppress(DepotError):
+                self._connection.json("DELETE", path)
+            raise
+
+    def _to_json(self, name, value):
+        if name in _FIELDS_OF_POINTS and not isinstance(value, str):
+            value = _points.to_array(value.sites if isinstance(value, Plan) else value, self.space)
+        return value.tolist() if hasattr(value, "tolist") else value
+
+    def _wait(self, path, progress):
+        while True:
+            state = self._connection.json("GET", path, timeout=_POLL_TIMEOUT_SECONDS)
+            if "plan" in state:
+                return state["plan"]
+            if progress and "radius" in state:
+                figures = ("seconds", "radius", "lowerBound", "factor")
+                progress(Progress(*map(state.get, figures)))
+
+    def get(self, plan_id):
+        """Any plan of the archive."""
+        return self._read(f"/v1/plans/{plan_id:d}")
+
+    def latest(self, name=None):
+        """The newest complete plan, of that name if one is given, or None.
+
+        It is never older than a plan that this object has returned: that is refused, with 409.
+        """
+        query = {"atLeast": self._newest_seen, **({} if name is None else {"name": name})}
+        try:
+            return self._read("/v1/plans/latest?" + urlencode(query))
+        except DepotError as error:
+            if error.status == 404:
+                return None
+            raise
+
+    def _read(self, path):
+        plan = Plan(self._connection.json("GET", path))
+        with self._lock:
+            self._newest_seen = max(self._newest_seen, plan.id)
+        return plan
+
+
+def _field_name(argument):
+    return re.sub(r"_(.?)", lambda match: match[1].upper(), argument)

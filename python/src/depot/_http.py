@@ -1,0 +1,90 @@
+"""Requests to any of a cluster's nodes, repeated until one answers."""
+
+import http.client
+import json
+import random
+import ssl
+import time
+import urllib.error
+import urllib.request
+
+_TRANSIENT_STATUSES = {408, 429, 500, 502, 503, 504}
+_FIRST_PAUSE_SECONDS = 0.05
+_MAX_PAUSE_SECONDS = 2.0
+
+
+class DepotError(Exception):
+    """A refusal, or no answer in time.
+
+    `status` is the HTTP status, or None if no node answered. `problem` is the body of the refusal,
+    which may have the `missing` partitions or the bad `row`.
+    """
+
+    def __init__(self, message, status=None, problem=None):
+        super().__init__(message)
+        self.status = status
+        self.problem = problem or {}
+
+    @property
+    def is_transient(self):
+        # A problem with a state is a request's final refusal, which a retry would only repeat.
+        return self.status is None or (
+            self.status in _TRANSIENT_STATUSES and "state" not in self.problem
+        )
+
+
+class _NoRedirects(urllib.request.HTTPRedirectHandler):
+    def redirect_request(self, *_):
+        return None
+
+
+class Connection:
+    """Safe for any number of threads. Every request that it is given must be safe to repeat."""
+
+    def __init__(self, urls, token, ca_file, retry_seconds):
+        self._urls = [url.rstrip("/") for url in urls]
+        if not self._urls or not all(u.startswith(("http://", "https://")) for u in self._urls):
+            raise ValueError(f"expected URLs like http://127.0.0.1:7400, not {urls!r}")
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._retry_seconds = retry_seconds
+        self._current = 0
+        tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca_file))
+        self._opener = urllib.request.build_opener(tls, _NoRedirects)
+
+    def json(self, method, path, body=None, headers=None, timeout=10.0):
+        """The reply's JSON. A body that is not bytes is sent as JSON."""
+        headers = {**self._headers, **(headers or {})}
+        if body is not None and not isinstance(body, bytes):
+            body = json.dumps(body, allow_nan=False).encode()
+            headers["Content-Type"] = "application/json"
+        deadline = time.monotonic() + self._retry_seconds
+        pause = _FIRST_PAUSE_SECONDS
+        while True:
+            node = self._current
+            request = urllib.request.Request(self._urls[node] + path, body, headers, method=method)
+            try:
+                return json.loads(self._send(request, timeout) or b"{}")
+            except DepotError as error:
+                if not error.is_transient or time.monotonic() + pause > deadline:
+                    raise
+            self._current = (node + 1) % len(self._urls)
+            time.sleep(random.uniform(pause / 2, pause))
+            pause = min(2 * pause, _MAX_PAUSE_SECONDS)
+
+    def _send(self, request, timeout):
+        try:
+            try:
+                with self._opener.open(request, timeout=timeout) as reply:
+                    return reply.read()
+            except urllib.error.HTTPError as reply:
+                with reply:
+                    status, body = reply.code, reply.read()
+        except (OSError, http.client.HTTPException) as error:
+            raise DepotError(f"{request.host} did not answer: {error}") from error
+        if status < 400:
+            return body
+        try:
+            problem = dict(json.loads(body))
+        except (ValueError, TypeError):  # A proxy's own page.
+            problem = {}
+        raise DepotError(problem.get("detail", f"HTTP status {status}"), status, problem)

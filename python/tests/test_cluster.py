@@ -1,0 +1,86 @@
+"""Runs against a new cluster of the space geo with three partitions, whose URL is $URL.
+
+$DEPOT is the command that runs depot, with a word on each line.
+"""
+
+import os
+import pathlib
+import re
+import subprocess
+import tempfile
+import unittest
+
+import numpy as np
+import pandas
+
+import depot
+
+URL = os.environ["URL"]
+DEPOT = os.environ["DEPOT"].splitlines()
+README = pathlib.Path(__file__).parents[1] / "README.md"
+EARTH_RADIUS_METRES = 6_371_008.8
+NOBODY_LISTENS = "http://127.0.0.1:1"
+
+
+def random_drops(count, seed):
+    return np.random.default_rng(seed).uniform((30, -120), (48, -70), (count, 2))
+
+
+def farthest_metres(drops, sites):
+    a, b = np.radians(drops)[:, None], np.radians(sites)[None]
+    half = np.sin((a - b) / 2) ** 2
+    haversine = half[..., 0] + np.cos(a[..., 0]) * np.cos(b[..., 0]) * half[..., 1]
+    return 2 * EARTH_RADIUS_METRES * np.arcsin(np.sqrt(haversine.min(axis=1).max()))
+
+
+class ClusterTest(unittest.TestCase):
+    def setUp(self):
+        self.cluster = depot.Cluster([NOBODY_LISTENS, URL])
+
+    def test_an_interrupted_load_counts_once_and_its_plan_has_the_true_radius(self):
+        drops = random_drops(700_000, seed=1)
+
+        def interrupt(*_):
+            raise KeyboardInterrupt
+
+        with self.assertRaises(KeyboardInterrupt):
+            self.cluster.ingest(drops, 1, progress=interrupt)
+        frame = pandas.DataFrame({"Longitude": drops[:, 1], "Latitude": drops[:, 0], "note": ""})
+        self.assertLess(self.cluster.ingest(frame, 1), len(drops))
+        self.assertEqual(self.cluster.ingest(drops, 1), 0)
+
+        drafts = []
+        plan = self.cluster.plan(np.int64(5), seconds=3, only=[1], progress=drafts.append)
+        self.assertEqual(plan.drops, len(drops))
+        self.assertAlmostEqual(plan.radius / farthest_metres(drops, plan.sites), 1, places=5)
+        self.assertEqual(plan.to_frame()["drops"].sum(), len(drops))
+        self.assertTrue(all(draft.radius > 0 for draft in drafts))
+        score = self.cluster.plan(score=plan.to_frame(), only=[1], allow_partial=False)
+        self.assertAlmostEqual(score.radius / plan.radius, 1, places=5)
+
+    def test_a_load_is_the_same_as_a_file_of_its_rows(self):
+        drops = np.vstack([random_drops(10, seed=2), [[-0.0, 5]]])
+        self.assertEqual(self.cluster.ingest(drops, 2), len(drops))
+        with tempfile.NamedTemporaryFile(suffix=".csv") as file:
+            pandas.DataFrame(drops, columns=["lat", "lon"]).to_csv(file.name, index=False)
+            command = [*DEPOT, "ingest", file.name, "--partition", "2", "--url", URL]
+            self.assertIn("No row was new", subprocess.check_output(command, text=True))
+
+    def test_refusals_say_why(self):
+        with self.assertRaisesRegex(ValueError, "row 1"):
+            self.cluster.ingest([[1, 2], [np.nan, 2]], 2)
+        self.cluster.ingest([[1, 2]], 2, load="a/b")
+        with self.assertRaises(depot.DepotError) as conflict:
+            self.cluster.ingest([[3, 4]], 2, load="a/b")
+        self.assertEqual(conflict.exception.status, 409)
+        with self.assertRaisesRegex(depot.DepotError, "colour"):
+            self.cluster.plan(1, colour="red")
+        with self.assertRaisesRegex(depot.DepotError, "did not answer"):
+            depot.Cluster(NOBODY_LISTENS, retry_seconds=0).status()
+        self.assertIsNone(self.cluster.latest("no such name"))
+
+    def test_the_readme_runs_and_its_plan_is_the_latest(self):
+        example = re.search(r"```python\n(.*?)```", README.read_text(), re.S)
+        names = {}
+        exec(example[1], names)
+        self.assertEqual(self.cluster.latest().id, names["plan"].id)
