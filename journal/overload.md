@@ -31,6 +31,32 @@ within 20 s: see [the figures](../docs/performance.md).
 **Not solved:** a step from nothing to the full rate, with cold code in the nodes and in the client. On saturated cores 25 to 280 batches a second got through at first, and the backlog
 took a minute to clear, though no write failed. The Java client then opens a connection for each batch in flight, 8,000 in the lab. So `lab/run peak` and `failover` take 30 s to reach their rate.
 
+## A hot partition
+
+In a field test a one-core leader saved 900 small batches a second in a closed loop, and 10 to 240 in an open one. `lab/run overload` reproduces that: 10% of the capacity.
+The node did refuse, but only after parsing each batch, and the batches that it had taken waited for the processor behind thousands that it would refuse.
+
+We expected that a cheap refusal would be enough. It is not. With warm code, saving a batch costs the leader about 0.3 ms, and reading and refusing one about 0.05 ms.
+Nine refusals for each saved batch would take more than the whole core; the goal leaves them 0.007 ms each. So a leader that is short of processor time can save 80% or refuse at once, but not both. We chose saving.
+
+| One-core leader, ten times its capacity, 3,000 connections | Trials | Saved | A refusal's p50 |
+|---|---|---|---|
+| Before, on colder code | 2 | 10, 11% | 0.06, 0.5 s |
+| Refuse before parsing | 1 | 63% | 0.2 s, queueing for the processor |
+| And hold refusals beyond 1,000 a second, for at most 1 s | 4 | 55 and 62% on cold code, then 90 and 78% | 1.0 s |
+| **For at most 1.5 s** | 6 | 86 to 124% | 1.5 s |
+| For at most 2 s | 1 | 98% | 2.0 s, and a p99 beyond our client's timeout |
+| The same, on 1,000 connections, against a closed loop of 256 | 1 | 85% | 0.7 s |
+| The same, on 8,000 connections | 1 | **35%**, and closed connections | 1.5 s |
+
+`RefusalPacer` does the holding. Within its rate nothing is held, so ordinary refusals and floods of large batches are answered at once.
+
+A leader's work also grew with the number of nodes that forwarded to it, each of which replaced a refused batch at once. `BatchAdmission` now keeps a congestion window for each partition.
+That is tested only in a unit test. In the one trial that flooded all three nodes on two cores, 94% of a low capacity was saved, but **the plan was refused,** since the planners were flooded too.
+
+Not built: refusing on Jetty's selector thread, which would add a change of threads to every other request; and pausing `accept` when connections run out, which would let anybody without a token lock other nodes out.
+A flood's first seconds can still stall a leader for long enough that another replica takes over.
+
 ## Refusals that came late
 
 A refusal once came 22 s after its seconds, where 10 are promised. That run's logs are gone, but the code shows how it can happen: each wait had its own timeout, whatever the deadline, and a late plan

@@ -37,4 +37,9 @@ With three zones all three copies of a plan start at once, and two zones must co
 ## Full disks
 
 The catalog records three levels and no byte counts, so that the map changes seldom. The middle level keeps a node that has just shed a replica from being given one back because it now holds the fewest.
-A leader hands over before its replica moves, since the copy may take minutes.
+A leader hands over before its replica moves, since the copy may take minutes. In one round of `disk-nearly-full` on six nodes, that took 1.3 s, and its small replicas had moved 4 s later.
+
+## Tests
+
+Six nodes in three zones, on two cores: two rounds each of `zone-lost` and `zone-cut-off`, with 3,152 batches and 175 plans, broke no promise. Once the zone was back, recovery took 14 to 34 s.
+Four nodes in zones of two, one and one passed three such rounds mixed with a storm and two repairs.
