@@ -6,7 +6,6 @@ import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
 import depot.formats.CsvBlockReader;
 import depot.formats.ParsedRows;
-import depot.geometry.Points;
 import depot.lab.fuzz.FuzzSeeds;
 import depot.lab.fuzz.FuzzTarget;
 import depot.lab.fuzz.ScratchDirectory;
@@ -66,10 +65,11 @@ public final class FileTargets {
           ChunkReader.open(file, new ChunkReader.Options(columns, true, _ -> {}))) {
         for (var piece = feed.next(BUFFER); piece.isPresent(); piece = feed.next(BUFFER)) {
           ParsedRows table = piece.get().parse().get();
-          for (Points drops : table.byPartition(table.drops(), 0).values()) {
-            FuzzTarget.require(
-                drops.firstError().isEmpty(), "every drop that is read is of its space");
-          }
+          table.forEachPart(
+              0,
+              (drops, _) ->
+                  FuzzTarget.require(
+                      drops.firstError().isEmpty(), "every drop that is read is of its space"));
         }
       } catch (IOException e) {
         throw BadInputException.unreadable("drops", e);
