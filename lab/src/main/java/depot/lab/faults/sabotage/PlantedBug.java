@@ -57,6 +57,12 @@ public enum PlantedBug {
       Set.of(Promise.SAVED_ONCE),
       new BytecodeEdit.Call(RAFT + "recovery.RestartGate", "fenceEndsWait", "anyMatch", "always")),
 
+  /// Two replicas confirm a pin, although one holds entries that neither has applied.
+  PIN_IGNORES_UNAPPLIED_ENTRIES(
+      FaultSchedule.PIN_WITHOUT_LEADER,
+      Set.of(Promise.NEVER_BACK, Promise.INCLUDED),
+      new BytecodeEdit.Call(RAFT + "LogReport", "isConfirmedBy", "hasAppliedBothLogs", "always")),
+
   /// The log is synced, but nobody waits for it.
   ACKNOWLEDGE_BEFORE_SYNC(
       FaultSchedule.BLACKOUT,

@@ -52,7 +52,7 @@ public final class PlantedMethods {
     return false;
   }
 
-  public static boolean always(Object set, Object other) {
+  public static boolean always(Object receiver, Object other) {
     return true;
   }
 
