@@ -27,6 +27,12 @@ public final class AdaptiveTimeout {
   private static final int IGNORED_STALLS = 2;
   private static final int MAX_FACTOR = 8;
 
+  /// A timeout's multiple of the stall that it follows. It is less for a failover, where a mistake
+  /// costs one election and no work is discarded.
+  private static final double MARGIN = 2;
+
+  private static final double FAILOVER_MARGIN = 1.25;
+
   private record Stall(long endNanos, long nanos, boolean pause) {}
 
   private final LongSupplier nanoClock;
@@ -75,7 +81,7 @@ public final class AdaptiveTimeout {
     return Duration.ofNanos((long) (usual.toNanos() * factor));
   }
 
-  /// The same for a timeout after which another node takes over.
+  /// Likewise, but by less, for a timeout after which another node takes over.
   public synchronized Duration stretchForFailover(Duration usual) {
     dropExpired();
     return Duration.ofNanos((long) (usual.toNanos() * failoverFactor));
@@ -96,20 +102,21 @@ public final class AdaptiveTimeout {
 
   private void updateFactor() {
     stalls.removeIf(this::isExpired);
-    factor = factorFor(stalls.stream());
+    factor = factorFor(stalls.stream(), MARGIN);
     failoverFactor =
         factorFor(
             Stream.concat(
                 stalls.stream().filter(stall -> !stall.pause),
-                stalls.stream().filter(Stall::pause).skip(IGNORED_PAUSES)));
+                stalls.stream().filter(Stall::pause).skip(IGNORED_PAUSES)),
+            FAILOVER_MARGIN);
   }
 
-  private static double factorFor(Stream<Stall> counted) {
+  private static double factorFor(Stream<Stall> counted, double margin) {
     long[] sorted = counted.mapToLong(Stall::nanos).sorted().toArray();
     int longestCounted = sorted.length - 1 - IGNORED_STALLS;
     return longestCounted < 0
         ? 1
-        : Math.min(2.0 * sorted[longestCounted] / MIN_STALL_NANOS, MAX_FACTOR);
+        : Math.min(margin * sorted[longestCounted] / MIN_STALL_NANOS, MAX_FACTOR);
   }
 
   private boolean isExpired(Stall stall) {

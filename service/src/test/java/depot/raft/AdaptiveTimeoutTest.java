@@ -36,7 +36,8 @@ class AdaptiveTimeoutTest {
     for (int i = 0; i < 3; i++) {
       waitFor(450);
     }
-    assertThat(adaptiveTimeout.stretchForFailover(USUAL)).isEqualTo(USUAL.multipliedBy(3));
+    assertThat(adaptiveTimeout.stretchForFailover(USUAL))
+        .isEqualTo(USUAL.multipliedBy(15).dividedBy(8));
     for (int i = 0; i < 3; i++) {
       waitFor(3_000);
     }

@@ -41,6 +41,33 @@ class ReplicationTest {
     }
   }
 
+  /// Only a leader that took over by agreement counts its predecessor's silence from before its own
+  /// election. On a starved machine Ratis's timeout may come first, so the test has several tries.
+  @Test
+  void followersThatBothMissTheLeaderReplaceItByAgreement() throws Exception {
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      boolean agreed = false;
+      for (int attempt = 0; attempt < 8 && !agreed; attempt++) {
+        testGroup.write(1);
+        testGroup.assertNothingLost();
+        Node lost = testGroup.leader();
+        List<Node> others = testGroup.followers();
+        testGroup.isolate(lost, true);
+        long cutNanos = System.nanoTime();
+        TestGroup.eventually(() -> others.stream().anyMatch(it -> it.phase() == Phase.LEADING));
+        long sinceCutNanos = System.nanoTime() - cutNanos;
+        agreed =
+            others.stream()
+                .flatMap(node -> node.replica().status().followers().stream())
+                .filter(follower -> follower.peer().id().equals(lost.id()))
+                .anyMatch(follower -> follower.silence().plusMillis(100).toNanos() > sinceCutNanos);
+        testGroup.isolate(lost, false);
+      }
+      assertThat(agreed).isTrue();
+      testGroup.assertNothingLost();
+    }
+  }
+
   @Test
   void aFollowerNamesTheLeaderAndCanTakeOver() throws Exception {
     try (var testGroup = new TestGroup(root, 3, 3)) {

@@ -245,8 +245,8 @@ final class BenchmarkCluster implements AutoCloseable {
     return disks;
   }
 
-  /// The same, and deals the nodes into three zones, between which relays hold each packet for half
-  /// the round trip. Packets wait for each other, so a busy connection sees up to twice that.
+  /// The same, with relays between the zones that hold each packet for half the round trip. Packets
+  /// wait for each other, so a busy connection sees up to twice that.
   Map<String, HardwareControls> restartFarApart(Duration roundTrip)
       throws IOException, InterruptedException {
     NodeProcesses.kill(processes());
@@ -255,9 +255,11 @@ final class BenchmarkCluster implements AutoCloseable {
     List<FaultyMachine> machines = rig.machines();
     FaultyLink far = FaultyLink.slow(roundTrip.dividedBy(2));
     for (int i = 0; i < machines.size(); i++) {
-      int zone = i % REPLICAS;
+      int zone = i % options.zones;
       List<FaultyMachine> elsewhere =
-          machines.stream().filter(other -> machines.indexOf(other) % REPLICAS != zone).toList();
+          machines.stream()
+              .filter(other -> machines.indexOf(other) % options.zones != zone)
+              .toList();
       var _ = rig.network().impair(List.of(machines.get(i)), elsewhere, Ports.ALL, far);
     }
     startStoppedNodes();

@@ -96,7 +96,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
 
   @Option(
       names = "--round-trip",
-      description = "Milliseconds between three zones, through relays. 0 for one zone and none.")
+      description = "Milliseconds between zones, through relays. 0 for no relays.")
   private int roundTripMillis;
 
   @Option(names = "--ramp", description = "Seconds in which the traffic reaches its rate.")

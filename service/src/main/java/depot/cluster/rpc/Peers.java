@@ -1,5 +1,6 @@
 package depot.cluster.rpc;
 
+import depot.search.Deadline;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +25,7 @@ public final class Peers {
   private final RpcTransport transport;
   private final Function<String, Optional<RpcEndpoint>> addresses;
   private final Runnable refreshMap;
+  private final LongSupplier nanoClock;
   private final FailureDetector detector;
 
   /// @param self the name of this node
@@ -38,6 +40,7 @@ public final class Peers {
     this.transport = transport;
     this.addresses = addresses;
     this.refreshMap = refreshMap;
+    this.nanoClock = nanoClock;
     this.detector = new FailureDetector(self, this::ping, nanoClock);
     transport.serve(PING, (request, _) -> request);
   }
@@ -54,13 +57,17 @@ public final class Peers {
   /// See [RpcTransport#call]. A suspected node is called like any other.
   public <Q, R> R call(String node, RpcMethod<Q, R> method, Q request, Duration timeout)
       throws RpcException {
+    long startNanos = nanoClock.getAsLong();
     try {
       R reply = transport.call(addressOf(node), method, request, timeout);
       detector.noteReply(node);
       return reply;
     } catch (RpcException e) {
-      // A call that was cancelled says nothing of the node.
-      if (!Thread.currentThread().isInterrupted()) {
+      if (nanoClock.getAsLong() - startNanos > timeout.plus(Timeouts.SUSPECT_AFTER).toNanos()) {
+        // It outlasted its timeout, so this node was itself paused, and the reply may have come.
+        detector.probe(node);
+      } else if (!Thread.currentThread().isInterrupted()) {
+        // A call that was cancelled says nothing of the node.
         detector.noteFailure(node, e.kind(), timeout);
       }
       throw e;
@@ -77,12 +84,13 @@ public final class Peers {
     var call = new FutureTask<>(() -> call(node, method, request, timeout));
     Thread.startVirtualThread(call);
     try {
-      for (Duration wait = Timeouts.FIRST_ABANDON_CHECK; ; wait = Timeouts.ABANDON_CHECK) {
+      Deadline leftAlone = Timeouts.after(Timeouts.FIRST_ABANDON_CHECK);
+      for (Duration wait = Timeouts.PING_AFTER; ; wait = Timeouts.ABANDON_CHECK) {
         try {
           return call.get(wait.toNanos(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException slow) {
           detector.probe(node);
-          if (abandon.getAsBoolean() && !call.isDone()) {
+          if (leftAlone.passed() && abandon.getAsBoolean() && !call.isDone()) {
             throw new RpcException(
                 RpcException.Kind.NO_REPLY, node + " is silent, and another node has taken over");
           }

@@ -24,6 +24,9 @@ public final class Timeouts {
   /// It adds to the lateness of a plan that meets a paused node.
   public static final Duration PING = Duration.ofMillis(300);
 
+  /// A node is pinged once a call to it has taken this long, if another could take the call.
+  public static final Duration PING_AFTER = Duration.ofMillis(100);
+
   /// A call that may be abandoned is left alone for this long. Most have ended by then.
   public static final Duration FIRST_ABANDON_CHECK = Duration.ofMillis(200);
 

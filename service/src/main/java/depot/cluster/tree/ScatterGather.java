@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.FailureDetector;
+import depot.cluster.rpc.Timeouts;
 import depot.search.Deadline;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +28,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 /// responds, or is cancelled, are cancelled, and so stop on every node below.
 final class ScatterGather<R> {
   private static final long TICK_MILLIS = 20;
-  private static final double PING_AFTER_SECONDS = 0.1;
+  private static final double PING_AFTER_SECONDS = Timeouts.PING_AFTER.toNanos() / 1e9;
   private static final double MAX_RETRY_INTERVAL_SECONDS = 0.2;
 
   /// A call in flight.

@@ -102,6 +102,11 @@ public final class LogSender extends LogAppenderBase {
     return !everSynced || slowUntilNanos - System.nanoTime() > 0 || isReplyLate();
   }
 
+  /// Whether it is not slow, and is still answering.
+  boolean isFollowerFitToLead() {
+    return !isFollowerSlow() && timeSinceContact().compareTo(Timing.Raft.MIN_ELECTION_TIMEOUT) < 0;
+  }
+
   private boolean isReplyLate() {
     OptionalLong due = replyDueNanos;
     return due.isPresent() && System.nanoTime() - due.getAsLong() > 0;

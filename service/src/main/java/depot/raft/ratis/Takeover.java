@@ -67,12 +67,10 @@ public final class Takeover {
   /// Never blocks. Returns the time after which it should be called again, at the latest.
   Duration check() {
     if (division.getInfo().isLeaderReady()) {
-      handOverIfDiskIsSlow();
       return replica.adapter().senders().values().stream().anyMatch(LogSender::isBusy)
           ? Timing.Raft.BUSY_HEARTBEAT_PERIOD
           : Timing.Raft.HEARTBEAT_PERIOD;
     }
-    unsynced = Optional.empty();
     long term = division.getInfo().getCurrentTerm();
     Optional<Duration> left = overdue(term).map(tolerance()::minus);
     if (left.isEmpty() || left.get().isPositive()) {
@@ -191,23 +189,35 @@ public final class Takeover {
     }
   }
 
-  private void handOverIfDiskIsSlow() {
+  /// Whether this replica leads, and has for too long not synced an entry that a majority has.
+  boolean isDiskBehind() {
+    if (!division.getInfo().isLeaderReady()) {
+      unsynced = Optional.empty();
+      return false;
+    }
     long now = System.nanoTime();
     long synced = replica.log().getFlushIndex();
-    Map<String, LogSender> senders = replica.adapter().senders();
-    if (unsynced.isEmpty() || unsynced.get().index <= synced) {
-      boolean followersAhead =
-          replica
-              .members()
-              .majority(member -> {
-                LogSender sender = senders.get(member.id());
-                return sender != null && sender.getFollower().getMatchIndex() > synced;
-              });
-      unsynced = followersAhead ? Optional.of(new Unsynced(synced + 1, now)) : Optional.empty();
-    } else if (now - unsynced.get().sinceNanos > tolerance().toNanos()
-        && now - nextHandoverNanos >= 0) {
-      senders.values().stream()
-          .filter(sender -> !sender.isFollowerSlow() && !replica.ignores(sender.peer()))
+    if (unsynced.isPresent() && unsynced.get().index > synced) {
+      return now - unsynced.get().sinceNanos > tolerance().toNanos();
+    }
+    boolean followersAhead =
+        replica
+            .members()
+            .majority(member -> {
+              LogSender sender = replica.adapter().senders().get(member.id());
+              return sender != null && sender.getFollower().getMatchIndex() > synced;
+            });
+    unsynced = followersAhead ? Optional.of(new Unsynced(synced + 1, now)) : Optional.empty();
+    return false;
+  }
+
+  /// Passes the leadership to the most advanced follower that is not slow, unless that has just
+  /// been tried. Never blocks.
+  void handOverIfLeading() {
+    long now = System.nanoTime();
+    if (division.getInfo().isLeaderReady() && now - nextHandoverNanos >= 0) {
+      replica.adapter().senders().values().stream()
+          .filter(sender -> sender.isFollowerFitToLead() && !replica.ignores(sender.peer()))
           .max(Comparator.comparingLong(sender -> sender.getFollower().getMatchIndex()))
           .ifPresent(successor -> handOver(successor.peer(), now));
     }

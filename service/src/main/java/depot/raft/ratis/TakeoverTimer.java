@@ -63,8 +63,15 @@ final class TakeoverTimer implements AutoCloseable {
 
   private long checkAll() {
     long delayNanos = Timing.Raft.HEARTBEAT_PERIOD.toNanos();
+    boolean slowDisk = false;
     for (Takeover takeover : takeovers) {
       delayNanos = Math.min(delayNanos, takeover.check().toNanos());
+      slowDisk |= takeover.isDiskBehind();
+    }
+    if (slowDisk) {
+      // The groups share the disk. Otherwise each would find that out at its own next write, and a
+      // plan would wait for one after another.
+      takeovers.forEach(Takeover::handOverIfLeading);
     }
     return delayNanos;
   }

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.Member;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +49,39 @@ class PeersTest {
     assertThat(peers.tryCall("n1", ECHO, "not served", Timeouts.CALL)).isEmpty();
     await().until(() -> network.sent.contains(new FakeNetwork.Sent("n0", "n1", "node.ping")));
     await().until(() -> !peers.detector().isSuspected("n1"));
+  }
+
+  @Test
+  void aCallerThatWasItselfPausedSuspectsNobody() {
+    var nanos = new AtomicLong();
+    LongSupplier leaping = () -> nanos.getAndSet(Duration.ofMinutes(1).toNanos());
+    var woken =
+        new Peers(
+            "n0",
+            network.transportOf("n0"),
+            id -> network.member(id).map(Member::endpoint),
+            () -> {},
+            leaping);
+    network.peersOf("n1").serve(ECHO, (text, _) -> text);
+    network.paused.add("n1");
+
+    assertThat(woken.tryCall("n1", ECHO, "", Duration.ofMillis(400))).isEmpty();
+    assertThat(woken.detector().isSuspected("n1")).isFalse();
+  }
+
+  @Test
+  void aSlowCallIsKeptUntilThereIsABetterNodeToAsk() {
+    network.peersOf("n1").serve(ECHO, (text, _) -> text);
+    network.paused.add("n1");
+    Duration hour = Duration.ofHours(1);
+    assertThat(peers.tryCallUnless("n1", ECHO, "a", hour, () -> true)).isEmpty();
+
+    BooleanSupplier wakeAndKeep =
+        () -> {
+          network.paused.clear();
+          return false;
+        };
+    assertThat(peers.tryCallUnless("n1", ECHO, "b", hour, wakeAndKeep)).contains("b");
   }
 
   @Test

@@ -66,7 +66,7 @@ class TakeoverTest {
       contact.note(term - 1, false);
       contact.note(term, true);
     }
-    assertThat(adaptiveTimeout.stretchForFailover(USUAL)).isEqualTo(USUAL.multipliedBy(3));
+    assertThat(adaptiveTimeout.stretchForFailover(USUAL)).isEqualTo(Duration.ofMillis(1_875));
   }
 
   private static List<String> standing(GroupMembers members, Map<String, TakeoverAnswer> answers) {
