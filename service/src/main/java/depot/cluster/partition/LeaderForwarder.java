@@ -111,6 +111,12 @@ final class LeaderForwarder {
         : forward(partition, node, command, deadline);
   }
 
+  /// Whether the partition may have lost its leader, as opposed to having a slow one.
+  boolean mayLackLeader(int partition) {
+    return leaderless.contains(partition)
+        || likeliestFirst(partition).stream().anyMatch(peers.detector()::isSuspected);
+  }
+
   private boolean isLeaderInDoubt(int partition) {
     String last = lastLeader.get(partition);
     return leaderless.contains(partition) || (last != null && peers.detector().isSuspected(last));

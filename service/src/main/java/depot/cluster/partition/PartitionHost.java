@@ -254,8 +254,9 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     }
   }
 
-  /// The log is tried first, because a pin there reaches every replica. If it is slow, the replicas
-  /// are asked as well, and the first answer counts.
+  /// The log is tried first, because a pin there reaches every replica. If the leader may be gone,
+  /// the replicas are asked as well, and the first answer counts. A leader that is only slow is
+  /// awaited: more calls would slow it further.
   private PartitionReply pinEitherWay(int partition, Deadline deadline)
       throws InterruptedException {
     var pinned = new CompletableFuture<PartitionReply>();
@@ -269,19 +270,24 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       }
     });
     try {
-      try {
-        return pinned.get(Timeouts.FIRST_ABANDON_CHECK.toNanos(), TimeUnit.NANOSECONDS);
-      } catch (TimeoutException slow) {
-        quorumPins.start(
-            partition,
-            pinned::isDone,
-            reply -> {
-              if (pinned.complete(reply)) {
-                retain(partition, reply.version());
-              }
-            });
-        return pinned.get();
+      for (Duration wait = Timeouts.PING_AFTER; ; wait = Timeouts.ABANDON_CHECK) {
+        try {
+          return pinned.get(wait.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException slow) {
+          if (forwarder.mayLackLeader(partition)) {
+            break;
+          }
+        }
       }
+      quorumPins.start(
+          partition,
+          pinned::isDone,
+          reply -> {
+            if (pinned.complete(reply)) {
+              retain(partition, reply.version());
+            }
+          });
+      return pinned.get();
     } catch (ExecutionException bug) {
       throw new IllegalStateException(bug.getCause());
     } finally {

@@ -41,20 +41,20 @@ final class QuorumPins {
             new Answer(local.apply(request.partition()).flatMap(HostedPartition::pinLocally)));
   }
 
-  /// Asks every replica again and again in the background, until `done`. An answer stays valid
-  /// however old it grows, because it was given after this call began.
+  /// Asks every replica in the background, at growing intervals, until `done`. An answer stays
+  /// valid however old it grows, because it was given after this call began.
   void start(int partition, BooleanSupplier done, Consumer<PartitionReply> onPinned) {
     Map<String, LocalPin> latest = new ConcurrentHashMap<>();
     for (Member replica : topology.map().replicas(partition)) {
       Thread.startVirtualThread(() -> {
         try {
-          while (!done.getAsBoolean()) {
+          for (int asked = 1; !done.getAsBoolean(); asked++) {
             peers
                 .tryCall(replica.id(), PIN_LOCALLY, new Request(partition), Timeouts.CALL)
                 .flatMap(Answer::pin)
                 .ifPresent(pin -> latest.put(replica.id(), pin));
             confirmed(latest.values()).ifPresent(onPinned);
-            Thread.sleep(Timeouts.PARTITION_RETRY_PAUSE);
+            Thread.sleep(Timeouts.PARTITION_RETRY_PAUSE.multipliedBy(asked));
           }
         } catch (InterruptedException _) {
           Thread.currentThread().interrupt();

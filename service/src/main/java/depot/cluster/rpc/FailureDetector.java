@@ -34,6 +34,7 @@ public final class FailureDetector {
   private final LongSupplier nanoClock;
   private final AdaptiveTimeout adaptiveTimeout;
   private final Map<String, Ping> pings = new ConcurrentHashMap<>();
+  private final Map<String, Long> lastReplyNanos = new ConcurrentHashMap<>();
 
   FailureDetector(String self, Pinger pinger, LongSupplier nanoClock) {
     this.self = self;
@@ -84,8 +85,18 @@ public final class FailureDetector {
     }
   }
 
+  /// The same for a call that is slow. A node that has just answered another call needs no ping.
+  public void probeIfQuiet(String node) {
+    Long repliedNanos = lastReplyNanos.get(node);
+    if (repliedNanos == null
+        || nanoClock.getAsLong() - repliedNanos >= Timeouts.PING_AFTER.toNanos()) {
+      probe(node);
+    }
+  }
+
   /// Any reply shows that a node is back.
   void noteReply(String node) {
+    lastReplyNanos.put(node, nanoClock.getAsLong());
     Ping last = pings.get(node);
     if (last != null && last.failed()) {
       pings.replace(node, last, last.withFailed(false));

@@ -84,13 +84,18 @@ public final class Peers {
     var call = new FutureTask<>(() -> call(node, method, request, timeout));
     Thread.startVirtualThread(call);
     try {
-      Deadline leftAlone = Timeouts.after(Timeouts.FIRST_ABANDON_CHECK);
+      Deadline leftAlone = Timeouts.after(Timeouts.UNSUSPECTED_ABANDON_CHECK);
       for (Duration wait = Timeouts.PING_AFTER; ; wait = Timeouts.ABANDON_CHECK) {
         try {
           return call.get(wait.toNanos(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException slow) {
-          detector.probe(node);
-          if (leftAlone.passed() && abandon.getAsBoolean() && !call.isDone()) {
+          detector.probeIfQuiet(node);
+          // To look for a better node costs calls, which a starved cluster cannot spare.
+          if (!leftAlone.passed() && !detector.isSuspected(node)) {
+            continue;
+          }
+          leftAlone = Timeouts.after(Timeouts.UNSUSPECTED_ABANDON_CHECK);
+          if (abandon.getAsBoolean() && !call.isDone()) {
             throw new RpcException(
                 RpcException.Kind.NO_REPLY, node + " is silent, and another node has taken over");
           }

@@ -27,10 +27,11 @@ public final class Timeouts {
   /// A node is pinged once a call to it has taken this long, if another could take the call.
   public static final Duration PING_AFTER = Duration.ofMillis(100);
 
-  /// A call that may be abandoned is left alone for this long. Most have ended by then.
-  public static final Duration FIRST_ABANDON_CHECK = Duration.ofMillis(200);
+  /// Between a slow call's searches for a better node, while its own node answers pings.
+  public static final Duration UNSUSPECTED_ABANDON_CHECK = Duration.ofMillis(300);
 
-  /// Between its checks after that. It adds to the latency of writes during a change of leader.
+  /// The same once its node is suspected. It adds to the latency of writes during a change of
+  /// leader.
   public static final Duration ABANDON_CHECK = Duration.ofMillis(50);
 
   /// A suspected planner is left once a poll has taken this long. That outlasts its usual pauses

@@ -162,7 +162,7 @@ final class ScatterGather<R> {
     for (Call call : calls.keySet()) {
       call.branch().tasks().forEach(task -> inFlight.add(task.partition()));
       if (ageSeconds(call) > PING_AFTER_SECONDS) {
-        detector.probe(call.branch().node());
+        detector.probeIfQuiet(call.branch().node());
       }
     }
     merger.mergeAllBut(inFlight);
