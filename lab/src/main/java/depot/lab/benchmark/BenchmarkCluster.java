@@ -72,11 +72,17 @@ final class BenchmarkCluster implements AutoCloseable {
   private final NewPlaceTraffic newPlaces;
   private Optional<FaultyCluster> relayed = Optional.empty();
 
+  /// The nodes have sessions of their own, so a signal that ends this process does not reach them.
+  private final Thread shutdownHook = new Thread(this::removeOnShutdown);
+
+  private boolean removed;
+
   BenchmarkCluster(BenchmarkOptions options, long seed) throws IOException, InterruptedException {
     this.options = options;
     this.seed = seed;
     workload = Workload.named(options.workload, options.drops, options.partitions, seed);
     directory = Files.createTempDirectory(Files.createDirectories(options.directory), "depot-");
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
     clusterFile =
         DepotProcess.up(
             directory, options.nodes, options.zones, options.partitions, workload.space());
@@ -344,12 +350,31 @@ final class BenchmarkCluster implements AutoCloseable {
     if (relayed.isPresent()) {
       relayed.get().close();
     }
+    remove();
+  }
+
+  /// Also ends a `depot up` or `depot generate` that is under way.
+  private void removeOnShutdown() {
+    List<ProcessHandle> commands = ProcessHandle.current().descendants().toList();
+    commands.forEach(ProcessHandle::destroyForcibly);
+    try {
+      remove();
+    } catch (IOException failure) {
+      System.err.printf("Run 'depot down --dir %s': %s%n", directory, failure);
+    }
+  }
+
+  private synchronized void remove() throws IOException {
+    if (removed) {
+      return;
+    }
+    removed = true;
     try {
       LocalCluster.down(directory);
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
     }
-    for (ClusterFile.Entry node : clusterFile.nodes()) {
+    for (ClusterFile.Entry node : ClusterFile.read(directory).nodes()) {
       DurableFiles.deleteTree(Path.of(node.dir()));
       DurableFiles.deleteTree(Path.of(node.dir() + ".hardware"));
     }
