@@ -29,6 +29,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -42,6 +43,12 @@ import java.util.stream.IntStream;
 public final class BoundSearch {
   /// A greedy packing is sought up to this multiple of the bound that is known.
   private static final double MAX_PACKING_GAIN = 1.5;
+
+  /// Where drops fill areas, it reaches about this multiple.
+  private static final double USUAL_PACKING_GAIN = 1.2;
+
+  /// A quick stage with discs reaches about this share of a full one's bound.
+  private static final double QUICK_AIM = 0.96;
 
   /// The first radius, as a multiple of the bound that is known. Weights beat a greedy packing by
   /// about this much, and the [RadiusController] corrects the guess.
@@ -96,6 +103,7 @@ public final class BoundSearch {
     var schedule = new RasterLpSchedule(scheduler, problem.k());
     if (start.lowerBound() > 0
         && !best.isGapClosed()
+        && (start.discs().isEmpty() || schedule.hasTimeForFullStage())
         && BoundMethod.mayUseDiscs(problem, workingSet.holes(), schedule)) {
       searchWithDiscs(problem, workingSet, best, weighDrops, schedule);
     } else {
@@ -104,8 +112,9 @@ public final class BoundSearch {
     return best.best().discs().isEmpty() ? BoundMethod.forDrops(problem) : BoundMethod.SOLID_DISCS;
   }
 
-  /// Weighs drops alone while the map of holes is fetched, which gives an early certificate. Then
-  /// goes on with discs, if the map has arrived in time and shows that they suit the drops.
+  /// Starts with discs at once on a remembered map of holes. Otherwise it weighs drops alone while
+  /// the map is fetched, which gives an early certificate, and goes on with discs if the map has
+  /// arrived in time. Either map must show that discs suit the drops.
   private static void searchWithDiscs(
       Problem problem,
       WorkingSet workingSet,
@@ -119,42 +128,59 @@ public final class BoundSearch {
       return;
     }
     Points net = nets.current();
-    scheduler.runAbortably(loop -> {
-      if (!isWeighted(best.best(), problem.k())) {
-        pack(problem, PricingPool.of(net, problem.space().toChord(best.minRadius())), best, loop);
-      }
-    });
-    double guess = firstBoundWithDiscs(best, problem.k());
-    if (!scheduler.compute(loop -> BoundMethod.fillAreas(problem, net, guess, loop))) {
+    double rough = roughBoundWithDiscs(best, problem.k());
+    if (!scheduler.compute(loop -> BoundMethod.fillAreas(problem, net, rough, loop))) {
       weighDrops.accept(scheduler);
       return;
     }
-    AsyncCall<Optional<HoleMap>> holes =
-        scheduler.start(() ->
-            workingSet
-                .holes()
-                .fetch(net, RasterSearch.CELL_DIAGONAL_BOUNDS * guess, scheduler::isOver)
-                .filter(map -> BoundMethod.holdDiscs(map, net, guess, schedule)));
-    // A late map is worth the interruption only if a stage fits with time to spare.
+    double diagonal = RasterSummaries.CELL_DIAGONAL_BOUNDS * rough;
+    Optional<HoleMap> remembered = workingSet.holes().remembered(net, diagonal);
+    AsyncCall<Optional<HoleMap>> fetched =
+        scheduler.start(() -> workingSet.holes().fetch(net, diagonal, scheduler::isOver));
+    // A packing gives an early bound and a better guess, but would take a fifth of a quick stage.
+    boolean weighted = isWeighted(best.best(), problem.k());
+    boolean hurried = !weighted && remembered.isPresent() && !schedule.hasTimeForFullStage();
+    if (!weighted && !hurried) {
+      double chord = problem.space().toChord(best.minRadius());
+      scheduler.runAbortably(loop -> pack(problem, PricingPool.of(net, chord), best, loop));
+    }
+    double guess = hurried ? QUICK_AIM * rough : firstBoundWithDiscs(best, problem.k());
+    Predicate<HoleMap> suits = map -> BoundMethod.holdDiscs(map, net, guess, schedule);
+    Optional<HoleMap> map =
+        remembered.isPresent()
+            ? remembered.filter(suits)
+            : weighDropsUntil(fetched, suits, weighDrops, schedule);
+    if (map.isPresent() && !scheduler.isOver()) {
+      double bound = hurried ? guess : firstBoundWithDiscs(best, problem.k());
+      var summaries =
+          new RasterSummaries(problem.k(), workingSet, nets, map.get(), fetched, schedule);
+      schedule
+          .withOvertime()
+          .runAbortably(
+              loop -> new RasterSearch(problem, summaries, best, schedule, loop).run(bound));
+    }
+    weighDrops.accept(scheduler);
+  }
+
+  /// Returns the map if it suits, and has arrived with time to spare for a stage.
+  private static Optional<HoleMap> weighDropsUntil(
+      AsyncCall<Optional<HoleMap>> fetched,
+      Predicate<HoleMap> suits,
+      Consumer<Scheduler> weighDrops,
+      RasterLpSchedule schedule) {
+    Scheduler scheduler = schedule.scheduler();
+    AsyncCall<Optional<HoleMap>> suitable =
+        scheduler.start(() -> scheduler.await(fetched).flatMap(map -> map.filter(suits)));
     BooleanSupplier hasTime =
-        schedule.waitForHoles().await(holes).isPresent()
+        schedule.waitForHoles().await(suitable).isPresent()
             ? schedule::hasTimeForStage
             : schedule::hasTimeToSwitch;
     weighDrops.accept(
         scheduler.until(() ->
-            holes.isDone()
-                && scheduler.await(holes).orElseThrow().isPresent()
+            suitable.isDone()
+                && scheduler.await(suitable).orElseThrow().isPresent()
                 && hasTime.getAsBoolean()));
-    Optional<HoleMap> map = scheduler.await(holes).flatMap(found -> found);
-    if (map.isPresent() && !scheduler.isOver()) {
-      double bound = firstBoundWithDiscs(best, problem.k());
-      schedule
-          .withOvertime()
-          .runAbortably(loop ->
-              new RasterSearch(problem, workingSet, nets, map.get(), best, schedule, loop)
-                  .run(bound));
-    }
-    weighDrops.accept(scheduler);
+    return scheduler.await(suitable).flatMap(map -> map);
   }
 
   /// Runs a [SolidVolumeSearch] if it suits the drops, and says whether it raised the bound. With
@@ -189,6 +215,12 @@ public final class BoundSearch {
   /// Whether it is more than k + 1 witnesses.
   private static boolean isWeighted(Certificate certificate, int k) {
     return certificate.rows().size() + certificate.discs().count() > k + 1;
+  }
+
+  /// The same as [#firstBoundWithDiscs], before a greedy packing has been found.
+  private static double roughBoundWithDiscs(BestCertificate best, int k) {
+    double gain = isWeighted(best.best(), k) ? 1 : USUAL_PACKING_GAIN;
+    return Math.min(best.maxRadius(), gain * firstBoundWithDiscs(best, k));
   }
 
   private static double firstBoundWithDiscs(BestCertificate best, int k) {

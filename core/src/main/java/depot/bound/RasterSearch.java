@@ -3,26 +3,15 @@ package depot.bound;
 import depot.bound.raster.RasterLp;
 import depot.bound.raster.Round;
 import depot.bound.raster.Round.Effort;
-import depot.geometry.Points;
 import depot.plan.Certificate;
-import depot.search.HoleMap;
 import depot.search.Problem;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.RasterLpSchedule;
-import depot.search.workingset.NetRefiner;
-import depot.search.workingset.NetSizes;
-import depot.search.workingset.WorkingSet;
 import java.util.Optional;
 
 /// Runs the [RasterLp] in stages, each of which ends with a certificate, and steers its bound so
 /// that the total weight stays just above k.
 final class RasterSearch {
-  /// The bitmap's cells have a diagonal of at most this many bounds. Twice as much loses 0.2%.
-  static final double CELL_DIAGONAL_BOUNDS = 1.0 / 120;
-
-  /// With less work left, another stage could not match the one before.
-  private static final double MIN_WORK_SHARE_FOR_STAGE = 0.5;
-
   /// A stage with this much work that ends early has had all the rounds that it can use.
   private static final double MIN_WORK_TO_END_EARLY = 100;
 
@@ -38,6 +27,9 @@ final class RasterSearch {
   /// The total weight falls as the inverse square of the bound, so 0.5 would correct it at once.
   private static final double STEERING_EXPONENT = 0.33;
 
+  /// A quick stage has too few rounds to correct it in parts.
+  private static final double QUICK_STEERING_EXPONENT = 0.55;
+
   /// Smaller steps could not follow a change of the bound.
   private static final double MIN_STEP_TO_STEER = 0.05;
 
@@ -46,28 +38,21 @@ final class RasterSearch {
 
   private static final int MAX_STARTS = 8;
   private static final int MAX_PROOFS = 6;
-  private static final int ROUNDS_PER_CANDIDATE_UPDATE = 8;
 
   private final Problem problem;
-  private final WorkingSet workingSet;
-  private final NetRefiner<Points> nets;
+  private final RasterSummaries summaries;
   private final BestCertificate best;
   private final RasterLpSchedule schedule;
   private final ParallelLoop loop;
-  private final HoleMap holes;
 
   RasterSearch(
       Problem problem,
-      WorkingSet workingSet,
-      NetRefiner<Points> nets,
-      HoleMap holes,
+      RasterSummaries summaries,
       BestCertificate best,
       RasterLpSchedule schedule,
       ParallelLoop loop) {
     this.problem = problem;
-    this.workingSet = workingSet;
-    this.nets = nets;
-    this.holes = holes;
+    this.summaries = summaries;
     this.best = best;
     this.schedule = schedule;
     this.loop = loop;
@@ -78,7 +63,7 @@ final class RasterSearch {
   void run(double firstBound) {
     double bound = firstBound;
     for (int start = 0; start < MAX_STARTS && RasterLp.serves(problem.space(), bound); start++) {
-      var lp = new RasterLp(problem, bound, holes, loop);
+      var lp = new RasterLp(problem, bound, summaries.holes(), schedule.workLeft(), loop);
       runStages(lp);
       if (!lp.isAtLimit()) {
         return;
@@ -92,7 +77,7 @@ final class RasterSearch {
     boolean endedEarly = false;
     while (!endedEarly
         && !best.isGapClosed()
-        && schedule.workLeft() > MIN_WORK_SHARE_FOR_STAGE * work) {
+        && (work == 0 || schedule.hasTimeForStageAfter(work))) {
       work = schedule.beginStage(work, !best.best().discs().isEmpty());
       var effort = Effort.of(work);
       generate(lp, effort);
@@ -110,32 +95,34 @@ final class RasterSearch {
     double start = lp.rounds() == 0 ? 0 : RESUMED_PROGRESS;
     double progress = 0;
     for (int round = 0; !lp.isAtLimit(); round++) {
-      nets.request(
-          NetSizes.forRaster(problem.k(), schedule.workLeft(), nets.cachedCells()), lp.bound());
-      if (nets.refine() || round % ROUNDS_PER_CANDIDATE_UPDATE == 0) {
-        lp.setCandidates(nets.current(), workingSet.added());
-      }
+      summaries.supply(lp, round);
       var next = Round.generating(effort, start + (1 - start) * progress);
       play(lp, next);
       if (progress == 1) {
         return;
       }
-      progress = advance(progress, schedule.generationRoundsLeft(), MIN_GENERATION_STRIDE);
+      if (effort.isQuick() && schedule.generationRoundsLeft() < 1) {
+        return;
+      }
+      progress = advance(progress, schedule.generationRoundsLeft(), MIN_GENERATION_STRIDE, effort);
     }
   }
 
   private void converge(RasterLp lp, Effort effort) {
     for (double progress = 0; progress < 1; ) {
-      progress = advance(progress, schedule.convergenceRoundsLeft(), MIN_CONVERGENCE_STRIDE);
+      progress =
+          advance(progress, schedule.convergenceRoundsLeft(), MIN_CONVERGENCE_STRIDE, effort);
       play(lp, Round.converging(effort, progress));
     }
   }
 
   /// Divides what is left of a phase among the rounds that fit.
-  private static double advance(double progress, double roundsLeft, double minStride) {
-    double rounds = Math.rint(roundsLeft);
+  private static double advance(
+      double progress, double roundsLeft, double minStride, Effort effort) {
+    double maxStride = effort.isQuick() ? 1 : MAX_STRIDE;
+    double rounds = Math.floor(roundsLeft);
     return Math.min(
-        1, progress + Math.clamp(rounds > 1 ? (1 - progress) / rounds : 1, minStride, MAX_STRIDE));
+        1, progress + Math.clamp(rounds > 1 ? (1 - progress) / rounds : 1, minStride, maxStride));
   }
 
   /// If the proof leaves too little weight, lowers the bound and converges again.
@@ -160,11 +147,15 @@ final class RasterSearch {
 
   private void play(RasterLp lp, Round round) {
     double bound = lp.bound();
-    if (lp.rounds() > 1 && round.step() > MIN_STEP_TO_STEER) {
+    boolean quick = round.effort().isQuick();
+    if (quick ? lp.rounds() > 0 : lp.rounds() > 1 && round.step() > MIN_STEP_TO_STEER) {
       int k = problem.k();
-      double target = k * (1 + round.progress() * round.effort().expectedLoss(lp.meanOverload()));
+      double target = k * (1 + round.expectedLoss(lp.meanOverload()));
       // A larger bound also gives more of the weight to the fixed depots.
-      double exponent = STEERING_EXPONENT * k / (k + problem.fixed().size() / 2.0);
+      double exponent =
+          (quick ? QUICK_STEERING_EXPONENT : STEERING_EXPONENT)
+              * k
+              / (k + problem.fixed().size() / 2.0);
       bound *= StrictMath.pow(lp.totalWeight() / target, exponent);
     }
     double next = Math.min(bound, best.maxRadius());

@@ -61,6 +61,28 @@ public final class BitmapHoles {
     }
   }
 
+  /// Takes over the bounds that another map has computed, if every page of that one is a page of
+  /// this. They then rest on drops that this map has too. Call it before the map is shared.
+  public void inherit(BitmapHoles other) {
+    boolean contained =
+        other.pages.entrySet().stream()
+            .allMatch(theirs -> {
+              PageHoles mine = pages.get(theirs.getKey());
+              return mine != null && mine.bits.equals(theirs.getValue().bits);
+            });
+    if (contained
+        && blockHeightUnits == other.blockHeightUnits
+        && blockWidthUnits == other.blockWidthUnits) {
+      // The arrays are not shared: what this map computes may rest on pages that the other lacks.
+      pages.forEach((key, mine) -> {
+        PageHoles theirs = other.pages.get(key);
+        for (int block = 0; theirs != null && block < PAGE_BLOCKS; block++) {
+          mine.blocks.set(block, theirs.blocks.get(block));
+        }
+      });
+    }
+  }
+
   /// A quick guess at [#bound]. It is [#TOO_WIDE] exactly when the bound is.
   public double estimate(double[] centre, double radius) {
     var scan = new DiscScan(centre, radius);

@@ -135,11 +135,16 @@ public record OccupancyBitmap(int level, Map<Long, Page> pages) {
     double rowsPerUnit = 1 / NestedGrid.side(level, 0, 2);
     double columnsPerUnit = 1 / NestedGrid.side(level, 1, 2);
     var keys = new LinkedHashSet<Long>();
+    long previous = 0;
     for (int point = 0; point < points.size(); point++) {
       long row = cellIndex(points.coordinate(point, 0), rowsPerUnit);
       long column = cellIndex(points.coordinate(point, 1), columnsPerUnit);
-      if (Math.abs(row) < MAX_CELL_INDEX && Math.abs(column) < MAX_CELL_INDEX) {
-        keys.add(pageKey(row >> BLOCK_SHIFT, column >> BLOCK_SHIFT));
+      long key = pageKey(row >> BLOCK_SHIFT, column >> BLOCK_SHIFT);
+      boolean inRange = Math.abs(row) < MAX_CELL_INDEX && Math.abs(column) < MAX_CELL_INDEX;
+      // A net is in Z-order, so most points are in the page of the one before.
+      if (inRange && (key != previous || keys.isEmpty())) {
+        keys.add(key);
+        previous = key;
       }
     }
     return List.copyOf(keys);

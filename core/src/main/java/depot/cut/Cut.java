@@ -20,13 +20,25 @@ import depot.spatial.NestedGrid;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /// The drops at pinned versions. Every answer that comes out of here covers all of them, once.
 ///
 /// @param clock ends at the question's [RefusalDeadline]
-public record Cut(DropSource drops, Coverage coverage, Deadline clock, double timeoutSeconds)
+/// @param ancestry for the earlier cuts that have been asked about, whether all their drops are
+///   here
+public record Cut(
+    DropSource drops,
+    Coverage coverage,
+    Deadline clock,
+    double timeoutSeconds,
+    Map<Coverage, Boolean> ancestry)
     implements Auditor {
   private static final int MAX_ARRIVED_CELLS = 1 << 17;
 
@@ -38,6 +50,10 @@ public record Cut(DropSource drops, Coverage coverage, Deadline clock, double ti
       super("partitions %s did not answer".formatted(partitions));
       this.partitions = partitions;
     }
+  }
+
+  public Cut(DropSource drops, Coverage coverage, Deadline clock, double timeoutSeconds) {
+    this(drops, coverage, clock, timeoutSeconds, new ConcurrentHashMap<>());
   }
 
   /// Whether the question has been withdrawn.
@@ -74,19 +90,32 @@ public record Cut(DropSource drops, Coverage coverage, Deadline clock, double ti
   }
 
   /// Those of some earlier cuts whose drops are all in this one. Only the partitions that have
-  /// changed since are asked.
+  /// changed since are asked, and about each earlier cut only once.
   List<Coverage> ancestors(List<Coverage> earlier) {
     List<Coverage> candidates = earlier.stream().distinct().filter(coverage::isNotBehind).toList();
-    List<Coverage> differences =
-        candidates.stream().map(cut -> cut.differingFrom(coverage)).toList();
+    List<Coverage> unknown = candidates.stream().filter(cut -> !ancestry.containsKey(cut)).toList();
+    List<Coverage> differences = unknown.stream().map(cut -> cut.differingFrom(coverage)).toList();
     var changed = new HashSet<Integer>();
     differences.forEach(difference -> changed.addAll(difference.partitions()));
-    if (changed.isEmpty()) {
-      return candidates;
+    BitSet diverged =
+        changed.isEmpty()
+            ? new BitSet()
+            : restrictedTo(changed).ask(new AncestryQuery(drops.space(), differences));
+    for (int index = 0; index < unknown.size(); index++) {
+      ancestry.put(unknown.get(index), !diverged.get(index));
     }
-    BitSet diverged = restrictedTo(changed).ask(new AncestryQuery(drops.space(), differences));
-    diverged.flip(0, candidates.size());
-    return diverged.stream().mapToObj(candidates::get).toList();
+    return candidates.stream().filter(cut -> ancestry.getOrDefault(cut, false)).toList();
+  }
+
+  /// Fetches a summary that a search can do without. It is empty if a partition does not answer,
+  /// and the queries stop once it is abandoned.
+  <T> Optional<T> tryFetch(BooleanSupplier abandoned, Function<Cut, T> fetch) {
+    try {
+      return Optional.of(
+          fetch.apply(new Cut(drops, coverage, clock.orWhen(abandoned), timeoutSeconds, ancestry)));
+    } catch (UnreachableException _) {
+      return Optional.empty();
+    }
   }
 
   /// The same drops at other versions, which somebody must have pinned.

@@ -8,7 +8,6 @@ import depot.coreset.OccupancyBitmap;
 import depot.coreset.OccupancyBitmap.Page;
 import depot.cut.OccupancyCache.KnownPage;
 import depot.geometry.Points;
-import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.query.OccupancyQuery;
 import depot.search.HoleMap;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /// Fetches the occupancy bitmap of a cut, a few pages to a query, and only what is not remembered.
 /// Each answer is remembered as it arrives, so plans that are too short for all of it add up.
@@ -32,10 +32,16 @@ public final class HoleFetcher implements HoleSource {
   /// half as much, and the bound gains a few hundredths of that.
   private static final double GROWTH_TO_UPDATE = 1.02;
 
+  /// A search may start on remembered pages that were read from this share of the drops, if they
+  /// are this share of all pages.
+  private static final double MIN_REMEMBERED_SHARE = 0.8;
+
   /// A bitmap may take one part in so many of a plan's memory, up to a limit.
   private static final long HEAP_PARTS = 8;
 
   private static final long MAX_BITMAP_BYTES = 256L << 20;
+
+  private record Extent(int level, List<Long> pageKeys) {}
 
   private record MapOfBitmap(BitmapHoles holes) implements HoleMap {
     @Override
@@ -56,8 +62,12 @@ public final class HoleFetcher implements HoleSource {
 
   /// @param heapBytes about the most that the plan's searches should take
   public HoleFetcher(Cut cut, NetCache cache, long heapBytes) {
+    this(cut, cache.occupancy(), heapBytes);
+  }
+
+  private HoleFetcher(Cut cut, OccupancyCache cache, long heapBytes) {
     this.cut = cut;
-    this.cache = cache.occupancy();
+    this.cache = cache;
     this.heapBytes = heapBytes;
     this.maxPages = Math.min(heapBytes / HEAP_PARTS, MAX_BITMAP_BYTES) / OccupancyBitmap.PAGE_BYTES;
   }
@@ -74,22 +84,59 @@ public final class HoleFetcher implements HoleSource {
 
   @Override
   public Optional<HoleMap> fetch(Points guide, double diagonal, BooleanSupplier abandoned) {
-    Space space = guide.space();
-    int level = cache.levelNear(NestedGrid.levelFor(space, diagonal));
-    List<Long> keys = OccupancyBitmap.pagesOf(guide, level);
-    while (keys.size() > maxPages && level > 0) {
-      keys = OccupancyBitmap.pagesOf(guide, --level);
-    }
+    Extent extent = extentFor(guide, diagonal);
+    int level = extent.level();
+    List<Long> keys = extent.pageKeys();
     Map<Long, KnownPage> pages = cache.within(cut, level);
     for (Map<Long, KnownPage> answer : fetchMissing(level, keys, Map.copyOf(pages), abandoned)) {
       pages.putAll(answer);
     }
-    if (abandoned.getAsBoolean()) {
+    return abandoned.getAsBoolean() ? Optional.empty() : Optional.of(mapOf(level, pages));
+  }
+
+  @Override
+  public Optional<HoleMap> remembered(Points guide, double diagonal) {
+    Extent extent = extentFor(guide, diagonal);
+    int level = extent.level();
+    List<Long> keys = extent.pageKeys();
+    Map<Long, KnownPage> pages = cache.within(cut, level);
+    long recent =
+        keys.stream()
+            .flatMap(key -> Stream.ofNullable(pages.get(key)))
+            .filter(page -> page.coverage().drops() >= MIN_REMEMBERED_SHARE * drops())
+            .count();
+    return recent > MIN_REMEMBERED_SHARE * keys.size()
+        ? Optional.of(mapOf(level, pages))
+        : Optional.empty();
+  }
+
+  @Override
+  public Optional<HoleMap> fetchOnce(Points guide, double diagonal, BooleanSupplier abandoned) {
+    int level = NestedGrid.levelFor(guide.space(), diagonal);
+    if (OccupancyBitmap.pagesOf(guide, level).size() > maxPages) {
       return Optional.empty();
     }
+    return cut.tryFetch(
+            abandoned,
+            from ->
+                new HoleFetcher(from, new OccupancyCache(), heapBytes)
+                    .fetch(guide, diagonal, abandoned))
+        .flatMap(map -> map);
+  }
+
+  private Extent extentFor(Points guide, double diagonal) {
+    int level = cache.levelNear(NestedGrid.levelFor(guide.space(), diagonal));
+    List<Long> keys = OccupancyBitmap.pagesOf(guide, level);
+    while (keys.size() > maxPages && level > 0) {
+      keys = OccupancyBitmap.pagesOf(guide, --level);
+    }
+    return new Extent(level, keys);
+  }
+
+  private HoleMap mapOf(int level, Map<Long, KnownPage> pages) {
     var bits = new HashMap<Long, Page>();
     pages.forEach((key, known) -> bits.put(key, known.page()));
-    return Optional.of(new MapOfBitmap(cache.holesOf(space, new OccupancyBitmap(level, bits))));
+    return new MapOfBitmap(cache.holesOf(cut.drops().space(), new OccupancyBitmap(level, bits)));
   }
 
   private List<Map<Long, KnownPage>> fetchMissing(

@@ -180,6 +180,10 @@ public final class HullCache {
         .findFirst();
   }
 
+  synchronized List<Coverage> coverages() {
+    return byExponent.values().stream().map(Remembered::coverage).toList();
+  }
+
   private synchronized boolean hasGrid() {
     return !byExponent.isEmpty();
   }

@@ -8,9 +8,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The merged nets that a planner keeps from one plan to the next, one for each level, so that it
@@ -58,6 +60,12 @@ public final class NetCache {
 
   private final HullCache hulls = new HullCache();
 
+  private int talliedSites;
+  private double lastTallySeconds;
+
+  /// The quicker of the last two, since one may have waited for a failed node.
+  private double tallySeconds;
+
   /// The remembered outermost drops of a level, if they are drops of a cut that has hardly grown.
   Optional<Points> outermost(Cut cut, int level) {
     return Optional.ofNullable(outermost)
@@ -72,6 +80,21 @@ public final class NetCache {
     outermost = found;
   }
 
+  /// Notes how long a counting audit of the same drops took.
+  public synchronized void rememberTally(int sites, double seconds) {
+    tallySeconds = sites == talliedSites ? Math.min(seconds, lastTallySeconds) : seconds;
+    lastTallySeconds = seconds;
+    talliedSites = sites;
+  }
+
+  /// How long a counting audit should take, if the last had within twice as many sites. Its work
+  /// follows the length of the borders between them.
+  public synchronized OptionalDouble tallySeconds(int sites) {
+    return sites <= 2 * talliedSites && talliedSites <= 2 * sites && talliedSites > 0
+        ? OptionalDouble.of(tallySeconds * Math.sqrt((double) sites / talliedSites))
+        : OptionalDouble.empty();
+  }
+
   HullCache hulls() {
     return hulls;
   }
@@ -84,8 +107,15 @@ public final class NetCache {
   /// The nets whose drops are all in a cut, and are most of it.
   NavigableMap<Integer, CachedNet> usableFor(Cut cut) {
     NavigableMap<Integer, CachedNet> usable = notAheadOf(cut.coverage());
+    // One query also answers for the other summaries, which saves each of them a round trip.
     List<Coverage> ancestors =
-        cut.ancestors(usable.values().stream().map(CachedNet::coverage).toList());
+        cut.ancestors(
+            Stream.of(
+                    usable.values().stream().map(CachedNet::coverage).toList(),
+                    hulls.coverages(),
+                    occupancy.latestCoverages())
+                .flatMap(List::stream)
+                .toList());
     List<CachedNet> lost =
         usable.values().stream().filter(cached -> !ancestors.contains(cached.coverage())).toList();
     usable.values().removeAll(lost);

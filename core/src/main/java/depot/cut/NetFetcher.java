@@ -14,10 +14,12 @@ import depot.search.NetSource;
 import depot.spatial.NestedGrid;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /// The merged nets of one cut, coarse first and finer on demand.
@@ -106,6 +108,16 @@ public final class NetFetcher implements NetSource {
     Net net = withNewPlaces(served.computeIfAbsent(level, this::upToDate));
     net = net.size() <= cells ? net : net.coarsened(level, cells);
     return new Coreset(net.points(), net.error());
+  }
+
+  @Override
+  public Optional<Points> fetchOnce(int budget, BooleanSupplier abandoned) {
+    return cut.tryFetch(
+        abandoned,
+        from ->
+            new NetFetcher(from, new NetCache(), budget, toleratedGrowth, updatedCells, nets)
+                .fetch(0, budget)
+                .points());
   }
 
   @Override

@@ -5,12 +5,14 @@ import depot.coreset.OccupancyBitmap;
 import depot.coreset.OccupancyBitmap.Page;
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,16 +37,27 @@ final class OccupancyCache {
         .orElse(wanted);
   }
 
+  /// The cuts that the pages of the latest level were read from.
+  synchronized List<Coverage> latestCoverages() {
+    return pagesByLevel.isEmpty() ? List.of() : coveragesOf(pagesByLevel.lastEntry().getValue());
+  }
+
   /// The pages whose drops are all in a cut.
   Map<Long, KnownPage> within(Cut cut, int level) {
     Map<Long, KnownPage> usable = copyOf(level);
-    // Many pages share one coverage, and comparing coverages takes a step for each partition.
-    var distinct = new IdentityHashMap<Coverage, Boolean>();
-    usable.values().forEach(known -> distinct.put(known.coverage(), false));
-    List<Coverage> ancestors = cut.ancestors(List.copyOf(distinct.keySet()));
-    distinct.replaceAll((coverage, _) -> ancestors.contains(coverage));
-    usable.values().removeIf(known -> !distinct.getOrDefault(known.coverage(), false));
+    List<Coverage> coverages = coveragesOf(usable);
+    List<Coverage> ancestors = cut.ancestors(coverages);
+    Set<Coverage> kept = Collections.newSetFromMap(new IdentityHashMap<>());
+    coverages.stream().filter(ancestors::contains).forEach(kept::add);
+    usable.values().removeIf(known -> !kept.contains(known.coverage()));
     return usable;
+  }
+
+  /// Many pages share one coverage, and comparing coverages takes a step for each partition.
+  private static List<Coverage> coveragesOf(Map<Long, KnownPage> pages) {
+    Set<Coverage> distinct = Collections.newSetFromMap(new IdentityHashMap<>());
+    pages.values().forEach(known -> distinct.add(known.coverage()));
+    return List.copyOf(distinct);
   }
 
   private synchronized Map<Long, KnownPage> copyOf(int level) {
@@ -60,11 +73,15 @@ final class OccupancyCache {
     }
   }
 
-  /// The map of the last plan, with all that it has computed, if it is of the very same pages.
+  /// A map of some pages. It starts with all that the last map has computed, if that has no others.
   synchronized BitmapHoles holesOf(Space space, OccupancyBitmap bitmap) {
     if (lastHoles == null || !bitmap.equals(lastBitmap)) {
+      var holes = new BitmapHoles(space, bitmap);
+      if (lastHoles != null) {
+        holes.inherit(lastHoles);
+      }
       lastBitmap = bitmap;
-      lastHoles = new BitmapHoles(space, bitmap);
+      lastHoles = holes;
     }
     return lastHoles;
   }

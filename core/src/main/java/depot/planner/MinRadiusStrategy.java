@@ -23,6 +23,7 @@ import depot.search.Problem;
 import depot.search.schedule.Scheduler;
 import depot.search.workingset.NetSizes;
 import java.util.BitSet;
+import java.util.OptionalDouble;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,9 @@ final class MinRadiusStrategy implements PlanStrategy {
 
   /// A warm start with less time than this would spend most of it on bringing nets up to date.
   private static final double MIN_SECONDS_TO_UPDATE_NETS = 3;
+
+  /// A quick audit looks beyond the radius over one in this many drops of the coarse net.
+  private static final int QUICK_AUDIT_STRIDE = 16;
 
   /// A slower pin waited for an election or for cold code, which the next will not.
   private static final double TYPICAL_PIN_SECONDS = 0.1;
@@ -191,14 +195,17 @@ final class MinRadiusStrategy implements PlanStrategy {
   }
 
   private void searchFrom(DraftPlan start, Cut cut, NetFetcher nets, double pinSeconds) {
-    // A trial of the final audit tells how much time to leave for it.
-    AuditResult tally = cut.tally(start.allSites());
-    double reserve = timer.charge("audit") + secondsToPinAndPublish(pinSeconds, start);
-    Points farthest = tally.drops(problem.space());
+    // A trial of the final audit tells how much time to leave for it, unless one has been timed.
+    OptionalDouble timed = cache.tallySeconds(start.allSites().size());
+    AuditFindings audit = timed.isPresent() ? quickAudit(start, cut, nets) : trialTally(start, cut);
+    double reserve =
+        Math.max(timer.charge("audit"), timed.orElse(0))
+            + secondsToPinAndPublish(pinSeconds, start);
+    Points farthest = audit.violators();
     Points filled = exchange.extended(start.sites(), farthest, spareSites, 0);
     Points spare = filled.select(IntStream.range(start.sites().size(), filled.size()).toArray());
     var searches =
-        searches(start, tally.radius(), cut, nets, new HoleFetcher(cut, cache, heapBytes));
+        searches(start, audit.radius(), cut, nets, new HoleFetcher(cut, cache, heapBytes));
     searches.reportDraftsTo((best, radius) ->
         handover.offer(
             new SearchDraft(cut.coverage(), best.sites(), radius, spare, best.certificate())));
@@ -219,6 +226,22 @@ final class MinRadiusStrategy implements PlanStrategy {
     displacedSites = 0;
     searchedCoverage = cut.coverage();
     searchedRadius = radius;
+  }
+
+  private AuditFindings trialTally(DraftPlan start, Cut cut) {
+    AuditResult tally = cut.tally(start.allSites());
+    return new AuditFindings(tally.radius(), tally.drops(problem.space()));
+  }
+
+  /// The exact radius, and some far drops, in a fraction of the time that counting all drops takes.
+  private AuditFindings quickAudit(DraftPlan start, Cut cut, NetSource nets) {
+    Points net = DraftPlan.coarseNet(problem, nets);
+    Points sample =
+        net.select(
+            IntStream.iterate(0, drop -> drop < net.size(), drop -> drop + QUICK_AUDIT_STRIDE)
+                .toArray());
+    AuditFindings found = cut.audit(start.allSites(), exchange.radius(start.sites(), sample));
+    return new AuditFindings(found.radius(), found.violators().concat(sample));
   }
 
   /// Gives sites to the places that are new since an earlier plan, and sets spare sites aside.
@@ -291,6 +314,7 @@ final class MinRadiusStrategy implements PlanStrategy {
     DraftPlan last = absorbing(late, searched, cut);
     Deadline repairWindow = deadline.fromNow(MAX_REPAIR_SECONDS / 2);
     var best = new AuditedDraft(last, cut.tally(last.allSites()));
+    cache.rememberTally(last.allSites().size(), repairWindow.secondsElapsed());
     // After a slow tally no audit would end in time, and the next tally would queue behind it.
     boolean quickAudits = !repairWindow.passed();
     for (int round = 0; round < MAX_ABSORBING_ROUNDS && hasGrown(best); round++) {

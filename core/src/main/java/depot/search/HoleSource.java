@@ -39,4 +39,15 @@ public interface HoleSource {
   /// @param diagonal that of the bitmap's cells, at most; a map is coarser if memory is short
   /// @param abandoned asked between queries
   Optional<HoleMap> fetch(Points guide, double diagonal, BooleanSupplier abandoned);
+
+  /// The map that earlier plans have left, if it lacks little of what [#fetch] would give.
+  default Optional<HoleMap> remembered(Points guide, double diagonal) {
+    return Optional.empty();
+  }
+
+  /// As [#fetch], for a map that is too large to be remembered. It is also empty if it does not fit
+  /// in memory, or if a partition does not answer.
+  default Optional<HoleMap> fetchOnce(Points guide, double diagonal, BooleanSupplier abandoned) {
+    return Optional.empty();
+  }
 }

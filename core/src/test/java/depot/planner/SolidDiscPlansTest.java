@@ -2,24 +2,35 @@ package depot.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.bound.BoundSearch;
+import depot.cut.Cut;
+import depot.cut.HoleFetcher;
 import depot.cut.NetCache;
+import depot.cut.NetFetcher;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.Siting;
 import depot.query.CoveredResult;
 import depot.query.DropSource;
 import depot.query.LocalDropSource;
+import depot.query.NetQuery;
 import depot.query.OccupancyQuery;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
 import depot.query.PartitionSnapshot.Layer;
 import depot.search.Deadline;
+import depot.search.Problem;
+import depot.search.schedule.Scheduler;
 import depot.search.schedule.WorkClock;
+import depot.search.workingset.WorkingSet;
+import depot.verify.CertificateCheck;
 import depot.verify.Verifier;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -50,6 +61,7 @@ class SolidDiscPlansTest {
   private static final int DROPS = 120_000;
   private static final Question QUESTION = Question.of(16, 0.4).withThreads(1);
 
+  private static final double QUICK_SECONDS = 0.08;
   private static final Points SQUARE = square(DROPS, 1);
   private static final Points FRAME = where(SQUARE, drop -> !isInPatch(drop));
   private static final Points PATCH = where(SQUARE, SolidDiscPlansTest::isInPatch);
@@ -132,6 +144,44 @@ class SolidDiscPlansTest {
     batches.set(1, List.of(PATCH, ONE_DROP, square(DROPS / 10, 2)));
     withDiscs(plan(QUESTION, null));
     assertThat(bitmapQueries).isNotEmpty().allMatch(query -> query.known().drops() == DROPS);
+  }
+
+  @Test
+  void aRememberedBitmapGivesDiscsInAFifthOfTheTime() {
+    double full = withDiscs(plan(QUESTION, null)).lowerBound();
+
+    Plan quick = withDiscs(plan(QUESTION.withSeconds(QUICK_SECONDS), null));
+
+    assertThat(quick.lowerBound()).isGreaterThan(0.9 * full);
+  }
+
+  @Test
+  void aLongSearchGoesOnToAFinerBitmapThatIsNotRemembered() {
+    Plan first = withDiscs(plan(QUESTION, null));
+    int level = bitmapQueries.getFirst().level();
+    bitmapQueries.clear();
+    var clock = new WorkClock();
+    var drops = new Cluster(clock);
+    Deadline minute = Deadline.after(60, clock);
+    var cut = new Cut(drops, drops.pin(minute), minute, 60);
+    var nets = new NetFetcher(cut, cache, NetQuery.MAX_CELLS);
+    var better = new ArrayList<Certificate>();
+
+    BoundSearch.improve(
+        new Problem(PLANE, QUESTION.k(), Siting.ANYWHERE),
+        first.certificate(),
+        first::radius,
+        new WorkingSet(PLANE, nets, new HoleFetcher(cut, cache, 1L << 30)),
+        new Scheduler(1, minute, 1).until(() -> !better.isEmpty()),
+        better::add);
+
+    assertThat(bitmapQueries).isNotEmpty().allMatch(query -> query.level() > level);
+    var check = new CertificateCheck(better.getFirst(), QUESTION.k(), Siting.ANYWHERE, null);
+    check.accept(SQUARE);
+    assertThat(check.objections(2)).isEmpty();
+    bitmapQueries.clear();
+    withDiscs(plan(QUESTION, null));
+    assertThat(bitmapQueries).isEmpty();
   }
 
   @Test

@@ -30,17 +30,24 @@ final class KernelTables {
   /// The kernel is at least this throughout a box of the proof whose middle has this entry.
   final float[] lower = new float[SIZES * (ENTRIES + 1)];
 
+  /// The tables hold for a proof with this many nodes and boxes along a tile's side.
+  final int nodes;
+
+  final int boxes;
+
   private final Space space;
   private final double maxScale;
 
   /// The diagonal between nodes, in units of the least scale.
   private final double nodeDiagonal;
 
-  KernelTables(Space space, double side, double minScale, double maxScale) {
+  KernelTables(Space space, double side, int nodes, double minScale, double maxScale) {
+    this.nodes = nodes;
+    this.boxes = Math.min(nodes, Raster.MAX_BOXES);
     this.space = space;
     this.maxScale = maxScale;
-    nodeDiagonal = Math.sqrt(2) * side / Raster.PROOF_NODES / minScale;
-    double boxRadius = Math.sqrt(0.5) * side / Raster.PROOF_BOXES / minScale;
+    nodeDiagonal = Math.sqrt(2) * side / nodes / minScale;
+    double boxRadius = Math.sqrt(0.5) * side / boxes / minScale;
     for (int size = 0; size < SIZES; size++) {
       for (int entry = 0; entry < ENTRIES; entry++) {
         double from = distance(size, Math.max(0, entry - INDEX_ERROR), maxScale);

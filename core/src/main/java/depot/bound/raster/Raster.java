@@ -13,8 +13,8 @@ import java.util.Arrays;
 /// The number of boxes along a side divides that of the nodes, which divides that of the lines.
 final class Raster {
   static final int MAX_LINES = 1024;
-  static final int PROOF_NODES = 32;
-  static final int PROOF_BOXES = 32;
+  static final int MAX_NODES = 64;
+  static final int MAX_BOXES = 32;
 
   /// A weight overflows at 128.
   private static final float UNITS_PER_WEIGHT = 0x1p24f;
@@ -26,7 +26,7 @@ final class Raster {
   private final TileWorker worker;
 
   /// The discs' weight at each node, line by line.
-  private final float[] field = new float[(PROOF_NODES + 1) * (PROOF_NODES + 1)];
+  private final float[] field = new float[(MAX_NODES + 1) * (MAX_NODES + 1)];
 
   private final float[] rises = new float[field.length];
   private final float[] nodeXs = new float[field.length];
@@ -37,7 +37,7 @@ final class Raster {
   /// For each line, how much each column gains on reaching it. All zero between scans.
   private int[][] differences = {};
 
-  private final int[][] peaks = new int[PROOF_BOXES][MAX_LINES];
+  private final int[][] peaks = new int[MAX_BOXES][MAX_LINES];
   private final int[] weights = new int[MAX_LINES];
   private final int[] slopes = new int[MAX_LINES];
   private final int[] discWeights = new int[MAX_LINES];
@@ -46,7 +46,7 @@ final class Raster {
   private final float[] columnNumbers = new float[MAX_LINES];
 
   /// The boxes above a limit: the negated peak, then the row of boxes × lines + the column.
-  private final long[] ranked = new long[PROOF_BOXES * PROOF_BOXES];
+  private final long[] ranked = new long[MAX_BOXES * MAX_BOXES];
 
   private boolean hasDiscs;
   private int nodes;
@@ -105,7 +105,7 @@ final class Raster {
   /// of a raster with this many lines to its corners.
   void raiseByHalfACell(int lineCount) {
     int across = nodes + 1;
-    Arrays.fill(rises, 0);
+    Arrays.fill(rises, 0, across * across, 0);
     for (int line = 0; line < nodes && hasDiscs; line++) {
       for (int at = line * across; at < line * across + nodes; at++) {
         float alongX =

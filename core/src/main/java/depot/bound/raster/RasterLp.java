@@ -44,6 +44,9 @@ public final class RasterLp {
 
   private static final double MAX_PLANE_BOUND = 1e15;
 
+  /// A smaller ball holds fewer rows, so weights follow a change of the bound to about this power.
+  private static final double WEIGHT_SCALING_EXPONENT = 1.7;
+
   private static final int FIRST_SWEEPS = 10;
   private static final int SWEEPS_BEFORE_SCAN = 2;
   private static final int SWEEPS_AFTER_SCAN = 8;
@@ -66,7 +69,7 @@ public final class RasterLp {
   final Space space;
   final TileSet tiles;
   final KernelTables kernels;
-  final HoleMap holes;
+  HoleMap holes;
 
   private final int k;
   private final Vectors depots;
@@ -79,7 +82,10 @@ public final class RasterLp {
   private Round round = Round.generating(Round.Effort.of(1), 0);
   private RowArrays rows = new RowArrays(0);
 
-  public RasterLp(Problem problem, double firstBound, HoleMap holes, ParallelLoop loop) {
+  /// @param work that of the whole search: see [Round.Effort#of]
+  public RasterLp(
+      Problem problem, double firstBound, HoleMap holes, double work, ParallelLoop loop) {
+    int proofNodes = Round.Effort.proofNodes(work);
     this.holes = holes;
     space = problem.space();
     k = problem.k();
@@ -92,7 +98,7 @@ public final class RasterLp {
     double maxScale =
         KernelTables.scale(
             space, KernelTables.SIZES - 1, (1 + RowPricing.MAX_HOLE_BOUNDS) * maxBound);
-    kernels = new KernelTables(space, tiles.side, minBound, maxScale);
+    kernels = new KernelTables(space, tiles.side, proofNodes, minBound, maxScale);
     for (int thread = 0; thread < loop.threads(); thread++) {
       workers.add(new TileWorker(this, loop.random().split()));
     }
@@ -132,6 +138,14 @@ public final class RasterLp {
     return rows;
   }
 
+  /// Changes to another map of the same cut. The next round measures every disc on it.
+  public void setHoles(HoleMap better) {
+    if (!better.equals(holes)) {
+      holes = better;
+      tiles.all().forEach(tile -> tile.rows.forEach(row -> row.checkedRadius = 0));
+    }
+  }
+
   /// Sets the drops that may become rows, and starts the tiles that had none.
   public void setCandidates(Points net, Points extremes) {
     if (net.size() != tiles.net.size()) {
@@ -139,11 +153,9 @@ public final class RasterLp {
     }
     tiles.setExtremes(extremes);
     forEachUnseeded((worker, tile) -> worker.pricing.probeDiscs(tile));
-    for (Tile tile : List.copyOf(tiles.all())) {
-      if (!tile.seeded && tile.largestDisc > Row.DROP) {
-        tiles.allowDiscs(tile, kernels.maxReach(tile.largestDisc));
-      }
-    }
+    tiles.allowDiscs(
+        tiles.all().stream().filter(tile -> !tile.seeded && tile.largestDisc > Row.DROP).toList(),
+        tile -> kernels.maxReach(tile.largestDisc));
     forEachUnseeded((worker, tile) -> {
       worker.pricing.seed(tile);
       tile.seeded = true;
@@ -166,9 +178,11 @@ public final class RasterLp {
     boolean first = rounds++ == 0;
     // Pricing needs a cover, which the first round does not have yet.
     round = first ? Round.converging(next.effort(), 0) : next;
+    double before = bound;
     bound = Math.clamp(wanted, minBound, maxBound);
+    float scale = (float) StrictMath.pow(before / bound, WEIGHT_SCALING_EXPONENT);
     for (int row = 0; row < rows.rows.length; row++) {
-      rows.rows[row].weight = Math.max(0, rows.anchors[row]);
+      rows.rows[row].weight = Math.max(0, scale * rows.anchors[row]);
     }
     tiles.forEach(workers, (worker, tile) -> worker.pricing.renew(tile));
     round = next;

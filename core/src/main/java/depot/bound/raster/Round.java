@@ -1,5 +1,7 @@
 package depot.bound.raster;
 
+import depot.search.schedule.RasterLpSchedule;
+
 /// The settings of one round of the [RasterLp]. A stage first generates rows, and then converges on
 /// those that it has, with ever smaller steps and an ever finer raster.
 ///
@@ -24,11 +26,34 @@ public record Round(
   /// @param proofLines along a tile's side, of the raster that proves the bound
   /// @param pricingShare of the full number of rows that pricing tries
   /// @param minDropWeight lighter drops are removed
-  public record Effort(int proofLines, double pricingShare, double minDropWeight) {
-    /// @param work as a multiple of the least that a stage needs
+  /// @param dropSquares a tile gains a drop in each of this many squares along a side, at most
+  public record Effort(int proofLines, double pricingShare, double minDropWeight, int dropSquares) {
+    /// The finest raster gains 0.06% of the bound, and its proof takes four times as long.
+    private static final double MIN_FINEST_WORK = 20;
+
+    private static final Effort QUICK = new Effort(64, 0.15, 0.0007, 2);
+
+    /// @param work as a multiple of the least that a full stage needs
     public static Effort of(double work) {
-      int lines = work < 3 ? 256 : work < 25 ? 512 : Raster.MAX_LINES;
-      return new Effort(lines, work < 1.5 ? 0.35 : 1, 0.0007 * Math.clamp(20 / work, 0.4, 1));
+      if (work < RasterLpSchedule.MIN_FULL_WORK) {
+        return QUICK;
+      }
+      int lines = work < 3 ? 256 : work < MIN_FINEST_WORK ? 512 : Raster.MAX_LINES;
+      return new Effort(lines, work < 1.5 ? 0.35 : 1, 0.0007 * Math.clamp(20 / work, 0.4, 1), 4);
+    }
+
+    /// Along a tile's side, at which a proof sums the discs' kernels. Every row pays a margin for
+    /// the gaps between them, so all stages of a search have the same.
+    static int proofNodes(double searchWork) {
+      if (searchWork < RasterLpSchedule.MIN_FULL_WORK) {
+        return 16;
+      }
+      return searchWork < MIN_FINEST_WORK ? 32 : Raster.MAX_NODES;
+    }
+
+    /// Whether it is that of a quick stage.
+    public boolean isQuick() {
+      return equals(QUICK);
     }
 
     /// Balls are widened by half of a raster cell's diagonal, in sides of a tile. So a ball centred
@@ -37,36 +62,44 @@ public record Round(
     float widening() {
       return (float) (Math.sqrt(0.5) / proofLines + 2e-5);
     }
+  }
 
-    /// The share of the weight that convergence and the proof are expected to remove.
-    public double expectedLoss(double meanOverload) {
-      return 0.0004 + 0.75 / proofLines + 0.5 * meanOverload;
+  /// The share of the weight that the rest of a stage and its proof are expected to remove. Early
+  /// in generation, new rows make up for most of that.
+  public double expectedLoss(double meanOverload) {
+    if (effort.isQuick()) {
+      // Its one round of convergence removes nearly all of the overload.
+      return (generating ? 0.3 : 1) * (0.022 + 0.8 * meanOverload);
     }
+    return progress * (0.0004 + 0.75 / effort.proofLines + 0.5 * meanOverload);
   }
 
   public static Round generating(Effort effort, double progress) {
-    int lines = progress < 0.5 ? 32 : Math.min(128, effort.proofLines / 4);
+    int lines = progress < 0.5 ? 32 : Math.clamp(effort.proofLines / 4, 32, 128);
     return new Round(
         effort,
         true,
         progress,
-        between(1.5, 0.9, progress),
+        between(1.5, 0.7, progress),
         between(0.005, 0.002, progress),
         lines,
         8,
-        effort.proofLines < Raster.MAX_LINES ? 16 : 12);
+        effort.proofLines < 512 ? 16 : 12);
   }
 
   public static Round converging(Effort effort, double progress) {
-    int lines = Integer.highestOneBit((int) between(100, 2 * effort.proofLines, progress - 0.01));
+    int lines =
+        Math.min(
+            effort.proofLines,
+            Integer.highestOneBit((int) between(100, 2 * effort.proofLines, progress - 0.01)));
     return new Round(
         effort,
         false,
         1,
-        between(0.8, 0.02, progress),
+        between(0.6, 0.02, progress),
         between(0.002, 0.0002, progress),
         lines,
-        16,
+        Math.clamp(effort.proofLines / 32, 8, 32),
         24);
   }
 

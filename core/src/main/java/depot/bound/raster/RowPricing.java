@@ -18,9 +18,6 @@ final class RowPricing {
   private static final float MAX_DISC_PRICE = 0.997f;
   private static final float MIN_BALL_COVER = 1e-4f;
 
-  /// A tile gains a drop in each of this many squares along a side, at most.
-  private static final int DROP_SQUARES = 4;
-
   private static final int EXTREME_TRIES = 64;
   private static final int NET_TRIES = 200;
   private static final int DISC_TRIES = 20;
@@ -52,6 +49,10 @@ final class RowPricing {
 
   /// Finds the largest disc that fits at one of a few points of the tile.
   void probeDiscs(Tile tile) {
+    if (findHole(discAt(tile, 0, 0, KernelTables.SIZES - 1), false)) {
+      tile.largestDisc = KernelTables.SIZES - 1;
+      return;
+    }
     for (int probe = 0; probe < DISC_PROBES_PER_SIDE * DISC_PROBES_PER_SIDE; probe++) {
       double x = (probe % DISC_PROBES_PER_SIDE + 0.5) / DISC_PROBES_PER_SIDE - 0.5;
       double y = (Math.floorDiv(probe, DISC_PROBES_PER_SIDE) + 0.5) / DISC_PROBES_PER_SIDE - 0.5;
@@ -230,8 +231,9 @@ final class RowPricing {
 
   /// The cheapest drop so far in each small square of a tile.
   private final class CheapestDrops {
-    private final @Nullable Row[] rows = new Row[DROP_SQUARES * DROP_SQUARES];
-    private final float[] prices = new float[DROP_SQUARES * DROP_SQUARES];
+    private final int squares = lp.round().effort().dropSquares();
+    private final @Nullable Row[] rows = new Row[squares * squares];
+    private final float[] prices = new float[squares * squares];
     private final Tile tile;
     private final double radius;
     private final double softness;
@@ -249,7 +251,7 @@ final class RowPricing {
         int drop = indices[(int) ((first + n * TRY_STRIDE) % indices.length)];
         lp.space.embed(drops.coordinates(), drops.offset(drop), vector, 0);
         tile.chart.project(vector[0], vector[1], vector[2], seen);
-        int square = squareOf(seen[0]) + DROP_SQUARES * squareOf(seen[1]);
+        int square = squareOf(seen[0]) + squares * squareOf(seen[1]);
         float price = price((float) seen[0], (float) seen[1]);
         if (price < prices[square]) {
           var row = new Row(lp.space, drops.at(drop), Row.DROP);
@@ -262,8 +264,8 @@ final class RowPricing {
       }
     }
 
-    private static int squareOf(double at) {
-      return Math.clamp((long) ((at + 0.5) * DROP_SQUARES), 0, DROP_SQUARES - 1);
+    private int squareOf(double at) {
+      return Math.clamp((long) ((at + 0.5) * squares), 0, squares - 1);
     }
 
     /// Balls have soft edges here, or the cheapest drops would be those that have only just slipped

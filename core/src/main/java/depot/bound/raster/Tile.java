@@ -149,7 +149,7 @@ final class Tile {
   final Balls balls = new Balls();
 
   /// For each ball, the kernel of each near disc, in fixed point.
-  int[] kernels = {};
+  short[] kernels = {};
 
   /// For each 32 balls, a word for each near drop. Its bits, from the highest, say which of those
   /// balls hold the drop.

@@ -2,8 +2,8 @@ package depot.bound.raster;
 
 import depot.geometry.Space;
 import depot.geometry.Sphere;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 
 /// Divides a surface into cells, each of which fits in the unit square of its own [Chart]. So the
@@ -29,17 +29,27 @@ final class TileGrid {
   private final double side;
   private final double bandHeight;
   private final int lastBand;
-  private final Map<Integer, Integer> cellsByBand = new HashMap<>();
+  private final Map<Integer, Integer> cellsByBand;
   private int latestBand = -1;
   private int latestBandCells;
 
   TileGrid(Space space, double side) {
+    this(space, side, new ConcurrentHashMap<>());
+  }
+
+  private TileGrid(Space space, double side, Map<Integer, Integer> cellsByBand) {
+    this.cellsByBand = cellsByBand;
     this.space = space;
     this.side = side;
     boolean geo = space == Space.GEO;
     lastBand =
         geo ? (int) Math.ceil(180 * Sphere.METRES_PER_DEGREE / (BAND_HEIGHT_SIDES * side)) : 0;
     bandHeight = geo ? 180.0 / lastBand : FIT * side;
+  }
+
+  /// The same grid, for another thread.
+  TileGrid copy() {
+    return new TileGrid(space, side, cellsByBand);
   }
 
   /// Whether a point is near enough to the origin to have a cell.

@@ -109,9 +109,9 @@ final class TileProof {
     }
     if (total < MAX_NEAR_WEIGHT) {
       Raster raster = worker.raster;
-      raster.sumDiscs(tile, discs.weights, Raster.PROOF_NODES);
+      raster.sumDiscs(tile, discs.weights, kernels.nodes);
       raster.raiseByHalfACell(lines);
-      raster.scan(tile.nearDrops, drops.weights, lines, 0.5f, 0.5f, Raster.PROOF_BOXES);
+      raster.scan(tile.nearDrops, drops.weights, lines, 0.5f, 0.5f, kernels.boxes);
       int heavyBoxes = raster.rankBoxes(1 + TOLERANCE);
       for (int rank = 0; rank < heavyBoxes; rank++) {
         findLeastCoefficients(tile, boxMiddle(raster.peakX(rank)), boxMiddle(raster.peakY(rank)));
@@ -125,12 +125,12 @@ final class TileProof {
     discs.write(tile.nearDiscs, proved);
   }
 
-  private static float boxMiddle(float at) {
-    return ((int) ((at + 0.5f) * Raster.PROOF_BOXES) + 0.5f) / Raster.PROOF_BOXES - 0.5f;
+  private float boxMiddle(float at) {
+    return ((int) ((at + 0.5f) * kernels.boxes) + 0.5f) / kernels.boxes - 0.5f;
   }
 
   private void findLeastCoefficients(Tile tile, float x, float y) {
-    float half = 0.5f / Raster.PROOF_BOXES;
+    float half = 0.5f / kernels.boxes;
     NearRows near = tile.nearDrops;
     for (int drop = 0; drop < drops.count; drop++) {
       float dx = Math.abs(near.xs[drop] - x) + half;

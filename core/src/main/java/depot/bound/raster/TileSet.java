@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.LongStream;
 
 /// The tiles that hold candidate rows, and all those whose balls such rows can load. A ball centred
 /// outside them is empty.
@@ -79,9 +81,9 @@ final class TileSet {
     distribute(drops, (tile, indices) -> tile.extremes = indices);
   }
 
-  /// Lets a tile have discs that load balls up to this distance away.
-  void allowDiscs(Tile tile, double reach) {
-    link(tile, reach, tile.discTargets, target -> target.discSources);
+  /// Lets some tiles have discs, which load balls up to a distance away.
+  void allowDiscs(List<Tile> some, ToDoubleFunction<Tile> reach) {
+    link(some, reach, tile -> tile.discTargets, target -> target.discSources);
   }
 
   /// Visits every tile. Threads take compact groups in a scattered order, so that they seldom work
@@ -135,35 +137,58 @@ final class TileSet {
       }
     }
     loop.countWork((long) OPERATIONS_PER_CANDIDATE * drops.size());
-    for (Tile tile : occupied) {
-      loop.abortIfOver();
-      assign.accept(tile, indices.getOrDefault(tile, current).toArray());
-      if (tile.dropTargets.isEmpty()) {
-        link(tile, maxBound, tile.dropTargets, target -> target.dropSources);
-      }
-    }
+    indices.forEach((tile, list) -> assign.accept(tile, list.toArray()));
+    occupied.removeIf(tile -> !tile.dropTargets.isEmpty());
+    link(occupied, _ -> maxBound, tile -> tile.dropTargets, target -> target.dropSources);
   }
 
   private void link(
-      Tile tile, double reach, List<Tile> targets, Function<Tile, List<Tile>> sources) {
+      List<Tile> some,
+      ToDoubleFunction<Tile> reach,
+      Function<Tile, List<Tile>> targets,
+      Function<Tile, List<Tile>> sources) {
+    var missing = new long[some.size()][];
+    loop.forEach(
+        some.size(),
+        grid::copy,
+        (own, index) -> {
+          Tile tile = some.get(index);
+          missing[index] = findNear(own, tile, reach.applyAsDouble(tile), targets.apply(tile));
+        });
+    for (int index = 0; index < some.size(); index++) {
+      Tile tile = some.get(index);
+      List<Tile> near = targets.apply(tile);
+      Arrays.stream(missing[index]).forEach(key -> near.add(tileAt(key)));
+      near.forEach(target -> sources.apply(target).add(tile));
+      loop.countWork((long) OPERATIONS_PER_LINK * near.size());
+    }
+  }
+
+  /// Lists the tiles whose balls a tile's rows can load, and returns the keys of those that do not
+  /// exist yet.
+  private long[] findNear(TileGrid own, Tile tile, double reach, List<Tile> found) {
     double distance = reach + DIAGONAL_SIDES * side;
     var middle = new double[3];
-    grid.forEachNear(
+    var missing = LongStream.builder();
+    own.forEachNear(
         tile.key,
         distance,
         key -> {
           Tile known = byScrambledKey.get(scramble(key));
           if (known == null) {
-            space.embed(grid.middle(key), 0, middle, 0);
+            space.embed(own.middle(key), 0, middle, 0);
           }
           double[] origin = known == null ? middle : known.chart.origin;
-          if (Vectors.squaredChord(tile.chart.origin, 0, origin, 0, 3) <= distance * distance) {
-            Tile target = known == null ? tileAt(key) : known;
-            targets.add(target);
-            sources.apply(target).add(tile);
+          if (Vectors.squaredChord(tile.chart.origin, 0, origin, 0, 3) > distance * distance) {
+            return;
+          }
+          if (known == null) {
+            missing.add(key);
+          } else {
+            found.add(known);
           }
         });
-    loop.countWork((long) OPERATIONS_PER_LINK * targets.size());
+    return missing.build().toArray();
   }
 
   private Tile tileAt(long key) {

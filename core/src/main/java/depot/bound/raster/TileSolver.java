@@ -13,6 +13,9 @@ import java.util.Arrays;
 final class TileSolver {
   private static final float UNITS_PER_WEIGHT = 0x1p26f;
 
+  /// No kernel reaches 2. The proof does not use these rounded values.
+  private static final float KERNEL_UNITS = 0x1p14f;
+
   /// The share of a ball's excess that one step removes.
   private static final float BALL_RELAXATION = 0.55f;
 
@@ -184,7 +187,7 @@ final class TileSolver {
     float[] upper = lp.kernels.upper;
     for (int disc = 0; disc < discs.count; disc++) {
       float kernel = upper[entries[disc]];
-      tile.kernels[start + disc] = (int) (kernel * UNITS_PER_WEIGHT);
+      tile.kernels[start + disc] = (short) (kernel * KERNEL_UNITS + 0.5f);
       norm += kernel * kernel * discs.steps[disc];
     }
     tile.balls.gains[ball] = BALL_RELAXATION / (norm + 1e-9f);
@@ -261,11 +264,15 @@ final class TileSolver {
     return sum / UNITS_PER_WEIGHT;
   }
 
-  private static float weightOfDiscs(float[] values, int[] kernels, int start, int count) {
+  private static float weightOfDiscs(float[] values, short[] kernels, int start, int count) {
     int sum = 0;
     for (int disc = 0; disc < count; disc++) {
       float twicePositivePart = values[disc] + Math.abs(values[disc]);
-      sum += (int) (twicePositivePart * 0.5f * kernels[start + disc]);
+      sum +=
+          (int)
+              (twicePositivePart
+                  * (0.5f * UNITS_PER_WEIGHT / KERNEL_UNITS)
+                  * kernels[start + disc]);
     }
     return sum / UNITS_PER_WEIGHT;
   }
@@ -274,7 +281,7 @@ final class TileSolver {
     int[] holders = tile.holders[ball / Integer.SIZE];
     lowerDrops(tile.nearDrops, dropValues, holders, ball, cover * UNITS_PER_WEIGHT);
     int start = ball * tile.nearDiscs.count;
-    lowerDiscs(tile.nearDiscs, discValues, tile.kernels, start, cover / UNITS_PER_WEIGHT);
+    lowerDiscs(tile.nearDiscs, discValues, tile.kernels, start, cover / KERNEL_UNITS);
   }
 
   private static void lowerDrops(
@@ -286,7 +293,7 @@ final class TileSolver {
   }
 
   private static void lowerDiscs(
-      NearRows discs, float[] values, int[] kernels, int start, float cover) {
+      NearRows discs, float[] values, short[] kernels, int start, float cover) {
     float[] steps = discs.steps;
     for (int disc = 0, count = discs.count; disc < count; disc++) {
       values[disc] -= cover * steps[disc] * kernels[start + disc];

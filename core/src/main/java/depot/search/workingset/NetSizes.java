@@ -63,6 +63,12 @@ public final class NetSizes {
 
   private static final double RASTER_COARSE_NETS_PER_WORK = 6;
 
+  /// A long search on a raster ends on a net of this many coarse nets, if it has the memory.
+  private static final long FINEST_RASTER_COARSE_NETS = 128;
+
+  private static final long HEAP_BYTES_PER_FINEST_RASTER_CELL = 256;
+  private static final int MAX_FINEST_RASTER_CELLS = 1 << 24;
+
   /// As [#MIN_GROWTH].
   private static final double MIN_BOUND_GROWTH = 1.6;
 
@@ -102,6 +108,14 @@ public final class NetSizes {
     return forBound(
         Math.min(
             MAX_RASTER_COARSE_NETS * coarse(k), Math.max(cachedCells, coarseNets * coarse(k))));
+  }
+
+  /// For the same programme in a long search. This net is not cached.
+  public static int finestForRaster(int k, long heapBytes) {
+    return (int)
+        Math.min(
+            Math.min(FINEST_RASTER_COARSE_NETS * coarse(k), MAX_FINEST_RASTER_CELLS),
+            heapBytes / HEAP_BYTES_PER_FINEST_RASTER_CELL);
   }
 
   /// For a lattice of this many nodes, each of which chooses its nearest drop.

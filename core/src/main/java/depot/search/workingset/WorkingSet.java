@@ -9,7 +9,9 @@ import depot.search.schedule.AsyncCall;
 import depot.search.schedule.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 
 /// The few drops of a cut that the searches hold in memory: its nets, and the drops that constraint
 /// generation has added. The search for sites and the search for a bound share one. Each builds its
@@ -69,6 +71,11 @@ public final class WorkingSet implements AutoCloseable {
   /// See [NetSource#hulls].
   public HullSource hulls() {
     return nets.hulls();
+  }
+
+  /// See [NetSource#fetchOnce].
+  public Optional<Points> fetchOnce(int cells, BooleanSupplier abandoned) {
+    return nets.fetchOnce(cells, abandoned);
   }
 
   /// Starts to fetch the [NetSource#outermost] drops for the first net of a solid volume.

@@ -33,14 +33,17 @@ class RasterLpTest {
   /// that their total allows, scaled so that a ball may hold only what the proof claims.
   @ParameterizedTest
   @CsvSource({
-    "90, 0, 30000, Infinity, 3",
-    "90, 0, 30000, 0.01, 1",
-    "-89, 170, 600000, 0.07, 3",
-    "0, 180, 600000, 0.01, 6",
-    "45, -180, 25, 0.03, 6"
+    "90, 0, 30000, Infinity, 3, 2",
+    "90, 0, 30000, 0.01, 1, 2",
+    "-89, 170, 600000, 0.07, 3, 2",
+    "0, 180, 600000, 0.01, 6, 2",
+    "45, -180, 25, 0.03, 6, 2",
+    "90, 0, 30000, 0.01, 2, 0.2",
+    "0, 180, 600000, 0.01, 3, 0.2",
+    "-60, 20, 600000, 0.03, 3, 50"
   })
   void aProofLeavesNoBallTooHeavyHoweverPoorTheWeights(
-      double latitude, double longitude, double bound, double holeBounds, int rounds) {
+      double latitude, double longitude, double bound, double holeBounds, int rounds, double work) {
     var chart = new Chart(Space.GEO, new double[] {latitude, longitude}, bound);
     var random = new SplittableRandom(rounds);
     var drops = new Points.Builder(Space.GEO);
@@ -56,10 +59,11 @@ class RasterLpTest {
     Certificate proved =
         Scheduler.unlimited(2, 1)
             .compute(loop -> {
-              var lp = new RasterLp(problem, bound, new SameEverywhere(holeBounds * bound), loop);
+              var lp =
+                  new RasterLp(problem, bound, new SameEverywhere(holeBounds * bound), work, loop);
               lp.setCandidates(drops.build(), drops.build());
               for (int round = 0; round < rounds; round++) {
-                lp.run(Round.generating(Round.Effort.of(2), 0.6), bound);
+                lp.run(Round.generating(Round.Effort.of(work), 0.6), bound);
               }
               return lp.prove().orElseThrow();
             });
