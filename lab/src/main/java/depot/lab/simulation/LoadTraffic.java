@@ -10,8 +10,6 @@ import depot.lab.faults.traffic.RecordingClient;
 import depot.lab.faults.traffic.RecordingClient.Request;
 import depot.load.Load;
 import depot.load.LoadManifest;
-import depot.runtime.PeriodicTask;
-import depot.runtime.Threads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,12 +22,12 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/// Sends one small load after another. The batches go into the history like any others, in a random
-/// order. A load must be open until its last batch, and then complete.
+/// Sends small loads. The batches go into the history like any others, in a random order. A load
+/// must be open until its last batch, and then complete.
 final class LoadTraffic {
   private static final int BATCH_ROWS = 5;
   private static final int MAX_BATCHES = 4;
-  private static final Duration PAUSE = Duration.ofSeconds(4);
+
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
 
   private final RecordingClient clients;
@@ -39,7 +37,6 @@ final class LoadTraffic {
   private final List<Request> sent = new ArrayList<>();
   private final List<Load> finished = new ArrayList<>();
   private final Consumer<Violation> report;
-  private final PeriodicTask task;
 
   LoadTraffic(
       RecordingClient clients,
@@ -52,10 +49,9 @@ final class LoadTraffic {
     this.shape = shape;
     this.random = random;
     this.report = report;
-    task = PeriodicTask.withFixedDelay(Threads.virtual("loads"), PAUSE, PAUSE, this::sendLoad);
   }
 
-  private void sendLoad() throws IOException, InterruptedException {
+  void sendLoad() throws IOException, InterruptedException {
     int partition = random.nextInt(shape.partitions());
     int batches = random.nextInt(1, MAX_BATCHES + 1);
     Points rows =
@@ -93,9 +89,9 @@ final class LoadTraffic {
     }
   }
 
-  /// Stops, and sends every batch again, to settle those in doubt and expose any that were lost.
+  /// Sends every batch again, to settle those in doubt and expose any that were lost.
   void finish() throws IOException, InterruptedException {
-    task.closeNow();
+
     for (Request request : List.copyOf(sent)) {
       clients.sendUntilAnswered(request, () -> clients.anyNode(random));
     }

@@ -74,11 +74,12 @@ final class SimulatedHttpServer {
   }
 
   private static Optional<Duration> limitOf(HttpRequest request, byte[] body) {
-    if (!request.uri().getPath().startsWith("/v1/plans")) {
-      return Optional.empty();
-    }
-    if (request.method().equals("GET")) {
+    String call = request.method() + " " + request.uri().getPath();
+    if (call.startsWith("GET /v1/plans") || call.startsWith("GET /v1/requests/")) {
       return Optional.of(READ_LIMIT);
+    }
+    if (!call.equals("POST /v1/plans")) {
+      return Optional.empty();
     }
     double seconds = JsonMapper.shared().readTree(body).required("seconds").asDouble();
     return Optional.of(QUESTION_GRACE.plusMillis(Math.round(1_000 * seconds)));

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 
 /// A stand-in for one replica of a Raft group, with the behaviour that the code above can observe:
 /// elections, deposed leaders that do not know it, lagging followers, commands of unknown outcome,
-/// and a restart that waits for its peers.
+/// and a restart that waits for its peers, or for one that a fence would vouch for.
 ///
 /// Appends and their replies are messages on the [SimulatedNetwork]. Votes and a restart's
 /// questions are decided at once, from who could answer at that moment.

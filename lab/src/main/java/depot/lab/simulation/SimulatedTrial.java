@@ -1,6 +1,7 @@
 package depot.lab.simulation;
 
 import depot.client.ClusterConnection;
+import depot.client.ClusterException;
 import depot.lab.faults.history.History;
 import depot.lab.faults.history.HistoryChecker;
 import depot.lab.faults.history.Promise;
@@ -9,6 +10,7 @@ import depot.lab.faults.nemesis.RecoveryCheck;
 import depot.lab.faults.traffic.ClientTraffic;
 import depot.lab.faults.traffic.RecordingClient;
 import depot.lab.faults.traffic.TrafficRates;
+import depot.runtime.PeriodicTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +29,7 @@ final class SimulatedTrial {
 
   private static final int ROUNDS = 4;
   private static final TrafficRates RATES = new TrafficRates(3, 0.5, 3, 0, 4);
+  private static final Duration CLIENT_PAUSE = Duration.ofSeconds(3);
   private static final Duration ZONE_LATENCY = Duration.ofMillis(25);
 
   /// A trial that lasts longer than this for each round has hung.
@@ -37,6 +40,7 @@ final class SimulatedTrial {
   private final SimulatedCluster.Shape shape;
   private final SimulatedCluster cluster;
   private final List<Violation> violations = new ArrayList<>();
+  private boolean finishing;
   private Map<SimulatedFault, Integer> faults = Map.of();
   private HistoryChecker.Verdict verdict = new HistoryChecker.Verdict(0, 0, 0, 0, 0, 0, List.of());
 
@@ -82,6 +86,8 @@ final class SimulatedTrial {
       faults = nemesis.counts();
       traffic.start();
       var loads = new LoadTraffic(clients, operator, shape, loop.random().split(), this::report);
+      var requests = new RequestTraffic(clients, operator, loop.random().split(), this::report);
+      List<Thread> senders = List.of(repeat(loads::sendLoad), repeat(requests::ask));
       Optional<Violation> stuck = new RecoveryCheck(operator, traffic).await();
       for (int round = 0; round < ROUNDS && stuck.isEmpty(); round++) {
         nemesis.playRound(FAULTS / ROUNDS);
@@ -93,13 +99,36 @@ final class SimulatedTrial {
         report(stuck.get());
         return;
       }
+      finishing = true;
+      for (Thread sender : senders) {
+        sender.join();
+      }
       loads.finish();
+      requests.finish();
       traffic.finish(RecoveryCheck.LIMIT).forEach(this::report);
       cluster.machines().forEach(machine -> machine.kill(true));
       check(traffic.history());
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException("the trial's own script failed", e);
     }
+  }
+
+  /// Unlike a [PeriodicTask], it excuses only the failures that faults may cause.
+  private Thread repeat(PeriodicTask.Round action) {
+    return Thread.startVirtualThread(() -> {
+      while (!finishing) {
+        try {
+          action.run();
+        } catch (Exception e) {
+          if (e instanceof ClusterException refusal
+              ? !refusal.isTransient()
+              : !(e instanceof IOException)) {
+            log.error("A client failed", e);
+          }
+        }
+        loop.running().pause(CLIENT_PAUSE.toNanos());
+      }
+    });
   }
 
   private void check(History history) {
