@@ -72,7 +72,11 @@ record PlannerClient(Topology topology, Peers peers) {
   /// Empty if the planner does not answer, or neither knows the request nor was told its question.
   Optional<PlanJobServer.PollReply> poll(String planner, PlanJobServer.Poll poll) {
     Duration timeout = Timeouts.plannerCall(poll.question().largeBytes());
-    return call(planner, PlanJobServer.POLL, poll, timeout)
+    Duration patience =
+        poll.action() == PlanJobServer.Action.START
+            ? Timeouts.plannerPatience(poll.question().seconds() - poll.secondsElapsed())
+            : Duration.ZERO;
+    return call(planner, PlanJobServer.POLL, poll, timeout, patience)
         .filter(reply -> reply.state().isPresent());
   }
 
@@ -128,11 +132,17 @@ record PlannerClient(Topology topology, Peers peers) {
 
   private <Q, R> Optional<R> call(
       String planner, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return call(planner, method, request, timeout, Duration.ZERO);
+  }
+
+  /// @param patience how much longer than usual the planner may be silent
+  private <Q, R> Optional<R> call(
+      String planner, RpcMethod<Q, R> method, Q request, Duration timeout, Duration patience) {
     // The ping runs beside the call, so other requests avoid a paused planner before this fails.
     peers.detector().probe(planner);
-    Deadline silent = Timeouts.after(Timeouts.SILENT_PLANNER);
+    Deadline silent = Timeouts.after(Timeouts.SILENT_PLANNER.plus(patience));
     return peers.tryCallUnless(
-        planner, method, request, timeout, () -> silent.passed() && canReplace(planner));
+        planner, method, request, timeout.plus(patience), () -> silent.passed() && canReplace(planner));
   }
 
   private boolean canReplace(String planner) {

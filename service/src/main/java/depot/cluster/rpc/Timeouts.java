@@ -79,6 +79,13 @@ public final class Timeouts {
         .plusMillis(questionBytes / QUESTION_BYTES_PER_MILLISECOND);
   }
 
+  /// How much longer a planner may be silent, by the time that its plan has left. A needless
+  /// takeover discards the stages under way, while an early pause makes no plan late.
+  public static Duration plannerPatience(double secondsLeft) {
+    double seconds = Math.clamp((secondsLeft - 2) / 5, 0, 1.5);
+    return Duration.ofMillis((long) (1e3 * seconds));
+  }
+
   /// The lesser of a limit and the time left.
   public static Duration within(Deadline deadline, Duration limit) {
     Duration left = deadline.timeLeft();
