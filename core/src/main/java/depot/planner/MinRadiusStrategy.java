@@ -72,8 +72,15 @@ final class MinRadiusStrategy implements PlanStrategy {
   /// A slower pin waited for an election or for cold code, which the next will not.
   private static final double TYPICAL_PIN_SECONDS = 0.1;
 
-  /// With less time, a planner that takes over could not fetch its nets and improve on its draft.
+  /// With less time, a planner that takes over could not fetch its nets and improve on its draft,
+  /// unless the plan is so short that the draft has had little search.
   private static final double MIN_SECONDS_TO_RESUME_SEARCH = 1.5;
+
+  /// A trial audit, the final pin and the final audit each take at least as long as the first pin.
+  /// With no time beyond that, as on a busy cluster, a search would only make the plan later.
+  private static final int MIN_PINS_LEFT_TO_SEARCH = 3;
+
+  private static final double MAX_SKIPPED_SECONDS = 0.4;
 
   private static final double PUBLISHED_ROWS_PER_SECOND = 2e6;
   private static final double CERTIFICATE_SHARE = 0.01;
@@ -163,7 +170,7 @@ final class MinRadiusStrategy implements PlanStrategy {
       return;
     }
     DraftPlan start = draftOn(cut);
-    if (deadline.passed()) {
+    if (deadline.secondsLeft() <= Math.min(MIN_PINS_LEFT_TO_SEARCH * pinSeconds, MAX_SKIPPED_SECONDS)) {
       return;
     }
     boolean brief = start.searched() && deadline.secondsLeft() < MIN_SECONDS_TO_UPDATE_NETS;
@@ -186,7 +193,7 @@ final class MinRadiusStrategy implements PlanStrategy {
     Cut cut = newest.at(taken.cut());
     DraftPlan start = draftOn(cut);
     spareSites = taken.spareSites().size();
-    if (deadline.secondsLeft() >= MIN_SECONDS_TO_RESUME_SEARCH) {
+    if (deadline.secondsLeft() >= Math.min(MIN_SECONDS_TO_RESUME_SEARCH, question.seconds() / 2)) {
       searchFrom(start, cut, nets(cut), pinSeconds);
     } else {
       endSearch(start, taken.radius(), taken.spareSites(), cut);
@@ -202,6 +209,10 @@ final class MinRadiusStrategy implements PlanStrategy {
         Math.max(timer.charge("audit"), timed.orElse(0))
             + secondsToPinAndPublish(pinSeconds, start);
     Points farthest = audit.violators();
+    if (deadline.secondsLeft() <= reserve) {
+      endSearch(start, audit.radius(), farthest, cut);
+      return;
+    }
     Points filled = exchange.extended(start.sites(), farthest, spareSites, 0);
     Points spare = filled.select(IntStream.range(start.sites().size(), filled.size()).toArray());
     var searches =

@@ -1,5 +1,7 @@
 package depot.lab.benchmark;
 
+import depot.plan.Plan;
+import java.util.function.Predicate;
 import static depot.lab.benchmark.MeasurementPrinter.describe;
 import static depot.lab.benchmark.MeasurementPrinter.print;
 
@@ -100,12 +102,27 @@ public final class ConcurrentPlansBenchmark implements Callable<Integer> {
         });
     MeasurementPrinter.spread("reads", reads.stream().mapToDouble(Double::doubleValue));
     MeasurementPrinter.spread("what-ifs", whatIfs.stream().mapToDouble(Timed::seconds));
+    MeasurementPrinter.spread("the what-ifs' lateness", whatIfs.stream().mapToDouble(it -> it.seconds() - 1));
+    for (String step : List.of("pin", "summarise", "solve", "audit", "search", "issue", "queue")) {
+      MeasurementPrinter.spread(
+          "  " + step, whatIfs.stream().mapToDouble(it -> secondsIn(it, step::equals)));
+    }
+    MeasurementPrinter.spread(
+        "  the wait for a slot, and publication",
+        whatIfs.stream().mapToDouble(it -> it.seconds() - secondsIn(it, _ -> true)));
     print(
         "the what-ifs' factors: %.3f on average, %.3f at worst",
         factors(whatIfs).getAverage(), factors(whatIfs).getMax());
     print(
         "the nightly factor worsens by at most: %.4f",
         factors(crowded).getMax() - factors(alone).getMin());
+  }
+
+  private static double secondsIn(Timed timed, Predicate<String> steps) {
+    return timed.plan().steps().stream()
+        .filter(step -> steps.test(step.name()))
+        .mapToDouble(Plan.Step::seconds)
+        .sum();
   }
 
   private static DoubleSummaryStatistics factors(List<Timed> plans) {
