@@ -69,6 +69,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [The order of publication](publication-order.md) | One comparison in the catalog's log, and reservations for fairness |
 | [One deadline for a question](one-deadline.md) | The node that is asked keeps it on its own timer; planners and the catalog derive theirs from it |
 | [A standby for each planner](standby-planner.md) | It holds the latest draft in memory, and resumes on the lost planner's cut |
+| [Ending on time](ending-on-time.md) | A search leaves 2.5% of its time for a repair, and is skipped if it could only be late |
 | [The wait for the first plan](first-plan.md) | One pin, a remembered scale, and code that is compiled beforehand on real drops |
 | [Who enforces the five seconds](five-seconds.md) | The catalog's leader stamps every entry; a repeated audit reads only what is new |
 | [What `latest` means](latest-plan.md) | Recorded ids, a reserved name, marked replays, and verification against the archive |

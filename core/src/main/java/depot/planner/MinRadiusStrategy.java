@@ -32,12 +32,19 @@ import org.jspecify.annotations.Nullable;
 /// or a failed publication costs only the step that it interrupted.
 final class MinRadiusStrategy implements PlanStrategy {
   /// Searched sites have no slack, so drops that arrived during the search can cost them several
-  /// per cent. A little more search on the final cut wins that back, within the tenth that a plan
-  /// may be late.
+  /// per cent. A little more search on the final cut wins that back.
   private static final double MIN_GROWTH_TO_REPAIR = 1.003;
 
   private static final double REPAIR_SHARE = 0.05;
   private static final double MAX_REPAIR_SECONDS = 1;
+
+  /// A repair ends once the radius is again within this multiple of the search's.
+  private static final double REPAIRED_GROWTH = 1.001;
+
+  /// Half of a repair's time is kept free, and in a long plan all.
+  private static final double SLACK_SHARE = 0.025;
+
+  private static final double MAX_SLACK_SECONDS = 1;
 
   /// Where drops may arrive during the search, it leaves a few sites spare for those that fall in
   /// new places. One site in n costs about 0.7/n of the radius on a map: see journal/new-places.md.
@@ -170,7 +177,8 @@ final class MinRadiusStrategy implements PlanStrategy {
       return;
     }
     DraftPlan start = draftOn(cut);
-    if (deadline.secondsLeft() <= Math.min(MIN_PINS_LEFT_TO_SEARCH * pinSeconds, MAX_SKIPPED_SECONDS)) {
+    if (deadline.secondsLeft()
+        <= Math.min(MIN_PINS_LEFT_TO_SEARCH * pinSeconds, MAX_SKIPPED_SECONDS)) {
       return;
     }
     boolean brief = start.searched() && deadline.secondsLeft() < MIN_SECONDS_TO_UPDATE_NETS;
@@ -207,7 +215,8 @@ final class MinRadiusStrategy implements PlanStrategy {
     AuditFindings audit = timed.isPresent() ? quickAudit(start, cut, nets) : trialTally(start, cut);
     double reserve =
         Math.max(timer.charge("audit"), timed.orElse(0))
-            + secondsToPinAndPublish(pinSeconds, start);
+            + secondsToPinAndPublish(pinSeconds, start)
+            + slackSeconds(cut);
     Points farthest = audit.violators();
     if (deadline.secondsLeft() <= reserve) {
       endSearch(start, audit.radius(), farthest, cut);
@@ -278,6 +287,13 @@ final class MinRadiusStrategy implements PlanStrategy {
     spareSites = Math.min(wanted, k - sites.size());
     timer.charge("solve");
     return start.withSites(sites);
+  }
+
+  /// Time for the repair that late drops may need. See journal/ending-on-time.md.
+  private double slackSeconds(Cut cut) {
+    return cut.drops().acceptsWrites()
+        ? Math.min(MAX_SLACK_SECONDS, SLACK_SHARE * question.seconds())
+        : 0;
   }
 
   /// Publishing takes the time of the certificate's bytes: those of the earlier plan's, or of one
@@ -394,7 +410,8 @@ final class MinRadiusStrategy implements PlanStrategy {
     if (displacedSites > MIN_DISPLACED_SHARE_TO_RAISE_BOUND * problem.k()) {
       repair.run(problem.k(), span);
     } else {
-      repair.shrinkRadius(problem.k(), span);
+      repair.shrinkRadius(
+          problem.k(), span.until(() -> repair.radius() <= REPAIRED_GROWTH * searchedRadius));
     }
     DraftPlan best = repair.best();
     AuditResult tally = start.tally();

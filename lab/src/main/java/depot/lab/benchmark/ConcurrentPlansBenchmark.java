@@ -1,11 +1,10 @@
 package depot.lab.benchmark;
 
-import depot.plan.Plan;
-import java.util.function.Predicate;
 import static depot.lab.benchmark.MeasurementPrinter.describe;
 import static depot.lab.benchmark.MeasurementPrinter.print;
 
 import depot.lab.benchmark.BenchmarkCluster.Timed;
+import depot.plan.Plan;
 import depot.plan.Question;
 import java.io.IOException;
 import java.time.Duration;
@@ -18,6 +17,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -102,7 +102,8 @@ public final class ConcurrentPlansBenchmark implements Callable<Integer> {
         });
     MeasurementPrinter.spread("reads", reads.stream().mapToDouble(Double::doubleValue));
     MeasurementPrinter.spread("what-ifs", whatIfs.stream().mapToDouble(Timed::seconds));
-    MeasurementPrinter.spread("the what-ifs' lateness", whatIfs.stream().mapToDouble(it -> it.seconds() - 1));
+    MeasurementPrinter.spread(
+        "the what-ifs' lateness", whatIfs.stream().mapToDouble(it -> it.seconds() - 1));
     for (String step : List.of("pin", "summarise", "solve", "audit", "search", "issue", "queue")) {
       MeasurementPrinter.spread(
           "  " + step, whatIfs.stream().mapToDouble(it -> secondsIn(it, step::equals)));

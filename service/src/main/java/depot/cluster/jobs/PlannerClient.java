@@ -142,7 +142,11 @@ record PlannerClient(Topology topology, Peers peers) {
     peers.detector().probe(planner);
     Deadline silent = Timeouts.after(Timeouts.SILENT_PLANNER.plus(patience));
     return peers.tryCallUnless(
-        planner, method, request, timeout.plus(patience), () -> silent.passed() && canReplace(planner));
+        planner,
+        method,
+        request,
+        timeout.plus(patience),
+        () -> silent.passed() && canReplace(planner));
   }
 
   private boolean canReplace(String planner) {
