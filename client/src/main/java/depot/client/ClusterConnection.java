@@ -33,7 +33,9 @@ public final class ClusterConnection implements AutoCloseable {
   private static final long FIRST_BACKOFF_MILLIS = 25;
   private static final long MAX_BACKOFF_MILLIS = 2_000;
 
-  /// A cluster that has never answered is more likely a mistyped address than an outage.
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
+  /// A cluster that has never been reached is more likely a mistyped address than an outage.
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(5);
 
   /// How often a slow request checks whether it should be hedged.
@@ -44,7 +46,7 @@ public final class ClusterConnection implements AutoCloseable {
   private final HedgeBudget hedges = new HedgeBudget();
   private final Optional<String> token;
   private final Duration retryTimeout;
-  private volatile boolean everAnswered;
+  private volatile boolean everReached;
 
   /// For `http`, or for `https` with a certificate that the JDK trusts.
   public ClusterConnection(List<URI> urls, Optional<String> token, Duration retryTimeout) {
@@ -80,7 +82,7 @@ public final class ClusterConnection implements AutoCloseable {
             // Nothing that it runs blocks, and handing each step to a pool costs more than the
             // step.
             .executor(Runnable::run)
-            .connectTimeout(Duration.ofSeconds(3));
+            .connectTimeout(CONNECT_TIMEOUT);
     tls.ifPresent(builder::sslContext);
     this.http = builder.build();
   }
@@ -105,7 +107,7 @@ public final class ClusterConnection implements AutoCloseable {
       IOException failure;
       try {
         HttpResponse<byte[]> response = attempt(node, request, timeout);
-        everAnswered = true;
+        everReached = true;
         if (response.statusCode() < 400) {
           hedges.noteSuccess();
           return response;
@@ -116,6 +118,10 @@ public final class ClusterConnection implements AutoCloseable {
         throw interrupted;
       } catch (IOException noReply) {
         failure = new IOException(describe(node, noReply), noReply);
+        // A node that took the connection may be holding the request until its group has a leader.
+        if (noReply instanceof HttpTimeoutException && timeout.compareTo(CONNECT_TIMEOUT) > 0) {
+          everReached = true;
+        }
         // If the whole cluster is slow, retrying with the same timeout would only add to its
         // traffic.
         timeout = noReply instanceof HttpTimeoutException ? timeout.multipliedBy(2) : timeout;
@@ -148,7 +154,7 @@ public final class ClusterConnection implements AutoCloseable {
 
   private boolean mayRetry(ApiRequest request, IOException failure, Duration spent) {
     return spent.compareTo(retryTimeout) < 0
-        && (everAnswered || spent.compareTo(FIRST_CONTACT_TIMEOUT) < 0)
+        && (everReached || spent.compareTo(FIRST_CONTACT_TIMEOUT) < 0)
         && !(failure instanceof ClusterException problem && !request.retryable().test(problem));
   }
 

@@ -86,6 +86,22 @@ class PartitionClientTest {
     }
   }
 
+  /// As while its partition has no leader. It is not a mistyped address.
+  @Test
+  void aFirstRequestThatANodeHoldsForLongIsSentAgain() throws IOException {
+    var attempts = new AtomicInteger();
+    URI node =
+        serve(exchange -> {
+          if (attempts.incrementAndGet() > 1) {
+            reply(exchange, 200, SAVED);
+          }
+        });
+    try (var connection = ClusterConnection.to(node)) {
+      ApiRequest request = ApiRequest.get("/").withTimeout(Duration.ofMillis(5_100));
+      assertThat(connection.send(request).statusCode()).isEqualTo(200);
+    }
+  }
+
   @Test
   void aBackfillWithOneRefusedBatchDoesNotFinish() throws IOException {
     URI node =
