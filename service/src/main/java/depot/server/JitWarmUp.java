@@ -4,7 +4,6 @@ import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
-import depot.cluster.jobs.PlanJobRunner;
 import depot.cluster.jobs.PlanJobServer;
 import depot.cluster.partition.PartitionHost;
 import depot.cut.NetCache;
@@ -21,6 +20,7 @@ import depot.search.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class JitWarmUp implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(JitWarmUp.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(30);
   private static final long MIN_DROPS = 500_000;
 
   /// A planner with this many cores warms up at once, without waiting for drops.
@@ -82,15 +83,10 @@ final class JitWarmUp implements AutoCloseable {
       PlanOutcome sample = rehearse(drops, planner ? SITES : 1, 0);
       for (int search = 0; planner && search < SEARCHES; search++) {
         awaitIdlePlanner();
-        rehearse(drops, SITES, SEARCH_SECONDS);
+        rehearse(drops, SITES, new NetCache(), SEARCH_SECONDS, this::isPlanning);
       }
-      if (planner && drops.space().axes() == 2) {
-        var solid = WarmUpDropSource.solid(drops.space());
-        for (int search = 0; search < SEARCHES; search++) {
-          awaitIdlePlanner();
-          rehearse(solid, WarmUpDropSource.SOLID_SITES, SEARCH_SECONDS);
-        }
-      }
+      // Once drops arrive, a first plan may be seconds away, and what it needs goes first.
+      boolean solidIsDue = planner && drops.space().axes() == 2 && !rehearseSolid(this::holdsDrops);
       awaitDrops();
       runQueryRounds(0, EARLY_ROUNDS);
       rehearseCalls(sample);
@@ -100,13 +96,18 @@ final class JitWarmUp implements AutoCloseable {
           rehearse(drops, TYPICAL_SITES, 0);
         }
         awaitIdlePlanner();
-        PlanJobRunner runner = planning.jobRunner();
         encode(
-            runner.dryRun(
-                TYPICAL_SITES, Deadline.after(0, System::nanoTime).orWhen(runner::isBusy)));
+            planning
+                .jobRunner()
+                .dryRun(
+                    TYPICAL_SITES, Deadline.after(0, System::nanoTime).orWhen(this::isPlanning)));
       }
       runQueryRounds(EARLY_ROUNDS, ROUNDS);
       log.info("Warmed up");
+      if (solidIsDue) {
+        awaitQuiet();
+        rehearseSolid(() -> false);
+      }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } catch (IOException | RuntimeException e) {
@@ -114,15 +115,48 @@ final class JitWarmUp implements AutoCloseable {
     }
   }
 
+  private boolean holdsDrops() {
+    return partitions.dropsHeld() >= MIN_DROPS;
+  }
+
+  /// Searches on drops that fill an area, and says whether it got through them all. They share a
+  /// cache: each would otherwise spend its time on fetching hulls, and never anneal.
+  private boolean rehearseSolid(BooleanSupplier stop)
+      throws ArchiveUnavailableException, InterruptedException {
+    if (stop.getAsBoolean()) {
+      return false;
+    }
+    var solid = WarmUpDropSource.solid(topology.map().space());
+    var cache = new NetCache();
+    for (int search = 0; search < SEARCHES && !stop.getAsBoolean(); search++) {
+      awaitIdlePlanner();
+      rehearse(solid, WarmUpDropSource.SOLID_SITES, cache, SEARCH_SECONDS, this::isPlanning);
+    }
+    return !stop.getAsBoolean();
+  }
+
+  /// Returns once a backfill has been over for long enough to have had its first plans.
+  private void awaitQuiet() throws InterruptedException {
+    long before;
+    do {
+      before = partitions.dropsHeld();
+      Thread.sleep(QUIET_PERIOD);
+    } while (partitions.dropsHeld() - before >= MIN_DROPS);
+  }
+
+  private boolean isPlanning() {
+    return topology.self().has(NodeRole.PLANNER) && planning.jobRunner().isBusy();
+  }
+
   private void awaitDrops() throws InterruptedException {
-    while (topology.self().has(NodeRole.DATA) && partitions.dropsHeld() < MIN_DROPS) {
+    while (topology.self().has(NodeRole.DATA) && !holdsDrops()) {
       Thread.sleep(POLL_INTERVAL);
     }
   }
 
   /// A real question needs the cores, and warms the code up by itself.
   private void awaitIdlePlanner() throws InterruptedException {
-    while (topology.self().has(NodeRole.PLANNER) && planning.jobRunner().isBusy()) {
+    while (isPlanning()) {
       Thread.sleep(POLL_INTERVAL);
     }
   }
@@ -153,11 +187,20 @@ final class JitWarmUp implements AutoCloseable {
   /// Computes a plan for synthetic drops, in this process.
   static PlanOutcome rehearse(WarmUpDropSource drops, int sites, double seconds)
       throws ArchiveUnavailableException {
+    return rehearse(drops, sites, new NetCache(), seconds, () -> false);
+  }
+
+  private static PlanOutcome rehearse(
+      WarmUpDropSource drops, int sites, NetCache cache, double seconds, BooleanSupplier cancelled)
+      throws ArchiveUnavailableException {
     Question question = Question.of(sites, seconds).withThreads(THREADS);
     PlanOutcome outcome =
-        new Planner(
-                drops, PlanPublisher.ALONE, new NetCache(), HEAP_BYTES, InstantSource.system(), 0)
-            .answer(question, Deadline.after(seconds, System::nanoTime), null, _ -> {});
+        new Planner(drops, PlanPublisher.ALONE, cache, HEAP_BYTES, InstantSource.system(), 0)
+            .answer(
+                question,
+                Deadline.after(seconds, System::nanoTime).orWhen(cancelled),
+                null,
+                _ -> {});
     encode(outcome);
     return outcome;
   }
