@@ -118,6 +118,9 @@ final class MinRadiusStrategy implements PlanStrategy {
   /// The sites that have been taken from the search's layout for new places, and have left gaps.
   private int displacedSites;
 
+  /// A warm plan's sites before any change, once a search has started from them.
+  private Points unchangedSites;
+
   private Coverage searchedCoverage = Coverage.NONE;
 
   /// The search's best certificate among those that no new drop can weaken.
@@ -147,6 +150,7 @@ final class MinRadiusStrategy implements PlanStrategy {
     this.heapBytes = planner.heapBytes();
     this.earlier = earlier;
     this.forAnyCentre = Certificate.none(problem.space());
+    this.unchangedSites = Points.of(problem.space());
     this.exchange = new SiteExchange(problem, deadline.cancelled());
     Points origin =
         earlier != null
@@ -183,6 +187,7 @@ final class MinRadiusStrategy implements PlanStrategy {
     }
     boolean brief = start.searched() && deadline.secondsLeft() < MIN_SECONDS_TO_UPDATE_NETS;
     NetFetcher nets = brief ? NetFetcher.updatingCoarseLevels(cut, cache, maxCells) : nets(cut);
+    unchangedSites = limit.origin().isEmpty() ? limit.origin() : start.sites();
     searchFrom(withRoomForNewPlaces(start, cut, nets), cut, nets, pinSeconds);
   }
 
@@ -226,6 +231,7 @@ final class MinRadiusStrategy implements PlanStrategy {
     Points spare = filled.select(IntStream.range(start.sites().size(), filled.size()).toArray());
     var searches =
         searches(start, audit.radius(), cut, nets, new HoleFetcher(cut, cache, heapBytes));
+    searches.startSitesFrom(unchangedSites);
     searches.reportDraftsTo((best, radius) ->
         handover.offer(
             new SearchDraft(cut.coverage(), best.sites(), radius, spare, best.certificate())));
@@ -242,10 +248,18 @@ final class MinRadiusStrategy implements PlanStrategy {
 
   /// @param places where the spare sites may stand
   private void endSearch(DraftPlan best, double radius, Points places, Cut cut) {
-    draft = best.withSites(exchange.extended(best.sites(), places, spareSites, 0));
+    draft = filled(best, places);
+    spareSites = draft.sites().size() - best.sites().size();
     displacedSites = 0;
     searchedCoverage = cut.coverage();
     searchedRadius = radius;
+  }
+
+  /// Puts the sites that a search did without at badly served drops. Besides the spare ones,
+  /// annealing may end with a few unused. Under a limit on moves, they stay unused.
+  private DraftPlan filled(DraftPlan searched, Points places) {
+    int lacking = limit.binds() ? 0 : problem.k() - searched.sites().size();
+    return searched.withSites(exchange.extended(searched.sites(), places, lacking, 0));
   }
 
   private AuditFindings trialTally(DraftPlan start, Cut cut) {
@@ -312,7 +326,7 @@ final class MinRadiusStrategy implements PlanStrategy {
     if (searchedRadius == Double.POSITIVE_INFINITY) {
       tally = cut.tally(last.allSites());
     } else {
-      AuditedDraft changed = withLateDrops(last, cut);
+      AuditedDraft changed = orUnchanged(withLateDrops(last, cut), cut);
       last = changed.draft();
       tally = changed.tally();
       draft = last;
@@ -369,6 +383,24 @@ final class MinRadiusStrategy implements PlanStrategy {
     return DraftPlan.coarseNet(problem, NetFetcher.fromCache(cut, cache, maxCells));
   }
 
+  /// Goes back to the sites that the plan started from if they are better. Setting spare sites
+  /// aside leaves gaps, which a short search may not close. The cheapest tests come first.
+  private AuditedDraft orUnchanged(AuditedDraft changed, Cut cut) {
+    double radius = changed.radius();
+    DraftPlan unchanged = changed.draft().withSites(unchangedSites);
+    if (unchangedSites.isEmpty()
+        || !cut.descendsFrom(searchedCoverage)
+        || (earlier != null && cut.descendsFrom(earlier.coverage()) && earlier.radius() >= radius)
+        || exchange.radius(unchangedSites, changed.tally().drops(problem.space())) >= radius
+        || cut.audit(unchanged.allSites(), radius).radius() > radius) {
+      return changed;
+    }
+    AuditResult tally = cut.tally(unchanged.allSites());
+    spareSites = 0;
+    searchedRadius = tally.radius();
+    return new AuditedDraft(unchanged, tally);
+  }
+
   private boolean hasGrown(AuditedDraft audited) {
     return audited.radius() > MIN_GROWTH_TO_REPAIR * searchedRadius;
   }
@@ -416,6 +448,7 @@ final class MinRadiusStrategy implements PlanStrategy {
     DraftPlan best = repair.best();
     AuditResult tally = start.tally();
     if (repair.radius() < start.radius()) {
+      best = filled(best, tally.drops(problem.space()));
       spareSites = 0;
       draft = best;
       tally = cut.tally(best.allSites());

@@ -4,6 +4,7 @@ import depot.bound.BoundMethod;
 import depot.bound.BoundSearch;
 import depot.bound.DropCentredBound;
 import depot.cut.Cut;
+import depot.geometry.Points;
 import depot.plan.Certificate;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
@@ -51,6 +52,7 @@ final class Searches {
   private final Consumer<PlanProgress> progress;
   private @Nullable MoveLimit limit;
   private BiConsumer<DraftPlan, Double> observer = (_, _) -> {};
+  private Points origin;
   private Certificate boundStart;
   private Certificate forAnyCentre;
   private volatile DraftPlan best;
@@ -69,6 +71,7 @@ final class Searches {
       double targetFactor,
       Consumer<PlanProgress> progress) {
     this.best = start;
+    this.origin = Points.of(cut.drops().space());
     this.boundStart = start.certificate();
     this.radius = radius;
     this.cut = cut;
@@ -118,6 +121,11 @@ final class Searches {
     observer = drafts;
   }
 
+  /// The search for sites may start from these, of which the draft's are a first repair.
+  void startSitesFrom(Points earlier) {
+    origin = earlier;
+  }
+
   /// The search for a bound will start from this certificate. The draft's is kept until it is
   /// beaten.
   void startBoundFrom(Certificate certificate) {
@@ -159,7 +167,7 @@ final class Searches {
         && !start.meetsFactor(OPTIMAL_FACTOR, radius)) {
       siteMethod =
           RadiusSearch.improve(
-              start.problem().withK(siteCount).withMaxMoved(movesLeft),
+              start.problem().withK(siteCount).withMaxMoved(movesLeft).withOrigin(origin),
               new Solution(start.sites(), radius),
               start.searched(),
               workingSet,

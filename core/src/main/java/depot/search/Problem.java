@@ -11,7 +11,9 @@ import depot.plan.Siting;
 /// @param fixed depots that exist already. They serve drops as sites do, but never move, and are in
 ///   no [Solution]: an [Auditor] adds them by itself.
 /// @param maxMoved the most sites that a warm start may move; k or more for no limit
-public record Problem(Space space, int k, Siting siting, Points fixed, int maxMoved) {
+/// @param origin the sites from which a plan's moves are counted, if the search may go back to them
+public record Problem(
+    Space space, int k, Siting siting, Points fixed, int maxMoved, Points origin) {
   public Problem {
     if (k < 1) {
       throw new IllegalArgumentException("k must be at least 1, not " + k);
@@ -20,7 +22,7 @@ public record Problem(Space space, int k, Siting siting, Points fixed, int maxMo
 
   /// With no limit on moves.
   public Problem(Space space, int k, Siting siting, Points fixed) {
-    this(space, k, siting, fixed, Question.MAX_SITES);
+    this(space, k, siting, fixed, Question.MAX_SITES, Points.of(space));
   }
 
   /// With no fixed depots.
@@ -35,11 +37,15 @@ public record Problem(Space space, int k, Siting siting, Points fixed, int maxMo
 
   /// The same problem for another number of new sites.
   public Problem withK(int sites) {
-    return new Problem(space, sites, siting, fixed, maxMoved);
+    return new Problem(space, sites, siting, fixed, maxMoved, origin);
   }
 
   public Problem withMaxMoved(int sites) {
-    return new Problem(space, k, siting, fixed, sites);
+    return new Problem(space, k, siting, fixed, sites, origin);
+  }
+
+  public Problem withOrigin(Points sites) {
+    return new Problem(space, k, siting, fixed, maxMoved, sites);
   }
 
   /// The fixed depots, and then some new sites.

@@ -1,11 +1,10 @@
 package depot.solver;
 
+import depot.geometry.Points;
 import depot.search.Solution;
-import depot.spatial.KdTree;
-import depot.spatial.Vec;
-import depot.spatial.Vectors;
-import java.util.Arrays;
+import depot.spatial.NearestNeighbourIndex;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /// Passes on only the solutions whose gain in radius outweighs a penalty for moving an earlier
 /// plan's sites.
@@ -23,22 +22,21 @@ final class MovePenalty implements Consumer<Solution> {
   /// This many moves are free, so that a plan of a few sites still reaches its optimum.
   private static final int FREE_MOVES = 5;
 
-  private final double[][] earlier;
-  private final KdTree tree;
+  private final Points earlier;
   private final Consumer<Solution> better;
   private double bestCost;
 
   MovePenalty(Solution start, Consumer<Solution> better) {
     this.better = better;
-    earlier = Vec.unpack(Vectors.of(start.sites()));
-    tree = new KdTree(Vec.pack(earlier));
+    earlier = start.sites();
     bestCost = start.radius();
   }
 
   /// Calls must not overlap.
   @Override
   public void accept(Solution solution) {
-    double share = (double) Math.max(0, moves(solution) - FREE_MOVES) / solution.sites().size();
+    double share =
+        (double) Math.max(0, countMoved(earlier, solution) - FREE_MOVES) / solution.sites().size();
     double cost = solution.radius() * (1 + PENALTY_FOR_MOVING_ALL * share);
     if (cost < bestCost) {
       bestCost = cost;
@@ -46,10 +44,13 @@ final class MovePenalty implements Consumer<Solution> {
     }
   }
 
-  private long moves(Solution solution) {
-    double far = solution.sites().space().toChord(MOVE_THRESHOLD_RADII * solution.radius());
-    return Arrays.stream(Vec.unpack(Vectors.of(solution.sites())))
-        .filter(site -> Vec.squaredChord(site, earlier[tree.nearest(site, 0)]) > far * far)
-        .count();
+  static int countMoved(Points earlier, Solution solution) {
+    var nearest = new NearestNeighbourIndex(earlier);
+    Points sites = solution.sites();
+    return (int)
+        IntStream.range(0, sites.size())
+            .filter(
+                site -> nearest.distance(sites, site) > MOVE_THRESHOLD_RADII * solution.radius())
+            .count();
   }
 }

@@ -25,10 +25,10 @@ import java.util.stream.IntStream;
 /// The anytime search for sites with a smaller radius. It trusts nothing but audits: they give the
 /// radius of some sites, and the drops that a summary lacks.
 ///
-/// The [SiteMethod] is chosen here. A fresh plan on a surface, with sites anywhere, uses the
-/// [HullMethod] if *the drops fill their cells*: in a grid about a fifth of the radius wide, enough
-/// of the occupied cells have a drop near each corner. Hulls fill in the gaps between sparser
-/// drops, of which the [NetMethod] makes good use. journal/hull-annealing.md has the measurements.
+/// The [SiteMethod] is chosen here. A plan on a surface, with sites anywhere, uses the [HullMethod]
+/// if *the drops fill their cells*: in a grid about a fifth of the radius wide, enough of the
+/// occupied cells have a drop near each corner. Hulls fill in the gaps between sparser drops, of
+/// which the [NetMethod] makes good use. journal/hull-annealing.md has the measurements.
 public final class RadiusSearch {
   /// The share of the cells that must be full.
   private static final double MIN_FULL_SHARE = 0.45;
@@ -44,6 +44,9 @@ public final class RadiusSearch {
   private static final double EXPECTED_SHARE_OF_RADIUS = 0.8;
 
   private static final double EXPECTED_SHARE_OF_SPACING = 0.75;
+
+  /// Searched sites are farther apart than greedy ones with the same radius.
+  private static final double SEARCHED_SHARE_OF_SPACING = 0.66;
 
   /// The search waits for the hulls for this share of its time, and then works on nets until they
   /// arrive. After the second share it is too late to change the method.
@@ -80,16 +83,23 @@ public final class RadiusSearch {
         var _ = incumbent.startAudit(start.sites(), incumbent.radius());
       }
       SiteMethod nets = new NetMethod(problem, start, warm, workingSet, incumbent, schedule);
-      if (warm || !mayUseHulls(problem, start)) {
+      if ((warm && problem.origin().isEmpty()) || !mayUseHulls(problem, start)) {
         nets.improve(scheduler);
         return Optional.of(nets.name());
       }
-      double radius = expectedRadius(start);
+      double radius = expectedRadius(problem, start);
       AsyncCall<Optional<SiteMethod>> hulls =
           scheduler.start(() ->
               fetchRegion(problem, radius, workingSet, scheduler)
                   .map(region ->
-                      new HullMethod(problem, region, radius, workingSet, incumbent, schedule)));
+                      new HullMethod(
+                          problem,
+                          region,
+                          radius,
+                          maxMovedFromOrigin(problem, start),
+                          workingSet,
+                          incumbent,
+                          schedule)));
       return Optional.of(run(hulls, nets, scheduler).name());
     }
   }
@@ -130,14 +140,23 @@ public final class RadiusSearch {
     return other;
   }
 
+  /// The problem's limit is on further moves, after those that gave new places their first sites.
+  private static int maxMovedFromOrigin(Problem problem, Solution start) {
+    if (problem.origin().isEmpty()) {
+      return problem.maxMoved();
+    }
+    return problem.maxMoved() + MovePenalty.countMoved(problem.origin(), start);
+  }
+
   private static boolean mayUseHulls(Problem problem, Solution start) {
     return problem.space().axes() == 2
         && problem.siting() instanceof Siting.Anywhere
         && start.sites().size() >= MIN_SITES_FOR_HULLS
-        && (problem.space() != Space.GEO || expectedRadius(start) <= MAX_GEO_RADIUS_FOR_HULLS);
+        && (problem.space() != Space.GEO
+            || expectedRadius(problem, start) <= MAX_GEO_RADIUS_FOR_HULLS);
   }
 
-  private static double expectedRadius(Solution start) {
+  private static double expectedRadius(Problem problem, Solution start) {
     Vectors sites = Vectors.of(start.sites());
     var tree = new KdTree(sites);
     double[] spacings =
@@ -148,9 +167,10 @@ public final class RadiusSearch {
             })
             .sorted()
             .toArray();
-    return Math.min(
-        EXPECTED_SHARE_OF_RADIUS * start.radius(),
-        EXPECTED_SHARE_OF_SPACING * spacings[spacings.length / 2]);
+    double spacing = spacings[spacings.length / 2];
+    return problem.origin().isEmpty()
+        ? Math.min(EXPECTED_SHARE_OF_RADIUS * start.radius(), EXPECTED_SHARE_OF_SPACING * spacing)
+        : Math.min(start.radius(), SEARCHED_SHARE_OF_SPACING * spacing);
   }
 
   private static Optional<HullRegion> fetchRegion(

@@ -87,6 +87,14 @@ class NewPlacesTest {
   }
 
   @Test
+  void aWarmPlanThatIsTooBriefToFreeSpareSitesKeepsTheOldOnes() {
+    Plan plan = plan(courier(), new NetCache(), MANY_SITES.withSeconds(0.1), calm);
+
+    assertThat(plan.radius()).isLessThanOrEqualTo(calm.radius());
+    assertThat(plan.lowerBound()).isGreaterThanOrEqualTo(calm.lowerBound());
+  }
+
+  @Test
   void aCachedNetHoldsANewPlaceAtEveryLevel() {
     Points square = Workload.named("uniform-2d", 600_000, 1, 1).partition(0);
     var drops = new GrowingDrops(square, Segment.of(square), 0);

@@ -1,5 +1,6 @@
 package depot.solver;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cut.Cut;
@@ -137,6 +138,35 @@ class HullMethodTest {
     assertThat(result.method()).isEqualTo("sites by hull annealing");
     // Ignoring the depots would cost 7%.
     assertThat(result.solution().radius()).isLessThan(1.03 * MAX_RADIUS);
+  }
+
+  @Test
+  void aWarmPlanFreesASiteForANewPlaceWithFewMoves() {
+    Solution earlier = search(SQUARE, NONE, NONE, SITES).solution();
+    Points grown = SQUARE.concat(Points.of(Space.EUCLIDEAN_2, 1e6, 0));
+
+    Plan plan = planFrom(earlier.sites(), grown, Question.MAX_SITES);
+
+    assertThat(plan.radius()).isLessThan(1.04 * earlier.radius());
+    assertThat(requireNonNull(plan.movement()).moved()).isBetween(1, SITES / 10);
+    assertThat(plan.sites().size()).isEqualTo(SITES);
+  }
+
+  @Test
+  void poorSitesGiveWayToALatticeUnlessMovesAreLimited() {
+    Points greedy = FarthestFirst.traverse(square(20_000), SITES);
+
+    assertThat(planFrom(greedy, SQUARE, Question.MAX_SITES).radius()).isLessThan(MAX_RADIUS);
+    assertThat(requireNonNull(planFrom(greedy, SQUARE, 30).movement()).moved()).isBetween(1, 30);
+  }
+
+  private static Plan planFrom(Points sites, Points drops, int maxMoved) {
+    Question question = Question.of(SITES, 2).withThreads(1).withFrom(sites).withMaxMoved(maxMoved);
+    var planner =
+        new Planner(Plans.drops(List.of(drops)), PlanPublisher.ALONE, InstantSource.system(), 1);
+    PlanOutcome outcome =
+        planner.answer(question, Deadline.after(2, new WorkClock()), null, _ -> {});
+    return ((PlanOutcome.Issued) outcome).plan();
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package depot.solver.hull;
 
+import depot.spatial.Vec;
 import java.util.SplittableRandom;
 
 /// The points of one site's Voronoi cell that cost energy, in the site's tangent plane, and the
@@ -17,6 +18,13 @@ final class Features {
   private static final int MAX_LINE_SEARCH_STEPS = 4;
   private static final double LINE_SEARCH_TOLERANCE = 0.05;
 
+  /// A warm start is short of sites, and would give a remote cluster one where it needs two: its
+  /// few rim points weigh little in a sum. So they weigh this much more beyond the radius.
+  private static final double WARM_RIM_WEIGHT_FACTOR = 10;
+
+  /// A held site slides along the limit of its range from this share of it on.
+  private static final double SLIDING_SHARE = 0.98;
+
   private final double[] distances = new double[CAPACITY];
   private final double[] towardsEast = new double[CAPACITY];
   private final double[] towardsNorth = new double[CAPACITY];
@@ -27,6 +35,7 @@ final class Features {
   private final Objective objective;
   private final double radius;
   private final double freeRadius;
+  private final double rimFactor;
   private int size;
   private int farthest;
   private double energy;
@@ -34,6 +43,7 @@ final class Features {
   Features(Objective objective) {
     this.objective = objective;
     this.radius = objective.radius();
+    this.rimFactor = objective.moves().applies() ? WARM_RIM_WEIGHT_FACTOR : 1;
     this.freeRadius = objective.freeRadius();
   }
 
@@ -51,7 +61,7 @@ final class Features {
     double distance = Math.sqrt(east * east + north * north);
     site.lift(east, north, vector);
     weightSlots[size] = objective.weights().slotOf(vector);
-    weights[size] = objective.weights().get(weightSlots[size]);
+    weights[size] = objective.weights().get(weightSlots[size]) * (share == 1 ? rimFactor : 1);
     distances[size] = distance;
     towardsEast[size] = east / distance;
     towardsNorth[size] = north / distance;
@@ -141,8 +151,63 @@ final class Features {
     }
     double maxStep = Math.min(length, MAX_STEP_RADII * radius / overRelaxation);
     double step = overRelaxation * lineSearch(east / length, north / length, maxStep, damping);
-    site.frame = site.frame.moved(step * east / length, step * north / length);
+    double stepEast = step * east / length;
+    double stepNorth = step * north / length;
+    if (objective.moves().applies()) {
+      var model = new Quadratic(pullEast, pullNorth, eastEast, eastNorth, northNorth);
+      return stepAtPrice(site, stepEast, stepNorth, model, damping);
+    }
+    site.frame = site.frame.moved(stepEast, stepNorth);
     return step;
+  }
+
+  /// The Gauss-Newton model of the cost around a site: half its gradient, and half its Hessian.
+  private record Quadratic(
+      double pullEast, double pullNorth, double eastEast, double eastNorth, double northNorth) {
+    double pull(double east, double north) {
+      return pullEast * east + pullNorth * north;
+    }
+
+    double stiffness(double east, double north) {
+      return eastEast * east * east + 2 * eastNorth * east * north + northNorth * north * north;
+    }
+
+    double gain(double east, double north) {
+      return 2 * pull(east, north) - stiffness(east, north);
+    }
+  }
+
+  /// Takes a step, but holds a site near its origin unless leaving gains the [MovePrice].
+  private double stepAtPrice(
+      Site site, double east, double north, Quadratic model, double damping) {
+    MovePrice moves = objective.moves();
+    Frame from = site.frame;
+    Frame origin = moves.origin(site);
+    double outEast = -from.east(origin.x, origin.y);
+    double outNorth = -from.north(origin.x, origin.y, origin.z);
+    double out = Math.sqrt(outEast * outEast + outNorth * outNorth);
+    double hold = moves.holdDistance();
+    double[] step = {east, north};
+    if (!moves.hasMoved(site)
+        && Vec.square(outEast + east) + Vec.square(outNorth + north) > hold * hold) {
+      double[] held = {east, north};
+      if (out > SLIDING_SHARE * hold) {
+        double sign = model.pull(-outNorth, outEast) > 0 ? 1 / out : -1 / out;
+        double alongEast = -sign * outNorth;
+        double alongNorth = sign * outEast;
+        double newton = model.pull(alongEast, alongNorth) / model.stiffness(alongEast, alongNorth);
+        double slide = lineSearch(alongEast, alongNorth, Math.min(newton, hold / 2), damping);
+        held = new double[] {slide * alongEast, slide * alongNorth};
+      }
+      double reach = Math.sqrt(Vec.square(outEast + held[0]) + Vec.square(outNorth + held[1]));
+      double share = Math.min(1, hold / reach);
+      held[0] = share * (outEast + held[0]) - outEast;
+      held[1] = share * (outNorth + held[1]) - outNorth;
+      double forgone = model.gain(east, north) - model.gain(held[0], held[1]);
+      step = forgone < moves.price() * Vec.square(objective.band()) ? held : step;
+    }
+    site.frame = from.moved(step[0], step[1]);
+    return Math.sqrt(step[0] * step[0] + step[1] * step[1]);
   }
 
   /// Shortens a step that would push other features beyond the radius, where they weigh more. It is

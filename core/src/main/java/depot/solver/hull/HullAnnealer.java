@@ -6,6 +6,7 @@ import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.Scheduler;
 import depot.spatial.KdTree;
 import depot.spatial.Vec;
+import depot.spatial.Vectors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -18,7 +19,8 @@ import java.util.function.Consumer;
 /// gives each a [MetropolisWalk].
 ///
 /// The walks choose how many sites cover the region at a target radius, and the target follows that
-/// number towards k. The constants come from trials: see journal/hull-annealing.md.
+/// number towards k. A warm start adds a [MovePrice]. The constants come from trials: see
+/// journal/hull-annealing.md.
 public final class HullAnnealer {
   /// The band narrows geometrically, as a share of the radius.
   private static final double FIRST_BAND = 0.12;
@@ -87,6 +89,45 @@ public final class HullAnnealer {
   private static final int MAX_REMOVAL_PASSES = 8;
   private static final int OPERATIONS_PER_GAP_CHECK = 200;
 
+  /// The price of a move, as a share of a site's. Within these limits, it follows the number of
+  /// moves towards a share of their budget. The constants of a warm start are from
+  /// journal/warm-plans.md.
+  private static final double MIN_MOVE_PRICE = 0.03;
+
+  private static final double MAX_MOVE_PRICE = 2;
+  private static final double FIRST_MOVE_PRICE = 0.06;
+  private static final double MOVE_PRICE_GAIN = 0.5;
+  private static final double WANTED_BUDGET_SHARE = 0.9;
+
+  /// Unless a question limits the moves, their budget is this share of k, or so many for each site
+  /// that must be freed for a new place.
+  private static final double MOVE_BUDGET_SHARE = 0.046;
+
+  private static final int MOVES_PER_FREED_SITE = 4;
+
+  /// The radius of this share of the earlier sites is that of their plan. New drops enlarge few.
+  private static final double EARLIER_RADIUS_QUANTILE = 0.9;
+
+  /// Freeing a share of the sites with few moves raises the radius by 1 to 1.5 times that share.
+  /// The first target rises by this many times, up to a limit.
+  private static final double RISE_PER_FREED_SHARE = 0.8;
+
+  private static final double MAX_FIRST_RISE = 0.05;
+
+  /// How one kind of start cools.
+  ///
+  /// @param heat multiplies the temperature
+  /// @param priceGrowth multiplies the growth of a site's price with the excess
+  /// @param weightGrowth multiplies the growth of the penalty weights
+  /// @param sweeps in each round after the first
+  private record Cooling(
+      double firstBand, double heat, double priceGrowth, double weightGrowth, int sweeps) {
+    static final Cooling FRESH = new Cooling(FIRST_BAND, 1, 1, 1, 0);
+
+    /// More heat would undo the earlier plan's work. Held sites yield less, so the rest is firmer.
+    static final Cooling WARM = new Cooling(0.08, 0.2, 5, 4, 2);
+  }
+
   /// At most k sites, and their radius over the region.
   public record Cover(Points sites, double radius) {}
 
@@ -94,6 +135,10 @@ public final class HullAnnealer {
   private final int k;
   private final int fixedCount;
   private final ParallelLoop loop;
+  private final MovePrice moves;
+  private final Cooling cooling;
+  private int moveBudget;
+  private double movePriceShare = FIRST_MOVE_PRICE;
   private RimPoints rim;
 
   /// The new sites and the fixed depots.
@@ -102,24 +147,91 @@ public final class HullAnnealer {
   private double radius;
   private double wantedCount;
 
-  /// Lays the first sites.
-  ///
-  /// @param guess at the radius that k sites need
-  /// @param rounds about how many there will be in all
-  public HullAnnealer(
-      HullRegion region, Points depots, int k, double guess, int rounds, ParallelLoop loop) {
+  private HullAnnealer(HullRegion region, Points depots, int k, Points earlier, ParallelLoop loop) {
     List<Frame> fixed = region.surface().framesOf(depots);
     this.region = region;
     this.k = k;
     this.fixedCount = fixed.size();
     this.loop = loop;
     this.rim = region.rim();
+    this.moves = MovePrice.from(region.surface().framesOf(earlier));
+    this.cooling = moves.applies() ? Cooling.WARM : Cooling.FRESH;
     fixed.forEach(depot -> sites.add(new Site(depot, true)));
+  }
+
+  /// Lays the first sites in a lattice.
+  ///
+  /// @param guess at the radius that k sites need
+  /// @param rounds about how many there will be in all
+  public HullAnnealer(
+      HullRegion region, Points depots, int k, double guess, int rounds, ParallelLoop loop) {
+    this(region, depots, k, Points.of(depots.space()), loop);
+    List<Frame> fixed = sites.stream().map(depot -> depot.frame).toList();
     double count = k * (START_SHARE - START_SHORTFALL_ROUNDS / rounds);
     LatticeStart.Start start =
         LatticeStart.of(region, fixed, count, region.surface().toLength(guess), loop);
     start.sites().forEach(site -> sites.add(new Site(site, false)));
     radius = start.radius();
+  }
+
+  /// Starts from an earlier plan's sites, gives new places sites of their own, and moves few
+  /// others.
+  ///
+  /// @param maxMoved how many may move; k or more to leave that to the annealer
+  public static HullAnnealer from(
+      Points earlier, int maxMoved, HullRegion region, Points depots, int k, ParallelLoop loop) {
+    var annealer = new HullAnnealer(region, depots, k, earlier, loop);
+    annealer.moves.earlier().forEach(site -> annealer.sites.add(new Site(site, false)));
+    annealer.findEarlierRadius();
+    annealer.fillGaps();
+    int toFree = Math.max(0, annealer.count() - k);
+    annealer.radius *= 1 + Math.min(MAX_FIRST_RISE, RISE_PER_FREED_SHARE * toFree / k);
+    annealer.moveBudget =
+        maxMoved < k
+            ? (int) (WANTED_BUDGET_SHARE * maxMoved)
+            : Math.max((int) (MOVE_BUDGET_SHARE * k), MOVES_PER_FREED_SITE * toFree);
+    return annealer;
+  }
+
+  /// Samples of the region give a radius that is somewhat short, but brings whole cells into sight.
+  private void findEarlierRadius() {
+    Vectors frames = Surface.vectorsOf(sites.stream().map(site -> site.frame).toList());
+    var tree = new KdTree(frames);
+    Vectors samples = region.samples();
+    var radii = new double[sites.size()];
+    for (int sample = 0; sample < samples.size(); sample++) {
+      int offset = samples.offset(sample);
+      int site = tree.nearest(samples.values(), offset);
+      radii[site] = Math.max(radii[site], frames.squaredChord(site, samples.values(), offset));
+    }
+    loop.countWork((long) OPERATIONS_PER_GAP_CHECK * samples.size());
+    Arrays.sort(radii);
+    radius = Math.max(1, Math.sqrt(radii[(int) (EARLIER_RADIUS_QUANTILE * radii.length)]));
+    List<Site> byFarthest =
+        measure(split(), objective(new PenaltyWeights(sites.size(), radius), FIRST_BAND * radius));
+    int rank = (int) ((1 - EARLIER_RADIUS_QUANTILE) * byFarthest.size());
+    radius = Math.max(radius, byFarthest.get(rank).farthest);
+  }
+
+  /// The radius that is aimed at. Before any cooling, it is an estimate of what will be reached.
+  public double targetRadius() {
+    return region.surface().toDistance(radius);
+  }
+
+  /// How many sites are out of the range of every earlier one, at the target radius.
+  public int countMoved() {
+    return (int) sites.stream().filter(moves.at(radius, 0)::hasMoved).count();
+  }
+
+  private Objective objective(PenaltyWeights weights, double band) {
+    double price = movePriceShare * PRICE_FACTOR * radius / band;
+    return new Objective(region, rim, weights, moves.at(radius, price), radius, band);
+  }
+
+  private void steerMovePrice(double rate) {
+    double excess = (countMoved() - WANTED_BUDGET_SHARE * moveBudget) / (moveBudget + 1);
+    double share = movePriceShare * StrictMath.exp(rate * MOVE_PRICE_GAIN * Math.min(1, excess));
+    movePriceShare = Math.clamp(share, MIN_MOVE_PRICE, MAX_MOVE_PRICE);
   }
 
   /// Adds points that the sites must cover from now on.
@@ -134,19 +246,22 @@ public final class HullAnnealer {
   /// Lowers the temperature to zero over a phase. The count may then be a little over or under k.
   public void cool(Scheduler phase, int rounds) {
     double rate = Math.min(1, NOMINAL_ROUNDS / rounds);
-    wantedCount = k * (1 - Math.max(MIN_SPARE_SHARE, SPARE_SHARE_ROUNDS / rounds));
+    // Freeing a site costs a warm start too much to leave any for polishing.
+    double spareShare =
+        moves.applies() ? 0 : Math.max(MIN_SPARE_SHARE, SPARE_SHARE_ROUNDS / rounds);
+    wantedCount = k * (1 - spareShare);
     var weights = new PenaltyWeights(sites.size(), radius);
     for (int round = 0; !phase.isOver(); round++) {
       if (round % ROUNDS_BETWEEN_GAP_CHECKS == 0) {
         fillGaps();
       }
       double progress = phase.progress();
-      double band = radius * geometric(FIRST_BAND, LAST_BAND, progress);
-      var objective = new Objective(region, rim, weights, radius, band);
+      double band = radius * geometric(cooling.firstBand(), LAST_BAND, progress);
+      var objective = objective(weights, band);
       List<Patch> patches = split();
       MetropolisWalk.Conditions conditions = conditions(progress, band, rate, patches.size());
       double share = Math.min(1, (double) loop.threads() / patches.size()) / rounds;
-      int sweeps = round == 0 ? FIRST_SWEEPS : 0;
+      int sweeps = round == 0 ? FIRST_SWEEPS : cooling.sweeps();
       loop.forEach(
           patches.size(),
           index -> {
@@ -161,6 +276,7 @@ public final class HullAnnealer {
       gather(patches);
       radius *= 1 + rate * RADIUS_GAIN * Math.clamp(excess(), -MAX_EXCESS, MAX_EXCESS);
       weights.decay(rate * WEIGHT_DECAY);
+      steerMovePrice(rate);
     }
   }
 
@@ -174,12 +290,17 @@ public final class HullAnnealer {
     double quench = Math.min(1, (1 - progress) / QUENCH_SHARE);
     int overdraft = (int) (MAX_EXCESS * k * Math.max(0, 1 - progress / EXCESS_ENDS));
     return new MetropolisWalk.Conditions(
-        price * quench * geometric(FIRST_TEMPERATURE, LAST_TEMPERATURE, progress),
-        price * StrictMath.exp(Math.clamp(PRICE_GROWTH * excess(), -1.0, 1.0)),
+        price * quench * cooling.heat() * geometric(FIRST_TEMPERATURE, LAST_TEMPERATURE, progress),
+        price
+            * StrictMath.exp(
+                Math.clamp(cooling.priceGrowth() * PRICE_GROWTH * excess(), -1.0, 1.0)),
         // A patch prices its own insertions as if half of all patches had made as many.
         PRICE_GROWTH * patches / 2 / k,
-        rate * geometric(FIRST_WEIGHT_GROWTH, LAST_WEIGHT_GROWTH, progress),
-        new AtomicInteger(k + overdraft - count()));
+        rate
+            * cooling.weightGrowth()
+            * geometric(FIRST_WEIGHT_GROWTH, LAST_WEIGHT_GROWTH, progress),
+        new AtomicInteger(k + overdraft - count()),
+        new AtomicInteger(moveBudget - countMoved()));
   }
 
   /// Brings the count to k, and lowers the greatest distance by sweeps alone. Empty if k sites
@@ -196,15 +317,14 @@ public final class HullAnnealer {
     double bestRadius = Double.POSITIVE_INFINITY;
     for (int round = 0; ; round++) {
       for (int pass = 0; pass < MAX_REMOVAL_PASSES && count() > k; pass++) {
-        removeCheapest(new Objective(region, rim, weights, radius, firstBand * radius), pass);
+        removeCheapest(objective(weights, firstBand * radius), pass);
       }
       if (count() > k) {
         return round == 0 ? Optional.empty() : restore(best, bestRadius);
       }
       List<Patch> patches = split();
       double band = geometric(firstBand, LAST_POLISH_BAND, phase.progress());
-      List<Site> byFarthest =
-          measure(patches, new Objective(region, rim, weights, radius, band * radius));
+      List<Site> byFarthest = measure(patches, objective(weights, band * radius));
       // A site with no feature is within the band.
       double reached = Math.max(byFarthest.getFirst().farthest, radius * (1 - band));
       if (reached < bestRadius) {
@@ -222,7 +342,7 @@ public final class HullAnnealer {
       double share = Math.min(1, (double) loop.threads() / patches.size()) / rounds;
       forEach(
           patches,
-          new Objective(region, rim, weights, radius, band * radius),
+          objective(weights, band * radius),
           relaxer -> polish(relaxer, worst, HullSchedule.slice(phase, share)));
       gather(patches);
     }

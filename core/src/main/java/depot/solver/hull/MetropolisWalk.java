@@ -28,6 +28,15 @@ final class MetropolisWalk {
   private static final double NEIGHBOUR_MOVE_SHARE = 0.8;
   private static final double MIN_MOVE_RADII = 0.3;
 
+  /// This share of the moves of a site that has left an earlier one's range takes it back.
+  private static final double RETURN_SHARE = 0.5;
+
+  /// A site is *settled* if it meets the target, and neither it nor so many of its neighbours have
+  /// moved. So many settled picks in a row are passed over.
+  private static final int NEAREST_NEIGHBOURS = 4;
+
+  private static final int MAX_SETTLED_PICKS = 20;
+
   /// A weight grows at the full rate where a feature is this many bands beyond the radius.
   private static final double FULL_GROWTH_BANDS = 0.4;
 
@@ -37,12 +46,14 @@ final class MetropolisWalk {
   /// @param priceGrowth the logarithm of the factor by which each net insertion raises the price
   /// @param weightGrowth the share by which a penalty weight grows
   /// @param spareSites how many more sites there may be
+  /// @param spareMoves how many more may have moved
   record Conditions(
       double temperature,
       double price,
       double priceGrowth,
       double weightGrowth,
-      AtomicInteger spareSites) {}
+      AtomicInteger spareSites,
+      AtomicInteger spareMoves) {}
 
   private final Relaxer relaxer;
   private final Objective objective;
@@ -102,7 +113,7 @@ final class MetropolisWalk {
       Site other = pick();
       site = other.energy < site.energy ? other : site;
     }
-    if (site.movable && relaxer.settle(relaxer.tryRemove(site, limit))) {
+    if (site.movable && relaxer.settle(relaxer.tryRemove(site, limit) && takesSpareMoves())) {
       candidates.remove(site);
       netInsertions--;
       conditions.spareSites().incrementAndGet();
@@ -125,7 +136,9 @@ final class MetropolisWalk {
             .sampleCostly(site.frame, random)
             .moved(random.nextDouble(-jitter, jitter), random.nextDouble(-jitter, jitter));
     if (relaxer.settle(
-        relaxer.tryInsert(at, limit) && spare.getAndUpdate(n -> n > 0 ? n - 1 : n) > 0)) {
+        relaxer.tryInsert(at, limit)
+            && takesSpareMoves()
+            && spare.getAndUpdate(n -> n > 0 ? n - 1 : n) > 0)) {
       candidates.add(relaxer.patch().own().getLast());
       netInsertions++;
     }
@@ -133,6 +146,11 @@ final class MetropolisWalk {
 
   private void move(double limit) {
     Site site = pickCostly(random.nextInt(3));
+    if (site.movable && site.moved && random.nextDouble() < RETURN_SHARE) {
+      relaxer.settle(
+          relaxer.tryMove(site, objective.moves().returned(site), limit) && takesSpareMoves());
+      return;
+    }
     VoronoiCell cell = relaxer.inspect(site);
     double length = objective.radius() * random.nextDouble(MIN_MOVE_RADII, 1);
     double angle = random.nextDouble(2 * Math.PI);
@@ -150,14 +168,39 @@ final class MetropolisWalk {
     }
     if (site.movable) {
       Frame to = site.frame.moved(length * StrictMath.cos(angle), length * StrictMath.sin(angle));
-      relaxer.settle(relaxer.tryMove(site, to, limit));
+      relaxer.settle(relaxer.tryMove(site, to, limit) && takesSpareMoves());
     }
   }
 
-  private Site pickCostly(int rivals) {
+  /// In a warm plan, most sites are as good as they will get. Trials start at the others.
+  private Site pickUnsettled() {
     Site site = pick();
+    for (int i = 0; objective.moves().applies() && i < MAX_SETTLED_PICKS && isSettled(site); i++) {
+      site = pick();
+    }
+    return site;
+  }
+
+  private boolean isSettled(Site site) {
+    boolean settled = site.farthest <= objective.radius() && !site.moved;
+    for (int i = 0; settled && i < Math.min(NEAREST_NEIGHBOURS, site.neighbours.length); i++) {
+      settled = !site.neighbours[i].moved;
+    }
+    return settled;
+  }
+
+  /// Whether the current trial keeps within the limit on moves. If so, it is counted.
+  private boolean takesSpareMoves() {
+    int more = relaxer.movesAdded();
+    return more == 0
+        || conditions.spareMoves().getAndUpdate(n -> more < 0 || n >= more ? n - more : n) >= more
+        || more < 0;
+  }
+
+  private Site pickCostly(int rivals) {
+    Site site = pickUnsettled();
     for (int i = 0; i < rivals; i++) {
-      Site other = pick();
+      Site other = pickUnsettled();
       site = other.energy > site.energy ? other : site;
     }
     if (random.nextDouble() < WORST_FEATURE_SHARE) {

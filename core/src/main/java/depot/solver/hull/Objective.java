@@ -2,12 +2,18 @@ package depot.solver.hull;
 
 /// The energy that annealing lowers in one round. A point of the region at distance `d` from its
 /// site costs `(d - radius + band)²` if it is in the band or beyond, and `weight · (d - radius)²`
-/// more if it is beyond the radius. Energies are in units of `band²`.
+/// more if it is beyond the radius. Energies are in units of `band²`. In a warm plan, each site
+/// that has moved costs a [MovePrice] too.
 ///
 /// @param radius the target
 /// @param band the width of the band below the target
 record Objective(
-    HullRegion region, RimPoints rim, PenaltyWeights weights, double radius, double band) {
+    HullRegion region,
+    RimPoints rim,
+    PenaltyWeights weights,
+    MovePrice moves,
+    double radius,
+    double band) {
   /// A site sees the region up to this many radii away.
   static final double SIGHT_RADII = 1.6;
 

@@ -43,10 +43,11 @@ final class Relaxer {
       RimPoints.@Nullable Nearby nearby,
       double energy,
       double farthest,
-      boolean regular) {
+      boolean regular,
+      boolean moved) {
     static Saved of(Site s) {
       return new Saved(
-          s, s.frame, s.present, s.neighbours, s.nearby, s.energy, s.farthest, s.regular);
+          s, s.frame, s.present, s.neighbours, s.nearby, s.energy, s.farthest, s.regular, s.moved);
     }
 
     void restore() {
@@ -57,6 +58,7 @@ final class Relaxer {
       site.energy = energy;
       site.farthest = farthest;
       site.regular = regular;
+      site.moved = moved;
     }
   }
 
@@ -121,6 +123,16 @@ final class Relaxer {
     return energyChange;
   }
 
+  /// By how many the last trial raised the number of sites that have moved.
+  int movesAdded() {
+    int added = 0;
+    for (Saved state : saved) {
+      added += state.site().present && state.site().moved ? 1 : 0;
+      added -= state.present() && state.moved() ? 1 : 0;
+    }
+    return added;
+  }
+
   /// Each `try` says whether the energy has risen by less than `limit`, and leaves the change in
   /// place. [#settle] must follow.
   boolean tryInsert(Frame at, double limit) {
@@ -148,7 +160,11 @@ final class Relaxer {
     lift(site);
     Frame from = site.frame;
     place(site, to);
-    return !losesRimPoint(saved.getFirst()) && relax(limit, from) && patch.contains(site.frame);
+    // A short move, as back to an earlier site's range, has nowhere to come back from.
+    boolean far = from.squaredChord(to) > Vec.square(2 * RETURN_RADII * objective.radius());
+    return !losesRimPoint(saved.getFirst())
+        && relax(limit, far ? from : null)
+        && patch.contains(site.frame);
   }
 
   /// Keeps the current trial or undoes it, and returns its argument.

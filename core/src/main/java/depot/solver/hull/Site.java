@@ -12,6 +12,13 @@ final class Site {
   Site[] neighbours = {};
 
   RimPoints.@Nullable Nearby nearby;
+
+  /// The earlier site that [MovePrice#origin] last found for it.
+  @Nullable Frame origin;
+
+  /// Whether it paid the [MovePrice] when it was last evaluated.
+  boolean moved;
+
   double energy;
 
   /// The distance of its farthest feature, or 0 if it has none.
@@ -39,6 +46,7 @@ final class Site {
   Site copy() {
     var copy = new Site(frame, fixed);
     copy.nearby = nearby;
+    copy.origin = origin;
     return copy;
   }
 

@@ -117,7 +117,8 @@ final class VoronoiCell {
       }
       addRimPoints(site);
     }
-    site.energy = features.energy();
+    site.moved = objective.moves().hasMoved(site);
+    site.energy = features.energy() + (site.moved ? objective.moves().price() : 0);
     site.farthest = features.maxDistance();
     site.regular = isRegular();
   }

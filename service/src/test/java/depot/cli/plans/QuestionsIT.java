@@ -1,6 +1,7 @@
 package depot.cli.plans;
 
 import static depot.cli.CommandRun.depot;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.client.ClusterConnection;
@@ -59,7 +60,32 @@ class QuestionsIT {
       assertThat(new PlanClient(connection).latest().map(Plan::id)).hasValue(fewest.id());
       depot("plan", "-k", 1, "--only", 4, "--url", url, "--out", directory)
           .complains("partition 4");
+
+      movesAreLimited(url, connection, dirty);
     }
+  }
+
+  /// @param earlier the cluster's last plan for 40 sites
+  private void movesAreLimited(URI url, ClusterConnection connection, Plan earlier)
+      throws IOException {
+    Path start = directory.resolve("start");
+    PlanFiles.write(earlier, start);
+    new PartitionClient(connection).save(1, "far", Points.of(Space.GEO, -40, 100, -40, -100));
+
+    depot("plan", "-k", 40, "--seconds", 0.5, "--max-moved", 1, "--url", url, "--out", start)
+        .complains("moves at most 1");
+    depot("plan", "-k", 41, "--max-moved", 3, "--url", url, "--out", start)
+        .complains("no earlier plan");
+
+    Plan warm = verified(url, "plan", "-k", 40, "--seconds", 0.5, "--max-moved", 3);
+    assertThat(requireNonNull(warm.movement()).fromPlan()).isEqualTo(earlier.id());
+    assertThat(warm.movement().moved()).isBetween(2, 3);
+
+    Plan given =
+        verified(url, "plan", "-k", 42, "--seconds", 0.5, "--from", start, "--max-moved", 2);
+    assertThat(given.question().from()).isEqualTo(earlier.sites());
+    assertThat(requireNonNull(given.movement()).moved()).isEqualTo(2);
+    assertThat(new PlanClient(connection).latest().map(Plan::question)).hasValue(given.question());
   }
 
   private Plan verified(URI url, Object... command) throws IOException {
