@@ -64,6 +64,9 @@ final class RasterSearch {
     double bound = firstBound;
     for (int start = 0; start < MAX_STARTS && RasterLp.serves(problem.space(), bound); start++) {
       var lp = new RasterLp(problem, bound, summaries.holes(), schedule.workLeft(), loop);
+      if (start == 0 && !best.best().discs().isEmpty()) {
+        lp.startFrom(best.best());
+      }
       runStages(lp);
       if (!lp.isAtLimit()) {
         return;

@@ -147,6 +147,15 @@ class SolidDiscPlansTest {
   }
 
   @Test
+  void aWarmSearchRaisesTheBoundWhenNewPlacesTakeSites() {
+    Plan first = withDiscs(plan(QUESTION, null));
+    batches.set(1, List.of(PATCH, Points.of(PLANE, 3, 3, -2, 0)));
+
+    assertThat(withDiscs(plan(QUESTION, first)).lowerBound())
+        .isGreaterThan(1.03 * first.lowerBound());
+  }
+
+  @Test
   void aRememberedBitmapGivesDiscsInAFifthOfTheTime() {
     double full = withDiscs(plan(QUESTION, null)).lowerBound();
 

@@ -12,6 +12,7 @@ import depot.spatial.Slack;
 import depot.spatial.Vectors;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -82,6 +83,9 @@ public final class RasterLp {
   private Round round = Round.generating(Round.Effort.of(1), 0);
   private RowArrays rows = new RowArrays(0);
 
+  /// The rows of [#startFrom], until the first candidates give them their tiles.
+  private List<Row> inherited = List.of();
+
   /// @param work that of the whole search: see [Round.Effort#of]
   public RasterLp(
       Problem problem, double firstBound, HoleMap holes, double work, ParallelLoop loop) {
@@ -146,6 +150,29 @@ public final class RasterLp {
     }
   }
 
+  /// Takes a certificate's rows and weights as the first ones. Call it before [#setCandidates]. The
+  /// holes of its discs are measured again, so only its drops are taken on trust.
+  public void startFrom(Certificate earlier) {
+    var found = new ArrayList<Row>();
+    for (int drop = 0; drop < earlier.rows().size(); drop++) {
+      found.add(new Row(space, earlier.rows().at(drop), Row.DROP));
+      found.getLast().weight = (float) earlier.weights()[drop];
+    }
+    SolidDiscs discs = earlier.discs();
+    for (int disc = 0; disc < discs.count(); disc++) {
+      for (int size = 0; size < KernelTables.SIZES; size++) {
+        if (KernelTables.radius(size) == discs.sizes()[disc]) {
+          found.add(new Row(space, discs.centres().at(disc), size));
+          found.getLast().weight = (float) discs.weights()[disc];
+        }
+      }
+    }
+    // On the scale where a ball may hold 1, new sites must take about k.
+    double total = found.stream().mapToDouble(row -> row.weight * worth(row)).sum();
+    found.forEach(row -> row.weight *= (float) (k / total));
+    inherited = total > 0 ? found : List.of();
+  }
+
   /// Sets the drops that may become rows, and starts the tiles that had none.
   public void setCandidates(Points net, Points extremes) {
     if (net.size() != tiles.net.size()) {
@@ -153,6 +180,15 @@ public final class RasterLp {
     }
     tiles.setExtremes(extremes);
     forEachUnseeded((worker, tile) -> worker.pricing.probeDiscs(tile));
+    var rowsByTile = new LinkedHashMap<Tile, List<Row>>();
+    for (Row row : inherited) {
+      tiles
+          .occupiedAt(row.coordinates)
+          .ifPresent(tile -> {
+            rowsByTile.computeIfAbsent(tile, _ -> new ArrayList<>()).add(row);
+            tile.largestDisc = Math.max(tile.largestDisc, row.size);
+          });
+    }
     tiles.allowDiscs(
         tiles.all().stream().filter(tile -> !tile.seeded && tile.largestDisc > Row.DROP).toList(),
         tile -> kernels.maxReach(tile.largestDisc));
@@ -160,6 +196,12 @@ public final class RasterLp {
       worker.pricing.seed(tile);
       tile.seeded = true;
     });
+    if (!inherited.isEmpty()) {
+      // Beside a certificate's rows, the seeds' weights would overload every ball.
+      tiles.all().forEach(tile -> tile.rows.forEach(seed -> seed.weight = 0));
+      rowsByTile.forEach((tile, own) -> tile.rows.addAll(own));
+      inherited = List.of();
+    }
   }
 
   private void forEachUnseeded(BiConsumer<TileWorker, Tile> task) {

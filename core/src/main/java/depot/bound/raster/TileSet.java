@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -79,6 +80,14 @@ final class TileSet {
   void setExtremes(Points drops) {
     extremes = drops;
     distribute(drops, (tile, indices) -> tile.extremes = indices);
+  }
+
+  /// The tile that holds a point, if it may have rows.
+  Optional<Tile> occupiedAt(double[] point) {
+    return grid.holds(point[0], point[1])
+        ? Optional.ofNullable(byScrambledKey.get(scramble(grid.keyOf(point[0], point[1]))))
+            .filter(tile -> !tile.dropTargets.isEmpty())
+        : Optional.empty();
   }
 
   /// Lets some tiles have discs, which load balls up to a distance away.
