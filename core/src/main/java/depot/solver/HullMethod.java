@@ -133,7 +133,8 @@ record HullMethod(
   }
 
   /// What the shortest stage reaches if all sites may move. A long one would gain a few per cent
-  /// more, which pays the [MovePenalty]. So earlier sites with a longer radius are not worth keeping.
+  /// more, which pays the [MovePenalty]. So earlier sites with a longer radius are not worth
+  /// keeping.
   private double quickRadiusFromLattice(HullSchedule schedule, ParallelLoop loop) {
     Scheduler stage = schedule.stage(schedule.earlyStages());
     int rounds = schedule.rounds(stage);

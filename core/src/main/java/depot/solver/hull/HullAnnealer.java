@@ -101,7 +101,7 @@ public final class HullAnnealer {
 
   /// Unless a question limits the moves, their budget is this share of k, or so many for each site
   /// that must be freed for a new place.
-  private static final double MOVE_BUDGET_SHARE = 0.046;
+  private static final double MOVE_BUDGET_SHARE = 0.047;
 
   private static final int MOVES_PER_FREED_SITE = 4;
 
