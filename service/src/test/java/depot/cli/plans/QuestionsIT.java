@@ -72,10 +72,8 @@ class QuestionsIT {
     PlanFiles.write(earlier, start);
     new PartitionClient(connection).save(1, "far", Points.of(Space.GEO, -40, 100, -40, -100));
 
-    depot("plan", "-k", 40, "--seconds", 0.5, "--max-moved", 1, "--url", url, "--out", start)
-        .complains("moves at most 1");
-    depot("plan", "-k", 41, "--max-moved", 3, "--url", url, "--out", start)
-        .complains("no earlier plan");
+    assertThat(refusal(url, 40, 1)).contains("moves at most 1", "422");
+    assertThat(refusal(url, 41, 3)).contains("no earlier plan", "422");
 
     Plan warm = verified(url, "plan", "-k", 40, "--seconds", 0.5, "--max-moved", 3);
     assertThat(requireNonNull(warm.movement()).fromPlan()).isEqualTo(earlier.id());
@@ -86,6 +84,14 @@ class QuestionsIT {
     assertThat(given.question().from()).isEqualTo(earlier.sites());
     assertThat(requireNonNull(given.movement()).moved()).isEqualTo(2);
     assertThat(new PlanClient(connection).latest().map(Plan::question)).hasValue(given.question());
+  }
+
+  private String refusal(URI url, int k, int maxMoved) {
+    Path out = directory.resolve("refused");
+    return depot(
+            "plan", "-k", k, "--seconds", 0.5, "--max-moved", maxMoved, "--url", url, "--out", out)
+        .exits(1)
+        .err();
   }
 
   private Plan verified(URI url, Object... command) throws IOException {
