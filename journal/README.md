@@ -61,6 +61,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [A node's footprint](node-footprint.md) | The serial collector, one Netty arena, and a trimmed heap |
 | [Zones](zones.md) | Spread first, rebuild a lost zone slowly, and query the planner's own zone |
 | [Idle nodes, and overloaded ones](idle-and-starved.md) | One heartbeat for each peer, and timeouts that stretch where live peers are late |
+| [A dead or frozen node costs under a second](quick-failover.md) | Takeover by agreement, pins with no leader, and calls that end when there is a successor |
 | [Small batches, floods and late refusals](overload.md) | Refuse early, let pins pass, and end every wait at one limit |
 | [TLS, and what it costs](tls.md) | The JDK alone, a handshake with itself to test a node's files, and reloading without a restart |
 | [A tree against a flat merge](tree-against-flat-merge.md) | A fan-in of 16, because of the size of the request going down |
