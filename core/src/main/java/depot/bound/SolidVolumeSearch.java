@@ -39,9 +39,6 @@ record SolidVolumeSearch(
   /// fill only half of its budget.
   private static final double NODES_MARGIN = 1.5;
 
-  /// The outermost drops are worth their fetch only to a stage this many times the first.
-  private static final double MIN_GROWTH_FOR_OUTERMOST = 6;
-
   /// With more nodes for each drop of the net, too many nodes share a drop. A net fits the memory,
   /// so this keeps the matrix within it too.
   private static final double MAX_NODES_PER_DROP = 0.6;
@@ -54,11 +51,7 @@ record SolidVolumeSearch(
     double nodes = Math.max(MIN_NODES, FIRST_NODES_PER_SITE * k);
     double maxNodes = Math.max(nodes, Math.min(MAX_NODES, MAX_NODES_PER_SITE * k));
     double expectedNodes = Math.min(maxNodes, NODES_MARGIN * schedule.affordableNodes());
-    // Where partitions overlap, each of these fetches reads every drop.
-    AsyncCall<Points> outermost =
-        expectedNodes >= Math.min(maxNodes, MIN_GROWTH_FOR_OUTERMOST * nodes)
-            ? workingSet.fetchOutermost(k, schedule.scheduler())
-            : schedule.scheduler().start(() -> Points.of(problem.space()));
+    AsyncCall<Points> outermost = workingSet.fetchOutermost(k, schedule.scheduler());
     nets.request(NetSizes.forLattice(expectedNodes), radius);
     SoftBallLp.Fit fit = fit(coarse, coarse, nodes, radius, schedule.fitRounds(true));
     if (!BoundMethod.areLight(fit.rows())) {
