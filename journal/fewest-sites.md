@@ -66,3 +66,17 @@ Ten million drops, four threads, single runs on a busy machine. Each radius is t
 
 All rows have the [bound by soft balls](solid-volumes.md). In the cube the first round missed: the second then aims 1.5% lower, and also does better than the first.
 We kept that margin, because two misses leave only the greedy cover. Each round has half the time of a plan with `-k`, which alone costs about 5% in sites.
+
+## A third round, for when the second misses
+
+Shorter searches showed a worse fault than a few per cent: the second round often missed by about 1%, and the answer was the greedy cover. So the search for sites now gives
+40% and 41% of its time to two rounds, and keeps the rest for a third that adds sites to the second's layout. Half a million drops, one thread, 8 s, at the radius that `-k 400` reached in 8 s:
+
+| Sites, in three runs | Cube | 4-cube |
+|---|---|---|
+| Two equal rounds | 732, 417, 420 | 752, 879, 889 |
+| A first round of 20%, and a third that removes sites after a success | 519, 428, 432 | 531, 552, 543 |
+| **Rounds of 40%, 41% and 19%** | **432, 414, 424** | **822, 441, 421** |
+
+The run with 822 missed three times. After a success the third round starts again with fewer sites, and never won; removing sites from the layout did no better.
+We did not repeat the runs on ten million drops.

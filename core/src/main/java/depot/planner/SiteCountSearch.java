@@ -32,6 +32,10 @@ final class SiteCountSearch {
   /// estimate raises that error to the power of the dimension. So there are two equal rounds.
   private static final List<Double> ROUND_SHARES_IN_VOLUME = List.of(0.5, 1.0);
 
+  /// The second often misses by under 1%, which would leave only the greedy cover. So the search
+  /// for sites keeps time for a third, which adds a few sites to the layout of the second.
+  private static final List<Double> SITE_ROUND_SHARES_IN_VOLUME = List.of(0.4, 0.68, 1.0);
+
   private static final double MIN_VOLUME_DIMENSION = 2.3;
 
   /// A round shorter than this many tallies would tell less than the first guess does. The last two
@@ -99,7 +103,7 @@ final class SiteCountSearch {
             guessFromLowerBound(scheduler));
     Points audited = Points.of(space);
     DraftPlan last = null;
-    for (double round : rounds(guess, scheduler)) {
+    for (double round : rounds(guess, SITE_ROUND_SHARES_IN_VOLUME, scheduler)) {
       OptionalInt k = nearestUndecided(Math.ceil(guess), scheduler);
       if (k.isEmpty()) {
         return;
@@ -120,9 +124,9 @@ final class SiteCountSearch {
     }
   }
 
-  private List<Double> rounds(double guess, Scheduler scheduler) {
+  private List<Double> rounds(double guess, List<Double> inVolume, Scheduler scheduler) {
     double min = scheduler.shareOfTimeLeft(MIN_TALLIES_PER_ROUND * tallySeconds);
-    List<Double> forManySites = isVolume() ? ROUND_SHARES_IN_VOLUME : ROUND_SHARES;
+    List<Double> forManySites = isVolume() ? inVolume : ROUND_SHARES;
     return (guess < FEW_SITES ? ROUND_SHARES_FOR_FEW_SITES : forManySites)
         .stream().filter(share -> share >= Math.min(ALWAYS_TRIED_SHARE, min)).toList();
   }
@@ -166,7 +170,7 @@ final class SiteCountSearch {
   private void raiseLowerBound(Scheduler scheduler) {
     double guess = picks(isVolume() ? BOUND_PER_GAP_IN_VOLUME : BOUND_PER_GAP);
     DraftPlan last = null;
-    for (double round : rounds(guess, scheduler)) {
+    for (double round : rounds(guess, ROUND_SHARES_IN_VOLUME, scheduler)) {
       OptionalInt k = nearestUndecided(Math.floor(guess), scheduler);
       if (k.isEmpty()) {
         return;
