@@ -20,7 +20,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [Starting from given sites, and limiting moves](limits-on-moves.md) | The local phase of a warm start takes the limit, and the final audit checks it |
 | [The library, the modules and JSON binding](library.md) | What core exports and why; the client without Parquet; what binding cost |
 | [One scheduler and one working set](search-structure.md) | Algorithms never read the clock; both searches share nets, a sweep and a loop |
-| [Warm plans on a cluster](warm-plans.md) | Cached nets are used without a refresh, and moving sites is penalised |
+| [Warm plans on a cluster](warm-plans.md) | Cached nets are used without a refresh, moving sites is penalised, and dense drops are annealed with a price on moves |
 | [Raising the lower bound](lower-bounds.md) | Weighted drops from a linear programme, proved feasible in one pass |
 | [Finding solid discs](finding-discs.md) | A bitmap of occupied cells, and balls on a raster in a chart for each tile; the sweep stays for sparse drops |
 | [How the verifier checks a certificate](verifying-certificates.md) | Branch and bound over regions of centres |

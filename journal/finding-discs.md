@@ -75,7 +75,7 @@ sweep stays, and `BoundMethod` takes discs only where the map of holes shows tha
 ## Limits
 
 - No disc was found around a pole. Cells narrow towards it, and holes are measured across at most 27 of them. Discs serve at 72°, and drops serve everywhere.
-- A warm plan keeps the earlier certificate until it beats it, but its search starts from nothing.
+- A warm plan keeps the earlier certificate until it beats it, and [starts from its rows](warm-plans.md#the-bound).
 - After a lost partition or batch, all discs are withdrawn, even those that other drops still fill.
 - On a cold JVM a one-second plan can end with no weighted certificate: 0.151 where the sweep gave 0.160, for 50 sites in a square.
 - A plan for the fewest sites uses no discs.

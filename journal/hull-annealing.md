@@ -4,7 +4,7 @@
 drops, so the search keeps finding gaps by audit and mending them, and it never forms the hexagonal pattern that covers an area best.
 
 **Decision.** Where drops fill an area, fetch the convex hull of each grid cell once (`CellHulls`), and anneal the sites against those hulls through their
-Voronoi cells, from a hexagonal lattice (`HullMethod`). Sparse drops, volumes, restricted sites and warm plans keep the cover search (`NetMethod`).
+Voronoi cells, from a hexagonal lattice (`HullMethod`). Sparse drops, volumes and restricted sites keep the cover search (`NetMethod`).
 `RadiusSearch` chooses, and the plan's steps name the choice.
 
 Unless a figure is marked as the prototype's, it is from the search for sites alone, in one process with 96 partitions, on a machine that other work kept
@@ -93,4 +93,5 @@ from the origin. The date line needs no special case, since sites are vectors an
 - With cold code, or hulls that take longer than the plan to fetch, a one-second plan still ends near the greedy radius, as the cover search does with cold nets.
   The hulls that arrive late serve the next plan.
 - The lattice is laid in one projection, which is distorted for drops on several continents.
-- A warm plan never anneals, even after a poor plan.
+- A search may end with a few sites unused (one repair returned 1,194 of 1,200), because cooling aims below k and polishing keeps its best round. The planner now puts them at badly served drops.
+- [Warm plans](warm-plans.md#annealing-with-a-price-on-moves) anneal with a price on moves.

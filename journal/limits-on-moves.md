@@ -17,4 +17,6 @@ Radii in km, for 200,000 courier drops, k = 400 and one second of counted work, 
 **Wrong guess.** We blamed the projection, whose short moves add up. The cause was that the threshold of a move shrinks with the radius, so the search
 ended on sites that the planner then had to reject.
 
+Where drops fill an area and the starting sites are good, [annealing](warm-plans.md#annealing-with-a-price-on-moves) takes nine tenths of the limit as its budget. `QuestionsIT` tries both options on a cluster.
+
 A refusal means that no plan was found, not that none exists. Under a limit, no sites are kept [spare](new-places.md), since freeing them would spend moves.

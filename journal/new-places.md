@@ -63,7 +63,7 @@ Closing gaps by descending from the gap's radius, in place of rising from the ol
 
 ## What remains
 
-- **Warm plans after new areas.** Five areas take some twenty sites. A ten-second plan then reached 1.070 against a calm 1.066, but moved 1,644 sites against 96. A one-second plan got 1.23 and 1.41, against 1.07.
+- **Warm plans after new areas.** Five areas take some twenty sites. A ten-second plan then reached 1.070 against a calm 1.066, but moved 1,644 sites against 96. A one-second plan got 1.23 and 1.41, against 1.07. Where drops fill an area, a warm plan now [moves about 5%](warm-plans.md#annealing-with-a-price-on-moves); on sparse drops this remains.
 - **More new places during one search than there are spares** get only the final repair. Watching for them during the search would leave more time; we did not build it.
 - **Below k = 300** there are no spares. With k = 10, three late events gave 1.31, measured before the bound was made to start again in such a repair.
 - We have not measured new places at full density.

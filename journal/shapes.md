@@ -53,3 +53,10 @@ With both, that first plan takes 8.4 s, and the ten-second plan is on time.
 - With k = 20,000 the first plan that keeps 2+ε takes up to 4.5 s here, so a one-second plan is late. That also happened twice with k = 2,000.
 - With k = 20,000 in a volume, ten seconds on six threads seldom prove more than the packing.
 - A sheet in a volume gets the volume's method, and proves less than the same sheet would as a map (shell-3d against globe).
+
+## Before and after solid discs, hulls and soft balls
+
+`lab/run shapes all --points 1000000 -k 10,200,2000,20000 --seconds 2 --threads 2`, at commit 8e57a56 and after those methods, on two busy cores and without verification. Of 84 single runs,
+21 had a factor over 1% better and 16 over 1% worse. We repeated five of the terrains that lost (roads, clumps-3d, sheet-4d, pole and world) with k = 200 and 2,000, another seed and 4 s.
+Only two of those ten were still over 1% worse: clumps-3d with k = 200 (1.127 to 1.159, mostly in the bound) and world with k = 2,000 (1.040 to 1.051, in the radius). We have not found why.
+So few drops seldom use hulls or discs, and with k = 20,000 most searches had no time to start.

@@ -77,3 +77,54 @@ One warm second in one process, with 15 ms added to each audit, on a busy machin
 
 A fresh plan leaves no slack, so every quicker way down moves more sites than it is worth. With no net remembered, one run of an earlier version ended 0.22% high, with 8 sites moved; before projection repair that case was 3.5% high.
 [cluster-factors.md](cluster-factors.md) has the runs on a cluster.
+
+## Annealing with a price on moves
+
+**Problem.** A day's new areas and the spare sites take about 21 of 2,000 sites. The cover search could free them only by moving four sites in five, and a warm plan never annealed.
+
+**Decision.** Where hulls serve, a warm plan anneals from the earlier sites. A site within a tenth of the radius of an earlier one has not moved, so strain can spread over hundreds
+of sites for nothing. Beyond that range it pays a `MovePrice`, which follows the number of moves towards a budget: 9% of k, or four for each site to be freed if that is more.
+No trial may exceed the budget, though sweeps and the last removals may. One short stage from a lattice runs first. If it beats the earlier sites, or beats a short warm stage by 4%, the plan moves them all.
+
+Two cores of a shared machine did all the runs. Options were compared without audits, on 667 million drops of courier-dense with k = 2,000, for 10 s on one thread,
+which is under half of what the sites get of eight threads. Each cell is the rise over an earlier radius of 36.64 km on two different days, with the sites that moved.
+
+| | Day one | Day two |
+|---|---|---|
+| A price that starts at 0.06 of a site's | 2.1% (92) | 1.5% (94) |
+| ... starting at 0.15, and aiming at 70% of the budget | 2.9% (77) | 1.7% (78) |
+| ... **starting at 0.06, and rim points weigh ten times as much** | 1.8% (96) | 1.6% (90) |
+| ... and a first target 1.6% above the earlier radius | 2.1% (93) | 1.7% (90) |
+| No budget, and a price of 0.02 | 1.05% (173) | 1.05% (146) |
+
+On two parts of the country with k = 600, leaving one more site for polishing cost 0.4%, and the temperature and band of a fresh search 0.3%. The cover search rose by 1.1 to 1.3% there, and moved 480 of the 600.
+
+**Wrong guesses.** We expected a high price to spend the moves better; it only blocked removals. And the same radii kept recurring, such as +2.06% and +4.2%. We took them for remote clusters that had
+been left one site where they need two, which costs little in a sum of squares. Heavier rim points removed the worst of those, and did not lower the usual result.
+
+### Whole plans
+
+With 667 million drops in one process, 40 s on two threads stands for 10 s on eight. The earlier plan had 170 s on two threads, and 36.64 / 34.80 km = 1.053. These are single runs, and none was verified.
+
+| | Radius and bound, km | Factor | Moved |
+|---|---|---|---|
+| Day one, a budget of 4.7% | 37.38 / 34.93 | 1.070 | 92 |
+| **Day one, a budget of 9%** (by `maxMoved` 200) | 37.03 / 34.95 | 1.060 | 89 |
+
+We had set the budget at the number of moves that we wanted. But early rounds move many sites that later come back, and a tight budget blocks them. With k = 600,
+a budget of 36 in place of 27 took the rise from 2.1% to 0.7%, and moved 31 and 38 sites. **Missed:** the factor of 1.055, and nothing but `maxMoved` holds the moves under 5%.
+
+### The bound
+
+New places take sites from the rest, so the bound should rise with the radius. A search for discs now starts from the earlier certificate's rows and weights, and measures their holes again.
+On 280 million drops with k = 600, after 120 s had proved 35.147 km, 12 s on one thread proved:
+
+| From nothing | **From the rows** | ... held still for one round, or three, while balls are found |
+|---|---|---|
+| 35.222 km | **35.275** | 35.283, 35.287 |
+
+Holding the weights was not worth its code.
+
+### Never worse than the old sites
+
+Setting spare sites aside leaves gaps, which a brief search may not close. So the planner goes back to the starting sites if the final cut shows that they are better. The certificate was always kept.

@@ -100,8 +100,8 @@ public final class HullAnnealer {
   private static final double WANTED_BUDGET_SHARE = 0.9;
 
   /// Unless a question limits the moves, their budget is this share of k, or so many for each site
-  /// that must be freed for a new place.
-  private static final double MOVE_BUDGET_SHARE = 0.047;
+  /// that must be freed for a new place. Far fewer move in the end, but a wide band needs the room.
+  private static final double MOVE_BUDGET_SHARE = 0.09;
 
   private static final int MOVES_PER_FREED_SITE = 4;
 
