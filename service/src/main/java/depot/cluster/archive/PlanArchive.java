@@ -65,7 +65,7 @@ public final class PlanArchive {
   /// The latest plan, of any name or of the one given: see [PlanChain]. If it has been deleted,
   /// only its id is found.
   public PlanChainReply latest(@Nullable String name) throws ArchiveUnavailableException {
-    return chain.submit(new PlanChainCommand.Latest(name), Timing.CLIENT_READ);
+    return chain.read(new PlanChainCommand.Latest(name), Timing.CLIENT_READ);
   }
 
   /// Removes a plan from the chain. Its body is deleted later, like that of an expired plan.
@@ -85,7 +85,7 @@ public final class PlanArchive {
   /// Up to `limit` plans with ids below `id`, the newest first.
   public PlanChainReply before(long id, @Nullable String name, int limit)
       throws ArchiveUnavailableException {
-    return chain.submit(new PlanChainCommand.Before(id, name, limit), Timing.CLIENT_READ);
+    return chain.read(new PlanChainCommand.Before(id, name, limit), Timing.CLIENT_READ);
   }
 
   /// The plan that answered a request, and the note stored with the request. Only the notes on the

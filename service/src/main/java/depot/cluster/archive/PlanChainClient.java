@@ -1,6 +1,7 @@
 package depot.cluster.archive;
 
 import depot.cluster.catalog.Catalog;
+import depot.runtime.Threads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,13 +58,30 @@ final class PlanChainClient {
     byte[] reply =
         catalog
             .submit(PlanChain.NAME, JsonMapper.shared().writeValueAsBytes(command), timeout)
-            .orElseThrow(() ->
-                new ArchiveUnavailableException(
-                    ("the catalog did not answer within %s ms: it has no leader, or this node cannot reach"
-                            + " it. Ask again or ask another node, and see 'depot status'")
-                        .formatted(timeout.toMillis())));
+            .orElseThrow(() -> noAnswer(timeout));
     PlanChainReply decoded = JsonMapper.shared().readValue(reply, PlanChainReply.class);
     newestSeen.accumulateAndGet(decoded.newestId(), Math::max);
     return decoded;
+  }
+
+  /// The same, for a client's read. It waits on a timer of its own, since a call that has timed out
+  /// takes several more steps to return, and on a starved machine each waits for a core.
+  PlanChainReply read(PlanChainCommand command, Duration timeout)
+      throws ArchiveUnavailableException {
+    try {
+      return Threads.awaitAtMost(
+              timeout, ArchiveUnavailableException.class, () -> submit(command, timeout))
+          .orElseThrow(() -> noAnswer(timeout));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw noAnswer(timeout);
+    }
+  }
+
+  private static ArchiveUnavailableException noAnswer(Duration timeout) {
+    return new ArchiveUnavailableException(
+        ("the catalog did not answer within %s ms: it has no leader, or this node cannot reach"
+                + " it. Ask again or ask another node, and see 'depot status'")
+            .formatted(timeout.toMillis()));
   }
 }
