@@ -110,6 +110,8 @@ With 667 million drops in one process, 40 s on two threads stands for 10 s on ei
 |---|---|---|---|
 | Day one, a budget of 4.7% | 37.38 / 34.93 | 1.070 | 92 |
 | **Day one, a budget of 9%** (by `maxMoved` 200) | 37.03 / 34.95 | 1.060 | 89 |
+| **Another day, the same** | 36.99 / 34.91 | 1.060 | 91 |
+| ... in 28 s, with cold code and no cached bitmap | 37.28 / 34.80 | 1.071 | 97 |
 
 We had set the budget at the number of moves that we wanted. But early rounds move many sites that later come back, and a tight budget blocks them. With k = 600,
 a budget of 36 in place of 27 took the rise from 2.1% to 0.7%, and moved 31 and 38 sites. **Missed:** the factor of 1.055, and nothing but `maxMoved` holds the moves under 5%.
