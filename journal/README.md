@@ -54,6 +54,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [Counting real copies](counting-copies.md) | `healthy`, `ready` and removal ask the disks, of plans too |
 | [What many machines showed](many-machines.md) | Three partners to gossip with, a map that is seldom saved, and a status through aggregators |
 | [A batch counts once, for ever](batch-ids.md) | Receipts in the same file as the drops |
+| [Handing a plan on](handing-on.md) | Lasting ids, sampled distances with a stated error, and several values of k as one entry in the archive |
 | [A load counts once](loads.md) | A stated id and a manifest, in place of guessing whether a file was seen |
 | [Cached nets and warm starts after batches are lost](lost-batches.md) | A digest of its batches beside each version |
 | [Old versions must not hold compaction back](versions-under-compaction.md) | Merges mostly ignore pins, and one file serves many versions |

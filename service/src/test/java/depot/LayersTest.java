@@ -25,6 +25,7 @@ import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.DiscKernel;
+import depot.plan.Distances;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
@@ -254,6 +255,7 @@ class LayersTest {
             Certificate.class,
             SolidDiscs.class,
             DiscKernel.class,
+            Distances.class,
             Points.class,
             Space.class);
     noClasses()

@@ -150,7 +150,7 @@ public final class PlanClient {
 
   private byte[] file(long id, String name) {
     ApiRequest file =
-        ApiRequest.get("/v1/plans/%s/%s".formatted(id, name))
+        ApiRequest.get("/v1/plans/%s/%s".formatted(id, name.replaceFirst("(\\d+)/(.*)", "$2?k=$1")))
             .withTimeout(FILE_TIMEOUT)
             .hedgedAfter(FILE_HEDGE_DELAY);
     try {

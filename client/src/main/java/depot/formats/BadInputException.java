@@ -13,7 +13,7 @@ public final class BadInputException extends IllegalArgumentException {
   public enum Fault {
     /// One row. The others could still be read.
     ROW,
-    /// No columns have the usual names of coordinates.
+    /// The columns of the coordinates were not found.
     COLUMNS,
     OTHER
   }

@@ -7,8 +7,14 @@ import depot.plan.Certificate;
 ///
 /// @param discs how many solid discs it has
 /// @param ownKernels whether their kernels are in `kernels.txt`
+/// @param smallerK 0, unless it is that of one of the plan's smaller plans
 public record CertificateHeader(
-    Space space, double lowerBound, Certificate.Centres centres, int discs, boolean ownKernels) {
+    Space space,
+    double lowerBound,
+    Certificate.Centres centres,
+    int discs,
+    boolean ownKernels,
+    int smallerK) {
   public CertificateHeader {
     if (discs < 0) {
       throw new IllegalArgumentException("certificate.discs is " + discs);

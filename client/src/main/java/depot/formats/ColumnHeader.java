@@ -13,13 +13,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /// The names of a file's columns, which say what space its points are in and where their
 /// coordinates are.
 ///
 /// A row is read into *slots*: one for each axis, and then those of its partition and its count.
 ///
-/// @param names each column's name, in its canonical spelling
+/// @param names each column's name as it is written, made distinct
 /// @param slotByColumn -1 for a column that fills no slot
 /// @param partitionSlot -1 if rows name no partition
 /// @param countSlot -1 if each row is one drop
@@ -101,7 +104,11 @@ public record ColumnHeader(
       String name = exact ? wanted.get(slot) : canonicalName(wanted.get(slot));
       int column = among.indexOf(name);
       if (column < 0) {
-        throw headerError(source, written, "has no column " + quote(wanted.get(slot)), Fault.OTHER);
+        throw headerError(
+            source,
+            written,
+            "has no column " + quote(wanted.get(slot)),
+            slot < space.axes() ? Fault.COLUMNS : Fault.OTHER);
       } else if (column != among.lastIndexOf(name)) {
         throw headerError(
             source, written, "names %s twice".formatted(wanted.get(slot)), Fault.OTHER);
@@ -112,7 +119,13 @@ public record ColumnHeader(
       slotByColumn[column] = slot;
     }
     return new ColumnHeader(
-        source, space, names, slotByColumn, partitionSlot, countSlot, separator);
+        source,
+        space,
+        RowText.distinctNames(written),
+        slotByColumn,
+        partitionSlot,
+        countSlot,
+        separator);
   }
 
   private static BadInputException headerError(
@@ -130,6 +143,14 @@ public record ColumnHeader(
     return SPACES_BY_PRIORITY.stream()
         .filter(space -> names.containsAll(space.axisNames()))
         .findFirst();
+  }
+
+  /// The names of the columns that hold the point.
+  public Set<String> coordinateNames() {
+    return IntStream.range(0, names.size())
+        .filter(column -> slotByColumn[column] >= 0 && slotByColumn[column] < space.axes())
+        .mapToObj(names::get)
+        .collect(Collectors.toSet());
   }
 
   int slots() {

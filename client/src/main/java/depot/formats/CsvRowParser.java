@@ -10,7 +10,9 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.RecordType;
 import depot.geometry.Points;
 import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -29,10 +31,14 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   private final Consumer<String> extras;
   private final ParsedRows parsed;
   private final double[] slots;
+  private final Set<String> coordinateNames;
   private boolean inHeader;
   private long line;
   private int fields;
   private @Nullable String error;
+
+  /// The fields of this row, if they are kept.
+  private @Nullable List<String> values;
 
   /// The block's lines, split only when a message needs one.
   private @Nullable List<String> lines;
@@ -52,6 +58,7 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     this.extras = extras;
     parsed = new ParsedRows(header, block.length() / (10 * header.names().size()), keepRejects);
     slots = new double[header.slots()];
+    coordinateNames = header.coordinateNames();
     inHeader = block.firstLine() == 1;
   }
 
@@ -59,6 +66,13 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   ///   `keepRejects` is set; and always at broken quotes, which hide where rows end
   public static ParsedRows parse(ColumnHeader header, CsvBlock block, boolean keepRejects) {
     return parse(new CsvRowParser(header, block, keepRejects, -1, _ -> {}), block);
+  }
+
+  /// The same, keeping every field of the good rows.
+  public static ParsedRows parseWithText(ColumnHeader header, CsvBlock block, boolean keepRejects) {
+    var parser = new CsvRowParser(header, block, keepRejects, -1, _ -> {});
+    parser.values = new ArrayList<>();
+    return parse(parser, block);
   }
 
   /// @param extras gets the text of `extraColumn` in each row, and may throw
@@ -95,6 +109,9 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     fields = 0;
     lineBreaks = 0;
     error = null;
+    if (values != null) {
+      values.clear();
+    }
   }
 
   @Override
@@ -105,6 +122,9 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     }
     if (inHeader || column >= header.slotByColumn().length) {
       return;
+    }
+    if (values != null) {
+      values.add(new String(text, offset, length));
     }
     int slot = header.slotByColumn()[column];
     if (slot >= 0) {
@@ -134,6 +154,9 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
       parsed.reject(line, reason, text());
     } else if (!inHeader) {
       parsed.add(slots);
+      if (values != null) {
+        parsed.addText(new RowText(header.names(), List.copyOf(values), coordinateNames));
+      }
       warnOfStrayQuote();
     }
     inHeader = false;

@@ -126,6 +126,11 @@ public record JsonValue(
     }
   }
 
+  /// A value as a field of a table would hold it.
+  public static String asField(JsonNode value) {
+    return value.isNull() ? "" : value.isString() ? value.asString() : value.toString();
+  }
+
   String path() {
     if (parent == null) {
       return "";

@@ -17,9 +17,10 @@ public final class ParsedRows {
   private final ColumnHeader header;
   private final boolean keepRejects;
   private final Points.Builder drops;
-  private final IntStream.Builder partitions = IntStream.builder();
+  private final List<Integer> partitions = new ArrayList<>();
   private final IntStream.Builder counts = IntStream.builder();
   private final List<RejectedRow> rejects = new ArrayList<>();
+  private final List<RowText> texts = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
 
   /// @param keepRejects whether a bad row is recorded as a reject, instead of being an error
@@ -38,6 +39,16 @@ public final class ParsedRows {
     if (header.countSlot() >= 0) {
       counts.add((int) slots[header.countSlot()]);
     }
+  }
+
+  /// The fields of the row that was added last, if the reader was asked to keep them.
+  public void addText(RowText row) {
+    texts.add(row);
+  }
+
+  /// One for each good row, or none.
+  public List<RowText> texts() {
+    return texts;
   }
 
   public void reject(long line, String reason, String row) {
@@ -64,6 +75,10 @@ public final class ParsedRows {
     return drops.build();
   }
 
+  public int partitionOf(int row, int defaultPartition) {
+    return header.partitionSlot() < 0 ? defaultPartition : partitions.get(row);
+  }
+
   /// Hands over the drops in order, each as often as its row's count says. Call this once.
   ///
   /// @param defaultPartition the partition of rows that name none
@@ -77,12 +92,11 @@ public final class ParsedRows {
       }
       return;
     }
-    int[] partitionByRow = partitions.build().toArray();
     int[] countByRow = counts.build().toArray();
     var part = new Points.Builder(rows.space(), rows.size());
     var split = new HashMap<Integer, Points.Builder>();
     for (int row = 0; row < rows.size(); row++) {
-      int partition = header.partitionSlot() < 0 ? defaultPartition : partitionByRow[row];
+      int partition = partitionOf(row, defaultPartition);
       for (int left = header.countSlot() < 0 ? 1 : countByRow[row]; left > 0; left--) {
         split.computeIfAbsent(partition, _ -> new Points.Builder(rows.space(), 1)).add(rows, row);
         if (part.add(rows, row).size() == MAX_PART_DROPS) {

@@ -6,16 +6,22 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
+import depot.plan.Demand;
+import depot.plan.Distances;
 import depot.plan.OpenLoad;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.SiteLabel;
 import depot.plan.SuspectSite;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -25,10 +31,11 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /// The fields of `plan.json`, in the order in which they are written. The long arrays come last.
-/// The names of these components, and those of [OpenLoad], [Plan.Movement] and [Plan.Step], are the
-/// format.
+/// The names of these components, and those of [OpenLoad], [Distances], [Plan.Movement] and
+/// [Plan.Step], are the format.
 ///
 /// A [Plan] derives some of the fields from others, so [#toPlan] compares those: otherwise a false
 /// one would be lost before any verifier saw it.
@@ -53,14 +60,20 @@ record PlanDocument(
     Optional<Integer> leastSites,
     Optional<CertificateEntry> certificate,
     Optional<FarthestDropEntry> farthestDrop,
+    Optional<Demand> demand,
+    Optional<Distances> distances,
     Optional<JsonNode> question,
     Optional<Plan.Movement> movement,
     Optional<List<Plan.Step>> steps,
     Optional<List<SuspectEntry>> suspects,
     List<PartitionEntry> partitions,
-    List<SiteEntry> sites) {
+    List<SiteEntry> sites,
+    Optional<List<JsonNode>> smallerPlans) {
   /// The factor may be rounded up, to as few as four decimals.
   private static final double FACTOR_ROUNDING = 1e-4;
+
+  /// Smaller plans have these from the plan that holds them, which gets them when it is published.
+  private static final List<String> SHARED_FIELDS = List.of("id", "publishedAt");
 
   record CertificateEntry(
       Optional<String> centres, Optional<Integer> discs, Optional<Boolean> kernels) {
@@ -74,7 +87,7 @@ record PlanDocument(
           onlyIf(certificate.discs().kernelTables() != null, true));
     }
 
-    CertificateHeader toHeader(Space space, double lowerBound) {
+    CertificateHeader toHeader(Space space, double lowerBound, int smallerK) {
       Certificate.Centres parsed =
           switch (centres.orElse("anywhere")) {
             case "anywhere" -> Certificate.Centres.ANYWHERE;
@@ -82,7 +95,7 @@ record PlanDocument(
             case String other -> throw mustBe("certificate.centres", "anywhere or drops", other);
           };
       return new CertificateHeader(
-          space, lowerBound, parsed, discs.orElse(0), kernels.orElse(false));
+          space, lowerBound, parsed, discs.orElse(0), kernels.orElse(false), smallerK);
     }
   }
 
@@ -112,15 +125,48 @@ record PlanDocument(
     }
   }
 
+  /// @param name the value of the user's column of that name, which `columns` then lacks
   record SiteEntry(
-      List<Double> at, Optional<Long> drops, Optional<Double> radius, Optional<Boolean> fixed) {
+      Optional<Long> id,
+      Optional<String> name,
+      List<Double> at,
+      Optional<Long> drops,
+      Optional<Double> radius,
+      Optional<Boolean> fixed,
+      Optional<Double> nearestDrop,
+      Optional<String> town,
+      Optional<Long> townDistance,
+      Optional<Map<String, String>> columns) {
+    private static final String NAME = "name";
+
     static SiteEntry of(Plan plan, int site) {
       Optional<Plan.SiteStatistics> statistics = Optional.ofNullable(plan.statistics());
+      SiteLabel label = plan.labels().get(site);
+      var columns = new LinkedHashMap<>(label.columns());
+      Optional<String> name = Optional.ofNullable(columns.remove(NAME));
+      Optional<Gazetteer.NearestTown> town =
+          onlyIf(plan.space() == Space.GEO, plan.sites()).map(all -> Gazetteer.nearest(all, site));
       return new SiteEntry(
+          Optional.of(label.id()),
+          name,
           boxed(plan.sites().at(site)),
           statistics.map(all -> all.drops()[site]),
           statistics.map(all -> all.radii()[site]),
-          onlyIf(site < plan.fixedSites(), true));
+          onlyIf(site < plan.fixedSites(), true),
+          statistics
+              .filter(all -> all.drops()[site] > 0)
+              .map(Plan.SiteStatistics::nearest)
+              .map(nearest -> nearest[site]),
+          town.map(Gazetteer.NearestTown::name),
+          town.map(it -> Math.round(it.distance())),
+          onlyIf(!columns.isEmpty(), columns));
+    }
+
+    SiteLabel toLabel(int site) {
+      var all = new LinkedHashMap<String, String>();
+      name.ifPresent(text -> all.put(NAME, text));
+      columns.ifPresent(all::putAll);
+      return new SiteLabel(id.orElse((long) site), all);
     }
   }
 
@@ -149,19 +195,43 @@ record PlanDocument(
         Optional.of(CertificateEntry.of(plan.certificate())),
         Optional.ofNullable(plan.statistics())
             .map(all -> new FarthestDropEntry(boxed(all.farthestDrop()), all.farthestPartition())),
+        Optional.ofNullable(plan.statistics()).flatMap(Demand::of),
+        Optional.ofNullable(plan.statistics()).map(Plan.SiteStatistics::distances),
         Optional.of(QuestionJson.toTree(asked)),
         Optional.ofNullable(plan.movement()),
         Optional.of(plan.steps()),
         Optional.of(SuspectSite.of(plan).stream().map(site -> entryOf(plan, site)).toList()),
         plan.coverage().entries().stream().map(entry -> PartitionEntry.of(plan, entry)).toList(),
-        IntStream.range(0, plan.sites().size())
-            .mapToObj(site -> SiteEntry.of(plan, site))
-            .toList());
+        IntStream.range(0, plan.sites().size()).mapToObj(site -> SiteEntry.of(plan, site)).toList(),
+        onlyIf(
+            !plan.smallerPlans().isEmpty(),
+            plan.smallerPlans().stream()
+                .<JsonNode>map(smaller -> PlanJson.toTree(smaller).without(SHARED_FIELDS))
+                .toList()));
   }
 
+  /// @param certificates is asked for those of any smaller plans first, in their order
   /// @throws IllegalArgumentException if a field is out of range, or contradicts another
   Plan toPlan(
       Function<CertificateHeader, Certificate> certificates, UnaryOperator<Points> candidates) {
+    var smaller = new ArrayList<Plan>();
+    for (JsonNode tree : smallerPlans.orElse(List.of())) {
+      if (!(tree instanceof ObjectNode fields) || smaller.size() + 1 == Question.MAX_VALUES_OF_K) {
+        throw new IllegalArgumentException("smallerPlans must be a short list of plans");
+      }
+      ObjectNode whole = fields.deepCopy().put("id", id);
+      publishedAt.ifPresent(at -> whole.put("publishedAt", at.toString()));
+      PlanDocument document = JsonValue.field("smallerPlans", whole).bind(PlanDocument.class);
+      smaller.add(document.toPlan(certificates, candidates, document.k, List.of()));
+    }
+    return toPlan(certificates, candidates, 0, smaller);
+  }
+
+  private Plan toPlan(
+      Function<CertificateHeader, Certificate> certificates,
+      UnaryOperator<Points> candidates,
+      int smallerK,
+      List<Plan> smaller) {
     Points points = sitePoints(Space.named(space));
     Question asked =
         question
@@ -180,13 +250,19 @@ record PlanDocument(
             points,
             radius,
             certificates.apply(
-                certificate.orElse(CertificateEntry.DEFAULT).toHeader(points.space(), bound)),
+                certificate
+                    .orElse(CertificateEntry.DEFAULT)
+                    .toHeader(points.space(), bound, smallerK)),
             exact.orElse(true) ? statistics(points.space()) : null,
             movement.orElse(null),
             steps.orElse(List.of()),
             leftOutByPartition(),
             asked.kind() == Question.Kind.FEWEST ? required("leastSites", leastSites) : 0,
-            publishedAt.orElse(null));
+            publishedAt.orElse(null),
+            IntStream.range(0, sites.size())
+                .mapToObj(site -> sites.get(site).toLabel(site))
+                .toList(),
+            smaller);
     compareDerivedFields(plan);
     compareFieldsOfTheQuestion(plan);
     return plan;
@@ -236,12 +312,21 @@ record PlanDocument(
     FarthestDropEntry farthest = required("farthestDrop", farthestDrop);
     var counts = new long[sites.size()];
     var radii = new double[sites.size()];
+    double[] nearest =
+        sites.stream().allMatch(site -> site.nearestDrop().isEmpty())
+            ? null
+            : sites.stream().mapToDouble(site -> site.nearestDrop().orElse(0.0)).toArray();
     for (int site = 0; site < sites.size(); site++) {
       counts[site] = required("sites[" + site + "].drops", sites.get(site).drops());
       radii[site] = required("sites[" + site + "].radius", sites.get(site).radius());
     }
     return new Plan.SiteStatistics(
-        point(parsed, farthest.at(), () -> "farthestDrop.at"), farthest.partition(), counts, radii);
+        point(parsed, farthest.at(), () -> "farthestDrop.at"),
+        farthest.partition(),
+        counts,
+        radii,
+        nearest,
+        distances.orElse(null));
   }
 
   private void compareDerivedFields(Plan plan) {
@@ -253,6 +338,10 @@ record PlanDocument(
     }
     if (plan.statistics() == null && farthestDrop.isPresent()) {
       throw new IllegalArgumentException("farthestDrop is given, but exact is false");
+    }
+    Optional<Demand> actual = Optional.ofNullable(plan.statistics()).flatMap(Demand::of);
+    if (demand.isPresent() && !demand.equals(actual)) {
+      throw new IllegalArgumentException("demand does not agree with the sites' drops");
     }
     if (plan.question().kind() == Question.Kind.PLAN) {
       double ratio = radius == 0 ? 1 : radius / plan.lowerBound();

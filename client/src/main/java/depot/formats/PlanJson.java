@@ -57,12 +57,17 @@ public final class PlanJson {
 
   /// Fields that it does not know, such as `superseded`, are ignored.
   ///
-  /// @param files gives one of the [PlanFiles] by name; only those that the plan has are asked for
+  /// @param files gives one of the [PlanFiles] by name; only those that the plan has are asked for.
+  ///   Those of its smaller plans are named as `1000/certificate.csv` is
   /// @throws BadInputException if a document is malformed, or contradicts itself
   public static Plan read(byte[] planJson, Function<String, byte[]> files) {
     return read(
         planJson,
-        header -> CertificateCsv.read(header, files),
+        header ->
+            CertificateCsv.read(
+                header,
+                name ->
+                    files.apply(header.smallerK() == 0 ? name : header.smallerK() + "/" + name)),
         _ -> DropCsv.read(PlanFiles.CANDIDATES, files.apply(PlanFiles.CANDIDATES)));
   }
 

@@ -18,12 +18,6 @@ final class PointJson {
     return array;
   }
 
-  static Points readAll(Space space, JsonValue array) {
-    var points = new Points.Builder(space);
-    array.list().forEach(at -> points.add(read(space, at), 0));
-    return points.build();
-  }
-
   static double[] read(Space space, JsonValue at) {
     double[] point = at.list().stream().mapToDouble(JsonValue::number).toArray();
     at.require(_ -> point.length == space.axes(), "a point of " + space);

@@ -7,13 +7,16 @@ import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.SiteColumns;
 import depot.plan.Siting;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /// A question as the body of `POST /v1/plans`. It needs one of `k`, `radius` and `score`.
@@ -38,7 +41,8 @@ public final class QuestionJson {
           "maxMoved",
           "oneRound",
           "threads",
-          "name");
+          "name",
+          "columns");
 
   private QuestionJson() {}
 
@@ -48,6 +52,9 @@ public final class QuestionJson {
     if (question.siting() instanceof Siting.Among among) {
       tree.putObject("sites").put("base64", StreamingQuestionParser.pack(among.candidates()));
     }
+    GivenSitesJson.putColumns(tree, "fixed", question.columns().fixed());
+    GivenSitesJson.putColumns(tree, "sites", question.columns().candidates());
+    GivenSitesJson.putColumns(tree, "from", question.columns().from());
     return JsonValue.JSON.writeValueAsBytes(tree);
   }
 
@@ -79,7 +86,11 @@ public final class QuestionJson {
   /// Without the candidate sites themselves.
   static ObjectNode toTree(Question question) {
     ObjectNode tree = JsonValue.JSON.createObjectNode();
-    if (question.k() > 0) {
+    if (!question.smallerKs().isEmpty()) {
+      ArrayNode ks = tree.putArray("k");
+      question.smallerKs().forEach(ks::add);
+      ks.add(question.k());
+    } else if (question.k() > 0) {
       tree.put("k", question.k());
     }
     if (question.radius() > 0) {
@@ -124,8 +135,11 @@ public final class QuestionJson {
     if (Stream.of("k", "radius", "score").filter(json::has).count() > 1) {
       throw new IllegalArgumentException("give only one of k, radius and score");
     }
+    List<Integer> ks = json.has("radius") || json.has("score") ? List.of(0) : ks(json.get("k"));
+    Optional<GivenSitesJson> fixed = fixed(json, space);
+    Optional<GivenSitesJson> from = givenSites(json, "from", space);
     return new Question(
-        json.has("radius") || json.has("score") ? 0 : k(json.get("k")),
+        ks.getLast(),
         json.has("seconds") ? json.get("seconds").number() : Question.DEFAULT_SECONDS,
         json.has("factor") ? json.get("factor").number() : 1,
         json.has("epsilon") ? json.get("epsilon").number() : Question.DEFAULT_EPSILON,
@@ -135,11 +149,44 @@ public final class QuestionJson {
         json.has("oneRound") && json.get("oneRound").flag(),
         json.has("threads") ? json.get("threads").integer() : 0,
         json.has("name") ? json.get("name").text() : null,
-        fixed(json, space),
+        fixed.map(GivenSitesJson::points).orElse(null),
         json.has("radius") ? radius(json.get("radius"), space) : 0,
         new Scope(only(json), polygons(json, "within", check), polygons(json, "exclude", check)),
-        json.has("from") ? PointJson.readAll(space.get(), json.get("from")) : null,
-        json.has("maxMoved") ? json.get("maxMoved").integer() : Question.MAX_SITES);
+        from.map(GivenSitesJson::points).orElse(null),
+        json.has("maxMoved") ? json.get("maxMoved").integer() : Question.MAX_SITES,
+        ks.subList(0, ks.size() - 1),
+        new SiteColumns.Given(
+            columns(json, "fixed", fixed),
+            columns(json, "sites", Optional.empty()),
+            columns(json, "from", from)));
+  }
+
+  private static SiteColumns columns(JsonValue json, String kind, Optional<GivenSitesJson> sites) {
+    if (json.has("columns")) {
+      JsonValue tables = json.get("columns");
+      tables.require(
+          node ->
+              node.isObject() && Set.of("fixed", "sites", "from").containsAll(node.propertyNames()),
+          "an object with some of fixed, sites and from");
+      if (tables.has(kind)) {
+        return GivenSitesJson.readColumns(tables.get(kind));
+      }
+    }
+    return sites.map(GivenSitesJson::columns).orElse(SiteColumns.NONE);
+  }
+
+  private static Optional<GivenSitesJson> givenSites(
+      JsonValue json, String name, Supplier<Space> space) {
+    return json.has(name)
+        ? Optional.of(GivenSitesJson.read(space.get(), json.get(name)))
+        : Optional.empty();
+  }
+
+  /// Ascending.
+  private static List<Integer> ks(JsonValue k) {
+    return k.node().isArray() && !k.node().isEmpty()
+        ? k.list().stream().map(QuestionJson::k).distinct().sorted().toList()
+        : List.of(k(k));
   }
 
   private static String word(Siting siting) {
@@ -205,13 +252,12 @@ public final class QuestionJson {
     };
   }
 
-  private static @Nullable Points fixed(JsonValue json, Supplier<Space> space) {
+  private static Optional<GivenSitesJson> fixed(JsonValue json, Supplier<Space> space) {
     if (json.has("score") && json.has("fixed")) {
       throw new IllegalArgumentException(
           "a score takes all its depots in score, and none in fixed");
     }
-    String name = json.has("score") ? "score" : "fixed";
-    return json.has(name) ? PointJson.readAll(space.get(), json.get(name)) : null;
+    return givenSites(json, json.has("score") ? "score" : "fixed", space);
   }
 
   private static List<Integer> only(JsonValue json) {

@@ -1,33 +1,99 @@
 package depot.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
 import depot.geometry.Space;
 import depot.plan.Plan;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /// A plan's sites for spreadsheets and maps, in the order of `plan.json`, with each one's drops and
 /// radius if the plan is exact.
 public final class SiteFormats {
+  private static final List<String> OWN_COLUMNS =
+      List.of(
+          "drops", "radius", "fixed", "id", "name", "nearestDrop", "town", "townDistance", "unit");
+
   private SiteFormats() {}
 
   /// `sites.csv`, which can itself be read as drops.
   public static byte[] csv(Plan plan) {
-    Plan.SiteStatistics statistics = plan.statistics();
-    if (statistics == null) {
-      return DropCsv.write(plan.sites());
+    List<ObjectNode> rows = properties(plan);
+    var names = new LinkedHashSet<>(OWN_COLUMNS);
+    names.removeIf(name -> rows.stream().noneMatch(row -> row.has(name)));
+    rows.forEach(row -> names.addAll(row.propertyNames()));
+    var bytes = new ByteArrayOutputStream();
+    try (CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(bytes)) {
+      csv.writeRecord(Stream.concat(plan.space().axisNames().stream(), names.stream()).toList());
+      for (int site = 0; site < rows.size(); site++) {
+        ObjectNode row = rows.get(site);
+        csv.writeRecord(
+            Stream.concat(
+                    Arrays.stream(plan.sites().at(site)).mapToObj(Double::toString),
+                    names.stream()
+                        .map(name -> row.path(name).asString(name.equals("fixed") ? "false" : "")))
+                .toList());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return DropCsv.write(
-        plan.sites(),
-        plan.fixedSites() == 0 ? ",drops,radius" : ",drops,radius,fixed",
-        (row, site) -> {
-          row.append(',')
-              .append(statistics.drops()[site])
-              .append(',')
-              .append(statistics.radii()[site]);
-          if (plan.fixedSites() > 0) {
-            row.append(',').append(site < plan.fixedSites());
-          }
-        });
+    return bytes.toByteArray();
+  }
+
+  /// Each site's fields but its coordinates, and the user's columns beside them. A column whose
+  /// name is taken gets a prefix.
+  private static List<ObjectNode> properties(Plan plan) {
+    var rows = new ArrayList<ObjectNode>();
+    for (int site = 0; site < plan.sites().size(); site++) {
+      PlanDocument.SiteEntry entry = PlanDocument.SiteEntry.of(plan, site);
+      ObjectNode row = JsonValue.JSON.valueToTree(entry);
+      row.remove(List.of("at", "columns"));
+      if (plan.space() == Space.GEO) {
+        row.put("unit", "m");
+      }
+      entry
+          .columns()
+          .orElse(Map.of())
+          .forEach((name, value) -> row.put(freeName(name, plan.space()), value));
+      rows.add(row);
+    }
+    return rows;
+  }
+
+  private static String freeName(String name, Space space) {
+    // Any axis of any space would change what a table of a Euclidean space is read as.
+    List<String> axes =
+        space == Space.GEO ? space.axisNames() : List.of("x", "y", "z", "w", "lat", "lon");
+    boolean taken = OWN_COLUMNS.contains(name) || axes.contains(ColumnHeader.canonicalName(name));
+    return taken ? "input_" + name : name;
+  }
+
+  /// Of a table that is a plan's own `sites.csv`, the columns that the next plan computes anew.
+  public static List<String> computedColumns(Set<String> header) {
+    return header.containsAll(List.of("drops", "radius", "id"))
+        ? OWN_COLUMNS.stream().filter(name -> !name.equals("id") && !name.equals("name")).toList()
+        : List.of();
+  }
+
+  /// `curve.csv`: a row for each k.
+  public static byte[] curve(Plan plan) {
+    var text = new StringBuilder("k,radius,lowerBound,factor\n");
+    for (Plan one : plan.forEachK()) {
+      text.append("%s,%s,%s,%s\n".formatted(one.k(), one.radius(), one.lowerBound(), one.factor()));
+    }
+    return text.toString().getBytes(UTF_8);
   }
 
   /// `sites.geojson`, as in RFC 7946, which puts the longitude first.
@@ -37,16 +103,17 @@ public final class SiteFormats {
     }
     ObjectNode collection = JsonValue.JSON.createObjectNode().put("type", "FeatureCollection");
     ArrayNode features = collection.putArray("features");
+    List<ObjectNode> properties = properties(plan);
     for (int site = 0; site < plan.sites().size(); site++) {
-      ObjectNode feature = features.addObject().put("type", "Feature").put("id", site);
+      ObjectNode feature =
+          features.addObject().put("type", "Feature").put("id", plan.labels().get(site).id());
       feature
           .putObject("geometry")
           .put("type", "Point")
           .putArray("coordinates")
           .add(plan.sites().coordinate(site, 1))
           .add(plan.sites().coordinate(site, 0));
-      ObjectNode entry = JsonValue.JSON.valueToTree(PlanDocument.SiteEntry.of(plan, site));
-      feature.set("properties", entry.without("at"));
+      feature.set("properties", properties.get(site));
     }
     return PlanJson.write(collection);
   }

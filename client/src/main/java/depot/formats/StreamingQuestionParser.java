@@ -36,7 +36,8 @@ final class StreamingQuestionParser {
     try (JsonParser parser = JsonValue.JSON.createParser(json)) {
       for (int tokens = 0; parser.nextToken() != null; tokens++) {
         if (tokens > MAX_OTHER_TOKENS) {
-          throw new IllegalArgumentException("the question has too many fixed depots or vertices");
+          throw new IllegalArgumentException(
+              "the question has too many fixed depots, vertices or values in columns");
         }
         if (parser.currentToken().isStructStart()
             && parser.streamReadContext().getNestingDepth() == 2
@@ -87,7 +88,9 @@ final class StreamingQuestionParser {
     DoubleStream.Builder numbers = DoubleStream.builder();
     for (int site = 0; parser.nextToken() != JsonToken.END_ARRAY; site++) {
       require(site < Siting.Among.MAX_CANDIDATES, "at most " + Siting.Among.MAX_CANDIDATES);
-      require(parser.isExpectedStartArrayToken(), "points such as [40.7, -74.0]");
+      require(
+          parser.isExpectedStartArrayToken(),
+          "points such as [40.7, -74.0]; give their names in columns.sites");
       int count = 0;
       for (; count <= 4 && parser.nextToken().isNumeric(); count++) {
         numbers.add(parser.getDoubleValue());

@@ -14,12 +14,22 @@ public final class AuditRequest {
   /// Below any distance: every drop is of interest, and is counted.
   private static final double NO_THRESHOLD = -1;
 
+  /// With fewer than twice as many drops, all are sampled.
+  private static final int MIN_SAMPLE_SIZE = 8_192;
+
+  /// So long that in practice nothing is sampled.
+  private static final long MAX_STRIDE = 1L << 61;
+
   private static final double SQUARE_METRES_PER_SQUARE_DEGREE =
       Sphere.METRES_PER_DEGREE * Sphere.METRES_PER_DEGREE;
+
+  private static final double SQUARE_METRES_PER_SQUARE_RADIAN =
+      Math.pow(Math.toDegrees(Sphere.METRES_PER_DEGREE), 2);
 
   private final Points sites;
   private final Vectors vectors;
   private final double beyond;
+  private final long sampleStride;
 
   /// On the sphere, the cosine of each site's latitude. Otherwise empty.
   private final double[] cosines;
@@ -27,11 +37,15 @@ public final class AuditRequest {
   private @Nullable SiteNeighbours neighbours;
 
   /// A negative `beyond` asks for a [#counting] audit.
-  public AuditRequest(Points sites, double beyond) {
-    if (sites.isEmpty() || Double.isNaN(beyond)) {
+  ///
+  /// @param sampleStride a counting audit samples one drop in this many
+  public AuditRequest(Points sites, double beyond, long sampleStride) {
+    if (sites.isEmpty() || Double.isNaN(beyond) || sampleStride < 1 || sampleStride > MAX_STRIDE) {
       throw new IllegalArgumentException(
-          "an audit of %s sites beyond %s".formatted(sites.size(), beyond));
+          "an audit of %s sites beyond %s, sampling one drop in %s"
+              .formatted(sites.size(), beyond, sampleStride));
     }
+    this.sampleStride = sampleStride;
     this.sites = sites;
     this.vectors = Vectors.of(sites);
     this.beyond = beyond;
@@ -42,12 +56,26 @@ public final class AuditRequest {
   /// Finds, for each site, its farthest drop and far ones in other directions, among the drops
   /// farther than `distance` from every site.
   public static AuditRequest beyond(Points sites, double distance) {
-    return new AuditRequest(sites, Math.max(distance, 0));
+    return new AuditRequest(sites, Math.max(distance, 0), MAX_STRIDE);
   }
 
-  /// A *counting audit* finds each site's farthest drop, and counts the drops nearest to it.
+  /// A *counting audit* counts the drops that are nearest to each site, and finds the nearest and
+  /// the farthest of them.
   public static AuditRequest counting(Points sites) {
-    return new AuditRequest(sites, NO_THRESHOLD);
+    return new AuditRequest(sites, NO_THRESHOLD, MAX_STRIDE);
+  }
+
+  /// A counting audit that also samples distances. Its stride is a power of two, so that the
+  /// partitions' remembered results stay valid while a few drops arrive.
+  ///
+  /// @param drops how many there are in all
+  public static AuditRequest counting(Points sites, long drops) {
+    long stride = Long.highestOneBit(Math.clamp(drops / MIN_SAMPLE_SIZE, 1, MAX_STRIDE));
+    return new AuditRequest(sites, NO_THRESHOLD, stride);
+  }
+
+  public long sampleStride() {
+    return sampleStride;
   }
 
   public Points sites() {
@@ -60,9 +88,11 @@ public final class AuditRequest {
 
   public AuditResult run(int partition, List<Segment> segments) {
     var farthest = new FarthestDrops(this);
-    var traversal = new AuditTraversal(this, farthest);
+    long drops = segments.stream().mapToLong(Segment::drops).sum();
+    DistanceSurvey survey = counts() ? new DistanceSurvey(this, drops << 20 | partition) : null;
+    var traversal = new AuditTraversal(this, farthest, survey);
     segments.forEach(traversal::visit);
-    return farthest.result(partition);
+    return farthest.result(partition, survey);
   }
 
   /// No less than the squared chord from a site to a place, without the cost of its vector.
@@ -78,6 +108,21 @@ public final class AuditRequest {
         (places[offset + 1] - sites.coordinates()[2 * site + 1])
             * (cosines[site] + Math.toRadians(north));
     return (north * north + east * east) * SQUARE_METRES_PER_SQUARE_DEGREE * (1 + 1e-6) + 1;
+  }
+
+  /// No more than the squared chord from a site to a place. On the sphere it is the haversine
+  /// formula, with each sine and the place's cosine bounded from below.
+  double minSquaredChord(int site, double[] places, int offset) {
+    if (cosines.length == 0) {
+      return vectors.squaredChord(site, places, offset) * (1 - 1e-9);
+    }
+    double north = Math.toRadians(Math.abs(places[offset] - sites.coordinates()[2 * site]));
+    double east = Math.toRadians(places[offset + 1] - sites.coordinates()[2 * site + 1]);
+    double northChord = north * (1 - north * north * (1.0 / 24));
+    double eastChord = east * Math.max(0, 1 - east * east * (1.0 / 24));
+    double cosineProduct = cosines[site] * Math.max(0, cosines[site] - north);
+    return (northChord * northChord + cosineProduct * eastChord * eastChord)
+        * (SQUARE_METRES_PER_SQUARE_RADIAN * (1 - 1e-6));
   }
 
   /// Built on first use.

@@ -3,13 +3,16 @@ package depot.audit;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
 /// What an audit found in some partitions, in order of site and then of sector. Sites that found
 /// nothing take no room, so a regional partition's result is small.
-public record AuditResult(List<Finding> findings) {
+///
+/// @param sample in a counting audit, the distances of some drops to their sites, ascending
+public record AuditResult(List<Finding> findings, double[] sample) {
   public static final AuditResult NONE = new AuditResult(List.of());
 
   /// Ties go to the lower partition, so that the result does not depend on the order of merging.
@@ -21,12 +24,28 @@ public record AuditResult(List<Finding> findings) {
   ///
   /// @param drops in a counting audit, which has one sector, all the drops nearest to the site;
   ///   otherwise 0
+  /// @param nearest the distance to the nearest of those
   public record Finding(
-      int site, int sector, double distance, double[] drop, int partition, long drops) {
+      int site,
+      int sector,
+      double distance,
+      double[] drop,
+      int partition,
+      long drops,
+      double nearest) {
+    /// A finding that counts no drops.
+    Finding(int site, int sector, double distance, double[] drop, int partition) {
+      this(site, sector, distance, drop, partition, 0, 0);
+    }
+
     /// Orders findings; there are at most 256 sectors.
     public long slot() {
       return (long) site << 8 | sector;
     }
+  }
+
+  public AuditResult(List<Finding> findings) {
+    this(findings, new double[0]);
   }
 
   public AuditResult merge(AuditResult other) {
@@ -42,7 +61,10 @@ public record AuditResult(List<Finding> findings) {
     }
     merged.addAll(findings.subList(mine, findings.size()));
     merged.addAll(other.findings.subList(theirs, other.findings.size()));
-    return new AuditResult(merged);
+    double[] both = Arrays.copyOf(sample, sample.length + other.sample.length);
+    System.arraycopy(other.sample, 0, both, sample.length, other.sample.length);
+    Arrays.sort(both);
+    return new AuditResult(merged, both);
   }
 
   public Optional<Finding> farthest() {
@@ -68,6 +90,7 @@ public record AuditResult(List<Finding> findings) {
         far.distance(),
         far.drop(),
         far.partition(),
-        a.drops() + b.drops());
+        a.drops() + b.drops(),
+        Math.min(a.nearest(), b.nearest()));
   }
 }

@@ -34,6 +34,7 @@ final class AuditTraversal {
   private final int components;
   private final boolean counts;
   private final FarthestDrops farthest;
+  private final @Nullable DistanceSurvey survey;
   private final double[] place;
   private final double[] squaredChords;
 
@@ -42,7 +43,8 @@ final class AuditTraversal {
 
   private @Nullable SiteNeighbours neighbours;
 
-  AuditTraversal(AuditRequest audit, FarthestDrops farthest) {
+  AuditTraversal(AuditRequest audit, FarthestDrops farthest, @Nullable DistanceSurvey survey) {
+    this.survey = survey;
     this.audit = audit;
     this.sites = audit.sites();
     this.space = sites.space();
@@ -61,6 +63,9 @@ final class AuditTraversal {
     reader
         .root()
         .ifPresent(root -> visit(reader, root, BoundingBall.around(root, space), 0, sites.size()));
+    if (survey != null) {
+      survey.finishSegment(reader);
+    }
   }
 
   private void visit(
@@ -69,6 +74,9 @@ final class AuditTraversal {
     int nearest = candidates[from];
     if ((!counts || to - from == 1) && !mayHoldFartherDrop(ball, from, to)) {
       farthest.count(nearest, node.drops());
+      if (survey != null) {
+        survey.add(nearest, reader, node, ball);
+      }
     } else if (node.isLeaf() || node.drops() < (long) MIN_DROPS_PER_CANDIDATE * (to - from)) {
       scanAll(reader, node, nearest, from, to);
     } else {
@@ -153,7 +161,7 @@ final class AuditTraversal {
     double settled = settledSquare(site, near);
     for (int index = 0, offset = 0; index < leaf.size(); index++, offset += space.axes()) {
       if (audit.maxSquaredChord(site, places, offset) < settled) {
-        farthest.count(site, leaf.count(index));
+        count(site, leaf, index);
         continue;
       }
       space.embed(places, offset, place, 0);
@@ -208,7 +216,14 @@ final class AuditTraversal {
     }
     if (minSquared > farthest.threshold()) {
       farthest.offer(site, minSquared, places, offset);
+      count(site, leaf, index);
+    }
+  }
+
+  private void count(int site, SegmentLeaf leaf, int index) {
+    if (survey != null) {
       farthest.count(site, leaf.count(index));
+      survey.add(site, leaf, index);
     }
   }
 

@@ -63,7 +63,7 @@ final class FarthestDrops {
     }
   }
 
-  AuditResult result(int partition) {
+  AuditResult result(int partition, @Nullable DistanceSurvey survey) {
     var findings = new ArrayList<AuditResult.Finding>();
     for (int site = 0; site < farthestBySite.length; site++) {
       double[] ofSite = farthestBySite[site];
@@ -74,11 +74,17 @@ final class FarthestDrops {
           double distance = space.distance(drop, 0, sites.coordinates(), sites.offset(site));
           findings.add(
               new AuditResult.Finding(
-                  site, sector, distance, drop, partition, drops.length > 0 ? drops[site] : 0));
+                  site,
+                  sector,
+                  distance,
+                  drop,
+                  partition,
+                  survey == null ? 0 : drops[site],
+                  survey == null ? 0 : survey.nearest(site)));
         }
       }
     }
-    return new AuditResult(findings);
+    return survey == null ? new AuditResult(findings) : new AuditResult(findings, survey.sample());
   }
 
   /// Sectors only spread the findings around a site, so their edges need not be exact.

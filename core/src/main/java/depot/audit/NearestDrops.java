@@ -108,7 +108,7 @@ public final class NearestDrops {
         double depth = Math.max(0, maxChord - Math.sqrt(squaredChords[slot]));
         double[] drop = Arrays.copyOfRange(drops, slot * axes, (slot + 1) * axes);
         int orthant = slot & ((1 << axes) - 1);
-        findings.add(new AuditResult.Finding(slot >> axes, orthant, depth, drop, partition, 0));
+        findings.add(new AuditResult.Finding(slot >> axes, orthant, depth, drop, partition));
       }
     }
     return new AuditResult(findings);

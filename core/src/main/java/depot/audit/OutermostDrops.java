@@ -140,8 +140,7 @@ public final class OutermostDrops {
                     0,
                     Math.max(0, maxDistance - Math.sqrt(squaredDistances[cell])),
                     Arrays.copyOfRange(drops, cell * axes, (cell + 1) * axes),
-                    partition,
-                    0))
+                    partition))
             .toList());
   }
 }

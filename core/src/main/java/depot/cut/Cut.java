@@ -167,7 +167,7 @@ public record Cut(
   }
 
   public AuditResult tally(Points sites) {
-    return ask(new AuditQuery(AuditRequest.counting(sites)));
+    return ask(new AuditQuery(AuditRequest.counting(sites, coverage.drops())));
   }
 
   @Override

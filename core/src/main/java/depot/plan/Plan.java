@@ -6,9 +6,11 @@ import depot.spatial.Rounding;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// An answer: the sites, the radius that they reach, and a proof of how near it is to the optimum.
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 /// @param leastSites if the question gave a radius, the certificate proves that it takes this many
 ///   new sites; otherwise 0
 /// @param publishedAt when it got its id; null until then
+/// @param labels one for each site
+/// @param smallerPlans if several values of k were asked for, this plan is for the greatest, and
+///   these are for the others, ascending. They have the same id and cover the same drops
 @SuppressWarnings("exports") // Users need not have the nullness annotations.
 public record Plan(
     long id,
@@ -44,7 +49,9 @@ public record Plan(
     List<Step> steps,
     SortedMap<Integer, Long> leftOut,
     int leastSites,
-    @Nullable Instant publishedAt) {
+    @Nullable Instant publishedAt,
+    List<SiteLabel> labels,
+    List<Plan> smallerPlans) {
 
   /// What the final pass over all the drops found.
   ///
@@ -52,8 +59,22 @@ public record Plan(
   /// @param farthestPartition the partition that holds it
   /// @param drops for each site, how many drops are nearest to it
   /// @param radii for each site, the distance to the farthest of them
+  /// @param nearest for each site, the distance to the nearest of them, or 0 if it has none; null
+  ///   if the plan does not say
+  /// @param distances null if the plan does not say
   public record SiteStatistics(
-      double[] farthestDrop, int farthestPartition, long[] drops, double[] radii) {}
+      double[] farthestDrop,
+      int farthestPartition,
+      long[] drops,
+      double[] radii,
+      double @Nullable [] nearest,
+      @Nullable Distances distances) {
+    /// Only the figures that every exact plan must have.
+    public SiteStatistics(
+        double[] farthestDrop, int farthestPartition, long[] drops, double[] radii) {
+      this(farthestDrop, farthestPartition, drops, radii, null, null);
+    }
+  }
 
   /// How far the sites stand from the nearest site of the plan that this one started from.
   ///
@@ -75,10 +96,16 @@ public record Plan(
   public Plan {
     missing = missing.stream().sorted().toList();
     steps = List.copyOf(steps);
+    labels = List.copyOf(labels);
+    smallerPlans = List.copyOf(smallerPlans);
+    if (labels.size() != sites.size()
+        || labels.stream().mapToLong(SiteLabel::id).distinct().count() != sites.size()) {
+      throw new IllegalArgumentException("each site needs an id of its own");
+    }
     leftOut = Collections.unmodifiableSortedMap(new TreeMap<>(leftOut));
   }
 
-  /// A plan with no time of publication.
+  /// An unpublished plan for one k, whose sites are only numbered.
   public Plan(
       long id,
       Instant issuedAt,
@@ -107,7 +134,9 @@ public record Plan(
         steps,
         leftOut,
         leastSites,
-        null);
+        null,
+        SiteLabel.numbered(sites.size()),
+        List.of());
   }
 
   /// How many of the sites, from the first, were given and not chosen.
@@ -153,6 +182,21 @@ public record Plan(
 
   /// A copy with an id and a time of publication.
   public Plan published(long newId, Instant at) {
+    return copy(newId, at, smallerPlans.stream().map(plan -> plan.published(newId, at)).toList());
+  }
+
+  /// A plan of its own for each k that was asked for, ascending.
+  public List<Plan> forEachK() {
+    return Stream.concat(smallerPlans.stream(), Stream.of(copy(id, publishedAt, List.of())))
+        .toList();
+  }
+
+  /// The one of [#forEachK] that has this k.
+  public Optional<Plan> forK(int wanted) {
+    return forEachK().stream().filter(plan -> plan.k() == wanted).findFirst();
+  }
+
+  private Plan copy(long newId, @Nullable Instant at, List<Plan> smaller) {
     return new Plan(
         newId,
         issuedAt,
@@ -167,6 +211,8 @@ public record Plan(
         steps,
         leftOut,
         leastSites,
-        at);
+        at,
+        labels,
+        smaller);
   }
 }

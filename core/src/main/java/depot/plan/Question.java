@@ -5,6 +5,7 @@ import depot.geometry.Polygon;
 import depot.geometry.Space;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -37,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 /// @param from the sites to start from in place of an earlier plan's, or null
 /// @param maxMoved the most sites that may end over a tenth of the radius from every starting site;
 ///   [#MAX_SITES] for no limit
+/// @param smallerKs more values of k to plan for on the same drops, ascending and all below `k`
+/// @param columns names and other columns of the given sites, which the plan passes on
 @SuppressWarnings("exports") // Users need not have the nullness annotations.
 public record Question(
     int k,
@@ -53,7 +56,12 @@ public record Question(
     double radius,
     Scope scope,
     @Nullable Points from,
-    int maxMoved) {
+    int maxMoved,
+    List<Integer> smallerKs,
+    SiteColumns.Given columns) {
+  /// The most values of k in one question.
+  public static final int MAX_VALUES_OF_K = 8;
+
   /// The most new sites, and the most fixed depots.
   public static final int MAX_SITES = 100_000;
 
@@ -135,11 +143,44 @@ public record Question(
     refuse(
         (from != null || maxMoved < MAX_SITES) && (k == 0 || fresh || oneRound),
         "sites to start from, and a limit on moves, cannot be combined with fresh, one round, a radius or a score");
+    smallerKs = List.copyOf(smallerKs);
+    require(
+        smallerKs.size() < MAX_VALUES_OF_K,
+        "the values of k",
+        smallerKs.size() + 1,
+        "at most " + MAX_VALUES_OF_K);
+    for (int i = 0; i < smallerKs.size(); i++) {
+      int next = i + 1 < smallerKs.size() ? smallerKs.get(i + 1) : k;
+      require(
+          smallerKs.get(i) >= 1 && smallerKs.get(i) < next,
+          "each k",
+          smallerKs.get(i),
+          "at least 1, and below the next");
+    }
+    refuse(
+        !smallerKs.isEmpty() && (oneRound || from != null || maxMoved < MAX_SITES),
+        "several values of k cannot be combined with one round, sites to start from or a limit on moves");
+    refuse(
+        !columns.fixed().fits(fixed == null ? 0 : fixed.size())
+            || !columns.from().fits(from == null ? 0 : from.size())
+            || !columns
+                .candidates()
+                .fits(siting instanceof Siting.Among among ? among.candidates().size() : 0),
+        "each column needs a value for each of its sites");
   }
 
   /// Asks for the smallest radius that `k` new sites reach.
   public static Question sites(int k) {
     return new Fields().change(fields -> fields.k = k);
+  }
+
+  /// Asks for a plan for each of several values of k, in any order. They share the time limit. See
+  /// [Plan#forEachK()].
+  public static Question sites(List<Integer> ks) {
+    refuse(ks.isEmpty(), "give at least one k");
+    List<Integer> ascending = ks.stream().distinct().sorted().toList();
+    return sites(ascending.getLast())
+        .with(copy -> copy.smallerKs = ascending.subList(0, ascending.size() - 1));
   }
 
   /// Asks for the fewest new sites that reach a radius: in metres for [Space#GEO], and otherwise in
@@ -237,6 +278,22 @@ public record Question(
     return with(copy -> copy.name = planName);
   }
 
+  /// Sets the columns of the fixed depots, candidates and starting sites, after those are set.
+  public Question withColumns(SiteColumns.Given given) {
+    return with(copy -> copy.columns = given);
+  }
+
+  /// This question for each of its values of k alone, ascending.
+  public List<Question> forEachK() {
+    return Stream.concat(smallerKs.stream(), Stream.of(k))
+        .map(one ->
+            with(copy -> {
+              copy.k = one;
+              copy.smallerKs = List.of();
+            }))
+        .toList();
+  }
+
   /// Which of the three kinds of question this is.
   public Kind kind() {
     return k > 0 ? Kind.PLAN : radius > 0 ? Kind.FEWEST : Kind.SCORE;
@@ -250,7 +307,7 @@ public record Question(
 
   /// Whether an earlier plan's sites and certificate could be of use.
   public boolean startsWarm() {
-    return kind() == Kind.PLAN && !fresh && !oneRound && from == null;
+    return kind() == Kind.PLAN && !fresh && !oneRound && from == null && smallerKs.isEmpty();
   }
 
   /// Whether both have the same k, siting, fixed depots and scope, so that the sites and
@@ -310,6 +367,8 @@ public record Question(
     copy.scope = scope;
     copy.from = from;
     copy.maxMoved = maxMoved;
+    copy.smallerKs = smallerKs;
+    copy.columns = columns;
     return copy.change(change);
   }
 
@@ -354,6 +413,8 @@ public record Question(
     Scope scope = Scope.EVERYTHING;
     @Nullable Points from;
     int maxMoved = MAX_SITES;
+    List<Integer> smallerKs = List.of();
+    SiteColumns.Given columns = SiteColumns.Given.NONE;
 
     Question change(Consumer<Fields> change) {
       change.accept(this);
@@ -372,7 +433,9 @@ public record Question(
           radius,
           scope,
           from,
-          maxMoved);
+          maxMoved,
+          smallerKs,
+          columns);
     }
   }
 }

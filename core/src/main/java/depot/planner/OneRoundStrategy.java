@@ -10,6 +10,7 @@ import depot.query.NetQuery;
 import depot.search.NetSource.Coreset;
 import depot.solver.greedy.FarthestFirst;
 import depot.spatial.Rounding;
+import java.util.List;
 
 /// The classic composable-coreset result: farthest-first on the merged net, and no audit.
 ///
@@ -32,7 +33,8 @@ record OneRoundStrategy(Question question) implements PlanStrategy {
       Certificate witnesses = Witnesses.of(picks, k);
       double radius = Rounding.radiusUp(gap(picks, sites) + net.error());
       if (Rounding.factorUp(radius, witnesses.lowerBound()) <= factor) {
-        return new SiteEvaluation(cut.coverage(), cut.inArea(), sites, radius, witnesses, null, 0);
+        return new SiteEvaluation(
+            cut.coverage(), cut.inArea(), sites, radius, witnesses, null, 0, List.of());
       }
       Coreset finer =
           nets.fetch(Math.min(0.99 * net.error(), (factor - 2) * witnesses.lowerBound()), BUDGET);

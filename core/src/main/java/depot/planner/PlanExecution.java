@@ -9,6 +9,7 @@ import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
+import depot.plan.SiteColumns;
 import depot.search.Deadline;
 import depot.search.Problem;
 import java.time.Instant;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Takes one question from its first cut to publication, and starts over from a new cut whenever a
@@ -65,17 +67,26 @@ final class PlanExecution {
     this.limit = RefusalDeadline.of(deadline, question.seconds());
     this.pinner = new CutPinner(planner.drops(), question.allowPartial(), limit);
     this.timer = new StepTimer(planner.drops(), deadline);
-    this.strategy = strategy(deadline, progress, handover);
+    this.strategy = strategy(question, deadline, progress, handover);
   }
 
   private PlanStrategy strategy(
-      Deadline deadline, Consumer<PlanProgress> progress, DraftHandover handover) {
+      Question question,
+      Deadline deadline,
+      Consumer<PlanProgress> progress,
+      DraftHandover handover) {
     Space space = planner.drops().space();
     Points fixed = question.fixedIn(space);
     return switch (question.kind()) {
       case PLAN -> {
         if (question.oneRound()) {
           yield new OneRoundStrategy(question);
+        }
+        if (!question.smallerKs().isEmpty()) {
+          yield new CurveStrategy(
+              question,
+              deadline,
+              (one, share) -> strategy(one, share, progress, DraftHandover.NONE));
         }
         Problem problem = Problem.of(question, space, question.k());
         yield new MinRadiusStrategy(
@@ -248,11 +259,22 @@ final class PlanExecution {
   }
 
   private Plan plan(Instant issuedAt, Cut cut, SiteEvaluation evaluated) {
+    List<Question> questions = question.forEachK();
+    List<Plan> smaller =
+        IntStream.range(0, questions.size() - 1)
+            .mapToObj(
+                i -> plan(issuedAt, cut, questions.get(i), evaluated.smaller().get(i), List.of()))
+            .toList();
+    return plan(issuedAt, cut, questions.getLast(), evaluated, smaller);
+  }
+
+  private Plan plan(
+      Instant issuedAt, Cut cut, Question question, SiteEvaluation evaluated, List<Plan> smaller) {
     var plan =
         new Plan(
             0,
             issuedAt,
-            question,
+            question.withColumns(SiteColumns.Given.NONE),
             evaluated.inArea().withOpenLoads(cut.coverage().openLoads()),
             cut.missing(),
             evaluated.sites(),
@@ -262,7 +284,10 @@ final class PlanExecution {
             movement(evaluated),
             timer.steps(),
             evaluated.leftOut(),
-            evaluated.leastSites());
+            evaluated.leastSites(),
+            null,
+            SiteLabeller.label(question, evaluated.sites(), evaluated.radius(), earlier),
+            smaller);
     if (!meetsGuarantees(plan)) {
       throw new IllegalStateException(
           "%s sites for k = %s, with radius %s and bound %s"
@@ -271,7 +296,8 @@ final class PlanExecution {
     return plan;
   }
 
-  private boolean meetsGuarantees(Plan plan) {
+  private static boolean meetsGuarantees(Plan plan) {
+    Question question = plan.question();
     int added = plan.sites().size() - plan.fixedSites();
     return switch (question.kind()) {
       case PLAN ->

@@ -5,10 +5,12 @@ import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
+import depot.plan.Distances;
 import depot.plan.Plan;
 import depot.spatial.KdTree;
 import depot.spatial.Rounding;
 import depot.spatial.Vectors;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// The published figures of some sites on one cut.
 ///
 /// @param inArea the cut's coverage, less the drops that the question leaves out
+/// @param smaller for each of the question's smaller values of k
 record SiteEvaluation(
     Coverage coverage,
     Coverage inArea,
@@ -23,16 +26,19 @@ record SiteEvaluation(
     double radius,
     Certificate certificate,
     Plan.@Nullable SiteStatistics service,
-    int leastSites) {
+    int leastSites,
+    List<SiteEvaluation> smaller) {
   /// From the tally of the sites, which include any fixed depots.
   static SiteEvaluation exact(Cut cut, Points sites, Certificate certificate, AuditResult tally) {
     Coverage inArea = cut.inArea();
     var drops = new long[sites.size()];
     var radii = new double[drops.length];
+    var nearest = new double[drops.length];
     long counted = 0;
     for (AuditResult.Finding finding : tally.findings()) {
       drops[finding.site()] = finding.drops();
       radii[finding.site()] = Rounding.radiusUp(finding.distance());
+      nearest[finding.site()] = finding.nearest();
       counted += finding.drops();
     }
     if (counted != inArea.drops()) {
@@ -40,13 +46,28 @@ record SiteEvaluation(
           "the sites serve %s drops, but the cut holds %s".formatted(counted, inArea.drops()));
     }
     AuditResult.Finding farthest = tally.farthest().orElseThrow();
-    var service = new Plan.SiteStatistics(farthest.drop(), farthest.partition(), drops, radii);
+    double radius = radii[farthest.site()];
+    Distances distances =
+        tally.sample().length == 0 ? null : Distances.of(tally.sample(), counted, radius);
+    var service =
+        new Plan.SiteStatistics(
+            farthest.drop(), farthest.partition(), drops, radii, nearest, distances);
     return new SiteEvaluation(
-        cut.coverage(), inArea, sites, radii[farthest.site()], certificate, service, 0);
+        cut.coverage(), inArea, sites, radius, certificate, service, 0, List.of());
   }
 
   SiteEvaluation withLeastSites(int least) {
-    return new SiteEvaluation(coverage, inArea, sites, radius, certificate, service, least);
+    return new SiteEvaluation(
+        coverage, inArea, sites, radius, certificate, service, least, smaller);
+  }
+
+  SiteEvaluation withCertificate(Certificate other) {
+    return new SiteEvaluation(coverage, inArea, sites, radius, other, service, leastSites, smaller);
+  }
+
+  SiteEvaluation withSmaller(List<SiteEvaluation> others) {
+    return new SiteEvaluation(
+        coverage, inArea, sites, radius, certificate, service, leastSites, others);
   }
 
   /// For each partition that has drops outside the question's area, how many.

@@ -28,7 +28,7 @@ import java.util.List;
 /// net      = level:4 budget:4 from to entry*
 ///   from, to = count:1 point?
 /// density  = side:8 budget:4
-/// audit    = beyond:8 points
+/// audit    = beyond:8 stride:8 points
 /// nearest  = within:8 points
 /// outermost = level:4 points direction:1*, with one direction for each coordinate
 /// lookup   = points
@@ -86,7 +86,11 @@ final class QueryCodec {
 
   static byte[] encode(AuditRequest audit) {
     Points sites = audit.sites();
-    return endWith(header(AUDIT, sites.space(), 8 + size(sites)).putDouble(audit.beyond()), sites);
+    return endWith(
+        header(AUDIT, sites.space(), 16 + size(sites))
+            .putDouble(audit.beyond())
+            .putLong(audit.sampleStride()),
+        sites);
   }
 
   static byte[] encode(NearestDropsQuery query) {
@@ -145,8 +149,9 @@ final class QueryCodec {
             case DENSITY -> new DensityQuery(space, bytes.getDouble(), bytes.getInt());
             case AUDIT -> {
               double beyond = bytes.getDouble();
+              long stride = bytes.getLong();
               yield new AuditQuery(
-                  new AuditRequest(points(bytes, space, bytes.remaining()), beyond));
+                  new AuditRequest(points(bytes, space, bytes.remaining()), beyond, stride));
             }
             case NEAREST -> {
               double within = bytes.getDouble();

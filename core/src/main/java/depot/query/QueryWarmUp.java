@@ -40,7 +40,7 @@ public final class QueryWarmUp {
         net.points()
             .select(IntStream.iterate(0, i -> i < net.size(), i -> i + CELLS_PER_SITE).toArray());
     double radius =
-        answerThroughCodec(new AuditQuery(AuditRequest.counting(sites)), snapshot)
+        answerThroughCodec(new AuditQuery(AuditRequest.counting(sites, 1 << 20)), snapshot)
             .result()
             .radius();
     answerThroughCodec(

@@ -8,20 +8,24 @@ import java.util.Map;
 /// The drops seen so far, grouped by their nearest site or, in a tie, by their set of nearest
 /// sites. For one thread.
 final class NearestSiteCounts {
-  /// Drops that have the same nearest sites, and the distance of the farthest of them.
-  record Group(long drops, double radius) {
+  /// Drops that have the same nearest sites, and the distances of the farthest and the nearest.
+  record Group(long drops, double radius, double nearest) {
     Group plus(Group other) {
-      return new Group(drops + other.drops, Math.max(radius, other.radius));
+      return new Group(
+          drops + other.drops, Math.max(radius, other.radius), Math.min(nearest, other.nearest));
     }
   }
 
   private final long[] drops;
   private final double[] radii;
+  private final double[] nearest;
   private final Map<List<Integer>, Group> ties = new HashMap<>();
 
   NearestSiteCounts(int sites) {
     drops = new long[sites];
     radii = new double[sites];
+    nearest = new double[sites];
+    Arrays.fill(nearest, Double.POSITIVE_INFINITY);
   }
 
   void add(int[] nearestSites, double distance, long count) {
@@ -29,20 +33,23 @@ final class NearestSiteCounts {
       int site = nearestSites[0];
       drops[site] += count;
       radii[site] = Math.max(radii[site], distance);
+      nearest[site] = Math.min(nearest[site], distance);
     } else {
       List<Integer> sites = Arrays.stream(nearestSites).sorted().boxed().toList();
-      ties.merge(sites, new Group(count, distance), Group::plus);
+      ties.merge(sites, new Group(count, distance, distance), Group::plus);
     }
   }
 
   void add(PartialVerification.NearestSiteGroup served) {
-    ties.merge(served.sites(), new Group(served.drops(), served.radius()), Group::plus);
+    ties.merge(
+        served.sites(), new Group(served.drops(), served.radius(), served.nearest()), Group::plus);
   }
 
   void addTo(Map<List<Integer>, Group> groups) {
     for (int site = 0; site < drops.length; site++) {
       if (drops[site] > 0) {
-        groups.merge(List.of(site), new Group(drops[site], radii[site]), Group::plus);
+        groups.merge(
+            List.of(site), new Group(drops[site], radii[site], nearest[site]), Group::plus);
       }
     }
     ties.forEach((sites, group) -> groups.merge(sites, group, Group::plus));

@@ -22,7 +22,13 @@ public record PartialVerification(
     byte[] rowsSeen,
     byte[] sitesSeen,
     byte[] farthestSeen,
-    @Nullable String heavyBall) {
-  /// Drops that have the same nearest sites, and the distance of the farthest of them.
-  public record NearestSiteGroup(List<Integer> sites, long drops, double radius) {}
+    @Nullable String heavyBall,
+    DistanceCounts distances) {
+  /// Drops that have the same nearest sites, and the distances of the farthest and the nearest.
+  public record NearestSiteGroup(List<Integer> sites, long drops, double radius, double nearest) {}
+
+  /// @param sum of the drops' distances to their sites
+  /// @param below for each end of the intervals that the plan gives its percentiles, how many drops
+  ///   are nearer than that
+  public record DistanceCounts(double sum, long[] below) {}
 }

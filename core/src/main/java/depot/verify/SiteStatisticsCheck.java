@@ -6,14 +6,41 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
-/// Checks each site's count of drops and its radius, whichever way ties were broken.
+/// Checks each site's count of drops, its radius and its nearest drop, whichever way ties were
+/// broken.
 ///
 /// @param groups the drops, by their set of nearest sites
 record SiteStatisticsCheck(
     Plan.SiteStatistics stated, Map<List<Integer>, NearestSiteCounts.Group> groups) {
+  private static final double NEAREST_TOLERANCE_RADII = 1e-6;
+
   void report(VerificationErrors errors) {
     checkCounts(errors);
     checkRadii(errors);
+    double[] nearest = stated.nearest();
+    if (nearest != null) {
+      checkNearest(nearest, errors);
+    }
+  }
+
+  /// It is no nearer than any drop that the site could serve, and no farther than any that it must.
+  private void checkNearest(double[] nearest, VerificationErrors errors) {
+    var least = new double[nearest.length];
+    Arrays.fill(least, Double.POSITIVE_INFINITY);
+    groups.forEach((sites, group) ->
+        sites.forEach(site -> least[site] = Math.min(least[site], group.nearest())));
+    for (int site = 0; site < nearest.length; site++) {
+      NearestSiteCounts.Group own = groups.get(List.of(site));
+      double most = own == null ? stated.radii()[site] : own.nearest();
+      double tolerance = NEAREST_TOLERANCE_RADII * stated.radii()[site];
+      errors.require(
+          stated.drops()[site] == 0
+              || (nearest[site] >= least[site] - tolerance && nearest[site] <= most + tolerance),
+          "site %s is said to be %s from its nearest drop, but is %s",
+          site,
+          nearest[site],
+          least[site]);
+    }
   }
 
   private void checkCounts(VerificationErrors errors) {

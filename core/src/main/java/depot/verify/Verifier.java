@@ -40,6 +40,7 @@ public final class Verifier {
   private final ClaimedDrops farthestDrop;
   private final CoverageCheck coverage;
   private final CertificateCheck certificate;
+  private final DistancesCheck distances;
 
   /// A pool of counters, which grows to one for each concurrent caller.
   private final Queue<NearestSiteCounts> idleCounters = new ConcurrentLinkedQueue<>();
@@ -63,6 +64,7 @@ public final class Verifier {
             geometry.vectors(plan.sites()), TIE_TOLERANCE_CHORD_ERRORS * geometry.chordError());
     coverage = new CoverageCheck(plan);
     certificate = certificateCheck(plan);
+    distances = new DistancesCheck(plan);
     Scope scope = plan.question().scope();
     within = new ReferencePointInPolygon(scope.within());
     exclude = new ReferencePointInPolygon(scope.exclude());
@@ -103,6 +105,7 @@ public final class Verifier {
     sitesAtDrops.markSeen(other.sitesSeen());
     farthestDrop.markSeen(other.farthestSeen());
     certificate.acceptOverweightBall(other.heavyBall());
+    distances.add(other.distances());
   }
 
   /// Takes drops only to fill the certificate's solid discs, which one verifier must see for
@@ -120,14 +123,18 @@ public final class Verifier {
         groups().entrySet().stream()
             .map(it ->
                 new PartialVerification.NearestSiteGroup(
-                    it.getKey(), it.getValue().drops(), it.getValue().radius()))
+                    it.getKey(),
+                    it.getValue().drops(),
+                    it.getValue().radius(),
+                    it.getValue().nearest()))
             .toList(),
         coverage.dropCounts(),
         coverage.leftOutCounts(),
         certificateRows.matched(),
         sitesAtDrops.matched(),
         farthestDrop.matched(),
-        certificate.overweightBallAtDrop());
+        certificate.overweightBallAtDrop(),
+        distances.counts());
   }
 
   /// @param partitions all that exist, empty or not; the plan must cover each in its scope, or say
@@ -144,6 +151,8 @@ public final class Verifier {
     if (statistics != null && !plan.sites().isEmpty()) {
       checkFarthestDrop(statistics, errors);
       new SiteStatisticsCheck(statistics, groups).report(errors);
+      distances.report(
+          groups.values().stream().mapToLong(NearestSiteCounts.Group::drops).sum(), errors);
     }
     sitesAtDrops
         .unmatched()
@@ -234,14 +243,16 @@ public final class Verifier {
       certificate.acceptForDiscs(vectors);
     }
     VantagePointTree.Search search = sites.new Search(vectors);
-    long drops = 0;
+    var toSite = new double[places.size()];
+    long[] drops = IntStream.range(0, places.size()).mapToLong(counts).toArray();
     for (int place = 0; place < places.size(); place++) {
       int[] nearest = search.nearest(place, -1);
-      counter.add(nearest, minDistance(places, place, nearest), counts.applyAsLong(place));
-      drops += counts.applyAsLong(place);
+      toSite[place] = minDistance(places, place, nearest);
+      counter.add(nearest, toSite[place], drops[place]);
     }
+    distances.add(toSite, drops);
     idleCounters.add(counter);
-    coverage.addDrops(partition, drops);
+    coverage.addDrops(partition, Arrays.stream(drops).sum());
     certificateRows.markSeen(places);
     sitesAtDrops.markSeen(places);
     Plan.SiteStatistics statistics = plan.statistics();

@@ -9,6 +9,7 @@ import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.SiteColumns;
 import depot.plan.Siting;
 import depot.solver.greedy.FarthestFirst;
 import java.util.List;
@@ -75,7 +76,9 @@ class CoincidentPointsTest {
             0,
             Scope.EVERYTHING,
             null,
-            Question.MAX_SITES);
+            Question.MAX_SITES,
+            List.of(),
+            SiteColumns.Given.NONE);
     return Plans.issued(Plans.ask(Plans.drops(List.of(DROPS)), question));
   }
 }

@@ -16,6 +16,7 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.SiteColumns;
 import depot.plan.Siting;
 import depot.query.AuditQuery;
 import depot.query.CoveredResult;
@@ -200,7 +201,9 @@ class FailingDropsTest {
                     radius,
                     Scope.EVERYTHING,
                     null,
-                    Question.MAX_SITES),
+                    Question.MAX_SITES,
+                    List.of(),
+                    SiteColumns.Given.NONE),
                 null));
 
     var verifier = new Verifier(plan);
@@ -371,7 +374,9 @@ class FailingDropsTest {
                     k == 0 ? 12 : 0,
                     Scope.EVERYTHING,
                     null,
-                    Question.MAX_SITES),
+                    Question.MAX_SITES,
+                    List.of(),
+                    SiteColumns.Given.NONE),
                 null));
     var verifier = new Verifier(plan);
     List.of(0, 1, 2).forEach(batch -> verifier.accept(batch, batches.get(batch)));
@@ -445,7 +450,9 @@ class FailingDropsTest {
                         k == 0 ? 12 : 0,
                         scope,
                         null,
-                        Question.MAX_SITES),
+                        Question.MAX_SITES,
+                        List.of(),
+                        SiteColumns.Given.NONE),
                     null));
 
         var verifier = new Verifier(plan);

@@ -12,6 +12,7 @@ import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.SiteColumns;
 import depot.plan.Siting;
 import depot.plan.SuspectSite;
 import depot.query.LocalDropSource;
@@ -155,7 +156,9 @@ class QuestionsTest {
         radius,
         Scope.EVERYTHING,
         null,
-        Question.MAX_SITES);
+        Question.MAX_SITES,
+        List.of(),
+        SiteColumns.Given.NONE);
   }
 
   private static Points some(Points pool, int most, SplittableRandom random) {

@@ -9,6 +9,7 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.SiteColumns;
 import depot.plan.Siting;
 import java.time.Instant;
 import java.util.Arrays;
@@ -117,7 +118,9 @@ class QuestionConformanceCheckTest {
         radius,
         Scope.EVERYTHING,
         null,
-        Question.MAX_SITES);
+        Question.MAX_SITES,
+        List.of(),
+        SiteColumns.Given.NONE);
   }
 
   private static Certificate proof(double bound, double... rows) {

@@ -25,7 +25,13 @@ sealed interface ChunkReader extends AutoCloseable
   ///
   /// @param keepRejects whether a bad row is recorded as a reject, instead of being an error
   /// @param warnings gets a message for input that is suspect but allowed
-  record Options(ColumnMapping columns, boolean keepRejects, Consumer<String> warnings) {}
+  /// @param keepText whether all the fields of each good row are wanted
+  record Options(
+      ColumnMapping columns, boolean keepRejects, Consumer<String> warnings, boolean keepText) {
+    Options withColumns(ColumnMapping other) {
+      return new Options(other, keepRejects, warnings, keepText);
+    }
+  }
 
   /// Detects the format from the first bytes, so that it also works for a pipe.
   static ChunkReader open(DropFile file, Options options) throws IOException {

@@ -40,7 +40,10 @@ final class CsvChunkReader implements ChunkReader {
   }
 
   private ParsedRows parse(CsvBlock block) {
-    ParsedRows rows = CsvRowParser.parse(header(), block, options.keepRejects());
+    ParsedRows rows =
+        options.keepText()
+            ? CsvRowParser.parseWithText(header(), block, options.keepRejects())
+            : CsvRowParser.parse(header(), block, options.keepRejects());
     rows.warnings().forEach(options.warnings());
     TruncationCheck.check(header(), block, options.warnings());
     return rows;

@@ -4,6 +4,7 @@ import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
 import depot.formats.PlanFiles;
 import depot.formats.RejectedRow;
+import depot.formats.RowText;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -23,23 +25,36 @@ import java.util.stream.Stream;
 /// Each is a partition, unless a column says otherwise.
 ///
 /// @param inOrder whether a reader gets each file's chunks one at a time, in the file's order
+/// @param keepText whether chunks have all the fields of their rows
 public record DropFiles(
-    SortedMap<Integer, DropFile> byPartition, ColumnMapping columns, boolean inOrder) {
+    SortedMap<Integer, DropFile> byPartition,
+    ColumnMapping columns,
+    boolean inOrder,
+    boolean keepText) {
   /// Consecutive rows of one file, with at least one drop. The same file always gives the same
   /// chunks.
   ///
   /// @param number rises along the file
   /// @param byPartition the same drops, split by partition and in their order
   /// @param bytes how much of the file they took
+  /// @param texts a row for each drop, if text is kept; otherwise empty
+  /// @param partitions the same for the drops' partitions
   public record Chunk(
       DropFile file,
       long number,
       Points drops,
       SortedMap<Integer, Points> byPartition,
-      long bytes) {}
+      long bytes,
+      List<RowText> texts,
+      int[] partitions) {}
 
   public DropFiles(SortedMap<Integer, DropFile> byPartition, ColumnMapping columns) {
     this(byPartition, columns, false);
+  }
+
+  public DropFiles(
+      SortedMap<Integer, DropFile> byPartition, ColumnMapping columns, boolean inOrder) {
+    this(byPartition, columns, inOrder, false);
   }
 
   public DropFiles {
@@ -69,6 +84,12 @@ public record DropFiles(
     return new DropFiles(byName.size() == files.size() ? byName : byPosition, columns);
   }
 
+  /// The same files read as tables: in order, with every field, and each row once whatever its
+  /// count.
+  public DropFiles asTables() {
+    return new DropFiles(byPartition, columns.withCount(Optional.empty()), true, true);
+  }
+
   /// The size of all the files; a pipe counts as nothing.
   public long bytes() {
     return byPartition.values().stream().mapToLong(DropFile::bytes).sum();
@@ -81,7 +102,11 @@ public record DropFiles(
   /// @throws BadInputException naming the file, the line and the value of a bad row
   public Space read(int threads, Consumer<Chunk> sink, Consumer<String> warnings) {
     return new ParallelFileReader(
-            byPartition, new ChunkReader.Options(columns, false, warnings), inOrder, sink, _ -> {})
+            byPartition,
+            new ChunkReader.Options(columns, false, warnings, keepText),
+            inOrder,
+            sink,
+            _ -> {})
         .run(threads);
   }
 
@@ -93,7 +118,11 @@ public record DropFiles(
       Consumer<String> warnings,
       Consumer<List<RejectedRow>> rejects) {
     return new ParallelFileReader(
-            byPartition, new ChunkReader.Options(columns, true, warnings), inOrder, sink, rejects)
+            byPartition,
+            new ChunkReader.Options(columns, true, warnings, keepText),
+            inOrder,
+            sink,
+            rejects)
         .run(threads);
   }
 

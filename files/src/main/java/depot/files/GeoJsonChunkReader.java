@@ -6,8 +6,11 @@ import depot.formats.BadInputException;
 import depot.formats.ColumnHeader;
 import depot.formats.ColumnMapping;
 import depot.formats.CsvRowParser;
+import depot.formats.JsonValue;
 import depot.formats.ParsedRows;
+import depot.formats.RowText;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -156,6 +159,25 @@ final class GeoJsonChunkReader implements ChunkReader {
       }
     }
     rows.add(slots);
+    if (options.keepText()) {
+      rows.addText(textOf(position, feature));
+    }
+  }
+
+  private RowText textOf(JsonNode position, JsonNode feature) {
+    var names = new ArrayList<>(header.names().subList(0, 2));
+    var values = new ArrayList<>(List.of(position.path(0).toString(), position.path(1).toString()));
+    if (feature.has("id") && !feature.path("properties").has("id")) {
+      names.add("id");
+      values.add(JsonValue.asField(feature.get("id")));
+    }
+    feature
+        .path("properties")
+        .forEachEntry((name, value) -> {
+          names.add(name);
+          values.add(JsonValue.asField(value));
+        });
+    return new RowText(RowText.distinctNames(names), values, header.coordinateNames());
   }
 
   private BadInputException refusal(String reason) {

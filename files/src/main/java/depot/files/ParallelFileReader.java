@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /// One pass over many files. Each thread takes a file of its own while there are any, and then
 /// helps with those still open, so one huge file is parsed by them all. A thread holds one chunk at
@@ -132,8 +133,7 @@ final class ParallelFileReader {
       ChunkReader.Options own =
           partitionInPath(entry.getValue()).isEmpty()
               ? options
-              : new ChunkReader.Options(
-                  options.columns().withoutPartition(), options.keepRejects(), options.warnings());
+              : options.withColumns(options.columns().withoutPartition());
       var file =
           new OpenFile(entry.getKey(), entry.getValue(), ChunkReader.open(entry.getValue(), own));
       open.add(file);
@@ -179,6 +179,7 @@ final class ParallelFileReader {
     rejects.accept(rows.rejects());
     int partition = partitionInPath(file.file).orElse(file.partition);
     var parts = new AtomicLong();
+    var dropsBefore = new AtomicLong();
     rows.forEachPart(
         partition,
         (drops, byPartition) -> {
@@ -188,8 +189,19 @@ final class ParallelFileReader {
           long part = parts.getAndIncrement();
           if (failures.isEmpty()) {
             long number = chunk.number() << Integer.SIZE | part;
+            int from = options.keepText() ? (int) dropsBefore.getAndAdd(drops.size()) : 0;
+            int to = options.keepText() ? from + drops.size() : 0;
+            int[] partitions =
+                IntStream.range(from, to).map(row -> rows.partitionOf(row, partition)).toArray();
             sink.accept(
-                new Chunk(file.file, number, drops, byPartition, part == 0 ? chunk.bytes() : 0));
+                new Chunk(
+                    file.file,
+                    number,
+                    drops,
+                    byPartition,
+                    part == 0 ? chunk.bytes() : 0,
+                    rows.texts().subList(from, to),
+                    partitions));
           }
         });
     // A chunk with no drops must not let the next one pass those before it.

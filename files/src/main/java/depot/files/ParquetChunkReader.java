@@ -5,14 +5,17 @@ import static depot.formats.BadInputException.quote;
 import depot.formats.BadInputException;
 import depot.formats.ColumnHeader;
 import depot.formats.ParsedRows;
+import depot.formats.RowText;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnProjection;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Collectors;
@@ -39,6 +42,8 @@ final class ParquetChunkReader implements ChunkReader {
   private final HardwoodContext decoders;
   private final ParquetFileReader reader;
   private final ParquetProjection schema;
+  private final List<String> textNames;
+  private final Set<String> coordinateNames;
   private final long totalRows;
   private @Nullable RowReader rows;
   private long rowsRead;
@@ -50,7 +55,11 @@ final class ParquetChunkReader implements ChunkReader {
     this.options = options;
     this.decoders = decoders;
     this.reader = reader;
-    this.schema = ParquetProjection.of(file.toString(), reader, options.columns());
+    this.schema =
+        ParquetProjection.of(file.toString(), reader, options.columns(), options.keepText());
+    this.textNames =
+        RowText.distinctNames(schema.textFields().stream().map(ParquetField::name).toList());
+    this.coordinateNames = schema.header().coordinateNames();
     this.totalRows = reader.getFileMetaData().numRows();
   }
 
@@ -67,7 +76,7 @@ final class ParquetChunkReader implements ChunkReader {
       var chunks =
           new ParquetChunkReader(file, options, decoders, ParquetFileReader.open(input, decoders));
       for (var group : chunks.reader.getFileMetaData().rowGroups()) {
-        for (ParquetField field : chunks.schema.fields()) {
+        for (ParquetField field : chunks.schema.allFields()) {
           ParquetPageCheck.check(
               input, group.columns().get(field.column().columnIndex()), group.numRows());
         }
@@ -160,6 +169,10 @@ final class ParquetChunkReader implements ChunkReader {
       }
     }
     parsed.add(slots);
+    if (options.keepText()) {
+      List<String> values = schema.textFields().stream().map(field -> field.textIn(row)).toList();
+      parsed.addText(new RowText(textNames, values, coordinateNames));
+    }
   }
 
   /// Hardwood may throw any kind of exception for a damaged file.

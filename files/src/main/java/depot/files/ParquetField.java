@@ -6,7 +6,9 @@ import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.row.StructAccessor;
 import dev.hardwood.schema.ColumnSchema;
 import java.math.BigInteger;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,6 +63,13 @@ record ParquetField(String name, ColumnSchema column, int ordinate) {
                   .contains(column.type());
       default -> ordinate != WHOLE_COLUMN;
     };
+  }
+
+  String textIn(StructAccessor row) {
+    Object value = valueIn(row);
+    return value instanceof byte[] bytes
+        ? HexFormat.of().formatHex(bytes)
+        : Objects.toString(value, "");
   }
 
   @Nullable Object valueIn(StructAccessor row) {

@@ -16,7 +16,9 @@ import java.util.stream.IntStream;
 /// What to read of a Parquet file.
 ///
 /// @param fields one for each of the header's slots
-record ParquetProjection(ColumnHeader header, List<ParquetField> fields) {
+/// @param textFields those whose text is kept, if any: all but lists and unused geometries
+record ParquetProjection(
+    ColumnHeader header, List<ParquetField> fields, List<ParquetField> textFields) {
   private static final List<CompressionCodec> CODECS =
       List.of(
           CompressionCodec.UNCOMPRESSED,
@@ -25,7 +27,8 @@ record ParquetProjection(ColumnHeader header, List<ParquetField> fields) {
           CompressionCodec.GZIP);
 
   /// Columns that were asked for come first, then `lat,lon`, then a geometry, then `x,y[,z[,w]]`.
-  static ParquetProjection of(String source, ParquetFileReader file, ColumnMapping asked) {
+  static ParquetProjection of(
+      String source, ParquetFileReader file, ColumnMapping asked, boolean keepText) {
     List<ParquetField> all =
         file.getFileSchema().getColumns().stream().flatMap(ParquetField::of).toList();
     List<String> names = all.stream().map(ParquetField::name).toList();
@@ -40,22 +43,34 @@ record ParquetProjection(ColumnHeader header, List<ParquetField> fields) {
             .sorted(Comparator.comparingInt(field -> header.slotByColumn()[field]))
             .map(all::get)
             .toList();
-    fields.forEach(field -> requireReadable(source, file, field));
-    return new ParquetProjection(header, fields);
+    for (ParquetField field : fields) {
+      if (!field.isNumeric()) {
+        throw new BadInputException(
+            source, "the column %s is not of a type for numbers".formatted(quote(field.name())));
+      }
+    }
+    List<ParquetField> textFields =
+        all.stream()
+            .filter(it ->
+                keepText && (it.ordinate() == ParquetField.WHOLE_COLUMN || fields.contains(it)))
+            .toList();
+    var projection = new ParquetProjection(header, fields, textFields);
+    projection.allFields().forEach(field -> requireReadable(source, file, field));
+    return projection;
+  }
+
+  List<ParquetField> allFields() {
+    return textFields.isEmpty() ? fields : textFields;
   }
 
   String[] projection() {
-    return fields.stream()
+    return allFields().stream()
         .map(field -> ParquetField.pathOf(field.column()))
         .distinct()
         .toArray(String[]::new);
   }
 
   private static void requireReadable(String source, ParquetFileReader file, ParquetField field) {
-    if (!field.isNumeric()) {
-      throw new BadInputException(
-          source, "the column %s is not of a type for numbers".formatted(quote(field.name())));
-    }
     for (var group : file.getFileMetaData().rowGroups()) {
       CompressionCodec codec = group.columns().get(field.column().columnIndex()).metaData().codec();
       if (!CODECS.contains(codec)) {

@@ -62,7 +62,7 @@ public final class FileTargets {
     try (var scratch = ScratchDirectory.open()) {
       DropFile file = DropFile.of(scratch.write("drops", bytes));
       try (ChunkReader feed =
-          ChunkReader.open(file, new ChunkReader.Options(columns, true, _ -> {}))) {
+          ChunkReader.open(file, new ChunkReader.Options(columns, true, _ -> {}, true))) {
         for (var piece = feed.next(BUFFER); piece.isPresent(); piece = feed.next(BUFFER)) {
           ParsedRows table = piece.get().parse().get();
           table.forEachPart(

@@ -14,6 +14,7 @@ import depot.cli.nodes.DownCommand;
 import depot.cli.nodes.NodeCommand;
 import depot.cli.nodes.StatusCommand;
 import depot.cli.nodes.UpCommand;
+import depot.cli.plans.AssignCommand;
 import depot.cli.plans.PlanCommand;
 import depot.cli.plans.ScoreCommand;
 import depot.cli.plans.VerifyCommand;
@@ -32,6 +33,7 @@ import picocli.CommandLine.Command;
       PlanCommand.class,
       ScoreCommand.class,
       VerifyCommand.class,
+      AssignCommand.class,
       GenerateCommand.class,
       IngestCommand.class,
       LoadsCommand.class,

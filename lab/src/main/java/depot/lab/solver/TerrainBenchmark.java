@@ -6,6 +6,7 @@ import depot.index.Segment;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.SiteColumns;
 import depot.plan.Siting;
 import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
@@ -88,7 +89,9 @@ public final class TerrainBenchmark implements Runnable {
             radius,
             Scope.EVERYTHING,
             null,
-            Question.MAX_SITES);
+            Question.MAX_SITES,
+            List.of(),
+            SiteColumns.Given.NONE);
     DropSource drops = SearchBenchmarkOptions.dropsOf(holdings);
     var deadline = Deadline.after(seconds, System::nanoTime);
     PlanOutcome outcome =

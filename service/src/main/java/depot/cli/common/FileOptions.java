@@ -5,10 +5,12 @@ import depot.files.DropFiles;
 import depot.files.RejectsFile;
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
+import depot.formats.RejectedRow;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -61,6 +63,9 @@ public final class FileOptions {
           "Set bad rows aside in this CSV file, with their reasons (default: a bad row is an error).")
   private @Nullable Path rejects;
 
+  private final List<RejectedRow> rejectedSites = new ArrayList<>();
+  private boolean hasReadSites;
+
   public DropFiles files(List<Path> paths) throws IOException {
     DropFiles files = DropFiles.of(paths, columns());
     for (DropFile file : files.byPartition().values()) {
@@ -83,8 +88,37 @@ public final class FileOptions {
         .withCount(Optional.ofNullable(count));
   }
 
-  public void requireNone() {
-    if (!columns().equals(ColumnMapping.DEFAULT) || rejects != null) {
+  /// Reads a table of sites in order: by `--columns` if it has those, and otherwise by the usual
+  /// names. Its bad rows go to `--rejects` too.
+  public Space readSites(Path file, Consumer<DropFiles.Chunk> sink) {
+    hasReadSites = true;
+    try {
+      return readSites(file, ColumnMapping.parse(coordinates, Optional.empty()), sink);
+    } catch (BadInputException bad) {
+      if (bad.fault() != BadInputException.Fault.COLUMNS || coordinates.isEmpty()) {
+        throw withAdvice(bad);
+      }
+      return readSites(file, ColumnMapping.DEFAULT, sink);
+    }
+  }
+
+  private Space readSites(Path file, ColumnMapping columns, Consumer<DropFiles.Chunk> sink) {
+    DropFiles table = DropFiles.of(List.of(file), columns).asTables();
+    return rejects == null
+        ? table.read(1, sink, _ -> {})
+        : table.read(1, sink, _ -> {}, rejectedSites::addAll);
+  }
+
+  /// For drops in a cluster, where the options can apply only to tables of sites.
+  public void finishWithoutDrops(Terminal terminal) throws IOException {
+    if (hasReadSites && partition == null && count == null) {
+      if (rejects != null) {
+        InputPaths.requireNotAnInput(command, "--rejects", rejects);
+        try (var aside = new RejectsFile(rejects)) {
+          report(aside, terminal);
+        }
+      }
+    } else if (!columns().equals(ColumnMapping.DEFAULT) || rejects != null) {
       throw new IllegalArgumentException(
           "--columns, --partition-column, --count-column and --rejects are for files, not for --url");
     }
@@ -142,21 +176,32 @@ public final class FileOptions {
       } else {
         try (var aside = new RejectsFile(rejects)) {
           space = files.read(threads, metered, terminal::warn, aside::add);
-          terminal.result(
-              "Set %s aside in %s"
-                  .formatted(PlanSummaryText.count(aside.count(), "bad row"), rejects));
+          report(aside, terminal);
         }
       }
     } catch (BadInputException bad) {
-      throw switch (bad.fault()) {
-        case ROW -> bad.withAdvice("correct it, or set bad rows aside with --rejects FILE");
-        case COLUMNS -> bad.withAdvice("name the columns with --columns lat=NAME,lon=NAME");
-        case OTHER -> bad;
-      };
+      throw withAdvice(bad);
     }
     // No warning if the user chose the columns explicitly.
     degrees.warning().filter(_ -> coordinates.isEmpty()).ifPresent(terminal::warn);
     return space;
+  }
+
+  private void report(RejectsFile aside, Terminal terminal) {
+    aside.add(rejectedSites);
+    terminal.result(
+        "Set %s aside in %s".formatted(PlanSummaryText.count(aside.count(), "bad row"), rejects));
+  }
+
+  private BadInputException withAdvice(BadInputException bad) {
+    return switch (bad.fault()) {
+      case ROW -> bad.withAdvice("correct it, or set bad rows aside with --rejects FILE");
+      case COLUMNS ->
+          coordinates.isEmpty()
+              ? bad.withAdvice("name the columns with --columns lat=NAME,lon=NAME")
+              : bad;
+      case OTHER -> bad;
+    };
   }
 
   /// Reads the same drops again, without progress or warnings.

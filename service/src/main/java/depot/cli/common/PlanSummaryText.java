@@ -1,6 +1,9 @@
 package depot.cli.common;
 
+import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Demand;
+import depot.plan.Distances;
 import depot.plan.OpenLoad;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
@@ -8,13 +11,17 @@ import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.Siting;
 import depot.plan.SuspectSite;
+import depot.spatial.NearestNeighbourIndex;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /// Describes plans as text. Rounding never makes a plan look better: radii and factors round up,
 /// bounds down.
@@ -22,15 +29,18 @@ public final class PlanSummaryText {
   private static final int DIGITS = 5;
   private static final int MAX_LOADS_SHOWN = 5;
 
+  private static final String CURVE_ROW = "%9s  %-12s %-12s %-7s %-20s %s";
+
+  /// A draft above this factor has no real bound yet.
+  private static final double MAX_FACTOR_SHOWN = 4;
+
+  /// A site this many times as isolated as the median site is remote, however many drops it has.
+  private static final double REMOTE_ISOLATION = 10;
+
   private PlanSummaryText() {}
 
   public static List<String> of(Plan plan) {
-    var lines = new ArrayList<String>();
-    if (!plan.complete()) {
-      lines.add("PARTIAL: this plan leaves out the partitions " + plan.missing());
-    }
-    lines.addAll(openLoads(plan.coverage().openLoads()));
-    lines.addAll(scope(plan));
+    var lines = new ArrayList<>(caveats(plan));
     lines.add(
         "%s for %s in %s"
             .formatted(
@@ -56,8 +66,97 @@ public final class PlanSummaryText {
                       : "since plan " + movement.fromPlan(),
                   radius(plan.space(), movement.farthestDistance())));
     }
+    if (service != null) {
+      lines.addAll(service(plan, service));
+    }
+    if (plan.sites().size() - plan.fixedSites() < plan.k()) {
+      lines.add(
+          "  sites        fewer than the %,d asked for, since more would not shorten the radius"
+              .formatted(plan.k()));
+    }
     lines.addAll(suspects(plan));
     return lines;
+  }
+
+  /// A table with a row for each k.
+  public static List<String> curve(Plan plan) {
+    var lines = new ArrayList<>(caveats(plan));
+    lines.add(
+        "Plans for %s in %s"
+            .formatted(
+                count(plan.coverage().drops(), "drop"),
+                count(plan.coverage().entries().size(), "partition")));
+    lines.add(
+        CURVE_ROW.formatted(
+            "k", "radius", "lower bound", "factor", "median distance", "greatest demand"));
+    for (Plan one : plan.forEachK()) {
+      Optional<Plan.SiteStatistics> service = Optional.ofNullable(one.statistics());
+      lines.add(
+          CURVE_ROW.formatted(
+              number(one.k()),
+              radius(one.space(), one.radius()),
+              bound(one.space(), one.lowerBound()),
+              shorten(one.factor(), RoundingMode.UP),
+              service
+                  .map(Plan.SiteStatistics::distances)
+                  .map(it -> estimate(one.space(), it.median()))
+                  .orElse(""),
+              service.flatMap(Demand::of).map(it -> number(it.greatest())).orElse("")));
+    }
+    return lines;
+  }
+
+  private static List<String> caveats(Plan plan) {
+    var lines = new ArrayList<String>();
+    if (!plan.complete()) {
+      lines.add("PARTIAL: this plan leaves out the partitions " + plan.missing());
+    }
+    lines.addAll(openLoads(plan.coverage().openLoads()));
+    lines.addAll(scope(plan));
+    return lines;
+  }
+
+  private static List<String> service(Plan plan, Plan.SiteStatistics statistics) {
+    var lines = new ArrayList<String>();
+    Demand.of(statistics)
+        .ifPresent(demand ->
+            lines.add(
+                "  demand       least %s, median %s and greatest %s drops for a site"
+                    .formatted(
+                        number(demand.least()),
+                        number(demand.median()),
+                        number(demand.greatest()))));
+    Distances distances = statistics.distances();
+    if (distances != null) {
+      Space space = plan.space();
+      lines.add(
+          "  distances    mean %s, median %s, 90th percentile %s, 99th %s"
+              .formatted(
+                  estimate(space, distances.mean()),
+                  estimate(space, distances.median()),
+                  estimate(space, distances.p90()),
+                  estimate(space, distances.p99())));
+    }
+    return lines;
+  }
+
+  /// Three digits, and any error to two.
+  private static String estimate(Space space, Distances.Estimate estimate) {
+    double unit = space == Space.GEO && estimate.value() >= 1_000 ? 1_000 : 1;
+    String error =
+        estimate.error() == 0 ? "" : " +/- " + digits(estimate.error() / unit, 2, RoundingMode.UP);
+    return digits(estimate.value() / unit, 3, RoundingMode.HALF_EVEN)
+        + error
+        + (space != Space.GEO ? "" : unit == 1 ? " m" : " km");
+  }
+
+  private static String digits(double value, int digits, RoundingMode mode) {
+    BigDecimal rounded = BigDecimal.valueOf(value).round(new MathContext(digits, mode));
+    return Math.abs(rounded.scale()) < 10 ? rounded.toPlainString() : rounded.toString();
+  }
+
+  private static String number(long number) {
+    return String.format(Locale.ROOT, "%,d", number);
   }
 
   /// A line for each of the first few loads, and a count of the rest.
@@ -133,35 +232,72 @@ public final class PlanSummaryText {
   }
 
   private static List<String> suspects(Plan plan) {
+    var lines = new ArrayList<String>();
     List<SuspectSite> suspects = SuspectSite.of(plan);
-    if (suspects.isEmpty()) {
-      return List.of();
+    String advice = plan.question().scope().hasArea() ? "--exclude" : "--within";
+    if (!suspects.isEmpty()) {
+      lines.add(
+          "  suspects     %-12s far from the rest with few drops, such as %s; bad geocodes? See %s"
+              .formatted(
+                  count(suspects.size(), "site"),
+                  describe(plan, suspects.getFirst().site()),
+                  advice));
     }
-    SuspectSite worst = suspects.getFirst();
-    return List.of(
-        "  suspects     %-12s far from the rest, such as %s for %s; bad geocodes? See --within"
-            .formatted(
-                count(suspects.size(), "site"),
-                Arrays.toString(plan.sites().at(worst.site())),
-                count(worst.drops(), "drop")));
+    remotestSite(plan)
+        .filter(site -> suspects.stream().noneMatch(suspect -> suspect.site() == site))
+        .ifPresent(site ->
+            lines.add(
+                "  remote       %s is very far from all others; bad geocodes? See %s"
+                    .formatted(describe(plan, site), advice)));
+    return lines;
   }
 
-  public static String of(Space space, PlanProgress progress) {
-    if (progress.sites() > 0) {
-      return String.format(
-          Locale.ROOT,
-          "Planning %.1f s: %s, lower bound %,d",
-          progress.seconds(),
-          count(progress.sites(), "site"),
-          progress.leastSites());
+  private static Optional<Integer> remotestSite(Plan plan) {
+    Points sites = plan.sites();
+    if (sites.size() < 3) {
+      return Optional.empty();
     }
-    return String.format(
-        Locale.ROOT,
-        "Planning %.1f s: radius %s, lower bound %s, factor %s",
-        progress.seconds(),
-        radius(space, progress.radius()),
-        bound(space, progress.lowerBound()),
-        shorten(progress.factor(), RoundingMode.UP));
+    var nearest = new NearestNeighbourIndex(sites);
+    double[] isolation =
+        IntStream.range(0, sites.size())
+            .mapToDouble(site -> sites.distance(site, sites, nearest.toExcept(sites, site, site)))
+            .toArray();
+    double median = Arrays.stream(isolation).sorted().toArray()[isolation.length / 2];
+    return IntStream.range(plan.fixedSites(), sites.size())
+        .filter(site -> isolation[site] > REMOTE_ISOLATION * Math.max(median, plan.radius()))
+        .boxed()
+        .max(Comparator.comparingDouble(site -> isolation[site]));
+  }
+
+  private static String describe(Plan plan, int site) {
+    double[] at =
+        Arrays.stream(plan.sites().at(site))
+            .map(it -> BigDecimal.valueOf(it).round(new MathContext(10)).doubleValue())
+            .toArray();
+    Plan.SiteStatistics statistics = plan.statistics();
+    return "site %s at %s%s"
+        .formatted(
+            plan.labels().get(site).id(),
+            Arrays.toString(at),
+            statistics == null ? "" : " for " + count(statistics.drops()[site], "drop"));
+  }
+
+  /// @param seconds since the question was asked
+  public static String of(Space space, PlanProgress progress, double seconds) {
+    String start = String.format(Locale.ROOT, "Planning %.1f s: ", seconds);
+    if (progress.sites() > 0) {
+      return start
+          + "%s, lower bound %s"
+              .formatted(count(progress.sites(), "site"), number(progress.leastSites()));
+    }
+    String proof =
+        ", lower bound %s, factor %s"
+            .formatted(
+                bound(space, progress.lowerBound()), shorten(progress.factor(), RoundingMode.UP));
+    return start
+        + "radius "
+        + radius(space, progress.radius())
+        + (progress.factor() <= MAX_FACTOR_SHOWN ? proof : "");
   }
 
   public static String count(long number, String noun) {

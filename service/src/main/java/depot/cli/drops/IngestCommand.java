@@ -3,6 +3,7 @@ package depot.cli.drops;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
 import depot.cli.common.FileOptions;
+import depot.cli.common.PipeSpool;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;

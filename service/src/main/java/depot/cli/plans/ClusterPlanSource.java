@@ -16,6 +16,7 @@ import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.SiteColumns;
 import depot.planner.PlanOutcome;
 import depot.verify.Verifier;
 import java.io.IOException;
@@ -30,6 +31,9 @@ import tools.jackson.databind.node.NullNode;
 /// The drops of a running cluster.
 public record ClusterPlanSource(ClusterConnection connection, int threads, Terminal terminal)
     implements PlanSource {
+  /// Leaves room in a question for the most depots and vertices.
+  private static final int MAX_COLUMN_VALUES = 300_000;
+
   /// An interrupted command withdraws its question, which frees the planner for others.
   @Override
   public Answer answer(Question question, Consumer<Space> checkSpace) throws IOException {
@@ -49,11 +53,31 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
   private PlanOutcome ask(Question question, Consumer<Space> checkSpace) throws IOException {
     Space space = new PartitionClient(connection).shape().space();
     checkSpace.accept(space);
-    PlanClient.Pending pending = new PlanClient(connection).ask(question);
+    long startNanos = System.nanoTime();
+    PlanClient.Pending pending = new PlanClient(connection).ask(withinLimits(question));
     try (var _ = new ShutdownCleanup(pending::withdraw)) {
       return new PlanOutcome.Issued(
-          pending.await(progress -> terminal.progress(PlanSummaryText.of(space, progress))));
+          // A draft's own time stands still until there is a better one.
+          pending.await(draft ->
+              terminal.progress(
+                  PlanSummaryText.of(space, draft, (System.nanoTime() - startNanos) / 1e9))));
     }
+  }
+
+  /// Large tables keep only their names and ids, and then nothing, rather than be refused.
+  private Question withinLimits(Question question) {
+    SiteColumns.Given given = question.columns();
+    for (List<String> kept : List.of(List.of("name", "id"), List.<String>of())) {
+      if (given.fixed().size() + given.candidates().size() > MAX_COLUMN_VALUES) {
+        given =
+            new SiteColumns.Given(
+                given.fixed().only(kept), given.candidates().only(kept), given.from());
+        terminal.warn(
+            "the sites' columns have over %,d values, so the cluster gets only %s"
+                .formatted(MAX_COLUMN_VALUES, kept.isEmpty() ? "the coordinates" : kept));
+      }
+    }
+    return question.withColumns(given);
   }
 
   /// Fetches each partition at exactly the version that the plan names.

@@ -1,5 +1,6 @@
 package depot.cli.plans;
 
+import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.geometry.Points;
 import depot.plan.Question;
@@ -29,19 +30,31 @@ final class ExpectedQuestion {
 
   @Mixin private ScopeOptions scope = new ScopeOptions();
 
+  private @Nullable Siting ownSiting;
+  private @Nullable Points ownFixed;
+
+  /// Call it first.
+  void readFiles(FileOptions reading) {
+    ownSiting =
+        sites == null
+            ? null
+            : QuestionFiles.siting(sites, QuestionFiles.candidates(sites, reading));
+    ownFixed =
+        fixed == null ? null : QuestionFiles.sites(fixed, Question.MAX_SITES, reading).points();
+  }
+
   /// How a plan's question differs from the options that were given. Order and repeats are ignored.
   /// The options of a scope go together: with any of them, the others count as empty.
   List<String> differencesFrom(Question asked) {
     var faults = new ArrayList<String>();
-    Siting siting = sites == null ? asked.siting() : QuestionFiles.siting(sites);
+    Siting siting = ownSiting == null ? asked.siting() : ownSiting;
     if (siting instanceof Siting.Among own && asked.siting() instanceof Siting.Among stated) {
       compare("candidate sites", "--sites", stated.candidates(), own.candidates(), faults);
     } else if (!siting.equals(asked.siting())) {
       faults.add("the plan was not asked with --sites " + sites);
     }
-    if (fixed != null) {
-      Points own = QuestionFiles.sites(fixed, Question.MAX_SITES);
-      compare("fixed depots", "--fixed", asked.fixedIn(own.space()), own, faults);
+    if (ownFixed != null) {
+      compare("fixed depots", "--fixed", asked.fixedIn(ownFixed.space()), ownFixed, faults);
     }
     Scope own = scope.scope();
     if (!own.equals(Scope.EVERYTHING)) {

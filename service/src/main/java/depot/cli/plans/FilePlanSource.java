@@ -5,6 +5,7 @@ import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
 import depot.files.DropFiles;
 import depot.formats.BadInputException;
+import depot.formats.Gazetteer;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Plan;
@@ -75,6 +76,9 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
 
   private Answer plan(
       Question question, Space space, Map<Integer, SegmentAccumulator> accumulators) {
+    if (space == Space.GEO) {
+      Gazetteer.load();
+    }
     try (var pool = Threads.forkJoinPool(threads)) {
       List<PartitionSnapshot> snapshots =
           pool.submit(() ->
@@ -88,7 +92,8 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
               .answer(
                   question,
                   null,
-                  progress -> terminal.progress(PlanSummaryText.of(space, progress)));
+                  progress ->
+                      terminal.progress(PlanSummaryText.of(space, progress, progress.seconds())));
       var drops = new LocalDropSource(space, snapshots, pool);
       return new Answer(
           outcome, MapPage.toJson(DensityQuery.forMap(drops, Deadline.after(0, System::nanoTime))));

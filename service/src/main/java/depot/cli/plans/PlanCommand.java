@@ -2,10 +2,13 @@ package depot.cli.plans;
 
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.FileOptions;
+import depot.cli.common.InputPaths;
 import depot.cli.common.Terminal;
 import depot.cli.common.ThreadsOption;
+import depot.cli.plans.QuestionFiles.SiteTable;
 import depot.formats.DistanceLiteral;
 import depot.plan.Question;
+import depot.plan.SiteColumns;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,8 +44,13 @@ public final class PlanCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false)
   private @Nullable ClusterOptions cluster;
 
-  @Option(names = "-k", paramLabel = "K", description = "How many sites.")
-  private @Nullable Integer k;
+  @Option(
+      names = "-k",
+      split = ",",
+      paramLabel = "K",
+      description =
+          "How many sites. With up to eight values, such as 1000,2000,4000, each gets a plan of the same drops in DIR/K, and DIR/curve.csv and curve.svg compare them.")
+  private List<Integer> ks = List.of();
 
   @Option(
       names = "--radius",
@@ -130,10 +138,10 @@ public final class PlanCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if ((k == null) == (radius == null)) {
+    if (ks.isEmpty() == (radius == null)) {
       throw new IllegalArgumentException("give either -k=K or --radius=LENGTH");
     }
-    if (k != null && k == 0) {
+    if (ks.contains(0)) {
       throw new IllegalArgumentException(
           "k must be from 1 to %s, not 0; 'depot score' adds no sites"
               .formatted(Question.MAX_SITES));
@@ -143,22 +151,33 @@ public final class PlanCommand implements Callable<Integer> {
     }
     Optional<DistanceLiteral> reach = Optional.ofNullable(radius).map(DistanceLiteral::parse);
     Question goal =
-        k != null ? Question.sites(k) : Question.fewestSites(reach.orElseThrow().value());
+        !ks.isEmpty() ? Question.sites(ks) : Question.fewestSites(reach.orElseThrow().value());
+    Optional<SiteTable> candidates = QuestionFiles.candidates(sites, reading);
+    Optional<SiteTable> depots = Optional.ofNullable(fixed).map(this::readSites);
+    Optional<SiteTable> start = Optional.ofNullable(from).map(this::readSites);
     Question question =
         goal.withSeconds(seconds)
             .withFactor(factor)
             .withEpsilon(epsilon)
-            .withSiting(QuestionFiles.siting(sites))
+            .withSiting(QuestionFiles.siting(sites, candidates))
             .withAllowPartial(allowPartial)
             .withFresh(fresh)
             .withOneRound(oneRound)
             .withThreads(threads.asked())
             .withName(name)
-            .withFixed(fixed == null ? null : QuestionFiles.sites(fixed, Question.MAX_SITES))
-            .withFrom(from == null ? null : QuestionFiles.sites(from, Question.MAX_SITES))
+            .withFixed(depots.map(SiteTable::points).orElse(null))
+            .withFrom(start.map(SiteTable::points).orElse(null))
+            .withColumns(
+                new SiteColumns.Given(
+                    columnsOf(depots), columnsOf(candidates), columnsOf(start).only(List.of("id"))))
             .withMaxMoved(maxMoved)
             .withScope(scope.scope());
-    PlanOutput.requireWritable(spec, out);
+    List<Path> directories =
+        PlanOutput.directories(out, question.forEachK().stream().map(Question::k).toList());
+    for (Path directory : directories) {
+      PlanOutput.requireWritable(spec, directory);
+    }
+    InputPaths.requireNotAnInput(spec, "--out", out);
     try (Terminal terminal = Terminal.of(spec);
         PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
       int exitCode =
@@ -166,8 +185,18 @@ public final class PlanCommand implements Callable<Integer> {
               source.answer(question, space -> reach.ifPresent(length -> length.in(space))),
               out,
               terminal);
-      reading.saveColumns(files, out);
+      for (Path directory : directories) {
+        reading.saveColumns(files, directory);
+      }
       return exitCode;
     }
+  }
+
+  private SiteTable readSites(Path file) {
+    return QuestionFiles.sites(file, Question.MAX_SITES, reading);
+  }
+
+  private static SiteColumns columnsOf(Optional<SiteTable> table) {
+    return table.map(SiteTable::columns).orElse(SiteColumns.NONE);
   }
 }

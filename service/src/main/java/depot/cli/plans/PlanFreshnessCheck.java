@@ -78,7 +78,8 @@ record PlanFreshnessCheck(List<String> faults, List<String> notes) {
   private void compareWithArchive(Plan plan, ClusterConnection connection, boolean lags)
       throws IOException {
     try {
-      List<String> different = differences(plan, new PlanClient(connection).get(plan.id()));
+      Plan archived = new PlanClient(connection).get(plan.id());
+      List<String> different = differences(plan, archived.forK(plan.k()).orElse(archived));
       if (!different.isEmpty()) {
         faults.add(
             "this is not plan %s of the cluster's archive, which differs in: %s"

@@ -6,6 +6,7 @@ import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
 import depot.formats.BadInputException;
 import depot.formats.PlanFiles;
+import depot.formats.SiteFormats;
 import depot.plan.Plan;
 import depot.planner.PlanOutcome;
 import depot.web.MapPage;
@@ -34,14 +35,29 @@ public final class PlanOutput {
           case PlanOutcome.Unanswerable(String reason) ->
               throw new IOException("refused: " + reason);
         };
-    List<String> lines = new ArrayList<>(PlanSummaryText.of(plan));
+    boolean curve = !plan.smallerPlans().isEmpty();
+    List<String> lines =
+        new ArrayList<>(curve ? PlanSummaryText.curve(plan) : PlanSummaryText.of(plan));
     if (out != null) {
-      PlanFiles.write(
-          plan, Map.of(MapPage.FILE_NAME, MapPage.standalone(plan, answer.density())), out);
+      List<Plan> plans = plan.forEachK();
+      List<Path> directories = directories(out, plans.stream().map(Plan::k).toList());
+      for (int i = 0; i < plans.size(); i++) {
+        byte[] map = MapPage.standalone(plans.get(i), answer.density());
+        PlanFiles.write(plans.get(i), Map.of(MapPage.FILE_NAME, map), directories.get(i));
+      }
+      if (curve) {
+        Files.write(out.resolve("curve.csv"), SiteFormats.curve(plan));
+        Files.writeString(out.resolve("curve.svg"), CurvePlot.svg(plans));
+      }
       lines.add("Plan %s is in %s".formatted(plan.id(), out));
     }
     lines.forEach(terminal::result);
     return plan.complete() ? ExitCode.DONE : ExitCode.PARTIAL;
+  }
+
+  /// Where the plan for each k goes.
+  static List<Path> directories(Path out, List<Integer> ks) {
+    return ks.size() == 1 ? List.of(out) : ks.stream().map(k -> out.resolve(k.toString())).toList();
   }
 
   /// Checks before planning, and without creating the directory, that it can be written and that

@@ -32,7 +32,7 @@ sealed interface PlanSource extends AutoCloseable permits FilePlanSource, Cluste
     if (cluster == null) {
       return new FilePlanSource(reading.files(files), reading, threads, terminal);
     }
-    reading.requireNone();
+    reading.finishWithoutDrops(terminal);
     return new ClusterPlanSource(cluster.connect(), threads, terminal);
   }
 

@@ -1,18 +1,25 @@
 package depot.cli.plans;
 
+import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
-import depot.files.DropFiles;
 import depot.formats.BadInputException;
 import depot.formats.PlanFiles;
+import depot.formats.RowText;
+import depot.formats.SiteFormats;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.SiteColumns;
 import depot.plan.Siting;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
 /// The files that are part of a question, and so are read whole.
@@ -33,46 +40,70 @@ final class QuestionFiles {
     }
   }
 
-  /// The value of `--sites`.
-  static Siting siting(String sites) {
-    return switch (sites) {
-      case "anywhere" -> Siting.ANYWHERE;
-      case "drops" -> Siting.AT_DROPS;
-      case String file when Files.exists(Path.of(file)) ->
-          new Siting.Among(sites(Path.of(file), Siting.Among.MAX_CANDIDATES));
-      default ->
-          throw new IllegalArgumentException(
-              "sites must be anywhere or drops, or a CSV file that exists, not '%s'"
-                  .formatted(sites));
-    };
+  /// Some sites in the order of their file, and its other columns.
+  record SiteTable(Points points, SiteColumns columns) {}
+
+  /// The candidates of `--sites`; empty if its value is a keyword.
+  static Optional<SiteTable> candidates(String sites, FileOptions reading) {
+    if (sites.equals("anywhere") || sites.equals("drops")) {
+      return Optional.empty();
+    }
+    if (!Files.exists(Path.of(sites))) {
+      throw new IllegalArgumentException(
+          "sites must be anywhere or drops, or a CSV file that exists, not '%s'".formatted(sites));
+    }
+    return Optional.of(sites(Path.of(sites), Siting.Among.MAX_CANDIDATES, reading));
   }
 
-  /// Sites in any format of drops, in the file's order. A plan's directory stands for its sites.
-  static Points sites(Path given, int limit) {
+  /// The value of `--sites`, given its [#candidates].
+  static Siting siting(String sites, Optional<SiteTable> candidates) {
+    return candidates
+        .<Siting>map(table -> new Siting.Among(table.points()))
+        .orElse(sites.equals("drops") ? Siting.AT_DROPS : Siting.ANYWHERE);
+  }
+
+  /// Sites in any format of drops. A plan's directory stands for its sites.
+  static SiteTable sites(Path given, int limit, FileOptions reading) {
     Path ofPlan = given.resolve(PlanFiles.SITES);
     Path file = Files.exists(ofPlan) ? ofPlan : given;
     if (Files.isDirectory(file)) {
       throw new BadInputException(file.toString(), "it is a directory that holds no plan");
     }
     var chunks = new ArrayList<Points>();
+    var rows = new ArrayList<RowText>();
     var count = new AtomicLong();
     Space space =
-        DropFiles.of(List.of(file))
-            .read(
-                1,
-                chunk -> {
-                  // Those past the limit are only counted.
-                  if (count.getAndAdd(chunk.drops().size()) <= limit) {
-                    chunks.add(chunk.drops());
-                  }
-                },
-                _ -> {});
+        reading.readSites(
+            file,
+            chunk -> {
+              // Those past the limit are only counted.
+              if (count.getAndAdd(chunk.drops().size()) <= limit) {
+                chunks.add(chunk.drops());
+                rows.addAll(chunk.texts());
+              }
+            });
     if (count.get() == 0 || count.get() > limit) {
       throw new BadInputException(
           file.toString(),
           "it has %s, but must have from 1 to %s"
               .formatted(PlanSummaryText.count(count.get(), "site"), limit));
     }
-    return chunks.stream().reduce(Points.of(space), Points::concat);
+    return new SiteTable(chunks.stream().reduce(Points.of(space), Points::concat), columns(rows));
+  }
+
+  /// `Name` and `ID` count as `name` and `id`.
+  private static SiteColumns columns(List<RowText> rows) {
+    var names = new LinkedHashSet<String>();
+    rows.forEach(row -> names.addAll(row.names()));
+    names.removeAll(rows.getFirst().coordinates());
+    SiteFormats.computedColumns(names).forEach(names::remove);
+    var columns = new LinkedHashMap<String, List<String>>();
+    for (String name : names) {
+      String lower = name.toLowerCase(Locale.ROOT);
+      boolean known =
+          lower.matches("name|id") && !names.contains(lower) && !columns.containsKey(lower);
+      columns.put(known ? lower : name, rows.stream().map(row -> row.get(name)).toList());
+    }
+    return new SiteColumns(columns);
   }
 }

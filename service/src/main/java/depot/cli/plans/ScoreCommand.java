@@ -5,6 +5,7 @@ import depot.cli.common.FileOptions;
 import depot.cli.common.Terminal;
 import depot.cli.common.ThreadsOption;
 import depot.plan.Question;
+import depot.plan.SiteColumns;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,8 +65,11 @@ public final class ScoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    QuestionFiles.SiteTable depots = QuestionFiles.sites(sites, Question.MAX_SITES, reading);
     var question =
-        Question.score(QuestionFiles.sites(sites, Question.MAX_SITES))
+        Question.score(depots.points())
+            .withColumns(
+                new SiteColumns.Given(depots.columns(), SiteColumns.NONE, SiteColumns.NONE))
             .withAllowPartial(allowPartial)
             .withThreads(threads.asked())
             .withName(name)

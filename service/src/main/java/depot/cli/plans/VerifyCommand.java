@@ -65,6 +65,7 @@ public final class VerifyCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Terminal terminal = Terminal.of(spec)) {
       reading.restoreColumns(files, directory, terminal);
+      expected.readFiles(reading);
       try (PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
         return verify(directory, expected, source, threads.here(), terminal);
       }

@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
 /// ```
 /// front: format u8 | length of the JSON i32 | the plan's JSON
 /// back:  how many coordinates of candidate sites i32 | those f64...
+///        | for each smaller plan: the length of its certificate i32 | that certificate
 ///        | the certificate, as CertificateCodec writes it
 /// ```
 ///
@@ -52,10 +53,17 @@ record PlanBody(byte[] bytes) {
     int backBytes =
         Integer.BYTES
             + Double.BYTES * candidates.length
+            + plan.smallerPlans().stream()
+                .mapToInt(it -> Integer.BYTES + CertificateCodec.sizeBytes(it.certificate()))
+                .sum()
             + CertificateCodec.sizeBytes(plan.certificate());
     var bytes = ByteBuffer.allocate(PREFIX_BYTES + json.length + backBytes);
     bytes.put(FORMAT).putInt(json.length).put(json).putInt(candidates.length);
     Arrays.stream(candidates).forEachOrdered(bytes::putDouble);
+    for (Plan smaller : plan.smallerPlans()) {
+      bytes.putInt(CertificateCodec.sizeBytes(smaller.certificate()));
+      CertificateCodec.write(smaller.certificate(), bytes);
+    }
     CertificateCodec.write(plan.certificate(), bytes);
     return new PlanBody(bytes.array());
   }
@@ -92,7 +100,12 @@ record PlanBody(byte[] bytes) {
   /// The plan of a body that has been checked. From the front alone its certificate has no rows,
   /// and its own sites stand in for any candidates.
   Plan plan() {
-    return PlanJson.read(json(), this::certificate, this::candidates);
+    var back = ByteBuffer.wrap(bytes).position(frontLength());
+    if (back.hasRemaining()) {
+      int candidateBytes = Double.BYTES * candidateCoordinates(back);
+      back.position(back.position() + candidateBytes);
+    }
+    return PlanJson.read(json(), header -> nextCertificate(header, back), this::candidates);
   }
 
   /// The plan's JSON, in which the id is 0.
@@ -123,9 +136,8 @@ record PlanBody(byte[] bytes) {
     return count;
   }
 
-  private Certificate certificate(CertificateHeader header) {
-    var back = ByteBuffer.wrap(bytes).position(frontLength());
-    if (!back.hasRemaining()) {
+  private Certificate nextCertificate(CertificateHeader header, ByteBuffer back) {
+    if (frontLength() == bytes.length) {
       Space space = header.space();
       return new Certificate(
           Points.of(space),
@@ -134,8 +146,17 @@ record PlanBody(byte[] bytes) {
           SolidDiscs.none(space),
           header.centres());
     }
-    int candidateBytes = Double.BYTES * candidateCoordinates(back);
-    return CertificateCodec.read(header, back.position(back.position() + candidateBytes));
+    if (header.smallerK() == 0) {
+      return CertificateCodec.read(header, back);
+    }
+    int length = back.remaining() < Integer.BYTES ? -1 : back.getInt();
+    if (length < 0 || length > back.remaining()) {
+      throw new IllegalArgumentException(
+          "a certificate of %s bytes in %s".formatted(length, back.remaining()));
+    }
+    ByteBuffer own = back.slice(back.position(), length);
+    back.position(back.position() + length);
+    return CertificateCodec.read(header, own);
   }
 
   int frontLength() {

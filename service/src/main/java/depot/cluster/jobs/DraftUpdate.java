@@ -100,7 +100,7 @@ record DraftUpdate(
             .map(it -> {
               var certificate =
                   new CertificateHeader(
-                      it.space(), it.lowerBound(), it.centres(), it.discs(), false);
+                      it.space(), it.lowerBound(), it.centres(), it.discs(), false, 0);
               return new Proof(it.cut(), CertificateCodec.read(certificate, in));
             });
     return new DraftUpdate(header.key(), header.proofId(), header.secondsLeft(), sites, proof);

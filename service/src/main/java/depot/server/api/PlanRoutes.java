@@ -13,6 +13,7 @@ import depot.formats.SiteFormats;
 import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.Plan;
+import depot.plan.Question;
 import depot.plan.Siting;
 import depot.runtime.Timing;
 import depot.search.Deadline;
@@ -46,7 +47,8 @@ public final class PlanRoutes {
 
   private interface FileOfPlan {
     /// @param timeout for reading the plan's body
-    HttpReply of(PlanListing plan, Duration timeout) throws Exception;
+    /// @param k chooses among the plans of a question with several values of k
+    HttpReply of(PlanListing plan, Optional<Long> k, Duration timeout) throws Exception;
   }
 
   private final PlanArchive archive;
@@ -69,6 +71,11 @@ public final class PlanRoutes {
             "/v1/plans/{id}/discs.csv",
             file("discs.csv", certificate(it -> CertificateCsv.write(it.discs()))))
         .get("/v1/plans/{id}/candidate-sites.csv", file("candidate-sites.csv", this::candidates))
+        .get(
+            "/v1/plans/{id}/curve.csv",
+            file(
+                "curve.csv",
+                render(plan -> HttpReply.of(200, "text/csv", SiteFormats.curve(plan)))))
         .get("/v1/plans/{id}/sites.csv", file("sites.csv", render(PlanRoutes::sites)))
         .get("/v1/plans/{id}/sites.geojson", file("sites.geojson", render(PlanRoutes::geoJson)));
   }
@@ -77,9 +84,11 @@ public final class PlanRoutes {
   /// reply says which plan it is from.
   private Router.Route file(String name, FileOfPlan file) {
     FileOfPlan located =
-        (plan, timeout) ->
-            file.of(plan, timeout)
-                .withHeader("Content-Location", pathOf(plan.id()) + "/" + name)
+        (plan, k, timeout) ->
+            file.of(plan, k, timeout)
+                .withHeader(
+                    "Content-Location",
+                    pathOf(plan.id()) + "/" + name + k.map(it -> "?k=" + it).orElse(""))
                 .withHeader("Cache-Control", "no-store");
     return call ->
         (call.path("id").equals("latest") ? read(this::latest, located) : read(this::find, file))
@@ -91,7 +100,7 @@ public final class PlanRoutes {
     return orUnavailable(call -> {
       Deadline deadline = Timeouts.after(Timing.CLIENT_READ);
       PlanListing plan = lookup.find(call);
-      return file.of(plan, deadline.timeLeft());
+      return file.of(plan, number(call, "k", 1, Question.MAX_SITES), deadline.timeLeft());
     });
   }
 
@@ -160,19 +169,23 @@ public final class PlanRoutes {
   }
 
   private FileOfPlan certificate(Function<Certificate, byte[]> csv) {
-    return (listing, timeout) ->
+    return (listing, k, timeout) ->
         memoryLimit.withReservation(
             CERTIFICATE_HEAP_MULTIPLE * listing.header().bodyBytes(),
             () ->
                 HttpReply.of(
-                    200, "text/csv", csv.apply(archive.read(listing, timeout).certificate())));
+                    200,
+                    "text/csv",
+                    csv.apply(chosen(archive.read(listing, timeout), k).certificate())));
   }
 
-  private HttpReply candidates(PlanListing listing, Duration timeout) throws Exception {
+  private HttpReply candidates(PlanListing listing, Optional<Long> k, Duration timeout)
+      throws Exception {
     return memoryLimit.withReservation(
         CERTIFICATE_HEAP_MULTIPLE * listing.header().bodyBytes(),
         () -> {
-          if (archive.read(listing, timeout).question().siting() instanceof Siting.Among among) {
+          if (chosen(archive.read(listing, timeout), k).question().siting()
+              instanceof Siting.Among among) {
             return HttpReply.of(200, "text/csv", DropCsv.write(among.candidates()));
           }
           throw new ProblemException(404, "plan %s had no candidate sites".formatted(listing.id()));
@@ -181,10 +194,19 @@ public final class PlanRoutes {
 
   /// Builds a reply from a plan's sites, within the memory limit.
   private FileOfPlan render(Function<Plan, HttpReply> form) {
-    return (listing, timeout) ->
+    return (listing, k, timeout) ->
         memoryLimit.withReservation(
             PLAN_HEAP_MULTIPLE * listing.header().frontBytes(),
-            () -> form.apply(archive.readWithoutRows(listing, timeout)));
+            () -> form.apply(chosen(archive.readWithoutRows(listing, timeout), k)));
+  }
+
+  private static Plan chosen(Plan plan, Optional<Long> k) {
+    return k.isEmpty()
+        ? plan
+        : plan.forK(k.get().intValue())
+            .orElseThrow(() ->
+                new ProblemException(
+                    404, "plan %s was not asked for k = %s".formatted(plan.id(), k.get())));
   }
 
   private static HttpReply sites(Plan plan) {
@@ -198,7 +220,12 @@ public final class PlanRoutes {
     return HttpReply.of(200, "application/geo+json", SiteFormats.geoJson(plan));
   }
 
-  private HttpReply show(PlanListing listing, Duration timeout) throws Exception {
+  private HttpReply show(PlanListing listing, Optional<Long> k, Duration timeout) throws Exception {
+    if (k.isPresent()) {
+      return render(plan -> HttpReply.of(200, "application/json", PlanJson.write(plan)))
+          .of(listing, k, timeout)
+          .withHeader("Cache-Control", "no-store");
+    }
     return memoryLimit.withReservation(
         PLAN_HEAP_MULTIPLE * listing.header().frontBytes(), () -> json(200, listing, timeout));
   }

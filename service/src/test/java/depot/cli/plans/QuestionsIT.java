@@ -13,10 +13,13 @@ import depot.formats.PlanFiles;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Plan;
+import depot.plan.SiteLabel;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
@@ -62,7 +65,35 @@ class QuestionsIT {
           .complains("partition 4");
 
       movesAreLimited(url, connection, dirty);
+      plansAreHandedOn(cluster);
     }
+  }
+
+  private void plansAreHandedOn(TestCluster cluster) throws IOException {
+    URI url = cluster.url();
+    Path curve = directory.resolve("curve");
+    depot("plan", "-k", "10,20,30", "--seconds", 1, "--url", url, "--out", curve).exits(0);
+    Plan greatest = PlanFiles.read(curve.resolve("30"));
+    for (String k : List.of("10", "20", "30")) {
+      depot("verify", curve.resolve(k), "--url", url).exits(0);
+      assertThat(PlanFiles.read(curve.resolve(k)).coverage()).isEqualTo(greatest.coverage());
+    }
+    String node = cluster.nodes().getFirst();
+    String path = "/v1/plans/" + greatest.id();
+    assertThat(cluster.send(node, "GET", path + "/sites.csv?k=10", "").body())
+        .isEqualTo(Files.readString(curve.resolve("10/sites.csv")));
+    assertThat(cluster.send(node, "GET", path + "/curve.csv", "").body()).hasLineCount(4);
+    assertThat(cluster.send(node, "GET", path + "?k=11", "").statusCode()).isEqualTo(404);
+
+    Path named =
+        Files.writeString(directory.resolve("named.csv"), "name,lat,lon,id\nx,40,-100,500\n");
+    Plan first = verified(url, "plan", "-k", 9, "--seconds", 0, "--fixed", named);
+    assertThat(first.labels().getFirst()).isEqualTo(new SiteLabel(500, Map.of("name", "x")));
+    String question =
+        "{\"k\": 9, \"seconds\": 0, \"fixed\": [{\"lat\": 40, \"lon\": -100, \"name\": \"y\"}]}";
+    assertThat(cluster.send(node, "POST", "/v1/plans", question).body())
+        .contains("{\"id\":500,\"name\":\"y\"", "{\"id\":509,")
+        .doesNotContain("{\"id\":510,");
   }
 
   /// @param earlier the cluster's last plan for 40 sites

@@ -38,7 +38,9 @@ class QuestionsOverFilesTest {
         .contains("2 fixed depots and 30 new sites");
     Plan proposal = verified("no 30 new sites can do better");
     Path sites = Files.copy(out.resolve("sites.csv"), directory.resolve("proposal.csv"));
-    assertThat(Files.readAllLines(sites).get(1)).startsWith("40.71,-74.01,").endsWith(",true");
+    assertThat(Files.readAllLines(sites).get(1))
+        .startsWith("40.71,-74.01,")
+        .contains(",true,0,New York,");
 
     assertThat(depot("score", sites, drops, "--out", out).exits(0).out())
         .contains("32 given sites")

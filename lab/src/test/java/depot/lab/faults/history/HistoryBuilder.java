@@ -10,6 +10,7 @@ import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.SiteLabel;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +58,9 @@ final class HistoryBuilder {
         List.of(),
         new TreeMap<>(),
         0,
-        Instant.EPOCH.plusSeconds(exchanges.size()));
+        Instant.EPOCH.plusSeconds(exchanges.size()),
+        SiteLabel.numbered(1),
+        List.of());
   }
 
   HistoryBuilder ask(Plan plan) {

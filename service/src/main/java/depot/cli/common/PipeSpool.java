@@ -1,4 +1,4 @@
-package depot.cli.drops;
+package depot.cli.common;
 
 import depot.files.DropFile;
 import depot.files.DropFiles;
@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /// Copies of pipes, so that they can be read twice. They are deleted on closing, and on Ctrl-C.
-final class PipeSpool implements AutoCloseable {
+public final class PipeSpool implements AutoCloseable {
   private final List<Path> made = new ArrayList<>();
 
-  DropFiles withoutPipes(DropFiles files) throws IOException {
+  public DropFiles withoutPipes(DropFiles files) throws IOException {
     var kept = new TreeMap<>(files.byPartition());
     for (Map.Entry<Integer, DropFile> file : kept.entrySet()) {
       if (file.getValue().isPipe()) {
@@ -22,7 +22,7 @@ final class PipeSpool implements AutoCloseable {
         file.setValue(file.getValue().copiedTo(own(directory.resolve("pipe"))));
       }
     }
-    return new DropFiles(kept, files.columns(), files.inOrder());
+    return new DropFiles(kept, files.columns(), files.inOrder(), files.keepText());
   }
 
   @Override

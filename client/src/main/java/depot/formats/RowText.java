@@ -1,0 +1,30 @@
+package depot.formats;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/// All the fields of one row of a file, as text.
+///
+/// @param names of the columns, all different. Rows of one table share the list
+/// @param coordinates the names of those that the point was read from
+public record RowText(List<String> names, List<String> values, Set<String> coordinates) {
+  /// A header's names, with a number added to each that repeats an earlier one.
+  public static List<String> distinctNames(List<String> written) {
+    var names = new LinkedHashSet<String>();
+    for (String name : written) {
+      int copy = 1;
+      while (!names.add(copy == 1 ? name : name + "_" + copy)) {
+        copy++;
+      }
+    }
+    return new ArrayList<>(names);
+  }
+
+  /// Empty if it has no such column.
+  public String get(String name) {
+    int column = names.indexOf(name);
+    return column < 0 ? "" : values.get(column);
+  }
+}

@@ -1,0 +1,24 @@
+package depot.plan;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/// How people and other systems know a site.
+///
+/// @param id unique in its plan. A site keeps the id that the user's table gave it, or else that of
+///   a site nearby in the plan that this one started from
+/// @param columns the rest of its row in the user's table of fixed depots or candidates
+public record SiteLabel(long id, Map<String, String> columns) {
+  /// Copies the columns, in their order.
+  public SiteLabel {
+    columns = Collections.unmodifiableMap(new LinkedHashMap<>(columns));
+  }
+
+  /// Labels that only number some sites, from 0.
+  public static List<SiteLabel> numbered(int sites) {
+    return IntStream.range(0, sites).mapToObj(site -> new SiteLabel(site, Map.of())).toList();
+  }
+}

@@ -1,0 +1,80 @@
+package depot.verify;
+
+import depot.plan.Distances;
+import depot.plan.Plan;
+import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
+
+/// Checks that the mean distance and its percentiles are within their stated errors, by counting
+/// the drops below each end of those intervals. Safe for any number of threads.
+final class DistancesCheck {
+  /// Of the radius, for rounding.
+  private static final double TOLERANCE = 1e-6;
+
+  private final @Nullable Distances stated;
+  private final double tolerance;
+  private final double[] ends;
+  private final long[] below;
+  private double sum;
+
+  DistancesCheck(Plan plan) {
+    Plan.SiteStatistics statistics = plan.statistics();
+    stated = statistics == null ? null : statistics.distances();
+    tolerance = Math.max(TOLERANCE * plan.radius(), Double.MIN_VALUE);
+    ends =
+        stated == null
+            ? new double[0]
+            : stated.percentiles().stream()
+                .flatMapToDouble(it ->
+                    DoubleStream.of(
+                        it.value() - it.error() - tolerance, it.value() + it.error() + tolerance))
+                .toArray();
+    below = new long[ends.length];
+  }
+
+  /// @param counts how many drops are at each of the distances
+  void add(double[] distances, long[] counts) {
+    double total = 0;
+    var nearer = new long[ends.length];
+    for (int place = 0; place < distances.length; place++) {
+      total += distances[place] * (double) counts[place];
+      for (int end = 0; end < ends.length; end++) {
+        nearer[end] += distances[place] < ends[end] ? counts[place] : 0;
+      }
+    }
+    add(new PartialVerification.DistanceCounts(total, nearer));
+  }
+
+  synchronized void add(PartialVerification.DistanceCounts more) {
+    sum += more.sum();
+    for (int end = 0; end < ends.length; end++) {
+      below[end] += more.below()[end];
+    }
+  }
+
+  synchronized PartialVerification.DistanceCounts counts() {
+    return new PartialVerification.DistanceCounts(sum, below.clone());
+  }
+
+  synchronized void report(long drops, VerificationErrors errors) {
+    if (stated == null || drops == 0) {
+      return;
+    }
+    double mean = sum / (double) drops;
+    errors.require(
+        Math.abs(mean - stated.mean().value()) <= stated.mean().error() + tolerance,
+        "the mean distance is %s, not within %s of %s",
+        mean,
+        stated.mean().error(),
+        stated.mean().value());
+    for (int i = 0; i < Distances.PERCENTS.size(); i++) {
+      long rank = Math.ceilDiv(Distances.PERCENTS.get(i) * drops, 100);
+      errors.require(
+          below[2 * i] < rank && below[2 * i + 1] >= rank,
+          "the %sth percentile of the distances is not within %s of %s",
+          Distances.PERCENTS.get(i),
+          stated.percentiles().get(i).error(),
+          stated.percentiles().get(i).value());
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package depot.cli.plans;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import depot.cli.common.ExitCode;
+import depot.cli.common.FileOptions;
+import depot.cli.common.InputPaths;
+import depot.cli.common.PipeSpool;
+import depot.cli.common.PlanSummaryText;
+import depot.cli.common.Terminal;
+import depot.cli.common.ThreadsOption;
+import depot.files.DropFile;
+import depot.files.DropFiles;
+import depot.formats.BadInputException;
+import depot.formats.PlanFiles;
+import depot.formats.RowText;
+import depot.geometry.Points;
+import depot.plan.Plan;
+import depot.plan.Scope;
+import depot.spatial.Area;
+import depot.spatial.NearestNeighbourIndex;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/// `depot assign`.
+@Command(
+    name = "assign",
+    description = {
+      "Writes the rows of some files, each with the id of its nearest site and the distance to it (in metres for geo).",
+      "A row that the plan's question leaves out has neither, and says so in the column leftOut."
+    },
+    mixinStandardHelpOptions = true,
+    sortOptions = false)
+public final class AssignCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(index = "0", paramLabel = "DIR", description = "As given to 'depot plan --out'.")
+  private Path directory;
+
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "As for 'depot plan'.")
+  private List<Path> paths;
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "FILE",
+      description = "The CSV file to write.")
+  private Path out;
+
+  @Mixin private FileOptions reading;
+
+  @Mixin private ThreadsOption threads;
+
+  /// The files are read twice: a bad one then writes nothing, and the header has all their columns.
+  @Override
+  public Integer call() throws IOException {
+    Plan plan = PlanFiles.read(directory);
+    try (Terminal terminal = Terminal.of(spec);
+        var spool = new PipeSpool()) {
+      reading.restoreColumns(paths, directory, terminal);
+      DropFiles files = spool.withoutPipes(reading.files(paths).asTables());
+      requireNotAnInput(files);
+      var assignment = new Assignment(plan, columnsOf(files, plan, terminal));
+      Path draft =
+          out.resolveSibling(
+              ".%s.%s.draft".formatted(out.getFileName(), ProcessHandle.current().pid()));
+      try {
+        try (CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(draft)) {
+          csv.writeRecord(assignment.header());
+          // One file at a time, so that the rows keep their order.
+          for (var file : files.byPartition().entrySet()) {
+            var one = new DropFiles(new TreeMap<>(Map.ofEntries(file)), files.columns()).asTables();
+            reading.readAgain(one, threads.here(), chunk -> assignment.write(chunk, csv));
+          }
+        }
+        Files.move(draft, out, REPLACE_EXISTING);
+      } finally {
+        Files.deleteIfExists(draft);
+      }
+      terminal.result("%s. They are in %s".formatted(assignment.summary(), out));
+      return ExitCode.DONE;
+    }
+  }
+
+  private void requireNotAnInput(DropFiles files) throws IOException {
+    InputPaths.requireNotAnInput(spec, "--out", out);
+    Stream<Path> ofDrops = files.byPartition().values().stream().map(DropFile::path);
+    Stream<Path> ofPlan =
+        Stream.concat(PlanFiles.NAMES.stream(), Stream.of(PlanFiles.DISCS)).map(directory::resolve);
+    for (Path input : Stream.concat(ofDrops, ofPlan).filter(Files::exists).toList()) {
+      if (Files.exists(out) && Files.isSameFile(input, out)) {
+        throw new BadInputException(out.toString(), "it is an input; choose another --out");
+      }
+    }
+    if (Files.exists(out) && !Files.isRegularFile(out)) {
+      throw new BadInputException(out.toString(), "--out must be a plain file");
+    }
+  }
+
+  private List<String> columnsOf(DropFiles files, Plan plan, Terminal terminal) throws IOException {
+    var byFile = new ConcurrentHashMap<DropFile, Set<String>>();
+    reading.read(
+        files,
+        threads.here(),
+        "Reading",
+        terminal,
+        chunk -> {
+          if (chunk.drops().space() != plan.space()) {
+            throw new BadInputException(
+                chunk.file().toString(),
+                "it is of space %s, but the plan is of space %s"
+                    .formatted(chunk.drops().space(), plan.space()));
+          }
+          Set<String> names = byFile.computeIfAbsent(chunk.file(), _ -> new LinkedHashSet<>());
+          chunk.texts().forEach(row -> names.addAll(row.names()));
+        });
+    return files.byPartition().values().stream()
+        .flatMap(file -> byFile.getOrDefault(file, Set.of()).stream())
+        .distinct()
+        .toList();
+  }
+
+  /// Takes the chunks one at a time.
+  private static final class Assignment {
+    private static final List<String> ADDED_COLUMNS = List.of("site", "distance", "leftOut");
+
+    private final Plan plan;
+    private final List<String> columns;
+    private final Scope scope;
+    private final Area area;
+    private final NearestNeighbourIndex sites;
+    private final boolean mayLeaveOut;
+    private long assigned;
+    private long beyondRadius;
+    private long leftOut;
+
+    Assignment(Plan plan, List<String> columns) {
+      this.plan = plan;
+      this.columns = columns;
+      this.scope = plan.question().scope();
+      this.area = new Area(plan.space(), scope.within(), scope.exclude());
+      this.sites = new NearestNeighbourIndex(plan.sites());
+      this.mayLeaveOut = !scope.equals(Scope.EVERYTHING) || !plan.complete();
+    }
+
+    List<String> header() {
+      List<String> added = ADDED_COLUMNS.subList(0, mayLeaveOut ? 3 : 2);
+      return Stream.concat(
+              columns.stream().map(name -> added.contains(name) ? "input_" + name : name),
+              added.stream())
+          .toList();
+    }
+
+    void write(DropFiles.Chunk chunk, CsvWriter csv) {
+      Points drops = chunk.drops();
+      for (int drop = 0; drop < drops.size(); drop++) {
+        RowText row = chunk.texts().get(drop);
+        var fields =
+            new ArrayList<>(
+                row.names().equals(columns)
+                    ? row.values()
+                    : columns.stream().map(row::get).toList());
+        int partition = chunk.partitions()[drop];
+        if (!scope.includes(partition)
+            || plan.missing().contains(partition)
+            || !area.contains(drops.coordinates(), drops.offset(drop))) {
+          leftOut++;
+          fields.addAll(List.of("", "", "true"));
+        } else {
+          int site = sites.to(drops, drop);
+          double distance = drops.distance(drop, plan.sites(), site);
+          assigned++;
+          beyondRadius += distance > plan.radius() ? 1 : 0;
+          fields.addAll(
+              List.of(Long.toString(plan.labels().get(site).id()), Double.toString(distance)));
+          if (mayLeaveOut) {
+            fields.add("false");
+          }
+        }
+        csv.writeRecord(fields);
+      }
+    }
+
+    String summary() {
+      return "Assigned %s%s%s"
+          .formatted(
+              PlanSummaryText.count(assigned, "row"),
+              beyondRadius == 0
+                  ? ""
+                  : ", of which %,d are beyond the plan's radius, as it was not made for them"
+                      .formatted(beyondRadius),
+              leftOut == 0 ? "" : ", and left out %,d, as the plan did".formatted(leftOut));
+    }
+  }
+}
