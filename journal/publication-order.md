@@ -26,7 +26,7 @@ that cut. Cuts so rise along the queue, and audits and the saving of bodies run 
   Its planner polls for the listing. If the plan is deleted or expires before the next poll, 30 ms later, the planner takes it for refused and makes another.
 - **Eviction is by the leader's clock.** A finished plan waits 0.6 s, and the schedule's 0.1 s, whether those ahead are dead, frozen or slow. So there are no heartbeats.
   An evicted planner pins again, and its second audit reads only what is new ([five-seconds.md](five-seconds.md)).
-- **Nobody starves.** After two lost places a planner renews its third, and keeps it while it lives, up to the five seconds of its cut. This is the one case in which a slow
+- **Nobody starves.** After two lost places, or once its plan is over 2 s late, a planner renews its place, and keeps it while it lives, up to the five seconds of its cut. This is the one case in which a slow
   planner costs others over a second.
 - **A ticket is the request, the planner and the leader's time.** A retry returns the same reservation, a new term voids it, and it ends with its five seconds.
 - **At most 16 are admitted,** since a seventeenth would be refused for its lag (below). Reading the newest id again after the body is saved would avoid that, and could list a deleted body.

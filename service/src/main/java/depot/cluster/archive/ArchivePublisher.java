@@ -38,6 +38,10 @@ public final class ArchivePublisher implements PlanPublisher {
   /// while it lives. Otherwise quicker plans could overtake it for ever.
   static final int LOST_RESERVATIONS_BEFORE_RENEWING = 2;
 
+  /// So does one with less time than this until its question is refused, which is then over two
+  /// seconds late. On starved machines, two lost attempts would take all of that time.
+  private static final double SECONDS_LEFT_BEFORE_RENEWING = 7.5;
+
   private static final String NO_CATALOG =
       "the catalog has no leader that answers. See 'depot status', start the nodes that are down,"
           + " and ask again";
@@ -93,7 +97,7 @@ public final class ArchivePublisher implements PlanPublisher {
   @Override
   public Optional<Coverage> reserve(Coverage pinned, Deadline timeout) {
     PublicationTicket current = currentTicket();
-    boolean renewing = lostReservations >= LOST_RESERVATIONS_BEFORE_RENEWING;
+    boolean renewing = lostReservations >= LOST_RESERVATIONS_BEFORE_RENEWING || awaited.secondsLeft() < SECONDS_LEFT_BEFORE_RENEWING;
     var reserve = new PlanChainCommand.Reserve(current, requester, pinned, renewing);
     if (!PlanChainClient.fits(reserve)) {
       // Over about 15,000 partitions, or thousands of open loads. The plan may be overtaken.

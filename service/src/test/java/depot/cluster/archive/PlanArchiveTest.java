@@ -446,6 +446,22 @@ class PlanArchiveTest {
     assertThat(slow.publish(third)).isPresent();
   }
 
+  @Test
+  void aPlanThatIsSecondsLateRenewsItsFirstReservation() {
+    for (int secondsLeft : new int[] {9, 7}) {
+      PlanPublisher publisher =
+          archives
+              .getFirst()
+              .publisherFor("a", Requester.USER, Deadline.after(secondsLeft, () -> 0));
+      submitted.clear();
+      var _ = reservedBy(publisher, at(null, 1, 1));
+      publisher.release();
+
+      assertThat(submitted)
+          .anyMatch(json -> new String(json, UTF_8).contains("\"renewing\":" + (secondsLeft == 7)));
+    }
+  }
+
   private Optional<byte[]> submit(String table, byte[] command, Duration timeout) {
     submitted.add(command);
     catalog.advance(timePerCommand);
