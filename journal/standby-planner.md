@@ -19,7 +19,7 @@ On the old one it is exactly where its predecessor was, and the spare sites abso
 It gets 0.75 s more than was left. If the client has lost its node too and asks again, the time left comes from the draft.
 
 **A planner may pause for longer early on.** With a fixed 0.75 s, an 80-second plan on four overloaded cores lost its planner after seven seconds to a pause of under a second, with no fault.
-The limit now grows by a fifth of the time that is left beyond 2 s, to at most 2.25 s.
+The limit now grows by a fifth of the time that is left beyond 2 s, to at most 2.25 s. It also grows once a plan is half a second late, which suggests starved machines; that rule has not been measured.
 
 **Nothing new is trusted but the certificate's proof,** as in a warm start.
 

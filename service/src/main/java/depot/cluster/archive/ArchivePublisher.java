@@ -97,7 +97,9 @@ public final class ArchivePublisher implements PlanPublisher {
   @Override
   public Optional<Coverage> reserve(Coverage pinned, Deadline timeout) {
     PublicationTicket current = currentTicket();
-    boolean renewing = lostReservations >= LOST_RESERVATIONS_BEFORE_RENEWING || awaited.secondsLeft() < SECONDS_LEFT_BEFORE_RENEWING;
+    boolean renewing =
+        lostReservations >= LOST_RESERVATIONS_BEFORE_RENEWING
+            || awaited.secondsLeft() < SECONDS_LEFT_BEFORE_RENEWING;
     var reserve = new PlanChainCommand.Reserve(current, requester, pinned, renewing);
     if (!PlanChainClient.fits(reserve)) {
       // Over about 15,000 partitions, or thousands of open loads. The plan may be overtaken.

@@ -80,9 +80,10 @@ public final class Timeouts {
   }
 
   /// How much longer a planner may be silent, by the time that its plan has left. A needless
-  /// takeover discards the stages under way, while an early pause makes no plan late.
+  /// takeover discards the stages under way, while an early pause makes no plan late. A plan that
+  /// is late already is probably on starved machines, where a successor would do no better.
   public static Duration plannerPatience(double secondsLeft) {
-    double seconds = Math.clamp((secondsLeft - 2) / 5, 0, 1.5);
+    double seconds = Math.clamp(Math.max((secondsLeft - 2) / 5, -secondsLeft - 0.5), 0, 1.5);
     return Duration.ofMillis((long) (1e3 * seconds));
   }
 
