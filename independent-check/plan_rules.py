@@ -1,4 +1,7 @@
 """The promises about plans that need no geometry. Each rule yields (promise, complaint)."""
+import csv
+import io
+import json
 from bisect import bisect_left
 from collections import defaultdict
 from datetime import datetime, timedelta
@@ -180,10 +183,21 @@ def the_archive_keeps_plans(history):
             yield "O4", f"the plans {lost} have no discs.csv"
 
 
+def has_fields_of(site, row):
+    """Whether a row of sites.csv has every field of a site, and otherwise only blanks and the unit."""
+    fields = {name: value for name, value in site.items() if name != "at"}
+    return (all(name in row and value == (row[name] if isinstance(value, str) else json.loads(row[name] or "null"))
+                for name, value in fields.items())
+            and all(text in ("", "false") or name == "unit" for name, text in row.items() if name not in fields))
+
+
 def agrees(get, plan):
     if plan and get["part"] == "/sites.csv":
-        fields = [field for field in ("drops", "radius", "fixed") if field in plan["sites"][0]]
-        return table(get["body"]) == [(*site["at"], *(site.get(field, False) for field in fields)) for site in plan["sites"]]
+        header, *rows = csv.reader(io.StringIO(get["body"]))
+        axes = len(plan["sites"][0]["at"])
+        return len(rows) == len(plan["sites"]) and all(
+            [*map(float, row[:axes])] == site["at"] and has_fields_of(site, dict(zip(header[axes:], row[axes:])))
+            for row, site in zip(rows, plan["sites"]))
     if plan and get["part"] == "/sites.geojson":
         return ([feature["geometry"]["coordinates"][::-1] for feature in get["body"]["features"]]
                 == [site["at"] for site in plan["sites"]])
