@@ -134,7 +134,7 @@ public final class LoadClient {
     return LoadJson.read(JsonMapper.shared().readTree(connection.send(request).body()));
   }
 
-  private static String path(int partition, String id) {
+  static String path(int partition, String id) {
     return "/v1/partitions/%s/loads/%s".formatted(partition, PartitionClient.pathSegment(id));
   }
 }

@@ -37,6 +37,11 @@ public final class GeoJsonPolygons {
     return polygons;
   }
 
+  /// As one MultiPolygon.
+  public static byte[] write(List<Polygon> polygons) {
+    return JsonValue.JSON.writeValueAsBytes(toTree(polygons));
+  }
+
   static ObjectNode toTree(List<Polygon> polygons) {
     ObjectNode tree = JsonValue.JSON.createObjectNode().put("type", "MultiPolygon");
     ArrayNode coordinates = tree.putArray("coordinates");

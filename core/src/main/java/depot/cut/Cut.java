@@ -84,7 +84,8 @@ public record Cut(
     return covered.result();
   }
 
-  /// Whether every drop of an earlier cut is a drop of this one.
+  /// Whether every drop of an earlier cut is a drop of this one. It is false across a removal or a
+  /// loss, and nothing that was derived from the earlier cut may then be used without a new check.
   public boolean descendsFrom(Coverage earlier) {
     return !ancestors(List.of(earlier)).isEmpty();
   }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// An immutable multiset of drops: distinct *places* with their counts, in Z-order, under the
@@ -81,8 +82,35 @@ public final class Segment {
     return sink.segment();
   }
 
-  private static void merge(
-      Space space, List<Segment> parts, Optional<double[]> after, long maxPlaces, Sink sink) {
+  /// Streams the drops of some parts, less those of others, into one segment.
+  ///
+  /// @throws IllegalArgumentException if more drops are taken from a place than it has
+  public static void difference(Space space, List<Segment> parts, List<Segment> taken, Sink sink) {
+    List<PlaceCursor> cursors = start(space, taken, Optional.empty());
+    Set<PlaceCursor> negative = Set.copyOf(cursors);
+    cursors.addAll(start(space, parts, Optional.empty()));
+    var writer = new SegmentWriter(space, sink);
+    var place = new double[space.axes()];
+    for (var merged = new LoserTree(cursors, space.axes()); !merged.isExhausted(); ) {
+      Points.copy(merged.least().coordinates(), merged.least().offset(), place, 0, space.axes());
+      long count = 0;
+      do {
+        count += negative.contains(merged.least()) ? -merged.least().count() : merged.least().count();
+        merged.advance();
+      } while (merged.splitBefore() == NestedGrid.NEVER);
+      if (count < 0) {
+        throw new IllegalArgumentException(
+            "%s more drops are taken from a place than it has".formatted(-count));
+      } else if (count > 0) {
+        writer.add(place, 0, count);
+      }
+    }
+    writer.finish();
+  }
+
+  /// A cursor at the first place, after a given one, of each part that has such a place.
+  private static List<PlaceCursor> start(
+      Space space, List<Segment> parts, Optional<double[]> after) {
     var started = new ArrayList<PlaceCursor>();
     for (Segment part : parts) {
       if (part.space != space) {
@@ -94,9 +122,14 @@ public final class Segment {
         started.add(places);
       }
     }
+    return started;
+  }
+
+  private static void merge(
+      Space space, List<Segment> parts, Optional<double[]> after, long maxPlaces, Sink sink) {
     var writer = new SegmentWriter(space, sink);
     long remaining = maxPlaces;
-    for (var merged = new LoserTree(started, space.axes());
+    for (var merged = new LoserTree(start(space, parts, after), space.axes());
         !merged.isExhausted();
         merged.advance()) {
       if (merged.splitBefore() != NestedGrid.NEVER && remaining-- == 0) {

@@ -20,16 +20,19 @@ public record Load(
   public enum State {
     OPEN,
     /// All its rows are saved, or it was closed as it stood.
-    COMPLETE;
+    COMPLETE,
+    /// It takes no more batches. Its saved rows fall to 0 as its batches are taken back.
+    RETRACTED;
 
     /// @throws IllegalArgumentException if there is no such state
     public static State named(String word) {
       return switch (word) {
         case "open" -> OPEN;
         case "complete" -> COMPLETE;
+        case "retracted" -> RETRACTED;
         default ->
             throw new IllegalArgumentException(
-                "a load is open or complete, not '%s'".formatted(word));
+                "a load is open, complete or retracted, not '%s'".formatted(word));
       };
     }
 
@@ -53,6 +56,15 @@ public record Load(
 
   public boolean isOpen() {
     return state == State.OPEN;
+  }
+
+  public boolean isRetracted() {
+    return state == State.RETRACTED;
+  }
+
+  /// Whether it is open, or its retraction has begun and not ended.
+  public boolean isUnfinished() {
+    return isOpen() || (isRetracted() && savedRows > 0);
   }
 
   public boolean hasAllRows() {

@@ -18,7 +18,8 @@ public record LoadManifest(String id, long rows, int batchRows, String sha256, b
       throw new IllegalArgumentException(
           "batchRows is from 1 to %s, not %s".formatted(MAX_BATCH_ROWS, batchRows));
     }
-    if (rows < 1 || rows > (long) batchRows * MAX_BATCHES) {
+    // After removals, a backup may have batch ids and no drop.
+    if (rows < (restore ? 0 : 1) || rows > (long) batchRows * MAX_BATCHES) {
       throw new IllegalArgumentException(
           "a load has from 1 row to %s batches, not %s rows in batches of %s"
               .formatted(MAX_BATCHES, rows, batchRows));

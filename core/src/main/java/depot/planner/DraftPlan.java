@@ -152,7 +152,7 @@ record DraftPlan(
   }
 
   /// This draft without any row, or site at a drop, that is not a drop of the cut. They are looked
-  /// up only when a partition has gone missing, or has lost batches.
+  /// up only when a partition has gone missing, has lost batches or has had a removal.
   private DraftPlan withDropsOf(Cut cut, Scheduler scheduler) {
     if (cut.descendsFrom(source)) {
       return new DraftPlan(problem, sites, certificate, cut.coverage(), searched);

@@ -82,7 +82,7 @@ final class MinSitesStrategy implements PlanStrategy {
         .withLeastSites(last.leastSites());
   }
 
-  /// Starts again only if a partition has gone missing, or has lost batches.
+  /// Starts again only if a partition has gone missing, has lost batches or has had a removal.
   private SiteCountBounds boundsOn(Cut cut) {
     if (bounds == null || !cut.descendsFrom(source)) {
       var cover = new GreedyRadiusCover(question, cut);

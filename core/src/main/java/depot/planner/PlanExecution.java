@@ -218,6 +218,9 @@ final class PlanExecution {
       if (cut == null) {
         return notPublished();
       }
+      if (cut.inArea().drops() == 0) {
+        return unpublished("all of its drops were removed during the search");
+      }
       SiteEvaluation evaluated = evaluate(cut);
       timer.charge("issue");
       return publish(start, cut, evaluated);

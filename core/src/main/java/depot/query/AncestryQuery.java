@@ -6,8 +6,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 
-/// Asks which of some earlier cuts name batches that a partition no longer has. Only a loss beyond
-/// the fault model causes that, and the versions are then made again from other batches.
+/// Asks which of some earlier cuts may have drops that a partition no longer has: it has had a
+/// removal since, or a loss beyond the fault model, after which its versions were made again from
+/// other batches.
 ///
 /// @param earlier none is ahead of the cut that is asked
 public record AncestryQuery(Space space, List<Coverage> earlier) implements BooleanQuery {
@@ -29,14 +30,15 @@ public record AncestryQuery(Space space, List<Coverage> earlier) implements Bool
           earlier
               .get(cut)
               .entryOf(snapshot.partition())
-              .filter(entry -> !hasInHistory(snapshot, entry))
+              .filter(entry -> !hasAllDropsOf(snapshot, entry))
               .isPresent());
     }
     return diverged;
   }
 
-  private static boolean hasInHistory(PartitionSnapshot snapshot, Coverage.Entry entry) {
+  private static boolean hasAllDropsOf(PartitionSnapshot snapshot, Coverage.Entry entry) {
     return entry.version() <= snapshot.version()
+        && snapshot.hasOnlyGrownSince(entry)
         && snapshot.digests().applyAsLong(entry.version()) == entry.digest();
   }
 

@@ -9,13 +9,20 @@ import java.util.function.UnaryOperator;
 /// All the drops of one partition at one version.
 ///
 /// @param digests gives [Coverage.Entry#digest] for this version and for any before it
+/// @param lastRemoval the latest version, up to this one, that took drops away; 0 if none did
 public record PartitionSnapshot(
-    int partition, long version, List<Layer> layers, LongUnaryOperator digests) {
+    int partition, long version, List<Layer> layers, LongUnaryOperator digests, long lastRemoval) {
   /// A segment, and the version of the newest batch in it.
   public record Layer(Segment segment, long version) {}
 
   public PartitionSnapshot {
     layers = List.copyOf(layers);
+  }
+
+  /// A partition that has had no removal.
+  public PartitionSnapshot(
+      int partition, long version, List<Layer> layers, LongUnaryOperator digests) {
+    this(partition, version, layers, digests, 0);
   }
 
   /// Drops with no history that could be lost.
@@ -43,8 +50,13 @@ public record PartitionSnapshot(
   }
 
   /// The same version with the same history, but other layers.
-  PartitionSnapshot withLayers(List<Layer> others) {
-    return new PartitionSnapshot(partition, version, others, digests);
+  public PartitionSnapshot withLayers(List<Layer> others) {
+    return new PartitionSnapshot(partition, version, others, digests, lastRemoval);
+  }
+
+  /// Whether no drop has been removed since an earlier version.
+  boolean hasOnlyGrownSince(Coverage.Entry earlier) {
+    return lastRemoval <= earlier.version();
   }
 
   /// The count comes from the segments themselves, so a lost or doubled one shows in it.

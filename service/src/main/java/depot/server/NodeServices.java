@@ -19,6 +19,7 @@ import depot.raft.StateMachine;
 import depot.server.api.ApiDescription;
 import depot.server.api.LoadRoutes;
 import depot.server.api.PartitionRoutes;
+import depot.server.api.RemovalRoutes;
 import depot.server.http.Router;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,6 +42,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final PartitionHost partitions;
   private final PartitionRoutes partitionRoutes;
   private final LoadRoutes loadRoutes;
+  private final RemovalRoutes removalRoutes;
   private final PlanningServices planning;
   private final JitWarmUp warmUp;
 
@@ -57,6 +59,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
         new PartitionRoutes(
             topology, partitions, new DropExporter(topology, peers, partitions), urls);
     loadRoutes = new LoadRoutes(topology, partitions, partitionRoutes);
+    removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes);
     planning =
         new PlanningServices(
             topology, peers, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
@@ -66,6 +69,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   void addTo(Router router, int maxSeconds) {
     partitionRoutes.addTo(router);
     loadRoutes.addTo(router);
+    removalRoutes.addTo(router);
     planning.addTo(router, maxSeconds);
     ApiDescription.addTo(router);
   }

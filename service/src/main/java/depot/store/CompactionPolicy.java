@@ -2,6 +2,7 @@ package depot.store;
 
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 
@@ -37,10 +38,26 @@ final class CompactionPolicy {
       return Optional.empty();
     }
     contents.dropCostlyPins(clock.millis());
+    if (contents.removals.anyPendingIn(contents.runs.live())) {
+      return beginApplyingRemovals(contents.runs.live(), freeBytes);
+    }
     double ratio = isIdle() ? IDLE_MERGE_RATIO : settings.busyMergeRatio();
-    Optional<RunMerge> merge =
+    return claim(
         RunMerge.choose(contents.runs.live(), ratio, freeBytes)
-            .map(chosen -> chosen.excludingPinnedTail(contents.pins.usedAtMillis().keySet()));
+            .map(chosen -> chosen.excludingPinnedTail(contents.pins.usedAtMillis().keySet())));
+  }
+
+  /// The same for the newest pending removal among some runs, while no merge is under way. Empty if
+  /// the disk has no room for it.
+  Optional<RunMerge> beginApplyingRemovals(List<SortedRun> runs, LongSupplier freeBytes) {
+    return claim(
+        contents
+            .removals
+            .mergeToApply(runs)
+            .filter(merge -> RunSet.sizeBytes(merge.inputs()) <= freeBytes.getAsLong()));
+  }
+
+  private Optional<RunMerge> claim(Optional<RunMerge> merge) {
     merge.ifPresent(chosen -> chosen.inputs().forEach(SortedRun::retain));
     merging = merge.isPresent();
     return merge;

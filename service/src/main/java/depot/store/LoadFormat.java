@@ -16,7 +16,7 @@ import java.util.List;
 /// ```
 /// loads    = count:4 (partition:4 manifest state:1 savedRows:8 count:1 (sender:text rows:8)*)*
 /// manifest = id:text rows:8 batchRows:4 sha256:32 restore:1
-/// state    = 'O' (open) | 'C' (complete)
+/// state    = 'O' (open) | 'C' (complete) | 'R' (retracted)
 /// text     = length:2 UTF-8
 /// ```
 ///
@@ -36,6 +36,7 @@ public final class LoadFormat {
           switch (load.state()) {
             case OPEN -> (byte) 'O';
             case COMPLETE -> (byte) 'C';
+            case RETRACTED -> (byte) 'R';
           });
       bytes.putLong(load.savedRows()).put((byte) load.rowsBySender().size());
       load.rowsBySender().forEach((sender, rows) -> bytes.put(encode(sender)).putLong(rows));
@@ -52,6 +53,7 @@ public final class LoadFormat {
           switch (bytes.get()) {
             case 'O' -> Load.State.OPEN;
             case 'C' -> Load.State.COMPLETE;
+            case 'R' -> Load.State.RETRACTED;
             default -> throw new IllegalArgumentException("a load in an unknown state");
           };
       long savedRows = bytes.getLong();

@@ -23,7 +23,7 @@ final class LoadTable {
   private final int partition;
   private final NavigableMap<String, Load> all = new TreeMap<>();
 
-  /// Kept apart, so that pins and the status never pass over the complete ones.
+  /// The [unfinished][Load#isUnfinished] ones, so that pins and the status pass over no other.
   private final NavigableMap<String, Load> open = new TreeMap<>();
 
   private Optional<String> openRestore = Optional.empty();
@@ -57,6 +57,7 @@ final class LoadTable {
   /// @param version the partition's
   Load open(LoadManifest manifest, long version) {
     Load known = all.get(manifest.id());
+    requireNotRetracted(manifest.id());
     if (known != null && !known.manifest().hasSameRowsAs(manifest)) {
       throw new RefusedException(
           "load '%s' of partition %s was opened with other rows: %s with SHA-256 %s. Send those rows, or use a new id"
@@ -85,7 +86,27 @@ final class LoadTable {
   }
 
   Load close(String id) {
-    return put(inState(require(id), State.COMPLETE));
+    Load load = require(id);
+    return load.isRetracted() ? load : put(inState(load, State.COMPLETE));
+  }
+
+  void requireNotRetracted(String id) {
+    Load load = all.get(id);
+    if (load != null && load.isRetracted()) {
+      throw new RefusedException(
+          "load '%s' of partition %s was retracted; to save its rows again, use a new id"
+              .formatted(id, partition));
+    }
+  }
+
+  /// Refuses the load's batches from now on.
+  ///
+  /// @param rows those of the batch that has just been taken back, if one has
+  void retract(String id, int rows) {
+    Load load = require(id);
+    put(
+        new Load(
+            partition, load.manifest(), State.RETRACTED, load.savedRows() - rows, load.rowsBySender()));
   }
 
   /// Checks a batch that the partition does not have yet.
@@ -142,10 +163,12 @@ final class LoadTable {
   ///
   /// @param savedRows by the backup's receipts. The list of loads is read after them, and may be
   ///   ahead
-  void restore(Load load, long savedRows) {
+  /// @param anyRetracted whether the receipts show that one of its batches was taken back
+  void restore(Load load, long savedRows, boolean anyRetracted) {
     boolean complete =
         savedRows == load.manifest().rows() || (!load.isOpen() && savedRows == load.savedRows());
-    State state = complete ? State.COMPLETE : State.OPEN;
+    boolean retracted = anyRetracted || (load.isRetracted() && savedRows == 0);
+    State state = retracted ? State.RETRACTED : complete ? State.COMPLETE : State.OPEN;
     if (!all.containsKey(load.id())) {
       put(new Load(partition, load.manifest(), state, savedRows, new LinkedHashMap<>()));
     }
@@ -153,7 +176,7 @@ final class LoadTable {
 
   /// Until a restore has brought the old batch ids back, a batch that is sent again would count
   /// twice.
-  private void requireNoRestore() {
+  void requireNoRestore() {
     if (openRestore.isPresent()) {
       throw new RefusedException(
           "it is being restored from a backup; if that was interrupted, run 'depot restore --resume'",
@@ -161,7 +184,7 @@ final class LoadTable {
     }
   }
 
-  private Load require(String id) {
+  Load require(String id) {
     Load load = all.get(id);
     if (load == null) {
       throw new RefusedException("partition %s has no load '%s'".formatted(partition, id));
@@ -171,7 +194,7 @@ final class LoadTable {
 
   private Load put(Load load) {
     all.put(load.id(), load);
-    if (load.isOpen()) {
+    if (load.isUnfinished()) {
       open.put(load.id(), load);
     } else {
       open.remove(load.id());

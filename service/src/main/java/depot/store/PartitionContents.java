@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -26,6 +27,7 @@ final class PartitionContents {
   final RunSet runs = new RunSet();
   final PinnedVersions pins;
   final LoadTable loads;
+  final RemovalTable removals;
 
   private final PendingBatchParts pendingParts = new PendingBatchParts();
   private final int partition;
@@ -45,6 +47,7 @@ final class PartitionContents {
     this.settings = settings;
     this.pins = new PinnedVersions(settings.maxPins(), manifest.pins());
     this.loads = new LoadTable(partition, manifest.loads());
+    this.removals = new RemovalTable(manifest.removals());
     this.memtable = new Memtable(space, manifest.version());
     this.digest = manifest.digest();
     try {
@@ -60,7 +63,7 @@ final class PartitionContents {
   }
 
   long drops() {
-    return runs.liveDrops() + memtable.drops();
+    return removals.netDrops(runs.live()) + memtable.drops();
   }
 
   /// Of the current version; see [BatchReceipt#shareOfDigest].
@@ -89,6 +92,7 @@ final class PartitionContents {
 
   SaveResult save(BatchPart part, Optional<LoadBatch> inLoad, Points drops) throws IOException {
     BatchKey batch = part.batch();
+    inLoad.map(LoadBatch::loadId).ifPresent(loads::requireNotRetracted);
     Optional<BatchReceipt> earlier = find(batch.id());
     if (earlier.isPresent()) {
       pendingParts.forget(batch.id());
@@ -147,12 +151,53 @@ final class PartitionContents {
   /// Restores a load whose receipts have been restored.
   void restoreLoad(Load load) {
     LoadManifest manifest = load.manifest();
-    long savedRows =
-        IntStream.range(0, manifest.batches())
-            .filter(index -> find(LoadBatch.batchId(manifest.id(), index)).isPresent())
-            .mapToLong(manifest::rowsOfBatch)
-            .sum();
-    loads.restore(load, savedRows);
+    long savedRows = 0;
+    boolean anyRetracted = false;
+    for (int index = 0; index < manifest.batches(); index++) {
+      Digest id = LoadBatch.batchId(manifest.id(), index);
+      if (find(Remover.retractionId(id)).isPresent()) {
+        anyRetracted = true;
+      } else if (find(id).isPresent()) {
+        savedRows += manifest.rowsOfBatch(index);
+      }
+    }
+    loads.restore(load, savedRows, anyRetracted);
+  }
+
+  /// Keeps a part, and returns all the parts of its batch once they have come.
+  Optional<List<Segment>> gather(BatchPart part, Points drops) throws IOException {
+    if (pendingParts.hasDifferentPartCount(part)) {
+      pendingParts.forget(part.batch().id());
+    }
+    if (!pendingParts.has(part)) {
+      try (RunWriter writer = writer(part.fileName())) {
+        Segment.write(drops, writer);
+        pendingParts.add(part, writer.finish(VersionRange.NONE));
+      }
+    }
+    List<Segment> parts = pendingParts.of(part.batch()).stream().map(SortedRun::segment).toList();
+    return parts.size() < part.count() ? Optional.empty() : Optional.of(parts);
+  }
+
+  /// Makes the next version a run of its own.
+  ///
+  /// @param receipts first the version's own, and then any that make no version
+  void appendRun(List<Segment> drops, List<BatchReceipt> receipts) throws IOException {
+    flush();
+    var range = new VersionRange(version(), version() + 1);
+    try (RunWriter writer = writer(range + ".flushed")) {
+      Segment.merge(space, drops, writer);
+      receipts.stream().sorted(Comparator.comparing(BatchReceipt::id)).forEach(writer::add);
+      addFlushedRun(writer.finish(range));
+    }
+    digest += receipts.getFirst().shareOfDigest();
+    pendingParts.forget(receipts.getFirst().id());
+  }
+
+  /// Makes a version that changes no drop.
+  void appendEmpty(BatchReceipt receipt) throws IOException {
+    append(receipt, Points.of(space));
+    pendingParts.forget(receipt.id());
   }
 
   void checkpoint(Path checkpoint) throws IOException {
@@ -170,7 +215,8 @@ final class PartitionContents {
             names,
             pendingParts.parts(),
             pins.usedAtMillis(),
-            List.copyOf(loads.all()));
+            List.copyOf(loads.all()),
+            removals.all());
     Files.write(checkpoint.resolve(StoreManifest.FILE_NAME), manifest.encode());
   }
 
@@ -188,49 +234,36 @@ final class PartitionContents {
   }
 
   private SaveResult append(BatchKey batch, Points drops) throws IOException {
+    var receipt = new BatchReceipt(batch, version() + 1, drops.size());
+    append(receipt, drops);
+    return receipt.answer(batch);
+  }
+
+  private void append(BatchReceipt receipt, Points drops) throws IOException {
     // A large batch gets a run of its own, so that no pin makes us keep it twice, as arrivals.
     if (drops.size() >= settings.memtableDrops()) {
       flush();
     }
-    var receipt = new BatchReceipt(batch, version() + 1, drops.size());
     memtable.add(drops, List.of(receipt));
     digest += receipt.shareOfDigest();
     if (memtable.drops() >= settings.memtableDrops()
         || memtable.range().batches() >= settings.memtableBatches()) {
       flush();
     }
-    return receipt.answer(batch);
   }
 
   private SaveResult savePart(BatchPart part, Points drops) throws IOException {
-    if (pendingParts.hasDifferentPartCount(part)) {
-      pendingParts.forget(part.batch().id());
-    }
-    if (!pendingParts.has(part)) {
-      try (RunWriter writer = writer(part.fileName())) {
-        Segment.write(drops, writer);
-        pendingParts.add(part, writer.finish(VersionRange.NONE));
-      }
-    }
-    List<Segment> parts = pendingParts.of(part.batch()).stream().map(SortedRun::segment).toList();
-    if (parts.size() < part.count()) {
+    Optional<List<Segment>> parts = gather(part, drops);
+    if (parts.isEmpty()) {
       return new SaveResult.Incomplete();
     }
-    flush();
-    var range = new VersionRange(version(), version() + 1);
-    int total = Math.toIntExact(parts.stream().mapToLong(Segment::drops).sum());
-    var receipt = new BatchReceipt(part.batch(), range.to(), total);
-    try (RunWriter writer = writer(range + ".flushed")) {
-      Segment.merge(space, parts, writer);
-      writer.add(receipt);
-      addFlushedRun(writer.finish(range));
-    }
-    digest += receipt.shareOfDigest();
-    pendingParts.forget(receipt.id());
+    int total = Math.toIntExact(parts.get().stream().mapToLong(Segment::drops).sum());
+    var receipt = new BatchReceipt(part.batch(), version() + 1, total);
+    appendRun(parts.get(), List.of(receipt));
     return receipt.answer(part.batch());
   }
 
-  private void flush() throws IOException {
+  void flush() throws IOException {
     if (memtable.range().batches() > 0) {
       try (RunWriter writer = writer(memtable.range() + ".flushed")) {
         addFlushedRun(memtable.writeTo(writer, pins.anyInside(memtable.range())));

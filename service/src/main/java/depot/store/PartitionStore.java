@@ -3,6 +3,7 @@ package depot.store;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import depot.geometry.Points;
+import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.load.Load;
@@ -26,12 +27,15 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/// One partition on disk: an append-only multiset of drops, whose version counts its batches.
+/// One partition on disk: a multiset of drops, whose version counts its batches and removals.
 ///
 /// Batches gather in a [Memtable], which is flushed to a [SortedRun], and runs are
 /// [merged][RunMerge] in the background. A [pinned][PinnedVersions] version keeps the files that it
 /// needs and never holds a merge back. Only a checkpoint survives the process; a log must supply
 /// whatever came after it.
+///
+/// A [Removal] is recorded at once, and applied by a merge. No reader ever sees a pending one: a
+/// version can be read only after [#applyRemovals].
 ///
 /// Safe for any number of threads. Whatever reads a file may throw [DamagedSegmentException].
 public final class PartitionStore implements AutoCloseable {
@@ -53,7 +57,13 @@ public final class PartitionStore implements AutoCloseable {
   private final PartitionContents contents;
   private final CompactionPolicy compaction;
   private final VersionDigests digests;
+  private final Remover remover;
   private volatile @Nullable CachedSegment lastSorted;
+
+  /// Whether a removal is waiting for the merge under way, which then gives up unless it applies
+  /// one itself.
+  private volatile boolean removalWaits;
+
   private volatile boolean closed;
 
   /// Opens the state in a checkpoint, which is left as it is. An empty one is version 0.
@@ -79,6 +89,7 @@ public final class PartitionStore implements AutoCloseable {
     }
     this.compaction = new CompactionPolicy(contents, settings, clock);
     this.digests = new VersionDigests(this, contents);
+    this.remover = new Remover(contents, space);
   }
 
   /// Saves a batch once all its parts have come, unless its id was used before.
@@ -92,6 +103,80 @@ public final class PartitionStore implements AutoCloseable {
     requireOpen();
     notifyAll();
     return contents.save(part, inLoad, drops);
+  }
+
+  /// Takes a batch back, once all its parts have come again, and ends its load if it has one. A dry
+  /// run counts what this part alone would take.
+  ///
+  /// @throws RefusedException if there is no such load, or the batch cannot be retracted
+  public synchronized RemovalResult retract(
+      BatchPart part, Optional<LoadBatch> inLoad, Points drops, boolean dryRun) throws IOException {
+    requireOpen();
+    return noted(remover.retract(part, inLoad, drops, dryRun));
+  }
+
+  /// Removes the drops that are now in some polygons, unless the id was used before.
+  ///
+  /// @throws RefusedException if a restore is under way
+  public synchronized RemovalResult erase(Digest id, List<Polygon> polygons, boolean dryRun)
+      throws IOException {
+    requireOpen();
+    return noted(remover.erase(id, polygons, dryRun));
+  }
+
+  private RemovalResult noted(RemovalResult result) {
+    removalWaits |= contents.removals.anyPendingIn(contents.runs.live());
+    notifyAll();
+    return result;
+  }
+
+  /// Makes a version readable, by rewriting the runs that its pending removals take drops from, or
+  /// by waiting for the merge that does. Batches and the readers of other versions go on meanwhile.
+  ///
+  /// @param freeBytes how much more disk it may take
+  /// @throws IOException also if that is too little
+  public void applyRemovals(long version, LongSupplier freeBytes)
+      throws IOException, InterruptedException {
+    Optional<RunMerge> merge = beginApplyingRemovals(version, freeBytes);
+    while (merge.isPresent()) {
+      var _ = run(merge.get(), () -> closed);
+      merge = beginApplyingRemovals(version, freeBytes);
+    }
+  }
+
+  private synchronized Optional<RunMerge> beginApplyingRemovals(
+      long version, LongSupplier freeBytes) throws IOException, InterruptedException {
+    while (!closed && version >= 0 && version <= contents.version()) {
+      RunSet.Cover cover = contents.runs.cover(version);
+      if (!isWhole(cover, version) || !contents.removals.anyPendingIn(cover.whole())) {
+        break;
+      }
+      contents.pins.use(version, cover.reach(), clock.millis());
+      if (!compaction.isMerging()) {
+        return Optional.of(
+            compaction
+                .beginApplyingRemovals(cover.whole(), freeBytes)
+                .orElseThrow(() ->
+                    new IOException(
+                        "the disk has no room to rewrite partition %s without its removed drops"
+                            .formatted(partition))));
+      }
+      removalWaits = true;
+      wait();
+    }
+    return Optional.empty();
+  }
+
+  /// Whether a version that has been passed can never be read again.
+  public synchronized boolean hasMergedAway(long version) {
+    return version < contents.version() && !isWhole(contents.runs.cover(version), version);
+  }
+
+  /// Whether the cover, with the memtable, has every batch up to the version.
+  private boolean isWhole(RunSet.Cover cover, long version) {
+    return cover.partly().isPresent()
+        || cover.reach() == version
+        || cover.reach() == contents.runs.lastVersion();
   }
 
   /// Begins a load, or resumes the one with its id. This makes no new version.
@@ -157,24 +242,29 @@ public final class PartitionStore implements AutoCloseable {
     }
   }
 
-  /// Exactly the drops of the batches up to a version, whose pin this renews. Empty if the version
-  /// has not been reached, or has been merged away unpinned.
+  /// Exactly the drops of a version, whose pin this renews. Empty if the version has not been
+  /// reached, has been merged away unpinned, or has a removal that is not yet applied.
   public Optional<SnapshotHandle> read(long version) {
     RunSet.Cover cover;
     Supplier<Points> rest;
+    long lastRemoval;
     synchronized (this) {
       if (closed || version < 0 || version > contents.version()) {
         return Optional.empty();
       }
       cover = contents.runs.cover(version);
-      if (cover.partly().isPresent()) {
-        rest = () -> cover.partly().get().arrivalsUpTo(version);
-      } else if (cover.reach() == version || cover.reach() == contents.runs.lastVersion()) {
-        rest = contents.memtableUpTo(Math.max(version, contents.runs.lastVersion()));
-      } else {
+      if (!isWhole(cover, version)) {
         return Optional.empty();
       }
       contents.pins.use(version, cover.reach(), clock.millis());
+      if (contents.removals.anyPendingIn(cover.whole())) {
+        return Optional.empty();
+      }
+      rest =
+          cover.partly().isPresent()
+              ? () -> cover.partly().get().arrivalsUpTo(version)
+              : contents.memtableUpTo(Math.max(version, contents.runs.lastVersion()));
+      lastRemoval = contents.removals.latestUpTo(version);
       cover.runs().forEach(SortedRun::retain);
     }
     try {
@@ -189,7 +279,7 @@ public final class PartitionStore implements AutoCloseable {
       }
       return Optional.of(
           new SnapshotHandle(
-              new PartitionSnapshot(partition, version, layers, digests::digestAt), cover.runs()));
+              new PartitionSnapshot(partition, version, layers, digests::digestAt, lastRemoval), cover.runs()));
     } catch (RuntimeException | InternalError failure) {
       cover.runs().forEach(SortedRun::release);
       throw failure;
@@ -228,18 +318,27 @@ public final class PartitionStore implements AutoCloseable {
     if (merge.isEmpty()) {
       return false;
     }
-    try {
-      BooleanSupplier abandoned =
-          () -> {
+    // Plans may be waiting for a removal, so it is not throttled.
+    boolean applies = !merge.get().removals().isEmpty();
+    return run(
+        merge.get(),
+        () -> {
+          if (!applies) {
             throttle.run();
-            return closed;
-          };
-      install(merge.get().writeInto(directory, abandoned));
+          }
+          return closed || (removalWaits && !applies);
+        });
+  }
+
+  /// Says whether the merge was finished.
+  private boolean run(RunMerge merge, BooleanSupplier abandoned) throws IOException {
+    try {
+      install(merge.writeInto(directory, abandoned));
       return true;
-    } catch (CancellationException abandoned) {
+    } catch (CancellationException _) {
       return false;
     } finally {
-      endMerge(merge.get());
+      endMerge(merge);
     }
   }
 
@@ -315,6 +414,7 @@ public final class PartitionStore implements AutoCloseable {
   }
 
   private synchronized Optional<RunMerge> beginMerge(LongSupplier freeBytes) throws IOException {
+    removalWaits &= compaction.isMerging();
     return closed ? Optional.empty() : compaction.begin(freeBytes);
   }
 
@@ -330,6 +430,7 @@ public final class PartitionStore implements AutoCloseable {
     merge.inputs().forEach(SortedRun::release);
     synchronized (this) {
       compaction.end();
+      notifyAll();
       if (closed) {
         DurableFiles.deleteTree(directory);
       }

@@ -1,16 +1,21 @@
 package depot.store;
 
+import depot.geometry.Space;
 import depot.index.Segment;
+import depot.spatial.Area;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
-/// The newest live runs of a partition, which are to become one.
-record RunMerge(List<SortedRun> inputs) {
+/// Consecutive runs of a partition, which are to become one.
+///
+/// @param removals those that are pending among the inputs, and take drops from no other run
+record RunMerge(List<SortedRun> inputs, List<Removal> removals) {
   /// Smaller runs count as this large, so that tiny runs do not form tiers of their own.
   private static final long MIN_WEIGHT_BYTES = 16 << 10;
 
@@ -32,7 +37,7 @@ record RunMerge(List<SortedRun> inputs) {
     }
     return first == live.size()
         ? Optional.empty()
-        : Optional.of(new RunMerge(live.subList(first, live.size())));
+        : Optional.of(new RunMerge(live.subList(first, live.size()), List.of()));
   }
 
   /// Leaves out the newest runs, up to an eighth of the bytes, if a pinned version comes before
@@ -50,17 +55,15 @@ record RunMerge(List<SortedRun> inputs) {
         kept = run;
       }
     }
-    return new RunMerge(inputs.subList(0, kept));
+    return new RunMerge(inputs.subList(0, kept), removals);
   }
 
   SortedRun writeInto(Path directory, BooleanSupplier abandoned) throws IOException {
     var range = new VersionRange(inputs.getFirst().range().from(), inputs.getLast().range().to());
-    List<Segment> segments = inputs.stream().map(SortedRun::segment).toList();
     try (var writer = new RunWriter(directory.resolve(range + ".merged"), abandoned)) {
-      Segment.merge(segments.getFirst().space(), segments, writer);
+      long drops = removals.isEmpty() ? writeAll(writer) : writeRemaining(writer);
       ReceiptTable.merge(inputs.stream().map(SortedRun::receipts).toList(), writer::add);
       SortedRun merged = writer.finish(range);
-      long drops = segments.stream().mapToLong(Segment::drops).sum();
       if (merged.segment().drops() != drops) {
         merged.delete();
         throw new IllegalStateException(
@@ -68,5 +71,27 @@ record RunMerge(List<SortedRun> inputs) {
       }
       return merged;
     }
+  }
+
+  /// Returns how many drops the result must have.
+  private long writeAll(RunWriter writer) {
+    List<Segment> segments = inputs.stream().map(SortedRun::segment).toList();
+    Segment.merge(segments.getFirst().space(), segments, writer);
+    return segments.stream().mapToLong(Segment::drops).sum();
+  }
+
+  /// An erasure hides its area in every older run, whether that adds drops or retracts them.
+  /// Returns how many drops the result must have.
+  private long writeRemaining(RunWriter writer) {
+    Space space = inputs.getFirst().segment().space();
+    var table = new RemovalTable(removals);
+    var added = new ArrayList<Segment>();
+    var retracted = new ArrayList<Segment>();
+    for (SortedRun run : inputs) {
+      var left = new Area(space, List.of(), table.erasedAfter(run.range().to()));
+      (table.pendingIn(run).isPresent() ? retracted : added).add(run.segment().clippedTo(left));
+    }
+    Segment.difference(space, added, retracted, writer);
+    return table.netDrops(inputs);
   }
 }

@@ -49,10 +49,6 @@ final class RunSet {
     return live.isEmpty() ? 0 : live.getLast().range().to();
   }
 
-  long liveDrops() {
-    return live.stream().mapToLong(run -> run.segment().drops()).sum();
-  }
-
   long liveBytes() {
     return sizeBytes(live);
   }

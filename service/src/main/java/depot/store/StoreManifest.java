@@ -16,11 +16,13 @@ import java.util.TreeMap;
 /// What a checkpoint holds. Big-endian:
 ///
 /// ```
-/// manifest = "DMAN" format:1 partition:4 version:8 drops:8 digest:8 runs parts pins loads crc:4
+/// manifest = "DMAN" format:1 partition:4 version:8 drops:8 digest:8 runs parts pins loads
+///            removals? crc:4                                  removals only in format 4
 /// runs     = count:4 (length:1 file name)*
 /// parts    = count:4 (id:16 content:16 index:1 count:1)*      in order of arrival
 /// pins     = count:4 (version:8 usedAtMillis:8)*
 /// loads    = see LoadFormat
+/// removals = count:4 (version:8 since:8 drops:8 polygons)*    see PolygonCodec
 /// ```
 record StoreManifest(
     int partition,
@@ -30,11 +32,16 @@ record StoreManifest(
     List<String> runs,
     List<BatchPart> parts,
     SortedMap<Long, Long> pins,
-    List<Load> loads) {
+    List<Load> loads,
+    List<Removal> removals) {
   static final String FILE_NAME = "manifest";
 
   private static final int MAGIC = 'D' << 24 | 'M' << 16 | 'A' << 8 | 'N';
   private static final byte FORMAT = 3;
+
+  /// Written only once the partition has applied an entry of format level 2.
+  private static final byte FORMAT_WITH_REMOVALS = 4;
+
   private static final int FIXED_BYTES = 45 + RecordChecksum.BYTES;
 
   StoreManifest {
@@ -50,7 +57,7 @@ record StoreManifest(
     try (var files = Files.list(checkpoint)) {
       if (files.findAny().isEmpty()) {
         return new StoreManifest(
-            partition, 0, 0, 0, List.of(), List.of(), new TreeMap<>(), List.of());
+            partition, 0, 0, 0, List.of(), List.of(), new TreeMap<>(), List.of(), List.of());
       }
     }
     StoreManifest manifest = decode(Files.readAllBytes(checkpoint.resolve(FILE_NAME)));
@@ -67,17 +74,17 @@ record StoreManifest(
       throw new DamagedSegmentException("the manifest does not begin with DMAN");
     }
     byte format = bytes.get();
-    if (format != FORMAT) {
-      throw new UnknownFormatException("a manifest of format %s, not %s".formatted(format, FORMAT));
+    if (format != FORMAT && format != FORMAT_WITH_REMOVALS) {
+      throw new UnknownFormatException("a manifest of format %s, not %s or %s".formatted(format, FORMAT, FORMAT_WITH_REMOVALS));
     }
     try {
-      return decodeBody(bytes);
+      return decodeBody(bytes, format);
     } catch (BufferUnderflowException | IllegalArgumentException e) {
       throw new DamagedSegmentException("the manifest is malformed: " + e);
     }
   }
 
-  private static StoreManifest decodeBody(ByteBuffer bytes) {
+  private static StoreManifest decodeBody(ByteBuffer bytes, byte format) {
     int partition = bytes.getInt();
     long version = bytes.getLong();
     long drops = bytes.getLong();
@@ -96,12 +103,19 @@ record StoreManifest(
     for (int left = bytes.getInt(); left > 0; left--) {
       pins.put(bytes.getLong(), bytes.getLong());
     }
-    return new StoreManifest(
-        partition, version, drops, digest, runs, parts, pins, LoadFormat.readLoads(bytes));
+    List<Load> loads = LoadFormat.readLoads(bytes);
+    var removals = new ArrayList<Removal>();
+    for (int left = format == FORMAT ? 0 : bytes.getInt(); left > 0; left--) {
+      removals.add(Removal.read(bytes));
+    }
+    return new StoreManifest(partition, version, drops, digest, runs, parts, pins, loads, removals);
   }
 
   byte[] encode() {
     byte[] encodedLoads = LoadFormat.encode(loads);
+    boolean withRemovals = !removals.isEmpty() || loads.stream().anyMatch(Load::isRetracted);
+    int removalsBytes =
+        withRemovals ? Integer.BYTES + removals.stream().mapToInt(Removal::bytes).sum() : 0;
     int runsBytes = runs.stream().mapToInt(name -> 1 + name.length()).sum();
     var bytes =
         ByteBuffer.allocate(
@@ -109,8 +123,9 @@ record StoreManifest(
                 + runsBytes
                 + parts.size() * BatchPart.BYTES
                 + pins.size() * 2 * Long.BYTES
-                + encodedLoads.length);
-    bytes.putInt(MAGIC).put(FORMAT).putInt(partition).putLong(version).putLong(drops);
+                + encodedLoads.length + removalsBytes);
+    bytes.putInt(MAGIC).put(withRemovals ? FORMAT_WITH_REMOVALS : FORMAT);
+    bytes.putInt(partition).putLong(version).putLong(drops);
     bytes.putLong(digest).putInt(runs.size());
     runs.forEach(
         name -> bytes.put((byte) name.length()).put(name.getBytes(StandardCharsets.US_ASCII)));
@@ -118,6 +133,11 @@ record StoreManifest(
     parts.forEach(part -> part.write(bytes));
     bytes.putInt(pins.size());
     pins.forEach((pinned, usedAtMillis) -> bytes.putLong(pinned).putLong(usedAtMillis));
-    return RecordChecksum.append(bytes.put(encodedLoads), 0);
+    bytes.put(encodedLoads);
+    if (withRemovals) {
+      bytes.putInt(removals.size());
+      removals.forEach(removal -> removal.write(bytes));
+    }
+    return RecordChecksum.append(bytes, 0);
   }
 }

@@ -10,6 +10,9 @@ import java.util.Optional;
 public record FormatLevels(int oldest, int newest) {
   public static final int FIRST = 1;
 
+  /// Adds retractions, erasures and purges.
+  public static final int REMOVALS = 2;
+
   public FormatLevels {
     if (oldest < FIRST || newest < oldest) {
       throw new IllegalArgumentException("format levels %s to %s".formatted(oldest, newest));
@@ -19,7 +22,7 @@ public record FormatLevels(int oldest, int newest) {
   /// The levels that this program supports. A version that adds a level must still support the one
   /// before it.
   public static FormatLevels supported() {
-    return new FormatLevels(1, 1);
+    return new FormatLevels(FIRST, REMOVALS);
   }
 
   /// The highest level that is not too new for any of these nodes.

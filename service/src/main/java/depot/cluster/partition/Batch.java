@@ -7,6 +7,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.store.BatchKey;
 import depot.store.Digest;
+import depot.store.LoadBatch;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,6 +17,11 @@ import java.util.List;
 public record Batch(BatchKey key, int drops, List<byte[]> blocks) {
   /// A mebibyte of doubles.
   private static final int BLOCK_COORDINATES = 1 << 17;
+
+  /// The same drops, under the id that follows from a position in a load.
+  Batch in(LoadBatch position) {
+    return new Batch(new BatchKey(position.batchId(), key.content()), drops, blocks);
+  }
 
   /// Encodes drops as they come, so that a large batch is never on the heap as doubles.
   public static final class Builder {

@@ -18,10 +18,14 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// This node's replica of one partition.
 record HostedPartition(
     PartitionStateMachine machine, Replica replica, LongSupplier freeBytes, WriteQueue writeQueue) {
+  private static final Logger log = LoggerFactory.getLogger(HostedPartition.class);
+
   /// How long a read waits for its version: a follower hears of a commit a little after the leader
   /// has answered.
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
@@ -45,7 +49,12 @@ record HostedPartition(
       return PartitionReply.of(Kind.REFUSED, "a malformed command: " + malformed.getMessage());
     }
     if (command instanceof PartitionCommand.Save || command instanceof PartitionCommand.Restore) {
-      return save(encoded, timeout);
+      return write(encoded, 0, MAX_RUNS, timeout);
+    }
+    if (command instanceof PartitionCommand.Retract || command instanceof PartitionCommand.Erase) {
+      // The partition may have to be rewritten. Batches keep half of the runs for themselves.
+      long liveBytes = machine.store().map(store -> store.statistics().liveBytes()).orElse(0L);
+      return write(encoded, liveBytes, MAX_RUNS / 2, timeout);
     }
     PartitionReply answer = commit(encoded, timeout);
     replica.announceCommits();
@@ -58,11 +67,11 @@ record HostedPartition(
         .map(reading -> new QuorumPins.LocalPin(reading.report(), reading.value().encode()));
   }
 
-  private PartitionReply save(byte[] encoded, Duration timeout) throws InterruptedException {
-    if (freeBytes.getAsLong() < 0) {
+  private PartitionReply write(byte[] encoded, long neededBytes, int maxRuns, Duration timeout) throws InterruptedException {
+    if (freeBytes.getAsLong() < neededBytes) {
       return PartitionReply.of(Kind.REFUSED, "the disk of its leader is nearly full");
     }
-    if (machine.store().filter(store -> store.liveRuns() > MAX_RUNS).isPresent()) {
+    if (machine.store().filter(store -> store.liveRuns() > maxRuns).isPresent()) {
       return PartitionReply.of(Kind.BUSY, "its leader must compact first");
     }
     long startNanos = System.nanoTime();
@@ -93,7 +102,19 @@ record HostedPartition(
   }
 
   <R> Optional<R> read(long version, Function<PartitionSnapshot, R> reader) {
-    return use(version, store -> store.read(version).map(handle -> readAndClose(handle, reader)));
+    return use(
+        version,
+        store -> {
+          try {
+            store.applyRemovals(version, freeBytes);
+          } catch (IOException | UncheckedIOException failure) {
+            // An interrupt closes the file of the merge. Otherwise the disk is at fault.
+            if (!Thread.currentThread().isInterrupted()) {
+              log.warn("A removal is not applied, so other replicas must answer: {}", failure.toString());
+            }
+          }
+          return store.read(version).map(handle -> readAndClose(handle, reader));
+        });
   }
 
   private <R> Optional<R> use(long version, PartitionStateMachine.StoreAction<R> action) {

@@ -1,10 +1,13 @@
 package depot.cluster.partition;
 
 import depot.cluster.catalog.FormatLevels;
+import depot.geometry.Polygon;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.query.PolygonCodec;
 import depot.store.BackupReceipt;
 import depot.store.BatchPart;
+import depot.store.Digest;
 import depot.store.LoadBatch;
 import depot.store.LoadFormat;
 import depot.store.LoadQuery;
@@ -17,7 +20,8 @@ import java.util.stream.Stream;
 /// An entry of a partition's log. Each kind may be applied any number of times. Big-endian:
 ///
 /// ```
-/// command = format:1 partition:4 (pin | retain | save | open | close | list | restore)
+/// command = format:1 partition:4 (pin | retain | save | open | close | list | restore
+///                                 | retract | erase)
 /// pin     = 'P'
 /// retain  = 'K' version:8
 /// save    = 'S' part request:8 (0 | 1 load:text sender:text index:4 rows:4) block
@@ -25,9 +29,12 @@ import java.util.stream.Stream;
 /// close   = 'C' load:text
 /// list    = 'L' state:text id:text sha256:text afterId:text
 /// restore = 'R' load:text loads receipt*
+/// retract = 'T' dryRun:1 (the fields of a save)
+/// erase   = 'E' dryRun:1 id:16 polygons
 /// ```
 ///
-/// See `DropBinary` for a block, [BackupReceipt] for a receipt, and [LoadFormat] for the rest.
+/// See `DropBinary` for a block, [BackupReceipt] for a receipt, [PolygonCodec] for polygons, and
+/// [LoadFormat] for the rest.
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 sealed interface PartitionCommand {
   byte FORMAT = 3;
@@ -77,6 +84,10 @@ sealed interface PartitionCommand {
       return bytes.putLong(request).put(position).put(block.duplicate()).array();
     }
 
+    private static Save read(int partition, ByteBuffer bytes) {
+      return new Save(partition, BatchPart.read(bytes), bytes.getLong(), readLoadBatch(bytes), bytes);
+    }
+
     private static byte[] encodeLoadBatch(LoadBatch batch) {
       byte[] id = LoadFormat.encode(batch.loadId());
       byte[] sender = LoadFormat.encode(batch.sender());
@@ -98,11 +109,64 @@ sealed interface PartitionCommand {
     }
   }
 
+  /// Takes a batch back. No run knows which batch a drop came from, so it carries the batch again.
+  ///
+  /// @param dryRun only counts what this part would take
+  record Retract(boolean dryRun, Save batch) implements PartitionCommand {
+    @Override
+    public int partition() {
+      return batch.partition();
+    }
+
+    @Override
+    public byte[] encode() {
+      byte[] save = batch.encode();
+      int length = save.length - HEADER_BYTES;
+      return header(partition(), 'T', 1 + length).put(flag(dryRun)).put(save, HEADER_BYTES, length).array();
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.REMOVALS;
+    }
+  }
+
+  /// Removes the drops that are in some polygons at its place in the log.
+  ///
+  /// @param dryRun only counts them
+  record Erase(int partition, boolean dryRun, Digest id, List<Polygon> polygons)
+      implements PartitionCommand {
+    public Erase {
+      // An area with no polygon has no limit.
+      if (polygons.isEmpty()) {
+        throw new IllegalArgumentException("an erasure needs a polygon");
+      }
+    }
+
+    @Override
+    public byte[] encode() {
+      ByteBuffer bytes = header(partition, 'E', 1 + Digest.BYTES + PolygonCodec.size(polygons));
+      id.write(bytes.put(flag(dryRun)));
+      PolygonCodec.put(bytes, polygons);
+      return bytes.array();
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.REMOVALS;
+    }
+  }
+
   /// Begins or resumes a load, which is its answer.
   record OpenLoad(int partition, LoadManifest manifest) implements PartitionCommand {
     @Override
     public byte[] encode() {
       return command(partition, 'O', LoadFormat.encode(manifest));
+    }
+
+    @Override
+    public int formatLevel() {
+      return manifest.rows() == 0 ? FormatLevels.REMOVALS : FormatLevels.FIRST;
     }
   }
 
@@ -125,6 +189,12 @@ sealed interface PartitionCommand {
               .map(LoadFormat::encode)
               .toArray(byte[][]::new));
     }
+
+    @Override
+    public int formatLevel() {
+      boolean retracted = query.state().equals(Load.State.RETRACTED.toString());
+      return retracted ? FormatLevels.REMOVALS : FormatLevels.FIRST;
+    }
   }
 
   /// Adds the loads and receipts of the backup whose drops the load `restoreId` has saved.
@@ -138,6 +208,13 @@ sealed interface PartitionCommand {
           LoadFormat.encode(restoreId),
           LoadFormat.encode(loads),
           BackupReceipt.encode(receipts));
+    }
+
+    @Override
+    public int formatLevel() {
+      return loads.stream().anyMatch(load -> load.isRetracted() || load.manifest().rows() == 0)
+          ? FormatLevels.REMOVALS
+          : FormatLevels.FIRST;
     }
   }
 
@@ -155,7 +232,7 @@ sealed interface PartitionCommand {
             "a command of format %s and kind %s".formatted(format, kind));
       }
       PartitionCommand decoded = decodeBody(partition, kind, bytes);
-      if (!(decoded instanceof Save) && bytes.hasRemaining()) {
+      if (!(decoded instanceof Save || decoded instanceof Retract) && bytes.hasRemaining()) {
         throw new IllegalArgumentException(
             "%s unknown bytes after a command of kind %s".formatted(bytes.remaining(), kind));
       }
@@ -169,9 +246,9 @@ sealed interface PartitionCommand {
     return switch (kind) {
       case 'P' -> new Pin(partition);
       case 'K' -> new Retain(partition, bytes.getLong());
-      case 'S' ->
-          new Save(
-              partition, BatchPart.read(bytes), bytes.getLong(), Save.readLoadBatch(bytes), bytes);
+      case 'S' -> Save.read(partition, bytes);
+      case 'T' -> new Retract(readFlag(bytes), Save.read(partition, bytes));
+      case 'E' -> new Erase(partition, readFlag(bytes), Digest.read(bytes), PolygonCodec.read(bytes));
       case 'O' -> new OpenLoad(partition, LoadFormat.readManifest(bytes));
       case 'C' -> new CloseLoad(partition, LoadFormat.readText(bytes));
       case 'L' ->
@@ -192,6 +269,18 @@ sealed interface PartitionCommand {
           throw new IllegalArgumentException(
               "a command of format %s and kind %s".formatted(FORMAT, kind));
     };
+  }
+
+  private static byte flag(boolean set) {
+    return (byte) (set ? 1 : 0);
+  }
+
+  private static boolean readFlag(ByteBuffer bytes) {
+    byte flag = bytes.get();
+    if (flag != 0 && flag != 1) {
+      throw new IllegalArgumentException("a command with the unknown flag " + flag);
+    }
+    return flag == 1;
   }
 
   private static byte[] command(int partition, char kind, byte[]... fields) {

@@ -1,10 +1,13 @@
 package depot.cluster.partition;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.Timeouts;
+import depot.geometry.Polygon;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
@@ -41,6 +44,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /// The partitions as one node sees them: its own replicas, and the forwarding of commands to every
 /// leader.
@@ -162,9 +166,43 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   /// Saves a batch of a load, under the id that follows from its position in the load.
   public PartitionReply save(int partition, Batch batch, LoadBatch position, Duration timeout)
       throws InterruptedException {
-    var key = new BatchKey(position.batchId(), batch.key().content());
-    return save(
-        partition, new Batch(key, batch.drops(), batch.blocks()), Optional.of(position), timeout);
+    return save(partition, batch.in(position), Optional.of(position), timeout);
+  }
+
+  /// Has the partition's leader take a batch back, from any node. The answer holds the drops that
+  /// went, or would go; its version is 0 if the batch was never saved.
+  ///
+  /// @param timeout for each part of the batch
+  public PartitionReply retract(
+      int partition, Batch batch, Optional<LoadBatch> inLoad, boolean dryRun, Duration timeout)
+      throws InterruptedException {
+    List<PartitionCommand> parts =
+        parts(partition, inLoad.map(batch::in).orElse(batch), inLoad).stream()
+            .<PartitionCommand>map(part -> new PartitionCommand.Retract(dryRun, part))
+            .toList();
+    return dryRun ? sumOf(parts, timeout) : submitParts(parts, timeout);
+  }
+
+  /// Has the partition's leader remove the drops in some polygons, from any node.
+  public PartitionReply erase(
+      int partition, String id, List<Polygon> polygons, boolean dryRun, Duration timeout)
+      throws InterruptedException {
+    Digest digest = Digest.of(List.of(id.getBytes(UTF_8)));
+    return forwarder.submit(
+        new PartitionCommand.Erase(partition, dryRun, digest, polygons), Timeouts.after(timeout));
+  }
+
+  private PartitionReply sumOf(List<PartitionCommand> counts, Duration timeout)
+      throws InterruptedException {
+    PartitionReply sum = PartitionReply.of(List.of());
+    for (PartitionCommand count : counts) {
+      PartitionReply part = forwarder.submit(count, Timeouts.after(timeout));
+      if (part.kind() != Kind.DONE) {
+        return part;
+      }
+      sum = new PartitionReply(Kind.DONE, part.version(), sum.drops() + part.drops(), 0, part.text());
+    }
+    return sum;
   }
 
   private PartitionReply save(
@@ -175,7 +213,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     }
     boolean leaderWasBusy = false;
     try {
-      PartitionReply reply = saveParts(partition, batch, inLoad, timeout);
+      PartitionReply reply = submitParts(parts(partition, batch, inLoad), timeout);
       leaderWasBusy = reply.kind() == Kind.BUSY;
       return reply;
     } finally {
@@ -183,18 +221,22 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     }
   }
 
-  private PartitionReply saveParts(
-      int partition, Batch batch, Optional<LoadBatch> inLoad, Duration timeout)
-      throws InterruptedException {
+  private static List<PartitionCommand.Save> parts(
+      int partition, Batch batch, Optional<LoadBatch> inLoad) {
     long request = ThreadLocalRandom.current().nextLong();
     int count = batch.blocks().size();
+    return IntStream.range(0, count)
+        .mapToObj(index ->
+            new PartitionCommand.Save(
+                partition, new BatchPart(batch.key(), index, count), request, inLoad, ByteBuffer.wrap(batch.blocks().get(index))))
+        .toList();
+  }
+
+  private PartitionReply submitParts(List<? extends PartitionCommand> parts, Duration timeout)
+      throws InterruptedException {
     PartitionReply answer = PartitionReply.of(Kind.INCOMPLETE, "it has no drops");
-    for (int index = 0; index < count && answer.kind() == Kind.INCOMPLETE; index++) {
-      var part = new BatchPart(batch.key(), index, count);
-      var command =
-          new PartitionCommand.Save(
-              partition, part, request, inLoad, ByteBuffer.wrap(batch.blocks().get(index)));
-      answer = forwarder.submit(command, Timeouts.after(timeout));
+    for (int index = 0; index < parts.size() && answer.kind() == Kind.INCOMPLETE; index++) {
+      answer = forwarder.submit(parts.get(index), Timeouts.after(timeout));
     }
     // A repeat of an evicted part may still be on its way, and would complete the batch.
     return answer.kind() == Kind.INCOMPLETE
@@ -337,8 +379,11 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   /// After a read has failed: whether this node's replica is past the version, rather than behind
   /// or damaged.
   boolean hasCompacted(int partition, long version) {
-    return find(partition).filter(here -> here.replica().status().phase().running()).isPresent()
-        && statistics(partition).filter(held -> held.version() > version).isPresent();
+    return find(partition)
+        .filter(here -> here.replica().status().phase().running())
+        .flatMap(here -> here.machine().store())
+        .filter(store -> store.hasMergedAway(version))
+        .isPresent();
   }
 
   private Optional<HostedPartition> find(int partition) {

@@ -11,6 +11,7 @@ import depot.raft.StateMachine;
 import depot.store.DurableFiles;
 import depot.store.PartitionStore;
 import depot.store.RefusedException;
+import depot.store.RemovalResult;
 import depot.store.SaveResult;
 import depot.store.SnapshotHandle;
 import depot.store.StoreSettings;
@@ -33,6 +34,10 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   interface StoreAction<R> {
     Optional<R> run(PartitionStore store) throws IOException, InterruptedException;
   }
+
+  private static final PartitionReply INCOMPLETE =
+      PartitionReply.of(
+          Kind.INCOMPLETE, "some of its parts were evicted from memory before the rest arrived");
 
   private final int partition;
   private final Space space;
@@ -187,10 +192,15 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
             return Optional.of(PartitionReply.of(List.of()));
           };
       case PartitionCommand.Save save -> {
-        var block = DropBinary.open(space, save.block());
-        Points drops = block.drops(0, block.size());
+        Points drops = dropsOf(save);
         yield current -> Optional.of(save(current, save, drops));
       }
+      case PartitionCommand.Retract(boolean dryRun, var batch) -> {
+        Points drops = dropsOf(batch);
+        yield current -> Optional.of(retract(current, batch, drops, dryRun));
+      }
+      case PartitionCommand.Erase(int _, boolean dryRun, var id, var polygons) ->
+          current -> Optional.of(answer(current.erase(id, polygons, dryRun)));
       case PartitionCommand.OpenLoad(int _, var manifest) ->
           current -> Optional.of(PartitionReply.of(List.of(current.openLoad(manifest))));
       case PartitionCommand.CloseLoad(int _, String id) ->
@@ -226,20 +236,49 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
     long before = current.version();
     return switch (current.save(save.part(), save.inLoad(), block)) {
       case SaveResult.Saved(long version, int drops) -> {
-        int slot = (int) (version % recentRequests.length);
-        if (version > before) {
-          recentRequests[slot] = save.request();
-        }
-        boolean replayed = recentRequests[slot] != save.request();
+        boolean replayed = isReplay(version, version > before, save.request());
         yield new PartitionReply(Kind.DONE, version, drops, 0, "", replayed, List.of());
       }
       case SaveResult.Conflict(long version) ->
           new PartitionReply(Kind.CONFLICT, version, 0, 0, "");
-      case SaveResult.Incomplete() ->
-          PartitionReply.of(
-              Kind.INCOMPLETE,
-              "some of its parts were evicted from memory before the rest arrived");
+      case SaveResult.Incomplete() -> INCOMPLETE;
     };
+  }
+
+  private Points dropsOf(PartitionCommand.Save save) {
+    var block = DropBinary.open(space, save.block());
+    return block.drops(0, block.size());
+  }
+
+  private PartitionReply retract(
+      PartitionStore current, PartitionCommand.Save batch, Points block, boolean dryRun)
+      throws IOException {
+    RemovalResult result = current.retract(batch.part(), batch.inLoad(), block, dryRun);
+    if (!dryRun && result instanceof RemovalResult.Removed(long version, long drops, boolean repeated)) {
+      boolean replayed = isReplay(version, !repeated, batch.request());
+      return answer(new RemovalResult.Removed(version, drops, replayed));
+    }
+    return answer(result);
+  }
+
+  /// The version of a batch that was never saved is 0.
+  private static PartitionReply answer(RemovalResult result) {
+    return switch (result) {
+      case RemovalResult.Removed(long version, long drops, boolean repeated) ->
+          new PartitionReply(Kind.DONE, version, drops, 0, "", repeated, List.of());
+      case RemovalResult.NoSuchBatch() -> PartitionReply.of(List.of());
+      case RemovalResult.Conflict(long version) -> new PartitionReply(Kind.CONFLICT, version, 0, 0, "");
+      case RemovalResult.Incomplete() -> INCOMPLETE;
+    };
+  }
+
+  /// Whether another request than this one made a version.
+  private boolean isReplay(long version, boolean madeNow, long request) {
+    int slot = (int) (version % recentRequests.length);
+    if (madeNow) {
+      recentRequests[slot] = request;
+    }
+    return recentRequests[slot] != request;
   }
 
   private IOException unusable() {

@@ -141,7 +141,6 @@ final class QueryResultCache {
   private static PartitionSnapshot partOf(PartitionSnapshot snapshot, List<Segment> segments) {
     List<PartitionSnapshot.Layer> layers =
         snapshot.layers().stream().filter(layer -> segments.contains(layer.segment())).toList();
-    return new PartitionSnapshot(
-        snapshot.partition(), snapshot.version(), layers, snapshot.digests());
+    return snapshot.withLayers(layers);
   }
 }

@@ -74,14 +74,17 @@ public final class LoadRoutes {
   private HttpReply save(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
     String id = id(call);
-    int index = parse(() -> Integer.parseInt(call.path("n")));
     Batch batch = batches.batch(call, partition, id);
-    LoadBatch place =
-        parse(() -> new LoadBatch(id, index, batch.drops(), call.query("sender").orElse("")));
+    LoadBatch place = position(call, batch);
     return batches.replyToBatch(
         partition,
-        "batch %s of load '%s'".formatted(index, id),
+        "batch %s of load '%s'".formatted(place.index(), id),
         host.save(partition, batch, place, Timing.CLIENT_COMMIT));
+  }
+
+  static LoadBatch position(HttpCall call, Batch batch) {
+    int index = parse(() -> Integer.parseInt(call.path("n")));
+    return parse(() -> new LoadBatch(id(call), index, batch.drops(), call.query("sender").orElse("")));
   }
 
   private HttpReply close(HttpCall call) throws InterruptedException {

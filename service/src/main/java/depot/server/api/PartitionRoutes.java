@@ -69,13 +69,19 @@ public final class PartitionRoutes {
 
   private HttpReply save(HttpCall call) throws InterruptedException {
     int partition = partition(call);
+    String id = id(call);
+    PartitionReply outcome = host.save(partition, batch(call, partition, id), Timing.CLIENT_COMMIT);
+    return replyToBatch(partition, "batch '%s'".formatted(id), outcome);
+  }
+
+  /// Of a batch or an erasure.
+  static String id(HttpCall call) {
     String id = call.path("id");
     if (id.length() > MAX_ID_CHARS) {
       throw new ProblemException(
-          400, "a batch id has at most %s characters, not %s".formatted(MAX_ID_CHARS, id.length()));
+          400, "an id has at most %s characters, not %s".formatted(MAX_ID_CHARS, id.length()));
     }
-    PartitionReply outcome = host.save(partition, batch(call, partition, id), Timing.CLIENT_COMMIT);
-    return replyToBatch(partition, "batch '%s'".formatted(id), outcome);
+    return id;
   }
 
   /// @throws ProblemException 429, before the body is read, if the node has no room for the batch

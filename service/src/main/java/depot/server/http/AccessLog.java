@@ -34,14 +34,17 @@ final class AccessLog {
   Consumer<HttpReply> began(Request request, Caller caller, String pattern) {
     String method = request.getMethod();
     boolean exports = pattern.equals(Permission.DROPS_PATTERN);
-    boolean ingests = method.equals("PUT") && pattern.startsWith("/v1/partitions/");
+    boolean ingests = method.equals("PUT") && pattern.startsWith("/v1/partitions/") && !Permission.removesDrops(pattern);
     boolean changes = pattern.startsWith("/v1/") && !Permission.reads(method) && !ingests;
     if (!exports && !changes) {
       return _ -> {};
     }
-    String line =
-        "%s: %s %s"
-            .formatted(describe(request, caller), method, quote(request.getHttpURI().getPath()));
+    // The query tells a dry run from a removal.
+    String target =
+        Permission.removesDrops(pattern)
+            ? request.getHttpURI().getPathQuery()
+            : request.getHttpURI().getPath();
+    String line = "%s: %s %s".formatted(describe(request, caller), method, quote(target));
     if (!changes) {
       exported(line);
       return _ -> {};

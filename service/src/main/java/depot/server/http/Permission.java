@@ -14,7 +14,7 @@ public enum Permission {
   PLAN,
   /// To read the drops themselves, and the plans that they verify.
   EXPORT,
-  /// To drain, remove, activate and declare nodes lost, and to ask for plans under any name.
+  /// To drain, remove, activate and declare nodes lost, to take drops back, and to ask for plans under any name.
   ADMIN;
 
   static final String DROPS_PATTERN = "/v1/partitions/{p}/drops";
@@ -30,7 +30,7 @@ public enum Permission {
     if (pattern.startsWith("/wire/")) {
       return List.of();
     }
-    if (pattern.startsWith("/v1/admin/")) {
+    if (pattern.startsWith("/v1/admin/") || removesDrops(pattern)) {
       return List.of(ADMIN);
     }
     if (pattern.equals(Router.NO_PATTERN) || (reads && COMMON.contains(pattern))) {
@@ -47,6 +47,10 @@ public enum Permission {
     }
     boolean asks = pattern.equals("/v1/plans") || pattern.startsWith("/v1/requests/");
     return asks ? List.of(PLAN, ADMIN) : List.of(ADMIN);
+  }
+
+  static boolean removesDrops(String pattern) {
+    return pattern.endsWith("/retract") || pattern.startsWith("/v1/partitions/{p}/erasures/");
   }
 
   static boolean reads(String method) {

@@ -1,0 +1,137 @@
+package depot.server.api;
+
+import depot.client.RemovalAcknowledgment;
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.Topology;
+import depot.cluster.partition.Batch;
+import depot.cluster.partition.PartitionHost;
+import depot.cluster.partition.PartitionReply;
+import depot.files.PolygonValidator;
+import depot.formats.BadInputException;
+import depot.formats.GeoJsonPolygons;
+import depot.geometry.Polygon;
+import depot.plan.Scope;
+import depot.runtime.Timing;
+import depot.server.http.HttpCall;
+import depot.server.http.HttpReply;
+import depot.server.http.ProblemException;
+import depot.server.http.Router;
+import depot.store.LoadBatch;
+import java.util.List;
+import java.util.Optional;
+
+/// Retractions of batches and erasures of areas, in one partition at a time.
+public final class RemovalRoutes {
+  /// An erasure is one log entry, and stays in every checkpoint of a partition that it takes from.
+  private static final int MAX_VERTICES = 50_000;
+
+  private static final int MAX_POLYGON_BYTES = 4 << 20;
+
+  private final ParseLimiter parsing = new ParseLimiter(Timing.CLIENT_READ);
+  private final Topology topology;
+  private final PartitionHost host;
+  private final PartitionRoutes batches;
+
+  public RemovalRoutes(Topology topology, PartitionHost host, PartitionRoutes batches) {
+    this.topology = topology;
+    this.host = host;
+    this.batches = batches;
+  }
+
+  public void addTo(Router router) {
+    router
+        .post("/v1/partitions/{p}/batches/{id}/retract", this::retractBatch)
+        .post("/v1/partitions/{p}/loads/{id}/batches/{n}/retract", this::retractBatchOfLoad)
+        .put("/v1/partitions/{p}/erasures/{id}", this::erase);
+  }
+
+  private HttpReply retractBatch(HttpCall call) throws InterruptedException {
+    int partition = batches.partition(call);
+    String id = PartitionRoutes.id(call);
+    Batch batch = batches.batch(call, partition, id);
+    PartitionReply outcome =
+        host.retract(partition, batch, Optional.empty(), admit(call), Timing.CLIENT_COMMIT);
+    if (outcome.kind() == PartitionReply.Kind.DONE && outcome.version() == 0) {
+      throw new ProblemException(
+          404,
+          "partition %s has no batch '%s', so nothing was changed. If it may still be on its way, send it until it is acknowledged, and then retract it"
+              .formatted(partition, id));
+    }
+    return reply(partition, "batch '%s' was saved with other drops".formatted(id), outcome);
+  }
+
+  private HttpReply retractBatchOfLoad(HttpCall call) throws InterruptedException {
+    int partition = batches.partition(call);
+    Batch batch = batches.batch(call, partition, call.path("id"));
+    LoadBatch place = LoadRoutes.position(call, batch);
+    return reply(
+        partition,
+        "batch %s of load '%s' was saved with other drops".formatted(place.index(), place.loadId()),
+        host.retract(partition, batch, Optional.of(place), admit(call), Timing.CLIENT_COMMIT));
+  }
+
+  private HttpReply erase(HttpCall call) throws InterruptedException {
+    int partition = batches.partition(call);
+    String id = PartitionRoutes.id(call);
+    List<Polygon> polygons = parsing.parse(call.body(MAX_POLYGON_BYTES), this::polygons);
+    return reply(
+        partition,
+        "erasure '%s' was made with other polygons".formatted(id),
+        host.erase(partition, id, polygons, admit(call), Timing.CLIENT_COMMIT));
+  }
+
+  private List<Polygon> polygons(byte[] body) {
+    List<Polygon> polygons;
+    try {
+      polygons = GeoJsonPolygons.read("the body", body, new PolygonValidator());
+      new Scope(List.of(), polygons, List.of()).requireIn(topology.map().space());
+    } catch (BadInputException | IllegalArgumentException bad) {
+      throw new ProblemException(400, bad.getMessage() + "; nothing was erased");
+    }
+    int vertices = polygons.stream().mapToInt(Polygon::vertices).sum();
+    if (vertices > MAX_VERTICES) {
+      throw new ProblemException(
+          400,
+          "an erasure has at most %s vertices, not %s; simplify the polygons, or erase a few at a time"
+              .formatted(MAX_VERTICES, vertices));
+    }
+    return polygons;
+  }
+
+  /// Refuses a removal that the cluster cannot yet make, and says whether this one is a dry run.
+  private boolean admit(HttpCall call) {
+    int level = topology.map().formatLevel();
+    if (level < FormatLevels.REMOVALS) {
+      topology.doubt();
+      throw new ProblemException(409, FormatLevels.notReached(FormatLevels.REMOVALS, level));
+    }
+    return switch (call.query("dryRun").orElse("false")) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw new ProblemException(400, "dryRun is true or false; nothing was changed");
+    };
+  }
+
+  /// @param conflict what to say if the id is known with other content
+  private static HttpReply reply(int partition, String conflict, PartitionReply outcome) {
+    return switch (outcome.kind()) {
+      case DONE -> {
+        HttpReply reply =
+            HttpReply.json(200, new RemovalAcknowledgment(partition, outcome.version(), outcome.drops()));
+        yield outcome.replayed() ? reply.withHeader("Idempotent-Replayed", "true") : reply;
+      }
+      case CONFLICT ->
+          throw new ProblemException(
+                  409,
+                  "%s, as version %s of partition %s; nothing was changed"
+                      .formatted(conflict, outcome.version(), partition))
+              .with("version", outcome.version());
+      case REJECTED -> throw new ProblemException(409, outcome.text());
+      case BUSY, INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER ->
+          throw new ProblemException(
+              outcome.kind() == PartitionReply.Kind.BUSY ? 429 : 503,
+              "partition %s has not confirmed the removal: %s. It is safe to send it again"
+                  .formatted(partition, outcome.text()));
+    };
+  }
+}

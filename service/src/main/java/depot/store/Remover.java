@@ -1,0 +1,177 @@
+package depot.store;
+
+import depot.geometry.Points;
+import depot.geometry.Polygon;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.load.Load;
+import depot.query.PolygonCodec;
+import depot.spatial.Area;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/// Applies retractions and erasures to a partition. Each costs about what saving a batch does: the
+/// older runs are rewritten later, outside the log. Not thread-safe; [PartitionStore] guards it.
+///
+/// A removal has a [BatchReceipt], as a batch has, so it happens once, has a share of the digest,
+/// and is remembered by backups.
+final class Remover {
+  // No UTF-8 text begins with these, and neither does the id of a load's batch or of a restore.
+  private static final byte[] RETRACTION_PREFIX = {(byte) 0xFD};
+  private static final byte[] ERASURE_PREFIX = {(byte) 0xFC};
+  private static final byte[] MARK_PREFIX = {(byte) 0xFB};
+
+  /// The id of a receipt that the first erasure leaves, so that backups tell of it.
+  private static final Digest ERASURE_MARK = Digest.of(List.of(MARK_PREFIX));
+
+  /// Backups keep only receipts that have drops. A removal's true count is in its [Removal].
+  private static final int NOMINAL_DROPS = 1;
+
+  private final PartitionContents contents;
+  private final Space space;
+
+  Remover(PartitionContents contents, Space space) {
+    this.contents = contents;
+    this.space = space;
+  }
+
+  static Digest retractionId(Digest batchId) {
+    return derive(RETRACTION_PREFIX, batchId);
+  }
+
+  /// Any batch of a load, saved or not, ends that load. So a batch that is found unsaved stays so.
+  RemovalResult retract(BatchPart part, Optional<LoadBatch> inLoad, Points drops, boolean dryRun)
+      throws IOException {
+    contents.loads.requireNoRestore();
+    inLoad.ifPresent(batch -> requireRetractable(contents.loads.require(batch.loadId())));
+    Optional<BatchReceipt> saved = contents.find(part.batch().id());
+    if (saved.isPresent() && !saved.get().batch().equals(part.batch())) {
+      return new RemovalResult.Conflict(saved.get().version());
+    }
+    RemovalResult result =
+        saved.isEmpty()
+            ? new RemovalResult.NoSuchBatch()
+            : retractSaved(saved.get(), part, drops, dryRun);
+    if (inLoad.isPresent() && !dryRun) {
+      boolean taken = result instanceof RemovalResult.Removed removed && !removed.repeated();
+      contents.loads.retract(inLoad.get().loadId(), taken ? saved.orElseThrow().drops() : 0);
+    }
+    return result;
+  }
+
+  RemovalResult erase(Digest id, List<Polygon> polygons, boolean dryRun) throws IOException {
+    contents.loads.requireNoRestore();
+    var encoded = new byte[PolygonCodec.size(polygons)];
+    PolygonCodec.put(ByteBuffer.wrap(encoded), polygons);
+    var key = new BatchKey(derive(ERASURE_PREFIX, id), Digest.of(List.of(ERASURE_PREFIX, encoded)));
+    Optional<BatchReceipt> earlier = contents.find(key.id());
+    if (earlier.isPresent()) {
+      return repeat(earlier.get(), key, dryRun);
+    }
+    contents.flush();
+    Optional<Removal> erasure = contents.removals.erasureOf(polygons, contents.runs.live(), space);
+    return dryRun
+        ? new RemovalResult.Removed(contents.version(), dropsOf(erasure), false)
+        : append(key, erasure, List.of());
+  }
+
+  /// A drop of the batch is still here unless an erasure since then has covered its place. Whatever
+  /// is at such a place now came later, and is another batch's.
+  private RemovalResult retractSaved(
+      BatchReceipt saved, BatchPart part, Points drops, boolean dryRun) throws IOException {
+    var key =
+        new BatchKey(retractionId(saved.id()), derive(RETRACTION_PREFIX, saved.batch().content()));
+    Optional<BatchReceipt> earlier = contents.find(key.id());
+    if (earlier.isPresent()) {
+      return repeat(earlier.get(), key, dryRun);
+    }
+    requireKnownErasures(saved);
+    Optional<List<Segment>> parts =
+        dryRun || part.count() == 1
+            ? Optional.of(List.of(Segment.of(drops)))
+            : contents.gather(new BatchPart(key, part.index(), part.count()), drops);
+    if (parts.isEmpty()) {
+      return new RemovalResult.Incomplete();
+    }
+    var notErased = new Area(space, List.of(), contents.removals.erasedAfter(saved.version()));
+    List<Segment> left = parts.get().stream().map(it -> it.clippedTo(notErased)).toList();
+    long count = left.stream().mapToLong(Segment::drops).sum();
+    if (dryRun) {
+      return new RemovalResult.Removed(contents.version(), count, false);
+    }
+    // A restored receipt is younger than its drops.
+    long since = saved.restored() ? 0 : saved.version() - 1;
+    Optional<Removal> removal =
+        count == 0
+            ? Optional.empty()
+            : Optional.of(new Removal(contents.version() + 1, since, count, List.of()));
+    return append(key, removal, left);
+  }
+
+  /// @param removal empty if it takes nothing; it is a version all the same
+  private RemovalResult append(BatchKey key, Optional<Removal> removal, List<Segment> retracted)
+      throws IOException {
+    long version = contents.version() + 1;
+    var own = new BatchReceipt(key, version, NOMINAL_DROPS);
+    if (removal.isEmpty()) {
+      contents.appendEmpty(own);
+    } else {
+      var mark = new BatchReceipt(new BatchKey(ERASURE_MARK, ERASURE_MARK), version, NOMINAL_DROPS, true);
+      boolean marks = !removal.get().erased().isEmpty() && contents.find(ERASURE_MARK).isEmpty();
+      contents.appendRun(retracted, marks ? List.of(own, mark) : List.of(own));
+      contents.removals.add(removal.get());
+    }
+    return new RemovalResult.Removed(version, dropsOf(removal), false);
+  }
+
+  private RemovalResult repeat(BatchReceipt earlier, BatchKey offered, boolean dryRun) {
+    if (!earlier.batch().equals(offered)) {
+      return new RemovalResult.Conflict(earlier.version());
+    }
+    return dryRun
+        ? new RemovalResult.Removed(contents.version(), 0, true)
+        : new RemovalResult.Removed(
+            earlier.version(), dropsOf(contents.removals.at(earlier.version())), true);
+  }
+
+  /// Checks all of a load before any of it is taken back.
+  private void requireRetractable(Load load) {
+    if (load.manifest().restore()) {
+      throw new RefusedException(
+          "load '%s' is a restore; retract the loads that the backup held instead".formatted(load.id()));
+    }
+    if (!load.isRetracted() && wasErasedBeforeBackup()) {
+      IntStream.range(0, load.manifest().batches())
+          .mapToObj(index -> contents.find(LoadBatch.batchId(load.id(), index)))
+          .forEach(receipt -> receipt.ifPresent(this::requireKnownErasures));
+    }
+  }
+
+  /// A backup keeps no polygons, so nothing says which drops of its batches were erased.
+  private void requireKnownErasures(BatchReceipt saved) {
+    if (saved.restored() && wasErasedBeforeBackup()) {
+      throw new RefusedException(
+          "these rows came from a backup of a partition in which drops had been erased, so a retraction might take another load's drops. Use 'depot erase' instead");
+    }
+  }
+
+  private boolean wasErasedBeforeBackup() {
+    return contents
+        .find(ERASURE_MARK)
+        .filter(mark -> contents.removals.at(mark.version()).isEmpty())
+        .isPresent();
+  }
+
+  private static long dropsOf(Optional<Removal> removal) {
+    return removal.map(Removal::drops).orElse(0L);
+  }
+
+  private static Digest derive(byte[] prefix, Digest digest) {
+    var bytes = new byte[Digest.BYTES];
+    digest.write(ByteBuffer.wrap(bytes));
+    return Digest.of(List.of(prefix, bytes));
+  }
+}
