@@ -19,29 +19,38 @@ public record RemovalClient(ClusterConnection connection, boolean dryRun) {
   ///
   /// @param drops exactly those that were saved, in the same order
   /// @throws ClusterException with status 404 if it was never saved, or 409 if with other drops
-  public RemovalAcknowledgment retract(int partition, String batchId, Points drops) throws IOException {
-    String path = "/v1/partitions/%s/batches/%s".formatted(partition, PartitionClient.pathSegment(batchId));
+  public RemovalAcknowledgment retract(int partition, String batchId, Points drops)
+      throws IOException {
+    String path =
+        "/v1/partitions/%s/batches/%s".formatted(partition, PartitionClient.pathSegment(batchId));
     return send("POST", path + "/retract", DropBinary.MEDIA_TYPE, DropBinary.encode(drops));
   }
 
-  /// The same for a batch of a load, which need not have been saved. The load takes no more batches.
+  /// The same for a batch of a load, which need not have been saved. The load takes no more
+  /// batches.
   public RemovalAcknowledgment retract(Load load, int index, Points drops) throws IOException {
-    String path = "%s/batches/%s/retract".formatted(LoadClient.path(load.partition(), load.id()), index);
+    String path =
+        "%s/batches/%s/retract".formatted(LoadClient.path(load.partition(), load.id()), index);
     return send("POST", path, DropBinary.MEDIA_TYPE, DropBinary.encode(drops));
   }
 
   /// Removes the drops that a partition now has in some polygons, or on their edges.
   ///
   /// @param id of the caller's choosing. A later call with the same id takes nothing more
-  public RemovalAcknowledgment erase(int partition, String id, List<Polygon> polygons) throws IOException {
-    String path = "/v1/partitions/%s/erasures/%s".formatted(partition, PartitionClient.pathSegment(id));
+  public RemovalAcknowledgment erase(int partition, String id, List<Polygon> polygons)
+      throws IOException {
+    String path =
+        "/v1/partitions/%s/erasures/%s".formatted(partition, PartitionClient.pathSegment(id));
     return send("PUT", path, "application/geo+json", GeoJsonPolygons.write(polygons));
   }
 
-  private RemovalAcknowledgment send(String method, String path, String type, byte[] body) throws IOException {
+  private RemovalAcknowledgment send(String method, String path, String type, byte[] body)
+      throws IOException {
     ApiRequest request = ApiRequest.of(method, dryRun ? path + "?dryRun=true" : path, type, body);
     JsonNode reply = JsonMapper.shared().readTree(connection.send(request).body());
     return new RemovalAcknowledgment(
-        reply.path("partition").asInt(), reply.path("version").asLong(), reply.path("removed").asLong());
+        reply.path("partition").asInt(),
+        reply.path("version").asLong(),
+        reply.path("removed").asLong());
   }
 }

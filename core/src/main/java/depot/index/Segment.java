@@ -95,7 +95,8 @@ public final class Segment {
       Points.copy(merged.least().coordinates(), merged.least().offset(), place, 0, space.axes());
       long count = 0;
       do {
-        count += negative.contains(merged.least()) ? -merged.least().count() : merged.least().count();
+        count +=
+            negative.contains(merged.least()) ? -merged.least().count() : merged.least().count();
         merged.advance();
       } while (merged.splitBefore() == NestedGrid.NEVER);
       if (count < 0) {

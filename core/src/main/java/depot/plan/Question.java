@@ -1,10 +1,8 @@
 package depot.plan;
 
 import depot.geometry.Points;
-import depot.geometry.Polygon;
 import depot.geometry.Space;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -334,10 +332,7 @@ public record Question(
       require(from.space() == space, "the sites to start from", from.space(), "of space " + space);
     }
     scope.requireAmong(partitions);
-    if (space == Space.GEO) {
-      Stream.concat(scope.within().stream(), scope.exclude().stream())
-          .forEach(Question::requireOnEarth);
-    }
+    scope.requireIn(space);
   }
 
   /// The number of threads to use on this machine.
@@ -370,18 +365,6 @@ public record Question(
     copy.smallerKs = smallerKs;
     copy.columns = columns;
     return copy.change(change);
-  }
-
-  private static void requireOnEarth(Polygon polygon) {
-    Points shell = polygon.rings().getFirst();
-    for (int vertex = 0; vertex < shell.size(); vertex++) {
-      if (Math.abs(shell.coordinate(vertex, 0)) > 180
-          || Math.abs(shell.coordinate(vertex, 1)) > 90) {
-        throw new IllegalArgumentException(
-            "a polygon's position %s is not [longitude, latitude] within ±180 and ±90"
-                .formatted(Arrays.toString(shell.at(vertex))));
-      }
-    }
   }
 
   private static void require(boolean holds, String field, @Nullable Object value, String rule) {

@@ -1,6 +1,9 @@
 package depot.plan;
 
+import depot.geometry.Points;
 import depot.geometry.Polygon;
+import depot.geometry.Space;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -57,6 +60,27 @@ public record Scope(List<Integer> only, List<Polygon> within, List<Polygon> excl
         throw new IllegalArgumentException(
             "only names partition %s, which is not among the %s that exist"
                 .formatted(partition, partitions.size()));
+      }
+    }
+  }
+
+  /// Checks the polygons against a space.
+  ///
+  /// @throws IllegalArgumentException if it is the Earth, and a vertex is not on it
+  public void requireIn(Space space) {
+    if (space == Space.GEO) {
+      Stream.concat(within.stream(), exclude.stream()).forEach(Scope::requireOnEarth);
+    }
+  }
+
+  private static void requireOnEarth(Polygon polygon) {
+    Points shell = polygon.rings().getFirst();
+    for (int vertex = 0; vertex < shell.size(); vertex++) {
+      if (Math.abs(shell.coordinate(vertex, 0)) > 180
+          || Math.abs(shell.coordinate(vertex, 1)) > 90) {
+        throw new IllegalArgumentException(
+            "a polygon's position %s is not [longitude, latitude] within ±180 and ±90"
+                .formatted(Arrays.toString(shell.at(vertex))));
       }
     }
   }

@@ -1,13 +1,8 @@
 package depot.query;
 
-import depot.geometry.Points;
-import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.spatial.Area;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 
 /// The part of the [QueryCodec] that carries an [AreaQuery].
 ///
@@ -22,7 +17,8 @@ final class AreaCodec {
   static byte[] encode(AreaQuery<?> query) {
     Area area = query.area();
     byte[] inner = query.inner().encode();
-    int length = PolygonCodec.size(area.within()) + PolygonCodec.size(area.exclude()) + inner.length;
+    int length =
+        PolygonCodec.size(area.within()) + PolygonCodec.size(area.exclude()) + inner.length;
     ByteBuffer bytes = QueryCodec.header(QueryCodec.AREA, area.space(), length);
     PolygonCodec.put(bytes, area.within());
     PolygonCodec.put(bytes, area.exclude());

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cli.common.ExitCode;
 import depot.cli.drops.BackupCommand;
+import depot.cli.drops.EraseCommand;
 import depot.cli.drops.GenerateCommand;
 import depot.cli.drops.IngestCommand;
 import depot.cli.drops.LoadsCommand;
 import depot.cli.drops.RestoreCommand;
+import depot.cli.drops.RetractCommand;
 import depot.cli.nodes.AdminCommand;
 import depot.cli.nodes.CertsCommand;
 import depot.cli.nodes.DownCommand;
@@ -37,6 +39,8 @@ import picocli.CommandLine.Command;
       GenerateCommand.class,
       IngestCommand.class,
       LoadsCommand.class,
+      RetractCommand.class,
+      EraseCommand.class,
       UpCommand.class,
       DownCommand.class,
       NodeCommand.class,

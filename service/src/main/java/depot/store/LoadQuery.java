@@ -5,7 +5,7 @@ import depot.load.LoadManifest;
 
 /// Which of a partition's loads to list. An empty text matches every load.
 ///
-/// @param state the name of a [Load.State]
+/// @param state the name of a [Load.State]. A load whose retraction is unfinished is open too
 /// @param afterId the last id of the page before
 public record LoadQuery(String state, String id, String sha256, String afterId) {
   /// A page with fewer loads is the last.
@@ -23,8 +23,12 @@ public record LoadQuery(String state, String id, String sha256, String afterId) 
   }
 
   boolean matches(Load load) {
-    return (state.isEmpty() || load.state() == Load.State.named(state))
+    return (state.isEmpty() || hasState(load, Load.State.named(state)))
         && (id.isEmpty() || load.id().equals(id))
         && (sha256.isEmpty() || load.manifest().sha256().equals(sha256));
+  }
+
+  private static boolean hasState(Load load, Load.State wanted) {
+    return wanted == Load.State.OPEN ? load.isUnfinished() : load.state() == wanted;
   }
 }

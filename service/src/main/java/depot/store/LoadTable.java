@@ -106,7 +106,11 @@ final class LoadTable {
     Load load = require(id);
     put(
         new Load(
-            partition, load.manifest(), State.RETRACTED, load.savedRows() - rows, load.rowsBySender()));
+            partition,
+            load.manifest(),
+            State.RETRACTED,
+            load.savedRows() - rows,
+            load.rowsBySender()));
   }
 
   /// Checks a batch that the partition does not have yet.

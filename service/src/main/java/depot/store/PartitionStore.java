@@ -279,7 +279,8 @@ public final class PartitionStore implements AutoCloseable {
       }
       return Optional.of(
           new SnapshotHandle(
-              new PartitionSnapshot(partition, version, layers, digests::digestAt, lastRemoval), cover.runs()));
+              new PartitionSnapshot(partition, version, layers, digests::digestAt, lastRemoval),
+              cover.runs()));
     } catch (RuntimeException | InternalError failure) {
       cover.runs().forEach(SortedRun::release);
       throw failure;

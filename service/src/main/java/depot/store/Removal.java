@@ -17,7 +17,8 @@ record Removal(long version, long since, long drops, List<Polygon> erased) {
   Removal {
     if (since < 0 || version <= since + 1 || drops < 1) {
       throw new IllegalArgumentException(
-          "version %s cannot remove %s drops saved after version %s".formatted(version, drops, since));
+          "version %s cannot remove %s drops saved after version %s"
+              .formatted(version, drops, since));
     }
     erased = List.copyOf(erased);
   }

@@ -119,7 +119,8 @@ final class Remover {
     if (removal.isEmpty()) {
       contents.appendEmpty(own);
     } else {
-      var mark = new BatchReceipt(new BatchKey(ERASURE_MARK, ERASURE_MARK), version, NOMINAL_DROPS, true);
+      var mark =
+          new BatchReceipt(new BatchKey(ERASURE_MARK, ERASURE_MARK), version, NOMINAL_DROPS, true);
       boolean marks = !removal.get().erased().isEmpty() && contents.find(ERASURE_MARK).isEmpty();
       contents.appendRun(retracted, marks ? List.of(own, mark) : List.of(own));
       contents.removals.add(removal.get());
@@ -141,7 +142,8 @@ final class Remover {
   private void requireRetractable(Load load) {
     if (load.manifest().restore()) {
       throw new RefusedException(
-          "load '%s' is a restore; retract the loads that the backup held instead".formatted(load.id()));
+          "load '%s' is a restore; retract the loads that the backup held instead"
+              .formatted(load.id()));
     }
     if (!load.isRetracted() && wasErasedBeforeBackup()) {
       IntStream.range(0, load.manifest().batches())

@@ -75,7 +75,8 @@ record StoreManifest(
     }
     byte format = bytes.get();
     if (format != FORMAT && format != FORMAT_WITH_REMOVALS) {
-      throw new UnknownFormatException("a manifest of format %s, not %s or %s".formatted(format, FORMAT, FORMAT_WITH_REMOVALS));
+      throw new UnknownFormatException(
+          "a manifest of format %s, not %s or %s".formatted(format, FORMAT, FORMAT_WITH_REMOVALS));
     }
     try {
       return decodeBody(bytes, format);
@@ -123,7 +124,8 @@ record StoreManifest(
                 + runsBytes
                 + parts.size() * BatchPart.BYTES
                 + pins.size() * 2 * Long.BYTES
-                + encodedLoads.length + removalsBytes);
+                + encodedLoads.length
+                + removalsBytes);
     bytes.putInt(MAGIC).put(withRemovals ? FORMAT_WITH_REMOVALS : FORMAT);
     bytes.putInt(partition).putLong(version).putLong(drops);
     bytes.putLong(digest).putInt(runs.size());

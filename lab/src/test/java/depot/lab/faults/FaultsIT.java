@@ -78,6 +78,15 @@ class FaultsIT {
   }
 
   @Test
+  void removalsKeepEveryPromise() throws IOException, InterruptedException {
+    var variant = new ProgramVariant(true, Optional.empty());
+    TrialResults found =
+        new FaultTrial(SEED, 3, 2, Space.GEO, variant, PACE, List.of(FaultSchedule.REMOVALS))
+            .run(directory);
+    assertThat(found.violations()).as("see %s", directory).isEmpty();
+  }
+
+  @Test
   void aPlantedBugIsFound() throws IOException, InterruptedException {
     var variant = new ProgramVariant(true, Optional.of(PlantedBug.ACKNOWLEDGE_BEFORE_SYNC));
 

@@ -41,6 +41,11 @@ record BackupManifest(String space, List<Part> partitions) {
       Objects.requireNonNull(receiptsSha256, "receiptsSha256");
       Objects.requireNonNull(loadsSha256, "loadsSha256");
     }
+
+    /// A partition whose drops were all removed still has batch ids to restore.
+    boolean hasHistory() {
+      return version > 0;
+    }
   }
 
   BackupManifest {

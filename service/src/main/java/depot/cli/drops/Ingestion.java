@@ -1,21 +1,15 @@
 package depot.cli.drops;
 
-import depot.cli.common.FileOptions;
 import depot.cli.common.ParallelTasks;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
-import depot.client.BatchUploader;
+import depot.cli.drops.FileLoads.FilePart;
 import depot.client.ClusterException;
 import depot.client.LoadClient;
 import depot.client.RowHasher;
 import depot.files.DropFile;
-import depot.files.DropFiles;
-import depot.geometry.Points;
 import depot.load.Load;
-import depot.load.LoadManifest;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,12 +17,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
 /// One run of `depot ingest`. It reads every file to make its manifests, checks them against the
@@ -42,110 +32,47 @@ final class Ingestion {
   /// @param refusals one for each file that was not sent
   record Result(int files, long rows, long newRows, int repeatedFiles, List<String> refusals) {}
 
-  /// One file's rows in one partition.
-  private record FilePart(DropFile file, int partition) {}
-
-  private record LoadKey(int partition, String id) {}
-
-  private interface PartSink {
-    void accept(FilePart part, Points rows) throws IOException;
-  }
-
-  private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
   private static final int CALLS_AT_ONCE = 32;
 
-  private final DropFiles files;
-  private final FileOptions reading;
-  private final Function<DropFiles.Chunk, SortedMap<Integer, Points>> router;
-  private final Optional<String> givenId;
+  private final FileLoads files;
   private final LoadClient client;
   private final Terminal terminal;
-  private final Map<DropFile, FileScan> scans = new ConcurrentHashMap<>();
-  private final Map<FilePart, LoadManifest> manifests = new HashMap<>();
   private final Map<DropFile, String> refusals = new ConcurrentHashMap<>();
 
-  /// For each file that has the same rows and partitions as an earlier one of this run, that one.
-  private final Map<DropFile, DropFile> copies = new HashMap<>();
-
-  /// @param files to be read in order, and more than once
-  /// @param router gives a chunk's rows by partition, or throws if the cluster cannot take them
-  Ingestion(
-      DropFiles files,
-      FileOptions reading,
-      Function<DropFiles.Chunk, SortedMap<Integer, Points>> router,
-      Optional<String> givenId,
-      LoadClient client,
-      Terminal terminal) {
+  Ingestion(FileLoads files, LoadClient client, Terminal terminal) {
     this.files = files;
-    this.reading = reading;
-    this.router = router;
-    this.givenId = givenId;
     this.client = client;
     this.terminal = terminal;
   }
 
   Result run(int batchesInFlight) throws IOException {
-    List<FilePart> distinct = scan();
+    List<FilePart> distinct = files.distinct();
     check(distinct);
     Map<FilePart, Load> unfinished = open(distinct);
-    copies.forEach((copy, original) -> {
-      if (refusals.containsKey(original)) {
-        refusals.put(copy, "%s has the same rows as %s".formatted(copy, original));
-      }
-    });
+    files
+        .copies()
+        .forEach((copy, original) -> {
+          if (refusals.containsKey(original)) {
+            refusals.put(copy, "%s has the same rows as %s".formatted(copy, original));
+          }
+        });
     long newRows = send(unfinished, batchesInFlight);
     long rows =
-        manifests.entrySet().stream()
+        files.manifests().entrySet().stream()
             .filter(part -> !refusals.containsKey(part.getKey().file()))
             .mapToLong(part -> part.getValue().rows())
             .sum();
-    Set<DropFile> sent = filesOf(unfinished.keySet());
+    Set<DropFile> sent = FileLoads.filesOf(unfinished.keySet());
     long repeated =
-        scans.keySet().stream()
+        FileLoads.filesOf(files.manifests().keySet()).stream()
             .filter(file -> !sent.contains(file) && !refusals.containsKey(file))
             .count();
     return new Result(
-        files.byPartition().size() - refusals.size(),
+        files.all().size() - refusals.size(),
         rows,
         newRows,
         (int) repeated,
-        files.byPartition().values().stream().map(refusals::get).filter(Objects::nonNull).toList());
-  }
-
-  /// Makes the manifests, and returns one part for each load.
-  private List<FilePart> scan() throws IOException {
-    reading.read(
-        files,
-        THREADS,
-        "Checking",
-        terminal,
-        chunk ->
-            scans
-                .computeIfAbsent(chunk.file(), FileScan::new)
-                .add(chunk.number(), router.apply(chunk)));
-    var byLoad = new HashMap<LoadKey, FilePart>();
-    var distinct = new ArrayList<FilePart>();
-    for (DropFile file : files.byPartition().values()) {
-      Map<Integer, LoadManifest> ofFile =
-          Optional.ofNullable(scans.get(file))
-              .map(it -> it.finish(givenId))
-              .orElseGet(TreeMap::new);
-      ofFile.forEach((partition, manifest) -> {
-        var part = new FilePart(file, partition);
-        manifests.put(part, manifest);
-        FilePart earlier = byLoad.putIfAbsent(new LoadKey(partition, manifest.id()), part);
-        if (earlier == null) {
-          distinct.add(part);
-        } else if (givenId.isPresent()) {
-          throw new IllegalArgumentException(
-              "%s and %s both have rows for partition %s, and a load is one file's rows; ingest them one at a time, each with its own --load"
-                  .formatted(earlier.file(), file, partition));
-        } else {
-          copies.put(file, earlier.file());
-        }
-      });
-    }
-    return distinct;
+        files.all().stream().map(refusals::get).filter(Objects::nonNull).toList());
   }
 
   /// Refuses the files whose id is taken, or that would repeat the rows of an unfinished load.
@@ -156,7 +83,7 @@ final class Ingestion {
         CALLS_AT_ONCE,
         part ->
             checks.put(
-                part, LoadCheck.of(part.file(), part.partition(), manifestOf(part), client)));
+                part, LoadCheck.of(part.file(), part.partition(), files.manifestOf(part), client)));
     Map<FilePart, Load> prefixes = findPrefixes(checks);
     Set<DropFile> unfinished =
         checks.values().stream()
@@ -196,11 +123,11 @@ final class Ingestion {
   private Map<FilePart, Load> findPrefixes(Map<FilePart, LoadCheck> checks) {
     var candidates = new HashMap<FilePart, Map<Load, RowHasher>>();
     checks.forEach((part, check) -> {
-      for (Load load : check.possiblePrefixes(givenId.isPresent())) {
+      for (Load load : check.possiblePrefixes(files.hasGivenId())) {
         candidates.computeIfAbsent(part, _ -> new HashMap<>()).put(load, new RowHasher());
       }
     });
-    readAgain(
+    files.readAgain(
         candidates.keySet(),
         (part, rows) ->
             candidates
@@ -229,7 +156,7 @@ final class Ingestion {
             return;
           }
           try {
-            Load load = client.open(part.partition(), manifestOf(part));
+            Load load = client.open(part.partition(), files.manifestOf(part));
             if (!load.hasAllRows()) {
               unfinished.put(part, load);
             }
@@ -246,60 +173,16 @@ final class Ingestion {
 
   /// Returns how many rows were new.
   private long send(Map<FilePart, Load> loads, int batchesInFlight) throws IOException {
-    long rows = loads.values().stream().mapToLong(load -> load.manifest().rows()).sum();
-    LongConsumer meter = terminal.meter("Ingesting", rows, "drops");
-    var uploads = new HashMap<FilePart, LoadUpload>();
-    try (var uploader = new BatchUploader(batchesInFlight, saved -> meter.accept(saved.drops()))) {
-      loads.forEach((part, load) -> uploads.put(part, new LoadUpload(load, client, uploader)));
-      readAgain(
-          uploads.keySet(), (part, more) -> Objects.requireNonNull(uploads.get(part)).add(more));
-      uploader.finish();
-    }
-    uploads.forEach((part, upload) -> {
-      if (!upload.isFinished()) {
-        throw FileScan.changed(part.file());
-      }
-    });
+    files.send(
+        loads,
+        (load, index, drops) -> client.save(load.partition(), load.id(), index, drops),
+        "Ingesting",
+        batchesInFlight);
     var newRows = new LongAdder();
     ParallelTasks.forEach(
         List.copyOf(loads.values()),
         CALLS_AT_ONCE,
         load -> newRows.add(client.rowsSavedByThisClient(load.partition(), load.id())));
     return newRows.sum();
-  }
-
-  /// Reads the files again, and passes each of these parts' rows to the sink in order.
-  private void readAgain(Set<FilePart> parts, PartSink sink) {
-    var wanted = new TreeMap<>(files.byPartition());
-    wanted.values().retainAll(filesOf(parts));
-    if (wanted.isEmpty()) {
-      return;
-    }
-    reading.readAgain(
-        new DropFiles(wanted, files.columns(), true),
-        THREADS,
-        chunk -> {
-          SortedMap<Integer, Points> byPartition = router.apply(chunk);
-          Objects.requireNonNull(scans.get(chunk.file()))
-              .requireUnchanged(chunk.number(), byPartition);
-          try {
-            for (Map.Entry<Integer, Points> rows : byPartition.entrySet()) {
-              var part = new FilePart(chunk.file(), rows.getKey());
-              if (parts.contains(part)) {
-                sink.accept(part, rows.getValue());
-              }
-            }
-          } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
-          }
-        });
-  }
-
-  private LoadManifest manifestOf(FilePart part) {
-    return Objects.requireNonNull(manifests.get(part));
-  }
-
-  private static Set<DropFile> filesOf(Set<FilePart> parts) {
-    return parts.stream().map(FilePart::file).collect(Collectors.toSet());
   }
 }

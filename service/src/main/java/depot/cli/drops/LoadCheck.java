@@ -32,7 +32,7 @@ record LoadCheck(
       return new LoadCheck(file, partition, manifest, sameId, List.of(), List.of());
     }
     // Another sender may open this same load between the calls.
-    Predicate<Load> other = load -> !load.id().equals(manifest.id());
+    Predicate<Load> other = load -> !load.id().equals(manifest.id()) && !load.isRetracted();
     return new LoadCheck(
         file,
         partition,
@@ -53,6 +53,11 @@ record LoadCheck(
   /// @param prefix a load whose rows are exactly the first rows of this one
   /// @param unfinishedElsewhere whether the file's id names an unfinished load in any partition
   Optional<String> refusal(Optional<Load> prefix, boolean unfinishedElsewhere) {
+    if (sameId.filter(Load::isRetracted).isPresent()) {
+      return Optional.of(
+          "%s is load '%s' of partition %s, which was retracted. To save its rows all the same, give a new id with --load"
+              .formatted(file, manifest.id(), partition));
+    }
     Predicate<Load> finished = load -> load.hasAllRows() && !unfinishedElsewhere;
     return prefix
         .map(load -> beginsWith(load, finished.test(load)))
@@ -60,7 +65,7 @@ record LoadCheck(
   }
 
   boolean isUnfinished() {
-    return sameId.filter(load -> !load.hasAllRows()).isPresent();
+    return sameId.filter(load -> !load.hasAllRows() && !load.isRetracted()).isPresent();
   }
 
   private Optional<Load> conflict() {

@@ -1,24 +1,29 @@
 package depot.cli.drops;
 
+import depot.client.BatchAcknowledgment;
 import depot.client.BatchUploader;
-import depot.client.LoadClient;
 import depot.geometry.Points;
 import depot.load.Load;
 import java.io.IOException;
 
-/// Cuts the rows of one open load into its batches, and sends each as it fills. It takes the rows
-/// in order, from one thread at a time.
+/// Cuts the rows of one load into its batches, and sends each as it fills. It takes the rows in
+/// order, from one thread at a time.
 final class LoadUpload {
+  /// Saves or retracts one batch, on a thread of its own.
+  interface Sender {
+    BatchAcknowledgment send(Load load, int index, Points drops) throws IOException;
+  }
+
   private final Load load;
-  private final LoadClient client;
+  private final Sender sender;
   private final BatchUploader uploader;
   private double[] batch = new double[0];
   private int filled;
   private int index;
 
-  LoadUpload(Load load, LoadClient client, BatchUploader uploader) {
+  LoadUpload(Load load, Sender sender, BatchUploader uploader) {
     this.load = load;
-    this.client = client;
+    this.sender = sender;
     this.uploader = uploader;
   }
 
@@ -51,6 +56,6 @@ final class LoadUpload {
     int number = index++;
     batch = new double[0];
     filled = 0;
-    uploader.add(() -> client.save(load.partition(), load.id(), number, full));
+    uploader.add(() -> sender.send(load, number, full));
   }
 }

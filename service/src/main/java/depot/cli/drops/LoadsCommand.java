@@ -30,7 +30,7 @@ public final class LoadsCommand implements Callable<Integer> {
   @Option(names = "--partition", paramLabel = "P", description = "Just this partition.")
   private @Nullable Integer partition;
 
-  @Option(names = "--all", description = "Lists the complete loads too.")
+  @Option(names = "--all", description = "Lists the complete and the retracted loads too.")
   private boolean all;
 
   @Option(
@@ -76,6 +76,16 @@ public final class LoadsCommand implements Callable<Integer> {
   }
 
   private static String describe(Load load) {
+    if (load.isRetracted()) {
+      return "partition %s, load '%s': retracted%s"
+          .formatted(
+              load.partition(),
+              load.id(),
+              load.isUnfinished()
+                  ? ", but %s are left; run 'depot retract' again"
+                      .formatted(PlanSummaryText.progress(load.asOpenLoad()))
+                  : "");
+    }
     return "partition %s, load '%s': %s, %s saved"
         .formatted(
             load.partition(),

@@ -77,7 +77,7 @@ public final class RestoreCommand implements Callable<Integer> {
       // All are opened first: from then on a partition holds other batches back until it is
       // restored.
       List<BackupManifest.Part> parts =
-          backup.partitions().stream().filter(it -> it.drops() > 0).toList();
+          backup.partitions().stream().filter(BackupManifest.Part::hasHistory).toList();
       var loads = new ConcurrentHashMap<BackupManifest.Part, Load>();
       ParallelTasks.forEach(
           parts,
@@ -124,7 +124,10 @@ public final class RestoreCommand implements Callable<Integer> {
           "partition %s is unavailable; wait until the cluster is healthy".formatted(partition));
     }
     Optional<BackupManifest.Part> part =
-        backup.partitions().stream().skip(partition).findFirst().filter(held -> held.drops() > 0);
+        backup.partitions().stream()
+            .skip(partition)
+            .findFirst()
+            .filter(BackupManifest.Part::hasHistory);
     if (group.version().get() == 0) {
       if (part.isPresent()) {
         requireNoOtherLoad(client, part.get());

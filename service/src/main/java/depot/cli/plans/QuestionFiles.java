@@ -10,8 +10,6 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.SiteColumns;
 import depot.plan.Siting;
-import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,21 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /// The files that are part of a question, and so are read whole.
 final class QuestionFiles {
-  private static final int MAX_BYTES = 512 << 20;
-
   private QuestionFiles() {}
-
-  static byte[] bytes(Path file) {
-    try (InputStream in = Files.newInputStream(file)) {
-      byte[] bytes = in.readNBytes(MAX_BYTES);
-      if (in.read() >= 0) {
-        throw new BadInputException(file.toString(), "it is over 512 MiB");
-      }
-      return bytes;
-    } catch (IOException e) {
-      throw BadInputException.unreadable(file.toString(), e);
-    }
-  }
 
   /// Some sites in the order of their file, and its other columns.
   record SiteTable(Points points, SiteColumns columns) {}

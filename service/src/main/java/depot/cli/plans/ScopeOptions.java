@@ -1,14 +1,11 @@
 package depot.cli.plans;
 
 import depot.cli.common.PartitionRanges;
-import depot.files.PolygonValidator;
-import depot.formats.BadInputException;
-import depot.formats.GeoJsonPolygons;
-import depot.geometry.Polygon;
+import depot.cli.common.PolygonFiles;
 import depot.plan.Scope;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /// The options that narrow a question to some of the drops.
@@ -35,10 +32,7 @@ final class ScopeOptions {
       description = "Leaves out the drops in these polygons. The plan says how many.")
   private List<Path> exclude = List.of();
 
-  @Option(
-      names = "--repair-polygons",
-      description = "Repair polygons that are not valid, such as those that cross themselves.")
-  private boolean repair;
+  @Mixin private PolygonFiles polygons = new PolygonFiles();
 
   boolean isEmpty() {
     return only.isEmpty() && within.isEmpty() && exclude.isEmpty();
@@ -46,31 +40,8 @@ final class ScopeOptions {
 
   Scope scope() {
     return new Scope(
-        PartitionRanges.parse("--only", only, MAX_PARTITIONS), polygons(within), polygons(exclude));
-  }
-
-  private List<Polygon> polygons(List<Path> files) {
-    return files.stream().flatMap(file -> polygons(file).stream()).toList();
-  }
-
-  private List<Polygon> polygons(Path file) {
-    var validator = new PolygonValidator();
-    var polygons = new ArrayList<Polygon>();
-    GeoJsonPolygons.read(
-        file.toString(),
-        QuestionFiles.bytes(file),
-        polygon -> {
-          if (repair) {
-            polygons.addAll(validator.repair(polygon));
-          } else {
-            validator.requireValid(polygon, "; see --repair-polygons");
-            polygons.add(polygon);
-          }
-        });
-    // No polygons would mean no limit on the area.
-    if (polygons.isEmpty()) {
-      throw new BadInputException(file.toString(), "its polygons enclose no area");
-    }
-    return polygons;
+        PartitionRanges.parse("--only", only, MAX_PARTITIONS),
+        polygons.read(within),
+        polygons.read(exclude));
   }
 }

@@ -67,7 +67,8 @@ record HostedPartition(
         .map(reading -> new QuorumPins.LocalPin(reading.report(), reading.value().encode()));
   }
 
-  private PartitionReply write(byte[] encoded, long neededBytes, int maxRuns, Duration timeout) throws InterruptedException {
+  private PartitionReply write(byte[] encoded, long neededBytes, int maxRuns, Duration timeout)
+      throws InterruptedException {
     if (freeBytes.getAsLong() < neededBytes) {
       return PartitionReply.of(Kind.REFUSED, "the disk of its leader is nearly full");
     }
@@ -110,7 +111,9 @@ record HostedPartition(
           } catch (IOException | UncheckedIOException failure) {
             // An interrupt closes the file of the merge. Otherwise the disk is at fault.
             if (!Thread.currentThread().isInterrupted()) {
-              log.warn("A removal is not applied, so other replicas must answer: {}", failure.toString());
+              log.warn(
+                  "A removal is not applied, so other replicas must answer: {}",
+                  failure.toString());
             }
           }
           return store.read(version).map(handle -> readAndClose(handle, reader));

@@ -85,7 +85,8 @@ sealed interface PartitionCommand {
     }
 
     private static Save read(int partition, ByteBuffer bytes) {
-      return new Save(partition, BatchPart.read(bytes), bytes.getLong(), readLoadBatch(bytes), bytes);
+      return new Save(
+          partition, BatchPart.read(bytes), bytes.getLong(), readLoadBatch(bytes), bytes);
     }
 
     private static byte[] encodeLoadBatch(LoadBatch batch) {
@@ -122,7 +123,10 @@ sealed interface PartitionCommand {
     public byte[] encode() {
       byte[] save = batch.encode();
       int length = save.length - HEADER_BYTES;
-      return header(partition(), 'T', 1 + length).put(flag(dryRun)).put(save, HEADER_BYTES, length).array();
+      return header(partition(), 'T', 1 + length)
+          .put(flag(dryRun))
+          .put(save, HEADER_BYTES, length)
+          .array();
     }
 
     @Override
@@ -248,7 +252,8 @@ sealed interface PartitionCommand {
       case 'K' -> new Retain(partition, bytes.getLong());
       case 'S' -> Save.read(partition, bytes);
       case 'T' -> new Retract(readFlag(bytes), Save.read(partition, bytes));
-      case 'E' -> new Erase(partition, readFlag(bytes), Digest.read(bytes), PolygonCodec.read(bytes));
+      case 'E' ->
+          new Erase(partition, readFlag(bytes), Digest.read(bytes), PolygonCodec.read(bytes));
       case 'O' -> new OpenLoad(partition, LoadFormat.readManifest(bytes));
       case 'C' -> new CloseLoad(partition, LoadFormat.readText(bytes));
       case 'L' ->

@@ -18,7 +18,6 @@ import depot.raft.StateMachine;
 import depot.runtime.Timing;
 import depot.search.Deadline;
 import depot.store.BackupReceipt;
-import depot.store.BatchKey;
 import depot.store.BatchPart;
 import depot.store.Digest;
 import depot.store.DurableFiles;
@@ -200,7 +199,8 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       if (part.kind() != Kind.DONE) {
         return part;
       }
-      sum = new PartitionReply(Kind.DONE, part.version(), sum.drops() + part.drops(), 0, part.text());
+      sum =
+          new PartitionReply(Kind.DONE, part.version(), sum.drops() + part.drops(), 0, part.text());
     }
     return sum;
   }
@@ -228,7 +228,11 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     return IntStream.range(0, count)
         .mapToObj(index ->
             new PartitionCommand.Save(
-                partition, new BatchPart(batch.key(), index, count), request, inLoad, ByteBuffer.wrap(batch.blocks().get(index))))
+                partition,
+                new BatchPart(batch.key(), index, count),
+                request,
+                inLoad,
+                ByteBuffer.wrap(batch.blocks().get(index))))
         .toList();
   }
 

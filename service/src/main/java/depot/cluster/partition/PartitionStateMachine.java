@@ -254,7 +254,8 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       PartitionStore current, PartitionCommand.Save batch, Points block, boolean dryRun)
       throws IOException {
     RemovalResult result = current.retract(batch.part(), batch.inLoad(), block, dryRun);
-    if (!dryRun && result instanceof RemovalResult.Removed(long version, long drops, boolean repeated)) {
+    if (!dryRun
+        && result instanceof RemovalResult.Removed(long version, long drops, boolean repeated)) {
       boolean replayed = isReplay(version, !repeated, batch.request());
       return answer(new RemovalResult.Removed(version, drops, replayed));
     }
@@ -267,7 +268,8 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       case RemovalResult.Removed(long version, long drops, boolean repeated) ->
           new PartitionReply(Kind.DONE, version, drops, 0, "", repeated, List.of());
       case RemovalResult.NoSuchBatch() -> PartitionReply.of(List.of());
-      case RemovalResult.Conflict(long version) -> new PartitionReply(Kind.CONFLICT, version, 0, 0, "");
+      case RemovalResult.Conflict(long version) ->
+          new PartitionReply(Kind.CONFLICT, version, 0, 0, "");
       case RemovalResult.Incomplete() -> INCOMPLETE;
     };
   }

@@ -84,7 +84,8 @@ public final class LoadRoutes {
 
   static LoadBatch position(HttpCall call, Batch batch) {
     int index = parse(() -> Integer.parseInt(call.path("n")));
-    return parse(() -> new LoadBatch(id(call), index, batch.drops(), call.query("sender").orElse("")));
+    return parse(
+        () -> new LoadBatch(id(call), index, batch.drops(), call.query("sender").orElse("")));
   }
 
   private HttpReply close(HttpCall call) throws InterruptedException {

@@ -7,7 +7,6 @@ import depot.cluster.partition.Batch;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionReply;
 import depot.files.PolygonValidator;
-import depot.formats.BadInputException;
 import depot.formats.GeoJsonPolygons;
 import depot.geometry.Polygon;
 import depot.plan.Scope;
@@ -85,7 +84,7 @@ public final class RemovalRoutes {
     try {
       polygons = GeoJsonPolygons.read("the body", body, new PolygonValidator());
       new Scope(List.of(), polygons, List.of()).requireIn(topology.map().space());
-    } catch (BadInputException | IllegalArgumentException bad) {
+    } catch (IllegalArgumentException bad) {
       throw new ProblemException(400, bad.getMessage() + "; nothing was erased");
     }
     int vertices = polygons.stream().mapToInt(Polygon::vertices).sum();
@@ -117,7 +116,8 @@ public final class RemovalRoutes {
     return switch (outcome.kind()) {
       case DONE -> {
         HttpReply reply =
-            HttpReply.json(200, new RemovalAcknowledgment(partition, outcome.version(), outcome.drops()));
+            HttpReply.json(
+                200, new RemovalAcknowledgment(partition, outcome.version(), outcome.drops()));
         yield outcome.replayed() ? reply.withHeader("Idempotent-Replayed", "true") : reply;
       }
       case CONFLICT ->

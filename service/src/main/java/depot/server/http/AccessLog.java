@@ -34,7 +34,10 @@ final class AccessLog {
   Consumer<HttpReply> began(Request request, Caller caller, String pattern) {
     String method = request.getMethod();
     boolean exports = pattern.equals(Permission.DROPS_PATTERN);
-    boolean ingests = method.equals("PUT") && pattern.startsWith("/v1/partitions/") && !Permission.removesDrops(pattern);
+    boolean ingests =
+        method.equals("PUT")
+            && pattern.startsWith("/v1/partitions/")
+            && !Permission.removesDrops(pattern);
     boolean changes = pattern.startsWith("/v1/") && !Permission.reads(method) && !ingests;
     if (!exports && !changes) {
       return _ -> {};

@@ -14,7 +14,8 @@ public enum Permission {
   PLAN,
   /// To read the drops themselves, and the plans that they verify.
   EXPORT,
-  /// To drain, remove, activate and declare nodes lost, to take drops back, and to ask for plans under any name.
+  /// To drain, remove, activate and declare nodes lost, to take drops back, and to ask for plans
+  /// under any name.
   ADMIN;
 
   static final String DROPS_PATTERN = "/v1/partitions/{p}/drops";

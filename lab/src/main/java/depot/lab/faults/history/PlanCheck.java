@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import depot.formats.BadInputException;
 import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
+import depot.geometry.Points;
 import depot.lab.faults.history.PlanOrderCheck.Sighting;
 import depot.lab.faults.history.SavedBatches.Batch;
 import depot.plan.Plan;
@@ -93,8 +94,8 @@ final class PlanCheck {
       List<String> ofSuspects =
           Verifier.checkSuspects(read, PlanJson.suspects(json).orElse(List.of()));
       for (ObservedPlan.Entry entry : plan.entries()) {
-        for (Batch batch : saved.upTo(entry.partition(), entry.version())) {
-          verifier.accept(entry.partition(), batch.drops());
+        for (Points drops : saved.dropsAt(entry.partition(), entry.version())) {
+          verifier.accept(entry.partition(), drops);
         }
       }
       return Stream.concat(verifier.finish(Set.of(), 1).faults().stream(), ofSuspects.stream())
@@ -119,6 +120,7 @@ final class PlanCheck {
     Stream<String> rows =
         history.exchanges().stream()
             .filter(exchange -> exchange.method().equals("POST"))
+            .filter(exchange -> exchange.target().startsWith(PlanOrderCheck.PLANS))
             .map(exchange -> JsonMapper.shared().readTree(exchange.request()).path("sites"))
             .filter(JsonNode::isArray)
             .limit(1)
@@ -145,7 +147,7 @@ final class PlanCheck {
 
   private void checkVersion(ObservedPlan.Entry entry) {
     Collection<Batch> covered = saved.upTo(entry.partition(), entry.version());
-    long drops = covered.stream().mapToLong(batch -> batch.drops().size()).sum();
+    long drops = saved.countAt(entry.partition(), entry.version());
     if (covered.size() != entry.version() || drops != entry.drops() + entry.leftOut()) {
       violations.add(
           EXACT.broken(

@@ -4,7 +4,8 @@ package depot.lab.faults.history;
 public enum Promise {
   /// An acknowledged batch stays saved, once, at one version, and so does a published plan.
   SAVED_ONCE,
-  /// Every plan issued after an acknowledgment includes the batch, and is published within 5 s.
+  /// Every plan issued after an acknowledgment includes the batch or the removal, and is published
+  /// within 5 s.
   INCLUDED,
   /// Radius, counts, bound and factor are true of exactly the versions that the plan names.
   EXACT,

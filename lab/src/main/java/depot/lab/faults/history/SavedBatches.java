@@ -10,12 +10,16 @@ import depot.geometry.Space;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -25,10 +29,16 @@ import tools.jackson.databind.json.JsonMapper;
 /// was lost learns its version, and one that the cluster lost is exposed by getting a second
 /// version.
 final class SavedBatches {
+  /// What made a version: a batch, or a removal.
+  ///
+  /// @param drops those that it adds
   /// @param first the first attempt to send it
   /// @param acknowledgment the earliest to arrive
   record Batch(
       long version, Points drops, HttpExchangeRecord first, HttpExchangeRecord acknowledgment) {}
+
+  private static final String RETRACT = "/retract";
+  private static final String ERASURES = "/erasures/";
 
   private final List<NavigableMap<Long, Batch>> byPartition = new ArrayList<>();
   private final Space space;
@@ -41,13 +51,14 @@ final class SavedBatches {
       byPartition.add(new TreeMap<>());
     }
     history.exchanges().stream()
-        .filter(exchange -> exchange.method().equals("PUT"))
+        .filter(exchange -> exchange.method().equals("PUT") || isRemoval(exchange))
         // A 429 says that its request saved nothing, so it must explain no version.
         .filter(exchange -> exchange.status() != 429)
         .collect(groupingBy(HttpExchangeRecord::target, LinkedHashMap::new, toList()))
         .values()
         .forEach(this::add);
     byPartition.forEach(this::checkOrder);
+    IntStream.range(0, history.partitions()).forEach(this::checkRemovedCounts);
   }
 
   int count() {
@@ -58,6 +69,29 @@ final class SavedBatches {
     return byPartition.get(partition).headMap(version, true).values();
   }
 
+  /// The drops of each batch up to a version, without those that removals up to it took. Unlike a
+  /// partition, it knows which batch each drop came from.
+  List<Points> dropsAt(int partition, long version) {
+    var retracted = new HashSet<String>();
+    var erasedLater = new HashSet<List<Double>>();
+    var left = new ArrayList<Points>();
+    for (Batch batch : byPartition.get(partition).headMap(version, true).descendingMap().values()) {
+      String target = batch.first.target();
+      if (target.endsWith(RETRACT)) {
+        retracted.add(target);
+      } else if (target.contains(ERASURES)) {
+        erasedLater.add(box(batch.first));
+      } else if (!retracted.contains(target + RETRACT)) {
+        left.add(outside(erasedLater, batch.drops));
+      }
+    }
+    return left;
+  }
+
+  long countAt(int partition, long version) {
+    return dropsAt(partition, version).stream().mapToLong(Points::size).sum();
+  }
+
   Collection<Batch> after(int partition, long version) {
     return byPartition.get(partition).tailMap(version, false).values();
   }
@@ -65,7 +99,8 @@ final class SavedBatches {
   /// @param attempts all under one id, in the order sent. Other content follows an acknowledgment.
   private void add(List<HttpExchangeRecord> attempts) {
     HttpExchangeRecord first = attempts.getFirst();
-    Optional<Points> drops = parse(first.request());
+    Optional<Points> drops =
+        isRemoval(first) ? Optional.of(Points.of(space)) : parse(first.request());
     HttpExchangeRecord earliest = null;
     for (HttpExchangeRecord attempt : attempts) {
       int due = drops.isEmpty() ? 400 : attempt.request().equals(first.request()) ? 200 : 409;
@@ -95,7 +130,7 @@ final class SavedBatches {
     int partition = Integer.parseInt(batch.first.target().split("/", -1)[3]);
     JsonNode answer = answer(batch.acknowledgment);
     if (answer.path("partition").asInt(-1) != partition
-        || answer.path("drops").asLong(-1) != batch.drops.size()
+        || (!isRemoval(batch.first) && answer.path("drops").asLong(-1) != batch.drops.size())
         || batch.version < 1) {
       report.accept(
           NEVER_WRONG.broken(
@@ -124,6 +159,49 @@ final class SavedBatches {
         lastSent = batch;
       }
     }
+  }
+
+  /// Each removal must have said how many drops it took.
+  private void checkRemovedCounts(int partition) {
+    for (Batch removal : byPartition.get(partition).values()) {
+      if (isRemoval(removal.first) && upTo(partition, removal.version).size() == removal.version) {
+        long due = countAt(partition, removal.version - 1) - countAt(partition, removal.version);
+        JsonNode answer = answer(removal.acknowledgment);
+        if (answer.path("removed").asLong(-1) != due) {
+          report.accept(
+              Promise.EXACT.broken(
+                  "%s should remove %d drops, and said %s", removal.acknowledgment, due, answer));
+        }
+      }
+    }
+  }
+
+  private static boolean isRemoval(HttpExchangeRecord exchange) {
+    return exchange.target().endsWith(RETRACT) || exchange.target().contains(ERASURES);
+  }
+
+  /// The clients erase only boxes: the least x and y, then the greatest.
+  private static List<Double> box(HttpExchangeRecord erasure) {
+    JsonNode ring = JsonMapper.shared().readTree(erasure.request()).at("/coordinates/0/0");
+    return Stream.of("/0/0", "/0/1", "/2/0", "/2/1").map(at -> ring.at(at).asDouble()).toList();
+  }
+
+  private Points outside(Set<List<Double>> boxes, Points drops) {
+    int xAxis = space == Space.GEO ? 1 : 0;
+    Points left = drops;
+    for (List<Double> box : boxes) {
+      Points all = left;
+      left =
+          all.select(
+              IntStream.range(0, all.size())
+                  .filter(drop ->
+                      all.coordinate(drop, xAxis) < box.get(0)
+                          || all.coordinate(drop, 1 - xAxis) < box.get(1)
+                          || all.coordinate(drop, xAxis) > box.get(2)
+                          || all.coordinate(drop, 1 - xAxis) > box.get(3))
+                  .toArray());
+    }
+    return left;
   }
 
   private static JsonNode answer(HttpExchangeRecord exchange) {

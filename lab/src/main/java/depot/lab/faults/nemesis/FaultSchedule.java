@@ -45,6 +45,7 @@ public enum FaultSchedule {
   OLD_COPY_OF_A_HOLDER(FencingSchedules::oldCopyOfAHolder),
   TWO_DEATHS_IN_TURN(FencingSchedules::twoDeathsInTurn),
 
+  REMOVALS(RemovalSchedules::removals),
   // From here on, an operator's procedures. They damage any disk, so they stay out of random
   // trials.
   ROLLING_RESTART(Procedures::rollingRestart),

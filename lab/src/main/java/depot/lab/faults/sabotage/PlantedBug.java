@@ -85,6 +85,18 @@ public enum PlantedBug {
           "require",
           "requireNothing")),
 
+  /// A planner takes a cut for a descendant of one before a removal, and keeps its nets, rows and
+  /// discs: a false bound.
+  REMOVAL_KEEPS_OLD_ROWS(
+      FaultSchedule.REMOVALS,
+      Set.of(Promise.EXACT),
+      new BytecodeEdit.Call(
+          "depot.query.AncestryQuery", "hasAllDropsOf", "hasOnlyGrownSince", "always")),
+  /// A retraction subtracts all of its batch, though an erasure took some of it first.
+  RETRACTION_IGNORES_ERASURES(
+      FaultSchedule.REMOVALS,
+      Set.of(Promise.EXACT),
+      new BytecodeEdit.Call("depot.store.Remover", "retractSaved", "erasedAfter", "nothingAfter")),
   /// Now and then a merge keeps a child's coverage and forgets its summary. The planner's own check
   /// of the counts would refuse such a plan, so it is silenced here and below.
   DROPPED_SUMMARY(

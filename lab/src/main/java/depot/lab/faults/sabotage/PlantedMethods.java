@@ -44,6 +44,10 @@ public final class PlantedMethods {
     return List.of();
   }
 
+  public static List<?> nothingAfter(Object table, long version) {
+    return List.of();
+  }
+
   public static Thread startIdle(Thread.Builder builder, Runnable task) {
     return builder.start(Thread::yield);
   }

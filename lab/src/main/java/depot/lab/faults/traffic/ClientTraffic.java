@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /// Writers, planners and readers at work on a cluster, which they know only by its URLs.
@@ -28,6 +29,8 @@ public final class ClientTraffic implements AutoCloseable {
   private static final int MAX_PLANS_AT_ONCE = 8;
   private static final int MAX_READS_AT_ONCE = 100;
   private static final int REPEATS_AT_ONCE = 32;
+  private static final double REMOVAL_SEQUENCES_PER_SECOND = 1.5;
+  private static final int MAX_REMOVAL_SEQUENCES_AT_ONCE = 6;
 
   private interface ClientAction {
     void run(long number, SplittableRandom random) throws InterruptedException;
@@ -47,6 +50,7 @@ public final class ClientTraffic implements AutoCloseable {
   private final TrafficRates rates;
   private final Semaphore smallPlans = new Semaphore(MAX_PLANS_AT_ONCE);
   private final SplittableRandom seeds;
+  private final AtomicBoolean removing = new AtomicBoolean();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
   public ClientTraffic(
@@ -79,6 +83,14 @@ public final class ClientTraffic implements AutoCloseable {
         MAX_PLANS_AT_ONCE,
         whatIfSeeds,
         (_, random) -> whatIfPlanners.ask(clients.anyNode(random), whatIfs.draw(random), random));
+  }
+
+  /// From now on, drops are also retracted and erased.
+  public void startRemovals() {
+    if (!removing.getAndSet(true)) {
+      var removals = new RemovalTraffic(clients, writers, workload);
+      repeat(REMOVAL_SEQUENCES_PER_SECOND, MAX_REMOVAL_SEQUENCES_AT_ONCE, removals::addAndRemove);
+    }
   }
 
   /// Asks any node, once, for a complete plan.

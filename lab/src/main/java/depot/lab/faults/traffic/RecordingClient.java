@@ -31,7 +31,7 @@ import java.util.random.RandomGenerator;
 public final class RecordingClient implements AutoCloseable {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(150);
 
-  /// @param body CSV for a `PUT`, JSON for a `POST`
+  /// @param body CSV, or a JSON object
   public record Request(String method, String target, String body, Duration timeout) {
     static Request get(String target) {
       return new Request("GET", target, "", Duration.ofSeconds(15));
@@ -142,7 +142,7 @@ public final class RecordingClient implements AutoCloseable {
     secret.ifPresent(token -> builder.header("Authorization", "Bearer " + token));
     if (!request.body.isEmpty()) {
       builder.header(
-          "Content-Type", request.method.equals("PUT") ? "text/csv" : "application/json");
+          "Content-Type", request.body.startsWith("{") ? "application/json" : "text/csv");
     }
     return builder.method(request.method, BodyPublishers.ofString(request.body)).build();
   }

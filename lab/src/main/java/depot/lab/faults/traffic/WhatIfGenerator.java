@@ -83,7 +83,7 @@ final class WhatIfGenerator {
     return points;
   }
 
-  private static ObjectNode box(double west, double south, double east, double north) {
+  static ObjectNode box(double west, double south, double east, double north) {
     double[][] ring = {{west, south}, {east, south}, {east, north}, {west, north}, {west, south}};
     return JSON.createObjectNode()
         .put("type", "MultiPolygon")

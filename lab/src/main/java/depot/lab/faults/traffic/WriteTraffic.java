@@ -25,7 +25,7 @@ final class WriteTraffic {
   private static final double FAR_DROPS_PER_SECOND = 2;
   private static final double SECONDS_PER_BULK = 50;
   private static final double INVALID_SHARE = 0.01;
-  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
 
   private final RecordingClient clients;
   private final Workload workload;
@@ -84,7 +84,12 @@ final class WriteTraffic {
     return request;
   }
 
-  /// Every valid batch so far.
+  /// Adds another client's batch or removal to those that are [#sent].
+  void remember(Request request) {
+    sent.add(request);
+  }
+
+  /// Every valid batch and removal so far.
   List<Request> sent() {
     return List.copyOf(sent);
   }
@@ -101,7 +106,7 @@ final class WriteTraffic {
   }
 
   /// Drops from the workload's own few, so that addresses repeat.
-  private Points repeated(int partition, int count, SplittableRandom random) {
+  Points repeated(int partition, int count, SplittableRandom random) {
     Points pool = workload.chunk(partition, 0);
     return pool.select(random.ints(count, 0, pool.size()).toArray());
   }
@@ -117,7 +122,7 @@ final class WriteTraffic {
         new Request("PUT", saved.target() + "-bad", saved.body() + row(bad), ATTEMPT_TIMEOUT));
   }
 
-  private static Request put(int partition, String id, Points drops) {
+  static Request put(int partition, String id, Points drops) {
     String header = String.join(",", drops.space().axisNames()) + "\n";
     String rows =
         IntStream.range(0, drops.size()).mapToObj(i -> row(drops.at(i))).collect(joining());

@@ -1,0 +1,60 @@
+package depot.cli.common;
+
+import depot.files.PolygonValidator;
+import depot.formats.BadInputException;
+import depot.formats.GeoJsonPolygons;
+import depot.geometry.Polygon;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/// Reads GeoJSON files of polygons, and has the option that repairs them.
+public final class PolygonFiles {
+  private static final int MAX_BYTES = 512 << 20;
+
+  @Option(
+      names = "--repair-polygons",
+      description = "Repair polygons that are not valid, such as those that cross themselves.")
+  private boolean repair;
+
+  public List<Polygon> read(List<Path> files) {
+    return files.stream().flatMap(file -> read(file).stream()).toList();
+  }
+
+  private List<Polygon> read(Path file) {
+    var validator = new PolygonValidator();
+    var polygons = new ArrayList<Polygon>();
+    GeoJsonPolygons.read(
+        file.toString(),
+        bytes(file),
+        polygon -> {
+          if (repair) {
+            polygons.addAll(validator.repair(polygon));
+          } else {
+            validator.requireValid(polygon, "; see --repair-polygons");
+            polygons.add(polygon);
+          }
+        });
+    // No polygons would mean no limit on the area.
+    if (polygons.isEmpty()) {
+      throw new BadInputException(file.toString(), "its polygons enclose no area");
+    }
+    return polygons;
+  }
+
+  private static byte[] bytes(Path file) {
+    try (InputStream in = Files.newInputStream(file)) {
+      byte[] bytes = in.readNBytes(MAX_BYTES);
+      if (in.read() >= 0) {
+        throw new BadInputException(file.toString(), "it is over 512 MiB");
+      }
+      return bytes;
+    } catch (IOException e) {
+      throw BadInputException.unreadable(file.toString(), e);
+    }
+  }
+}

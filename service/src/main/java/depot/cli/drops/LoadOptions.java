@@ -1,0 +1,145 @@
+package depot.cli.drops;
+
+import depot.cli.common.FileOptions;
+import depot.cli.common.PipeSpool;
+import depot.cli.common.Terminal;
+import depot.client.ClusterConnection;
+import depot.client.PartitionClient;
+import depot.files.DropFile;
+import depot.files.DropFiles;
+import depot.formats.BadInputException;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.load.LoadManifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/// The options that name loads: the files, their partitions and their id.
+final class LoadOptions {
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "As for 'depot plan': CSV, Parquet, GeoJSON, directories, or - for stdin.")
+  private List<Path> paths;
+
+  @Option(
+      names = "--partition",
+      paramLabel = "P",
+      description = "Where every file goes (default: 17.csv goes to partition 17).")
+  private @Nullable Integer onlyPartition;
+
+  @Option(
+      names = "--parallel",
+      paramLabel = "N",
+      defaultValue = "32",
+      description = "Batches in flight (default: ${DEFAULT-VALUE}).")
+  private int parallel;
+
+  @Option(
+      names = "--load",
+      paramLabel = "ID",
+      description =
+          "The id of each file's load in its partition, such as the day that the files cover (default: a hash of the file's rows).")
+  private @Nullable String loadId;
+
+  @Mixin private FileOptions reading;
+
+  /// Checks the options, before any call to a cluster.
+  DropFiles files() throws IOException {
+    DropFiles given = reading.files(paths);
+    if (onlyPartition != null && given.columns().partition().isPresent()) {
+      throw new IllegalArgumentException("give either --partition or --partition-column");
+    }
+    Optional<String> givenId = givenId();
+    if (parallel < 1) {
+      throw new IllegalArgumentException("--parallel must be at least 1, not " + parallel);
+    }
+    if (givenId.isEmpty()) {
+      given.byPartition().values().forEach(LoadOptions::requireNotFromBackup);
+    }
+    return given;
+  }
+
+  /// Reads every file once.
+  FileLoads scan(DropFiles given, ClusterConnection connection, PipeSpool spool, Terminal terminal)
+      throws IOException {
+    PartitionClient.Shape shape = new PartitionClient(connection).shape();
+    if (given.columns().partition().isEmpty()) {
+      given.byPartition().values().forEach(file -> requireKnown(file, partitionOf(file), shape));
+    }
+    DropFiles files = spool.withoutPipes(new DropFiles(given.byPartition(), given.columns(), true));
+    return new FileLoads(files, reading, chunk -> route(files, chunk, shape), givenId(), terminal);
+  }
+
+  int batchesInFlight() {
+    return parallel;
+  }
+
+  boolean hasGivenId() {
+    return loadId != null;
+  }
+
+  private Optional<String> givenId() {
+    return Optional.ofNullable(loadId).map(LoadManifest::requireValidId);
+  }
+
+  private SortedMap<Integer, Points> route(
+      DropFiles files, DropFiles.Chunk chunk, PartitionClient.Shape shape) {
+    if (chunk.drops().space() != shape.space()) {
+      throw new BadInputException(
+          chunk.file().toString(),
+          "it is of space %s, but the cluster is of %s%s"
+              .formatted(
+                  chunk.drops().space(),
+                  shape.space(),
+                  shape.space() == Space.GEO
+                      ? "; if x,y are longitude and latitude, give --columns lon=x,lat=y"
+                      : ""));
+    }
+    SortedMap<Integer, Points> byPartition =
+        files.columns().partition().isPresent()
+            ? chunk.byPartition()
+            : new TreeMap<>(Map.of(partitionOf(chunk.file()), chunk.drops()));
+    requireKnown(chunk.file(), byPartition.lastKey(), shape);
+    return byPartition;
+  }
+
+  /// A backup's file holds the rows of many loads, so as one new load it would repeat them all.
+  private static void requireNotFromBackup(DropFile file) {
+    if (file.partitionInName().isPresent()
+        && Files.exists(file.path().resolveSibling(BackupManifest.NAME))) {
+      throw new BadInputException(
+          file.toString(),
+          "it is part of a backup; use 'depot restore'. To add its rows as new drops all the same, give --load");
+    }
+  }
+
+  private int partitionOf(DropFile file) {
+    return onlyPartition != null
+        ? onlyPartition
+        : file.partitionInName()
+            .orElseThrow(() ->
+                new BadInputException(
+                    file.toString(),
+                    "it is not named for a partition, as 17.csv is; give --partition or --partition-column"));
+  }
+
+  private static void requireKnown(DropFile file, int partition, PartitionClient.Shape shape) {
+    if (partition < 0 || partition >= shape.partitions()) {
+      throw new BadInputException(
+          file.toString(),
+          "there is no partition %s; they go from 0 to %s"
+              .formatted(partition, shape.partitions() - 1));
+    }
+  }
+}

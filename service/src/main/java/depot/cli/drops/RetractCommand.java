@@ -1,0 +1,134 @@
+package depot.cli.drops;
+
+import depot.cli.common.ClusterOptions;
+import depot.cli.common.ExitCode;
+import depot.cli.common.ParallelTasks;
+import depot.cli.common.PipeSpool;
+import depot.cli.common.PlanSummaryText;
+import depot.cli.common.Terminal;
+import depot.cli.drops.FileLoads.FilePart;
+import depot.client.BatchAcknowledgment;
+import depot.client.ClusterConnection;
+import depot.client.LoadClient;
+import depot.client.RemovalAcknowledgment;
+import depot.client.RemovalClient;
+import depot.files.DropFile;
+import depot.files.DropFiles;
+import depot.load.Load;
+import depot.load.LoadManifest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/// `depot retract`.
+@Command(
+    name = "retract",
+    mixinStandardHelpOptions = true,
+    description = {
+      "Takes back the loads of files, finished or not. It needs an administrator's token.",
+      "Give the files and options that 'depot ingest' was given. No other load loses a drop. If the"
+          + " command is interrupted, run it again."
+    })
+public final class RetractCommand implements Callable<Integer> {
+  private static final int CALLS_AT_ONCE = 32;
+
+  @Spec private CommandSpec spec;
+  @Mixin private LoadOptions loads;
+  @Mixin private ClusterOptions cluster;
+
+  @Option(names = "--dry-run", description = "Says how many drops would go, and changes nothing.")
+  private boolean dryRun;
+
+  @Override
+  public Integer call() throws IOException {
+    DropFiles given = loads.files();
+    try (Terminal terminal = Terminal.of(spec);
+        ClusterConnection connection = cluster.connect();
+        var spool = new PipeSpool()) {
+      FileLoads files = loads.scan(given, connection, spool, terminal);
+      Map<FilePart, Load> found = find(files, new LoadClient(connection));
+      found.values().removeIf(load -> load.isRetracted() && !load.isUnfinished());
+      if (found.isEmpty()) {
+        terminal.result("Nothing to do: 0 drops are left to retract");
+        return ExitCode.DONE;
+      }
+      long removed = retract(files, found, new RemovalClient(connection, dryRun));
+      terminal.result(
+          "%s %s, of %s%s"
+              .formatted(
+                  dryRun ? "Would retract" : "Retracted",
+                  PlanSummaryText.count(removed, "drop"),
+                  PlanSummaryText.count(found.size(), "load"),
+                  dryRun ? "; nothing was changed" : ""));
+      return ExitCode.DONE;
+    } catch (UncheckedIOException failure) {
+      throw Objects.requireNonNull(failure.getCause());
+    }
+  }
+
+  /// Returns how many drops went.
+  private long retract(FileLoads files, Map<FilePart, Load> found, RemovalClient client)
+      throws IOException {
+    var removed = new LongAdder();
+    files.send(
+        found,
+        (load, index, drops) -> {
+          RemovalAcknowledgment answer = client.retract(load, index, drops);
+          removed.add(answer.removed());
+          return new BatchAcknowledgment(answer.partition(), answer.version(), drops.size());
+        },
+        dryRun ? "Counting" : "Retracting",
+        loads.batchesInFlight());
+    return removed.sum();
+  }
+
+  /// An interrupted ingestion may have opened a file's loads in only some of its partitions.
+  ///
+  /// @throws IOException if a file has no load, or other rows than its load
+  private static Map<FilePart, Load> find(FileLoads files, LoadClient client) throws IOException {
+    var found = new ConcurrentHashMap<FilePart, Load>();
+    ParallelTasks.forEach(
+        files.distinct(),
+        CALLS_AT_ONCE,
+        part ->
+            client
+                .find(part.partition(), files.manifestOf(part).id())
+                .ifPresent(load -> found.put(part, load)));
+    Set<DropFile> known = FileLoads.filesOf(found.keySet());
+    for (FilePart part : files.distinct()) {
+      LoadManifest manifest = files.manifestOf(part);
+      Load load = found.get(part);
+      if (!known.contains(part.file())) {
+        throw refusal(part, "has no load '%s'".formatted(manifest.id()), manifest, client);
+      } else if (load != null && !load.manifest().hasSameRowsAs(manifest)) {
+        throw refusal(
+            part, "has other rows in load '%s'".formatted(manifest.id()), manifest, client);
+      }
+    }
+    return found;
+  }
+
+  private static IOException refusal(
+      FilePart part, String fact, LoadManifest manifest, LoadClient client) throws IOException {
+    String advice =
+        client.withHash(part.partition(), manifest.sha256()).stream()
+            .filter(load -> !load.isRetracted())
+            .findFirst()
+            .map(load ->
+                "Its rows are those of load '%s': give that id with --load".formatted(load.id()))
+            .orElse("Give the file and the options that were ingested; see 'depot loads --all'");
+    return new IOException(
+        "%s: partition %s %s, so nothing was retracted. %s"
+            .formatted(part.file(), part.partition(), fact, advice));
+  }
+}

@@ -1,0 +1,174 @@
+package depot.cli.drops;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import depot.cli.CommandRun;
+import depot.client.ClusterConnection;
+import depot.client.LoadClient;
+import depot.client.PartitionClient;
+import depot.client.RemovalClient;
+import depot.client.RowHasher;
+import depot.cluster.TestCluster;
+import depot.formats.DropCsv;
+import depot.formats.PlanFiles;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.load.Load;
+import depot.load.LoadManifest;
+import depot.plan.Plan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.OptionalInt;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RemovalsIT {
+  private static final int USUAL_DROPS = 70_000;
+  private static final Points STRAYS = Points.of(Space.GEO, -80, 40, -75, 100, -85, -60, -80, 40);
+  private static final String ANTARCTICA =
+      "{\"type\": \"Polygon\", \"coordinates\": [[[0, -90], [180, -90], [180, -60], [0, -60], [0, -90]]]}";
+
+  @TempDir private Path directory;
+
+  @Test
+  void aRetractedLoadLeavesNoSiteAndNoBoundBehind() throws IOException {
+    Path good = file("good.csv", usual(1));
+    Path bad = file("bad.csv", usual(2).concat(STRAYS));
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 3, 2)) {
+      run(cluster, "ingest", good, "--partition=0");
+      run(cluster, "ingest", bad, "--partition=0");
+      Plan before = verifiedPlan(cluster, "before");
+
+      assertThat(run(cluster, "retract", bad, "--partition=0", "--dry-run"))
+          .contains("Would retract 70,004 drops");
+      assertThat(cluster.status().partitions().getFirst().version()).contains(4L);
+      CommandRun.depot("retract", bad, "--partition=1", "--url", cluster.url()).exits(1);
+      assertThat(run(cluster, "retract", bad, "--partition=0")).contains("Retracted 70,004 drops");
+      assertThat(run(cluster, "retract", bad, "--partition=0")).contains("Nothing to do");
+      assertThat(
+              CommandRun.depot("ingest", bad, "--partition=0", "--url", cluster.url())
+                  .exits(1)
+                  .err())
+          .contains("retracted", "--load");
+      assertThat(run(cluster, "loads", "--all")).contains("retracted");
+
+      Plan after = verifiedPlan(cluster, "after");
+      assertThat(after.coverage().drops()).isEqualTo(USUAL_DROPS);
+      assertThat(after.radius()).isLessThan(before.radius());
+      assertThat(
+              IntStream.range(0, after.sites().size())
+                  .mapToDouble(site -> after.sites().coordinate(site, 0)))
+          .hasSize(6)
+          .allMatch(latitude -> latitude > 0);
+      run(cluster, "verify", directory.resolve("before"));
+    }
+  }
+
+  @Test
+  void anUnfinishedLoadIsRetractedAndItsLateBatchesAreRefused() throws IOException {
+    var hasher = new RowHasher();
+    hasher.add(STRAYS);
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 1, 1, "--single-copy");
+        ClusterConnection connection = cluster.connect()) {
+      var loads = new LoadClient(connection);
+      new PartitionClient(connection).save(0, "other", STRAYS);
+      Load load = loads.open(0, new LoadManifest("half", 4, 1, hasher.finish(), false));
+      loads.save(0, "half", 1, STRAYS.select(1));
+      loads.save(0, "half", 2, STRAYS.select(2));
+
+      var removals = new RemovalClient(connection, false);
+      assertThat(removals.retract(load, 1, STRAYS.select(1)).removed()).isOne();
+      assertThat(run(cluster, "loads")).contains("1 of 4 rows are left");
+      run(cluster, "retract", file("0.csv", STRAYS), "--load=half");
+
+      assertThatThrownBy(() -> loads.save(0, "half", 0, STRAYS.select(0)))
+          .hasMessageContaining("retracted");
+      assertThat(loads.listOpen(OptionalInt.empty())).isEmpty();
+      assertThat(drops(connection)).isEqualTo(4);
+      assertThatThrownBy(() -> removals.retract(0, "unknown", STRAYS)).hasMessageContaining("404");
+      assertThatThrownBy(() -> removals.retract(0, "other", STRAYS.select(0)))
+          .hasMessageContaining("409");
+      assertThat(removals.retract(0, "other", STRAYS))
+          .isEqualTo(removals.retract(0, "other", STRAYS));
+      assertThat(drops(connection)).isZero();
+    }
+  }
+
+  @Test
+  void aBackupRemembersRemovals() throws IOException {
+    Path area = Files.writeString(directory.resolve("area.json"), ANTARCTICA);
+    Path strays = file("strays.csv", STRAYS);
+    Path backup = directory.resolve("backup");
+    try (var old = TestCluster.up(directory.resolve("old"), 1, 3, "--single-copy");
+        ClusterConnection connection = old.connect()) {
+      run(old, "ingest", strays, "--partition=0", "--load=first");
+      assertThat(run(old, "erase", "--within", area, "--dry-run")).contains("Would erase 3 drops");
+      assertThat(run(old, "erase", "--within", area, "--id=once")).contains("Erased 3 drops");
+      run(old, "ingest", strays, "--partition=0", "--load=second");
+      assertThat(run(old, "retract", strays, "--partition=0", "--load=first"))
+          .contains("Retracted 1 drop");
+      assertThat(drops(connection)).isEqualTo(4);
+      run(old, "ingest", strays, "--partition=1");
+      run(old, "retract", strays, "--partition=1");
+      run(old, "ingest", strays, "--partition=2");
+      run(old, "backup", "--out", backup);
+    }
+    try (var fresh = TestCluster.up(directory.resolve("new"), 1, 3, "--single-copy");
+        ClusterConnection connection = fresh.connect()) {
+      run(fresh, "restore", backup);
+      run(fresh, "erase", "--within", area, "--id=once");
+      assertThat(run(fresh, "retract", strays, "--partition=0", "--load=first"))
+          .contains("Nothing to do");
+      CommandRun.depot("ingest", strays, "--partition=1", "--url", fresh.url()).exits(1);
+      assertThat(
+              CommandRun.depot(
+                      "retract", strays, "--partition=0", "--load=second", "--url", fresh.url())
+                  .exits(1)
+                  .err())
+          .contains("depot erase");
+      assertThat(drops(connection)).isEqualTo(4);
+      assertThat(run(fresh, "retract", strays, "--partition=2")).contains("Retracted 4 drops");
+    }
+  }
+
+  private Plan verifiedPlan(TestCluster cluster, String name) throws IOException {
+    Path out = directory.resolve(name);
+    run(cluster, "plan", "-k", 6, "--seconds", 0.5, "--out", out);
+    run(cluster, "verify", out);
+    return PlanFiles.read(out);
+  }
+
+  private static String run(TestCluster cluster, Object... arguments) {
+    return CommandRun.depot(
+            Stream.concat(Stream.of(arguments), Stream.of("--url", cluster.url())).toArray())
+        .exits(0)
+        .out();
+  }
+
+  /// Those of partition 0.
+  private static long drops(ClusterConnection connection) throws IOException {
+    var drops = new LongAdder();
+    new PartitionClient(connection).exportCurrent(0, page -> drops.add(page.drops()));
+    return drops.sum();
+  }
+
+  /// More than one batch, on a lattice, so that places repeat between files.
+  private static Points usual(long seed) {
+    return Points.of(
+        Space.GEO,
+        new SplittableRandom(seed)
+            .ints(2 * USUAL_DROPS, 3000, 3200)
+            .mapToDouble(it -> it / 100.0)
+            .toArray());
+  }
+
+  private Path file(String name, Points drops) throws IOException {
+    return Files.write(directory.resolve(name), DropCsv.write(drops));
+  }
+}
