@@ -61,6 +61,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [Bytes and nanoseconds a drop](ingestion-cost.md) | A loser tree, and merges at a ratio of seven |
 | [A node's footprint](node-footprint.md) | The serial collector, one Netty arena, and a trimmed heap |
 | [Zones](zones.md) | Spread first, rebuild a lost zone slowly, and query the planner's own zone |
+| [Taking drops back](removals.md) | Record a removal at once, rewrite before any read, and let one test of ancestry guard every cache |
 | [Idle nodes, and overloaded ones](idle-and-starved.md) | One heartbeat for each peer, and timeouts that stretch where live peers are late |
 | [A dead or frozen node costs under a second](quick-failover.md) | Takeover by agreement, pins with no leader, and calls that end when there is a successor |
 | [Small batches, floods and late refusals](overload.md) | Refuse early, let pins pass, and end every wait at one limit |

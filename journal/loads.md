@@ -27,8 +27,8 @@ versions, outside the checkpoint. `Idempotent-Replayed` is set unless the number
 Receipts before drops would acknowledge a batch that is not there yet, and drops before receipts would let a resend count twice. So a restore is itself a load, which needs an empty partition and holds
 other batches back until both are in. That check is in the state machine, so no `--resume` can double the drops of the backup's own cluster.
 
-**Retracting a load** is not built, but needs no other manifest. A run does not know which batch a drop came from, so the client must send the rows again. It can cut the same batches from the file in any
-format, and each receipt says whether that batch was saved, with the hash of its content. What is missing is a `retracted` state and the log entry that subtracts.
+**Retracting a load** needs no other manifest. A run does not know which batch a drop came from, so the client must send the rows again. It can cut the same batches from the file in any
+format, and each receipt says whether that batch was saved, with the hash of its content. [Removals](removals.md) has the rest.
 
 **Cost.** A manifest is about 130 bytes in each checkpoint, and all stay on the heap. A load takes four reads and one write of the log beside its batches.
 Seconds for `depot ingest` into one node of 60 partitions, before (8e57a56) and after. Client and node shared four cores of an overloaded machine, runs alternated, and the builds differ in other ways too:

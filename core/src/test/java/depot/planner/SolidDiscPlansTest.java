@@ -45,6 +45,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,9 @@ class SolidDiscPlansTest {
   private final Set<Integer> unreachable = new HashSet<>();
   private final List<OccupancyQuery> bitmapQueries = new CopyOnWriteArrayList<>();
   private IntConsumer beforePin = _ -> {};
+
+  /// Whether partition 1 has one more version, which removed all of its drops.
+  private boolean patchErased;
 
   @Test
   void theMethodIsNamedInTheSteps() {
@@ -231,6 +235,27 @@ class SolidDiscPlansTest {
   }
 
   @Test
+  void anErasureTakesItsBitsAndDiscsWithIt() {
+    SearchDraft draft = lastDraft();
+    Plan before = withDiscs(plan(QUESTION, null));
+    patchErased = true;
+
+    assertThat(takenOver(QUESTION, draft, 0).certificate().discs().count()).isZero();
+    assertThat(plan(QUESTION.withSeconds(0.01), before).certificate().discs().count()).isZero();
+    withDiscs(plan(QUESTION, before));
+  }
+
+  @Test
+  void anErasureBetweenTheSearchAndTheFinalCutWithdrawsTheDiscs() {
+    beforePin = pin -> patchErased = pin > 1;
+
+    Plan plan = plan(QUESTION, null);
+
+    assertThat(plan.coverage().entryOf(1).orElseThrow().drops()).isZero();
+    assertThat(plan.certificate().discs().count()).isZero();
+  }
+
+  @Test
   void aCutThatIsBehindTheRememberedBitmapDoesNotUseIt() {
     batches.set(1, List.of(ONE_DROP, PATCH));
     withDiscs(plan(QUESTION, null));
@@ -323,7 +348,9 @@ class SolidDiscPlansTest {
             planner.answer(question, Deadline.after(seconds, clock), earlier, _ -> {}, handover));
     var verifier = new Verifier(plan);
     for (int partition : plan.coverage().partitions()) {
-      batches.get(partition).forEach(batch -> verifier.accept(partition, batch));
+      if (partition != 1 || !patchErased) {
+        batches.get(partition).forEach(batch -> verifier.accept(partition, batch));
+      }
     }
     assertThat(verifier.finish(Set.of(), 2).faults()).isEmpty();
     return plan;
@@ -372,11 +399,15 @@ class SolidDiscPlansTest {
 
     private PartitionSnapshot snapshot(int partition, int upTo) {
       List<Points> own = batches.get(partition);
-      return new PartitionSnapshot(
-          partition,
-          upTo,
-          layers.get(partition).subList(0, upTo),
-          version -> own.subList(0, (int) version).hashCode());
+      LongUnaryOperator digests = version -> own.stream().limit(version).toList().hashCode();
+      return upTo > own.size()
+          ? new PartitionSnapshot(
+              partition,
+              upTo,
+              List.of(),
+              version -> digests.applyAsLong(version) + version / upTo,
+              upTo)
+          : new PartitionSnapshot(partition, upTo, layers.get(partition).subList(0, upTo), digests);
     }
 
     @Override
@@ -396,7 +427,10 @@ class SolidDiscPlansTest {
       if (reached.removeAll(unreachable) && pins > 1) {
         clock.advance(deadline.timeLeft().toNanos());
       }
-      return local.pin(deadline).restrictedTo(reached);
+      return at(
+              partition -> batches.get(partition).size() + (partition == 1 && patchErased ? 1 : 0))
+          .pin(deadline)
+          .restrictedTo(reached);
     }
 
     @Override

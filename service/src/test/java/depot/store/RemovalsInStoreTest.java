@@ -9,6 +9,7 @@ import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.query.PartitionSnapshot;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -140,6 +141,19 @@ class RemovalsInStoreTest {
           .hasMessageContaining("no room");
       assertThat(fixture.read(2)).isEmpty();
       assertThat(fixture.store.hasMergedAway(2)).isFalse();
+    }
+  }
+
+  /// Until then a node of format level 1 may copy it.
+  @Test
+  void aCheckpointKeepsItsOldFormatUntilTheFirstRemoval() throws Exception {
+    try (var fixture = new StoreFixture(SPACE, StoreFixture.TINY)) {
+      fixture.add(Points.of(SPACE, 1, 1, 5, 5));
+      assertThat(Files.readAllBytes(fixture.checkpoint().resolve("manifest")))
+          .startsWith('D', 'M', 'A', 'N', 3);
+      fixture.store.erase(StoreFixture.digest("e"), List.of(box(0, 0, 2)), false);
+      assertThat(Files.readAllBytes(fixture.checkpoint().resolve("manifest")))
+          .startsWith('D', 'M', 'A', 'N', 4);
     }
   }
 

@@ -9,6 +9,7 @@ import depot.cluster.catalog.FormatLevels;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.rpc.RpcMethod;
 import depot.geometry.Points;
+import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
@@ -216,6 +217,21 @@ class PartitionHostTest {
 
     network.setFormatLevel(FormatLevels.FIRST);
     assertThat(save("b", 5).version()).isEqualTo(1);
+  }
+
+  @Test
+  void aRemovalWaitsForFormatLevelTwo() throws Exception {
+    Points ring = Points.of(Space.EUCLIDEAN_2, -1e3, -1e3, 1e3, -1e3, 0, 1e3, -1e3, -1e3);
+    List<Polygon> all = List.of(new Polygon(List.of(ring)));
+    network.setFormatLevel(FormatLevels.FIRST);
+    assertThat(save("a", 5).version()).isEqualTo(1);
+    assertThat(outsider().erase(0, "e", all, false, TIMEOUT).text())
+        .contains("needs format level 2");
+
+    network.setFormatLevel(FormatLevels.REMOVALS);
+    assertThat(outsider().erase(0, "e", all, false, TIMEOUT))
+        .returns(2L, PartitionReply::version)
+        .returns(5L, PartitionReply::drops);
   }
 
   @Test

@@ -1,0 +1,34 @@
+# Taking drops back
+
+**Problem.** In a trial by a new user, one file with latitude and longitude swapped sent 128 depots to Antarctica for ever. Nothing could remove a drop, and much assumed that none ever went.
+Removals are rare, so they may be slow; a wrong answer or a stalled log may not happen. The alternatives below were weighed on paper.
+
+## The store
+
+| Option | Why not, or why |
+|---|---|
+| Rewrite the runs while the entry is applied | All three replicas stall together, for as long as the partition is large, and once for each batch of a load |
+| Subtract at every read, through a view like `SegmentClipper` | Every query would meet a second kind of segment. A scattered retraction touches most leaves, so the view would put most of each tree on the heap |
+| **Record it at once, and rewrite before the first read** | Chosen. The entry costs what a batch does. Queries see only plain segments, so none of them changed. The price is that a plan waits for a merge |
+
+A removal is a run of one version. A retraction's holds the drops to subtract, and an erasure's is empty, with its polygons in the manifest. `PartitionStore.read` refuses any version whose runs include one.
+The merge that applies it begins at the oldest run that it takes from, so taking back last night's file leaves the old, large runs alone. A background thread starts it within a second, unthrottled, and a reader that cannot wait does it itself.
+
+**Addresses repeat.** Load A has a drop at x, an erasure takes it, and load B brings another. Subtracting A's rows would now take B's drop. So every erasure that took anything keeps its polygons for ever, and a
+retraction passes over the places that any erasure has covered since its batch was saved. That is exact, since an erasure takes every drop at a place.
+
+**A load is retracted batch by batch,** since the receipts already hold each batch's hash, and one atomic step would need a hidden copy of the whole load. The first batch closes the load, so one that is found unsaved can never arrive.
+
+**Backups** keep a removal's receipt like any other. They do not keep the order of batches and erasures, so the first erasure leaves a marker among the receipts, and batches restored beside that marker cannot be retracted.
+
+## One rule for everything remembered
+
+Nets, hulls, bitmaps, warm plans and a standby's draft were already used only if `Cut.descendsFrom` held, because batches can be lost beyond the fault model. It asks each changed partition whether the earlier
+version is in its history. It now also asks whether a removal came since. That one line covers every cache, and the step from the early cut to the final one. Results cached on the data nodes are keyed by
+the segment itself, and a rewritten run is a new one.
+
+Listing the cells that a removal touched would let a planner keep the rest. It was rejected: each cache would need its own repair, and a mistake in any would be a false bound.
+
+## Checks
+
+The fault suite's checker knows which batch each drop came from, which a partition does not. The planted bug `removal-keeps-old-rows` undoes the one line.
