@@ -167,10 +167,6 @@ final class MinRadiusStrategy implements PlanStrategy {
               inherited.certificate(),
               inherited.cut(),
               !origin.isEmpty());
-    } else if (earlier != null) {
-      this.draft =
-          new DraftPlan(
-              problem, earlier.newSites(), earlier.certificate(), earlier.coverage(), true);
     }
   }
 
@@ -471,11 +467,21 @@ final class MinRadiusStrategy implements PlanStrategy {
   }
 
   private DraftPlan draftOn(Cut cut) {
-    if (draft == null && question.from() != null) {
+    // A partial plan keeps what it can of the earlier certificate, like any other draft.
+    if (draft == null
+        && earlier != null
+        && (!cut.missing().isEmpty() || cut.descendsFrom(earlier.coverage()))) {
+      draft =
+          new DraftPlan(
+              problem, earlier.newSites(), earlier.certificate(), earlier.coverage(), true);
+    } else if (draft == null && (earlier != null || question.from() != null)) {
       Points net = DraftPlan.coarseNet(problem, nets(cut));
       timer.charge("summarise");
       Certificate witnesses = GreedySolution.on(net, problem, cut::isCancelled).certificate();
       Points sites = startingSites(net, cut);
+      if (earlier != null && !limit.binds()) {
+        sites = serving(sites, cut);
+      }
       int lacking =
           Math.clamp(limit.movesLeft(sites, witnesses.lowerBound()), 0, problem.k() - sites.size());
       draft =
@@ -500,6 +506,17 @@ final class MinRadiusStrategy implements PlanStrategy {
       draft = draft.with(forAnyCentre);
     }
     return draft;
+  }
+
+  /// Without the sites whose drops have all been removed, which no search would bring back from
+  /// afar. One stays in any case.
+  private Points serving(Points sites, Cut cut) {
+    int[] serving =
+        cut.tally(problem.withFixed(sites)).findings().stream()
+            .mapToInt(finding -> finding.site() - problem.fixed().size())
+            .filter(site -> site >= 0)
+            .toArray();
+    return serving.length == 0 ? DraftPlan.firstOf(sites, 1) : sites.select(serving);
   }
 
   private Points startingSites(Points net, Cut cut) {

@@ -43,7 +43,7 @@ class RemovalsIT {
     try (var cluster = TestCluster.up(directory.resolve("cluster"), 3, 2)) {
       run(cluster, "ingest", good, "--partition=0");
       run(cluster, "ingest", bad, "--partition=0");
-      Plan before = verifiedPlan(cluster, "before");
+      Plan before = verifiedPlan(cluster, "before", 0.5);
 
       assertThat(run(cluster, "retract", bad, "--partition=0", "--dry-run"))
           .contains("Would retract 70,004 drops");
@@ -58,7 +58,7 @@ class RemovalsIT {
           .contains("retracted", "--load");
       assertThat(run(cluster, "loads", "--all")).contains("retracted");
 
-      Plan after = verifiedPlan(cluster, "after");
+      Plan after = verifiedPlan(cluster, "after", 0);
       assertThat(after.coverage().drops()).isEqualTo(USUAL_DROPS);
       assertThat(after.radius()).isLessThan(before.radius());
       assertThat(
@@ -137,9 +137,9 @@ class RemovalsIT {
     }
   }
 
-  private Plan verifiedPlan(TestCluster cluster, String name) throws IOException {
+  private Plan verifiedPlan(TestCluster cluster, String name, double seconds) throws IOException {
     Path out = directory.resolve(name);
-    run(cluster, "plan", "-k", 6, "--seconds", 0.5, "--out", out);
+    run(cluster, "plan", "-k", 6, "--seconds", seconds, "--out", out);
     run(cluster, "verify", out);
     return PlanFiles.read(out);
   }
