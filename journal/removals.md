@@ -32,3 +32,10 @@ Listing the cells that a removal touched would let a planner keep the rest. It w
 ## Checks
 
 The fault suite's checker knows which batch each drop came from, which a partition does not. The planted bug `removal-keeps-old-rows` undoes the one line.
+With it, 22 plans gave 16 violations, such as a row that is not a covered drop. Without it, a round of removals and a storm (21 faults, 44 plans, on two busy cores) gave none.
+
+Level 2 was rolled forward from a real build of the commit before it, one node at a time under that traffic (`lab/upgrade-from`): 2,541 batches and 113 plans, with no violation.
+The level rose after the third node, and an erasure and a verified plan followed.
+
+**A wrong guess.** A warm plan was to treat a removal like a lost partition, and repair the old certificate. That took up to two seconds of its search, and kept the sites in Antarctica, which no local move brings back.
+It now starts like a plan with `--from`, from the sites that still serve a drop.

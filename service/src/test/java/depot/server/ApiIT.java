@@ -56,6 +56,7 @@ class ApiIT {
     callRequests();
     callOtherQuestions();
     callLoads();
+    callRemovals();
     callOperations();
     assertThat(uncalled).isEmpty();
   }
@@ -103,6 +104,25 @@ class ApiIT {
     call(404, "POST", "/v1/partitions/0/loads/monday/close", "");
     assertThat(json(get(200, "/v1/loads")).findValuesAsString("state")).containsExactly("complete");
     get(200, "/v1/partitions/1/receipts?version=1");
+  }
+
+  private void callRemovals() throws IOException {
+    String batch = "/v1/partitions/0/batches/a/retract";
+    call(400, "POST", batch + "?dryRun=1", DROPS);
+    assertThat(json(call(200, "POST", batch + "?dryRun=true", DROPS)).get("removed").asInt())
+        .isEqualTo(4);
+    call(409, "POST", batch, "[[1, 2]]");
+    call(404, "POST", "/v1/partitions/0/batches/unknown/retract", DROPS);
+    call(200, "POST", "/v1/partitions/1/loads/monday/batches/0/retract", DROPS);
+    call(409, "POST", "/v1/partitions/1/loads/unknown/batches/0/retract", DROPS);
+    assertThat(get(200, "/v1/loads?state=retracted").body()).contains("monday");
+    String erasure = "/v1/partitions/0/erasures/e";
+    String triangle = "{\"type\": \"Polygon\", \"coordinates\": [[[0,0],[1,0],[0,%s],[0,0]]]}";
+    for (String absurd : Set.of("", "{}", "null", triangle.formatted(0), triangle.formatted(91))) {
+      call(400, "PUT", erasure, absurd);
+    }
+    call(200, "PUT", erasure, triangle.formatted(1));
+    call(409, "PUT", erasure, triangle.formatted(2));
   }
 
   private void callPlans() throws IOException {
