@@ -196,7 +196,8 @@ def agrees(get, plan):
         header, *rows = csv.reader(io.StringIO(get["body"]))
         axes = len(plan["sites"][0]["at"])
         return len(rows) == len(plan["sites"]) and all(
-            [*map(float, row[:axes])] == site["at"] and has_fields_of(site, dict(zip(header[axes:], row[axes:])))
+            len(row) == len(header) and [*map(float, row[:axes])] == site["at"]
+            and has_fields_of(site, dict(zip(header[axes:], row[axes:])))
             for row, site in zip(rows, plan["sites"]))
     if plan and get["part"] == "/sites.geojson":
         return ([feature["geometry"]["coordinates"][::-1] for feature in get["body"]["features"]]

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.raft.ReplicaStatus.Phase;
 import depot.raft.TestGroup.Node;
+import depot.raft.storage.LogFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -224,6 +225,44 @@ class FencingTest {
     offerSparesTo(a);
 
     holdsThroughout(() -> a.phase() == Phase.WAITING && registry.record().rebuild().isEmpty());
+  }
+
+  /// The record can supply the rebuild's two entries again, but not those that followed them.
+  @Test
+  void aRebuildsRecordDoesNotHideLaterDamageToBothHolders() throws Exception {
+    c.stop();
+    awaitFence();
+    offerSparesTo(b);
+    a.stop();
+    group.assertNothingLost(List.of(b, d, e));
+    e.stop();
+    eventually(() -> registry.record().fences("e"));
+    group.write(2);
+    group.stopAll();
+
+    Path repairable = fileOfRebuild(b);
+    TestGroup.flipBit(repairable, 12);
+    TestGroup.flipBit(fileOfRebuild(d), 12);
+    b.start();
+    d.start();
+    holdsThroughout(() -> !b.phase().running() && !d.phase().running());
+
+    restart(
+        b,
+        () -> {
+          TestGroup.flipBit(repairable, 12);
+          return repairable;
+        });
+    group.assertNothingLost(List.of(b, d));
+  }
+
+  private Path fileOfRebuild(Node node) throws IOException {
+    long first = registry.record().rebuild().orElseThrow().lastIndex() + 1;
+    return LogFile.all(node.replicaDir().log()).stream()
+        .filter(file -> file.first() == first)
+        .findFirst()
+        .orElseThrow()
+        .path();
   }
 
   private void awaitFence() {

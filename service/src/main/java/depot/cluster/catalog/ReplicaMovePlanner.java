@@ -118,15 +118,21 @@ final class ReplicaMovePlanner {
     return copying.getOrDefault(node, 0) < limit;
   }
 
+  /// The catalog has one whenever a step can be committed, since it drops silent members itself.
   private boolean hasMajority(GroupAssignment group) {
     long present = group.replicas().stream().filter(node -> !map.requireNode(node).away()).count();
-    return 2 * present > group.replicas().size();
+    return group.group() == GroupAssignment.CATALOG || 2 * present > group.replicas().size();
   }
 
-  /// Cancels a move whose joining node is no longer usable, since it would never finish.
+  /// Cancels a move whose joining node is no longer usable, since it would never finish. Nor may a
+  /// working member be able to leave the catalog before one that is away has been replaced.
   private Optional<List<String>> cancelStuckMove(GroupAssignment group) {
     boolean stuck = group.joining().stream().anyMatch(node -> !map.requireNode(node).usable());
-    return stuck ? Optional.of(group.replicas()) : Optional.empty();
+    boolean premature =
+        group.group() == GroupAssignment.CATALOG
+            && group.leaving().stream().anyMatch(node -> !map.requireNode(node).away())
+            && group.target().stream().anyMatch(node -> map.requireNode(node).away());
+    return stuck || premature ? Optional.of(group.replicas()) : Optional.empty();
   }
 
   /// Cancels a move to a worse zone once the node that it replaces is back.

@@ -78,7 +78,11 @@ final class LeaderReconciler {
     }
 
     boolean isSettledAs(List<String> nodes) {
-      return !group.moving() && Set.copyOf(members()).equals(Set.copyOf(nodes));
+      return !group.moving() && consistsOf(nodes);
+    }
+
+    boolean consistsOf(List<String> nodes) {
+      return Set.copyOf(members()).equals(Set.copyOf(nodes));
     }
 
     List<String> members() {
@@ -153,6 +157,11 @@ final class LeaderReconciler {
     }
   }
 
+  /// Whether every move and transfer that it began has ended.
+  boolean isIdle() {
+    return busy.isEmpty();
+  }
+
   /// A leader with a full disk refuses batches, so it hands over even before its replica moves.
   private static boolean isFull(CatalogMap map, String node) {
     return map.nodeRecord(node).filter(record -> record.disk() == DiskLevel.FULL).isPresent();
@@ -192,6 +201,9 @@ final class LeaderReconciler {
 
   /// The record is confirmed through the catalog's log first: a leader with an old map would
   /// otherwise undo a newer move.
+  ///
+  /// A move that only remains to be recorded does not wait for a silent newcomer. After a rebuild,
+  /// the map would otherwise see no majority for good, and replace nobody.
   private void move(CatalogMap map, LedGroup led) {
     GroupAssignment group = led.group();
     List<String> wanted =
@@ -200,8 +212,7 @@ final class LeaderReconciler {
     if (led.isSettledAs(wanted)
         || !(catalog.change(confirm, Timing.Membership.BACKGROUND_COMMIT)
             instanceof CatalogClient.Outcome.Accepted)
-        || !group.joining().stream()
-            .allMatch(node -> notifyJoiningNode(map.requireNode(node).member()))) {
+        || !(led.consistsOf(wanted) || notifyJoiningNodes(map, group))) {
       return;
     }
     List<RaftMember> target = LocalReplicas.peers(map, wanted);
@@ -213,8 +224,12 @@ final class LeaderReconciler {
             .join()
         instanceof RaftReply.Done) {
       log.info("{} has moved to {}", LocalReplicas.name(group.group()), wanted);
-      catalog.change(
-          new MapChange.Moved(group.group(), group.epoch()), Timing.Membership.BACKGROUND_COMMIT);
+      // A node that the map no longer lists may be removed, so a working member stays listed.
+      if (group.leaving().stream()
+          .allMatch(node -> !wanted.contains(node) || map.requireNode(node).away())) {
+        catalog.change(
+            new MapChange.Moved(group.group(), group.epoch()), Timing.Membership.BACKGROUND_COMMIT);
+      }
       BoundedFanOut.map(
           group.hosts(), node -> cache.exchange(map.requireNode(node).member().endpoint()));
     }
@@ -266,8 +281,22 @@ final class LeaderReconciler {
     var members = new CatalogMembers(map, led.group(), led.members());
     List<String> dropped = members.dropped();
     List<Boolean> answered =
-        BoundedFanOut.map(dropped, node -> notifyJoiningNode(map.requireNode(node).member()));
+        BoundedFanOut.map(dropped, node -> canRejoinCatalog(map.requireNode(node).member()));
     return members.wanted(node -> answered.get(dropped.indexOf(node)));
+  }
+
+  /// Members are added in turn, so one whose replica has failed would keep the others out.
+  private boolean canRejoinCatalog(Member dropped) {
+    return notifyJoiningNode(dropped)
+        && reports
+            .of(dropped, GroupAssignment.CATALOG)
+            .filter(status -> status.phase() != Phase.FAILED)
+            .isPresent();
+  }
+
+  private boolean notifyJoiningNodes(CatalogMap map, GroupAssignment group) {
+    return group.joining().stream()
+        .allMatch(node -> notifyJoiningNode(map.requireNode(node).member()));
   }
 
   /// Sends a joining node the map that tells it to host the group. Returns whether it answered.

@@ -26,11 +26,13 @@ public final class RebuildEntries {
     return new LogPosition(rebuild.term(), rebuild.lastIndex() + 2);
   }
 
-  /// Does nothing if the log has them already, or lacks the survivor's last entry.
+  /// Does nothing if the log has them already, or lacks the survivor's last entry. Nor is a log
+  /// that has lost later entries touched: it must go on saying so until the peers have answered.
   public static void append(Rebuild rebuild, StoredReplica stored) throws IOException {
     var last = new LogPosition(rebuild.lastTerm(), rebuild.lastIndex());
     if (!stored.hasValidCheckpoint()
         || !stored.log().last().precedes(end(rebuild))
+        || end(rebuild).precedes(stored.peerState().reached())
         || !(stored.log().contains(last) || stored.checkpointPosition().equals(last))) {
       return;
     }

@@ -140,6 +140,37 @@ class PlacementPolicyTest {
     assertThat(map.assignment(0).orElseThrow().hosts()).isEqualTo(replicas);
   }
 
+  /// It has dropped two silent members, and two of the remaining three still run.
+  @Test
+  void aCatalogThatHasShrunkIsRepairedThoughMostOfItsReplicasAreAway() {
+    CatalogMap map = settled(formed(nodes(8), 1));
+    List<String> dead = catalogOf(map).replicas().subList(0, 3);
+    for (String node : dead) {
+      map = away(map, node);
+    }
+
+    assertThat(catalogOf(settled(map)).replicas()).hasSize(5).doesNotContainAnyElementsOf(dead);
+  }
+
+  /// The draining member cannot leave while too few would remain, so its move would never end.
+  @Test
+  void theCatalogReplacesAMemberThatIsAwayBeforeOneThatIsDraining() {
+    CatalogMap map = settled(formed(nodes(5), 1));
+    map = MapChange.SetNodeState.on(map, "n1", NodeState.DRAINING).applyTo(map);
+    map = away(placed(map), "n2");
+    assertThat(catalogOf(map).leaving()).containsExactly("n1");
+
+    assertThat(catalogOf(placed(placed(map))).leaving()).containsExactly("n2");
+  }
+
+  private static CatalogMap placed(CatalogMap map) {
+    return new MapChange.PlaceGroups(PlacementPolicy.next(map)).applyTo(map);
+  }
+
+  private static GroupAssignment catalogOf(CatalogMap map) {
+    return map.assignment(GroupAssignment.CATALOG).orElseThrow();
+  }
+
   @Test
   void aDelayedStepGivesNothingToANodeThatWasRemovedMeanwhile() {
     CatalogMap joined = new MapChange.Join(node(3, 3)).applyTo(formed(nodes(3), 8));

@@ -107,7 +107,7 @@ class ReplicaReconcilerTest {
                 : status.get());
   }
 
-  private static <T> T fake(Class<T> type, InvocationHandler handler) {
+  static <T> T fake(Class<T> type, InvocationHandler handler) {
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 }

@@ -1,0 +1,192 @@
+package depot.cluster.membership;
+
+import static depot.cluster.catalog.GroupAssignment.CATALOG;
+import static depot.cluster.membership.ReplicaReconcilerTest.fake;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.CatalogClient;
+import depot.cluster.catalog.CatalogState;
+import depot.cluster.catalog.ClusterConfig;
+import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.catalog.MapCache;
+import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.Member;
+import depot.geometry.Space;
+import depot.raft.RaftMember;
+import depot.raft.RaftReply;
+import depot.raft.Replica;
+import depot.raft.ReplicaStatus;
+import depot.raft.ReplicaStatus.Phase;
+import depot.raft.Replication;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Six nodes, of which the first five hold the catalog. `n0` leads, and every change of members
+/// that it asks for succeeds.
+class LeaderReconcilerTest {
+  private final FakeNetwork network = new FakeNetwork(6, 1);
+  private final List<List<RaftMember>> askedFor = new CopyOnWriteArrayList<>();
+  private final Map<String, Phase> phases = new ConcurrentHashMap<>();
+  private @TempDir Path directory;
+  private MapCache cache;
+  private CatalogState state;
+  private CatalogClient catalog;
+
+  @BeforeEach
+  void found() {
+    cache = cacheOf(network.members().getFirst());
+    for (Member other : network.members().subList(1, 6)) {
+      var _ = cacheOf(other);
+      network
+          .peersOf(other.id())
+          .serve(
+              NodeReporter.REPLICA_STATUS,
+              (_, _) ->
+                  new NodeReporter.OneReplica(
+                      Optional.of(status(phases.getOrDefault(other.id(), Phase.OUTSIDE), ""))));
+    }
+    state = new CatalogState(Map.of(), cache::adopt);
+    var config = new ClusterConfig(Space.GEO, 1, 3, 3);
+    List<Member> founders = network.members().subList(0, 5);
+    state.apply(CatalogState.founding(new MapChange.Found("identity", config, founders)));
+    Replica leader = leaderOf("01234");
+    catalog =
+        new CatalogClient(
+            network.peersOf("n0"), cache, Member::endpoint, state, () -> Optional.of(leader));
+    change(new MapChange.Join(network.members().getLast()));
+  }
+
+  /// Until the map has the new members, it sees no majority and repairs nothing.
+  @Test
+  void aRebuildIsRecordedThoughANewMemberHasDiedSince() {
+    place(0, "012");
+    place(0, "034");
+    network.dead.addAll(nodes("124"));
+
+    reconcile(0, "034");
+
+    assertThat(assignment(0).replicas()).isEqualTo(nodes("034"));
+  }
+
+  @Test
+  void noMemberIsGivenUpForANewcomerThatIsSilent() {
+    place(0, "012");
+    place(0, "013");
+    network.dead.add("n3");
+
+    reconcile(0, "0123");
+
+    assertThat(askedFor).isEmpty();
+  }
+
+  /// Its node could otherwise be removed, and leave the catalog with two copies.
+  @Test
+  void aMemberThatTheCatalogStillNeedsIsNotRecordedAsGone() {
+    place(CATALOG, "0134");
+    network.dead.addAll(nodes("34"));
+
+    reconcile(CATALOG, "012");
+
+    assertThat(askedFor.getFirst()).isEqualTo(peers("012"));
+    assertThat(assignment(CATALOG).replicas()).contains("n2");
+  }
+
+  /// The move must end, or the other silent members would never be replaced.
+  @Test
+  void aMemberThatIsAwayIsRecordedAsGoneThoughItIsStillListed() {
+    change(new MapChange.MarkAway("n2", cache.map().requireNode("n2").epoch()));
+    place(CATALOG, "0134");
+    network.dead.addAll(nodes("234"));
+
+    reconcile(CATALOG, "012");
+
+    assertThat(assignment(CATALOG).replicas()).isEqualTo(nodes("0134"));
+  }
+
+  /// Members are added in turn, so one that can never run would keep out all that follow it.
+  @Test
+  void aDroppedMemberWhoseDiskHasFailedDoesNotKeepOthersOut() {
+    phases.put("n3", Phase.FAILED);
+
+    reconcile(CATALOG, "012");
+
+    assertThat(askedFor.getFirst()).isEqualTo(peers("0124"));
+  }
+
+  /// Runs one round to its end.
+  private void reconcile(int group, String members) {
+    Replica leader = leaderOf(members);
+    var replicas =
+        new LocalReplicas(
+            fake(
+                Replication.class,
+                (_, method, _) -> method.getName().equals("host") ? leader : Duration.ZERO));
+    replicas.host(group, peers(members), state);
+    var partitions = fake(PartitionLifecycle.class, (_, _, _) -> Optional.empty());
+    var reporter =
+        new NodeReporter(network.transportOf("n0"), cache, replicas, partitions, directory);
+    var reconciler =
+        new LeaderReconciler(cache, catalog, replicas, reporter, Duration.ofHours(1), () -> 0);
+    reconciler.reconcile();
+    await().pollInterval(Duration.ofMillis(10)).until(reconciler::isIdle);
+  }
+
+  @SuppressWarnings("unchecked")
+  private Replica leaderOf(String members) {
+    return fake(
+        Replica.class,
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "submit" ->
+                  completedFuture(new RaftReply.Done(state.apply((byte[]) arguments[0])));
+              case "changeMembers" -> {
+                askedFor.add((List<RaftMember>) arguments[0]);
+                yield completedFuture(new RaftReply.Done(new byte[0]));
+              }
+              default -> status(Phase.LEADING, members);
+            });
+  }
+
+  private ReplicaStatus status(Phase phase, String members) {
+    return new ReplicaStatus(phase, "", Optional.empty(), peers(members), 1, 1, List.of());
+  }
+
+  private MapCache cacheOf(Member node) {
+    return new MapCache(node, network.transportOf(node.id()), directory.resolve(node.id()));
+  }
+
+  private void place(int group, String target) {
+    long epoch = cache.map().assignment(group).map(GroupAssignment::epoch).orElse(0L);
+    var step = new MapChange.PlaceGroups.Step(group, epoch, nodes(target));
+    change(new MapChange.PlaceGroups(List.of(step)));
+    change(new MapChange.Founded(List.of(group)));
+  }
+
+  private void change(MapChange change) {
+    assertThat(catalog.change(change, Duration.ofMinutes(1)))
+        .isInstanceOf(CatalogClient.Outcome.Accepted.class);
+  }
+
+  private GroupAssignment assignment(int group) {
+    return cache.map().assignment(group).orElseThrow();
+  }
+
+  private List<RaftMember> peers(String digits) {
+    return LocalReplicas.peers(cache.map(), nodes(digits));
+  }
+
+  private static List<String> nodes(String digits) {
+    return digits.chars().mapToObj(digit -> "n" + (char) digit).toList();
+  }
+}
