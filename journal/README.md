@@ -88,6 +88,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 |---|---|
 | [The baseline](baseline.md) | The commit and the figures that later work is measured against |
 | [The factors that plans reach on a cluster](cluster-factors.md) | Every target for the factor, met or missed |
+| [When every partition spans the whole space](overlapping-partitions.md) | Audits among neighbours, summaries from a sample of partitions, and a queue of their own for bulk queries |
 | [The fault suite](fault-suite.md) | Its mechanisms, its runs, the bugs that it found and its own mistakes |
 | [A deterministic simulation](simulation.md) | Real nodes on virtual threads in simulated time; why the JDK is patched; the bugs that it found |
 | [The matrix of disk faults](disk-fault-matrix.md) | Why random faults missed the loss of data; every fault on every file, and power loss at every point |

@@ -97,3 +97,20 @@ and 0.35 to 0.49 s. About 30 ms of the difference is outside the plan's steps, w
 
 **The dry run can come too late.** A planner with fewer than 8 cores starts its warm-up only when drops arrive, and runs its three searches first. After one backfill of 19 s the first plan came before the dry run,
 and took 1.8 s. The order has not been changed.
+
+## A second regression, from the warm-up
+
+With solid discs the very first plan took 0.68 to 0.73 s. We compared with `8e57a56` on 4 nodes, 24 partitions and three busy cores, alternately.
+
+| The very first plan, s | `8e57a56` | With the solid warm-up first | With it put off |
+|---|---|---|---|
+| 10 million drops, 25 s after the backfill | 0.67, 0.49 | 0.59, 0.49 | |
+| 10 million, straight after it | 1.17, 1.09 | 4.10, 2.20 | |
+| 20 million, straight after it | 0.69, 0.81, 0.70 | 1.21 | 0.89, 1.01 |
+
+So the plan itself had hardly changed. The three searches on solid drops delayed the dry run until after a short backfill, and ran beside the first plan.
+They now wait until drops have stopped arriving in bulk for 30 s, unless they can run before any arrive. A rehearsal also gives way to a real question on its node.
+Moving *all* the searches behind the dry run did not help (1.25 s on 20 million): the second planner's then met the first plan.
+
+The rest of the difference is not removed. About 0.1 s of it lies outside the plan's steps, in taking the question and publishing, and about as much in the first counting audit.
+The machine with 32 cores, where the warm-up starts earlier, has not been measured again.

@@ -58,6 +58,9 @@ public final class NetCache {
 
   private volatile @Nullable Outermost outermost;
 
+  /// Whether the latest [PartitionSampling] of a net succeeded.
+  private volatile boolean partitionsAlike;
+
   private final HullCache hulls = new HullCache();
 
   private int talliedSites;
@@ -142,6 +145,11 @@ public final class NetCache {
   /// Learns the scale of the drops from another cache's nets, without keeping them.
   public void rememberCellCountsOf(NetCache other) {
     other.nets().forEach(this::rememberCellCounts);
+    partitionsAlike = other.partitionsAlike;
+  }
+
+  void rememberSampling(boolean succeeded) {
+    partitionsAlike = succeeded;
   }
 
   private synchronized List<CachedNet> nets() {
@@ -158,7 +166,12 @@ public final class NetCache {
   /// The finest level at which a stale net left a third of a budget for cells that have been
   /// occupied since. More drops seldom change the level, so this saves the round trips that find
   /// it.
+  ///
+  /// Empty where partitions are alike: those trips cost less than asking them all for every cell.
   synchronized OptionalInt likelyLevel(int budget) {
+    if (partitionsAlike) {
+      return OptionalInt.empty();
+    }
     return IntStream.range(0, staleCellsByLevel.length)
         .filter(level ->
             staleCellsByLevel[level] > 1 && staleCellsByLevel[level] <= budget - budget / 3)

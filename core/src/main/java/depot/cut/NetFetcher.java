@@ -224,9 +224,12 @@ public final class NetFetcher implements NetSource {
     double expected =
         coarse.size() * StrictMath.exp((level - coarse.level()) * guide.growthPerLevel());
     Function<Cut, Net> fetch = from -> fetch(from, level, budget, coarse.points(), expected);
-    return toleratedGrowth == 0
-        ? fetch.apply(cut)
-        : PartitionSampling.net(cut, guide, expected, fetch).orElseGet(() -> fetch.apply(cut));
+    if (toleratedGrowth == 0) {
+      return fetch.apply(cut);
+    }
+    Optional<Net> sampled = PartitionSampling.net(cut, guide, expected, fetch);
+    cache.rememberSampling(sampled.isPresent());
+    return sampled.orElseGet(() -> fetch.apply(cut));
   }
 
   private static Net fetch(Cut from, int level, int budget, Points guide, double expectedCells) {

@@ -214,8 +214,9 @@ final class MinRadiusStrategy implements PlanStrategy {
     // A trial of the final audit tells how much time to leave for it, unless one has been timed.
     OptionalDouble timed = cache.tallySeconds(start.allSites().size());
     AuditFindings audit = timed.isPresent() ? quickAudit(start, cut, nets) : trialTally(start, cut);
+    double auditSeconds = timer.charge("audit");
     double reserve =
-        Math.max(timer.charge("audit"), timed.orElse(0))
+        Math.max(auditSeconds, timed.orElse(0))
             + secondsToPinAndPublish(pinSeconds, start)
             + slackSeconds(cut);
     Points farthest = audit.violators();
@@ -227,6 +228,7 @@ final class MinRadiusStrategy implements PlanStrategy {
     Points spare = filled.select(IntStream.range(start.sites().size(), filled.size()).toArray());
     var searches =
         searches(start, audit.radius(), cut, nets, new HoleFetcher(cut, cache, heapBytes));
+    searches.startWasAuditedIn(auditSeconds);
     searches.startSitesFrom(unchangedSites);
     searches.reportDraftsTo((best, radius) ->
         handover.offer(

@@ -53,6 +53,7 @@ final class Searches {
   private @Nullable MoveLimit limit;
   private BiConsumer<DraftPlan, Double> observer = (_, _) -> {};
   private Points origin;
+  private double auditSeconds;
   private Certificate boundStart;
   private Certificate forAnyCentre;
   private volatile DraftPlan best;
@@ -109,6 +110,11 @@ final class Searches {
   /// The best of the certificates found that also hold on any later cut.
   synchronized Certificate forAnyCentre() {
     return forAnyCentre;
+  }
+
+  /// Tells the search for sites how long the audit of its start took.
+  void startWasAuditedIn(double seconds) {
+    auditSeconds = seconds;
   }
 
   /// Only solutions within this limit will count.
@@ -171,7 +177,7 @@ final class Searches {
               new Solution(start.sites(), radius),
               start.searched(),
               workingSet,
-              cut.withFixed(start.problem().fixed()),
+              cut.withFixed(start.problem().fixed()).timedAt(auditSeconds),
               scheduler,
               this::offer);
     }

@@ -32,6 +32,9 @@ public record HullQuery(Space space, int exponent, long slices, Coverage known)
 
   public static final int MAX_EXPONENT = 56;
 
+  /// So few slices are a sample, for which the rest of a fetch waits.
+  private static final int MAX_SAMPLE_SLICES = 16;
+
   private static final int MAX_CELL_HEADER_BYTES = 11;
 
   public HullQuery {
@@ -60,7 +63,7 @@ public record HullQuery(Space space, int exponent, long slices, Coverage known)
 
   @Override
   public boolean isBulk() {
-    return known.entries().isEmpty();
+    return known.entries().isEmpty() && Long.bitCount(slices) > MAX_SAMPLE_SLICES;
   }
 
   @Override

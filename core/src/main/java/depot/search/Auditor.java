@@ -15,6 +15,32 @@ public interface Auditor {
     return Points.of(points.space());
   }
 
+  /// How long an audit of the same drops has just taken, or 0 if none was timed.
+  default double latestSeconds() {
+    return 0;
+  }
+
+  /// The same auditor, whose latest audit took this long.
+  default Auditor timedAt(double seconds) {
+    Auditor inner = this;
+    return new Auditor() {
+      @Override
+      public AuditFindings audit(Points sites, double threshold) {
+        return inner.audit(sites, threshold);
+      }
+
+      @Override
+      public Points nearest(Points points, double within) {
+        return inner.nearest(points, within);
+      }
+
+      @Override
+      public double latestSeconds() {
+        return seconds;
+      }
+    };
+  }
+
   /// What an audit found.
   ///
   /// @param radius the exact radius over all drops, or the threshold if that is greater

@@ -78,7 +78,7 @@ public final class RadiusSearch {
     var schedule = new SiteSchedule(scheduler);
     try (var incumbent =
         new Incumbent(start, auditor, schedule, warm ? new MovePenalty(start, better) : better)) {
-      if (!warm) {
+      if (!warm && !schedule.adoptIfSlow(auditor.latestSeconds())) {
         // Only to time an audit. If audits fail, the next one will report it.
         var _ = incumbent.startAudit(start.sites(), incumbent.radius());
       }

@@ -11,6 +11,9 @@ public final class SiteSchedule {
   /// An audit's work for a [WorkClock].
   private static final long OPERATIONS_PER_AUDITED_SITE = 40_000;
 
+  /// Such an audit reads most drops, and would delay the summaries that a search waits for.
+  private static final double SLOW_AUDIT_SECONDS = 0.2;
+
   /// A new net, and the end of annealing, must each leave time for this many audits.
   private static final int RESERVED_AUDITS = 5;
 
@@ -57,6 +60,16 @@ public final class SiteSchedule {
         recordAudit(scheduler.secondsElapsed() - start);
       }
     });
+  }
+
+  /// Takes the time of an earlier audit as its own, and says so, if audits are too slow to run one
+  /// just to time it.
+  public boolean adoptIfSlow(double earlierAuditSeconds) {
+    boolean slow = earlierAuditSeconds >= SLOW_AUDIT_SECONDS;
+    if (slow) {
+      recordAudit(earlierAuditSeconds);
+    }
+    return slow;
   }
 
   /// The size of the finest net that the time left can make use of.
