@@ -79,4 +79,7 @@ Shorter searches showed a worse fault than a few per cent: the second round ofte
 | **Rounds of 40%, 41% and 19%** | **432, 414, 424** | **822, 441, 421** |
 
 The run with 822 missed three times. After a success the third round starts again with fewer sites, and never won; removing sites from the layout did no better.
+
+The gate for this case then missed three times too, the last by 0.3%, and fell back to 757 sites. So the second round has half of the time again, and in a volume the last round is patched if it misses by up to 1%.
+Patching alone gave 423, and the longer round met the radius with 315. That is one seed; the table above was not measured again.
 We did not repeat the runs on ten million drops.

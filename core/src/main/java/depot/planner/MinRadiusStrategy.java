@@ -22,6 +22,7 @@ import depot.search.NetSource;
 import depot.search.Problem;
 import depot.search.schedule.Scheduler;
 import depot.search.workingset.NetSizes;
+import depot.spatial.Rounding;
 import java.util.BitSet;
 import java.util.OptionalDouble;
 import java.util.function.Consumer;
@@ -388,7 +389,9 @@ final class MinRadiusStrategy implements PlanStrategy {
     DraftPlan unchanged = changed.draft().withSites(unchangedSites);
     if (unchangedSites.isEmpty()
         || !cut.descendsFrom(searchedCoverage)
-        || (earlier != null && cut.descendsFrom(earlier.coverage()) && earlier.radius() >= radius)
+        || (earlier != null
+            && cut.descendsFrom(earlier.coverage())
+            && earlier.radius() >= Rounding.radiusUp(radius))
         || exchange.radius(unchangedSites, changed.tally().drops(problem.space())) >= radius
         || cut.audit(unchanged.allSites(), radius).radius() > radius) {
       return changed;

@@ -33,8 +33,9 @@ final class SiteCountSearch {
   private static final List<Double> ROUND_SHARES_IN_VOLUME = List.of(0.5, 1.0);
 
   /// The second often misses by under 1%, which would leave only the greedy cover. So the search
-  /// for sites keeps time for a third, which adds a few sites to the layout of the second.
-  private static final List<Double> SITE_ROUND_SHARES_IN_VOLUME = List.of(0.4, 0.68, 1.0);
+  /// for sites keeps time for a third, which adds a few sites to the layout of the second. The
+  /// second keeps half of the time: with less, it misses more often than the third can mend.
+  private static final List<Double> SITE_ROUND_SHARES_IN_VOLUME = List.of(0.3, 0.72, 1.0);
 
   private static final double MIN_VOLUME_DIMENSION = 2.3;
 
@@ -61,6 +62,9 @@ final class SiteCountSearch {
 
   /// A searched layout is tight in every cell, so it can be patched only if it misses by less.
   private static final double MAX_PATCHABLE_RATIO = 1.002;
+
+  /// In a volume few drops lie near the radius, so a wider miss of the last round is patched.
+  private static final double MAX_PATCHABLE_RATIO_IN_VOLUME = 1.01;
 
   /// About how much longer the radius of a first plan is than that of a searched one.
   private static final double TYPICAL_SEARCH_GAIN = 1.3;
@@ -117,7 +121,9 @@ final class SiteCountSearch {
       audited = searches.workingSet().added();
       last = searches.best();
       boolean met = cover.isMetBy(searches.radius());
-      if (met || cover.isMetBy(searches.radius() / MAX_PATCHABLE_RATIO)) {
+      double patchable =
+          round == 1 && isVolume() ? MAX_PATCHABLE_RATIO_IN_VOLUME : MAX_PATCHABLE_RATIO;
+      if (met || cover.isMetBy(searches.radius() / patchable)) {
         bounds.offer(met ? last.sites() : cover.completed(last.sites()));
       }
       guess = estimate(sites, searches.radius() * (1 + margin(met)));
