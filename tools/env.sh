@@ -1,18 +1,20 @@
-# Sourced by the launchers: finds a JDK 25 and builds what is out of date.
+# Sourced by the launchers: finds a JDK 25 and builds what is out of date. A release needs only a Java runtime.
 
 root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 
+if [ -f "$root/depot.jar" ]; then java_tool=java; else java_tool=javac; fi
+
 is_jdk_25() {
   local major
-  [ -x "$1/bin/javac" ] && [ -f "$1/release" ] || return 1
+  [ -x "$1/bin/$java_tool" ] && [ -f "$1/release" ] || return 1
   major=$(sed -n 's/^JAVA_VERSION="\([0-9]*\).*/\1/p' "$1/release")
   [ "${major:-0}" -ge 25 ]
 }
 
 find_jdk() {
   local home on_path
-  on_path=$(readlink -f "$(command -v javac)" 2>/dev/null) || true
-  for home in "${JAVA_HOME:-}" "${on_path%/bin/javac}" /usr/lib/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
+  on_path=$(readlink -f "$(command -v $java_tool)" 2>/dev/null) || true
+  for home in "${JAVA_HOME:-}" "${on_path%/bin/*}" /usr/lib/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
     /Library/Java/JavaVirtualMachines/*/Contents/Home /opt/homebrew/opt/openjdk*/libexec/openjdk.jdk/Contents/Home \
     "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/*; do
     if is_jdk_25 "$home"; then
@@ -21,7 +23,7 @@ find_jdk() {
     fi
   done
   cat >&2 <<'END'
-depot needs a JDK 25 and found none. Install one, or point JAVA_HOME at it:
+depot needs a JDK 25 (for a release, a Java 25 runtime will do) and found none. Install one, or point JAVA_HOME at it:
   Debian 13, Ubuntu   sudo apt-get install openjdk-25-jdk-headless
   Fedora              sudo dnf install java-25-openjdk-devel
   macOS               brew install openjdk@25

@@ -2,6 +2,7 @@ package depot.cut;
 
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import depot.plan.Plan;
 import depot.plan.Scope;
 import depot.query.AreaQuery;
 import depot.query.CoveredResult;
@@ -9,6 +10,7 @@ import depot.query.DropSource;
 import depot.query.PartitionQuery;
 import depot.search.Deadline;
 import depot.spatial.Area;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -59,6 +61,11 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, @Nullab
   @Override
   public long bytesMoved() {
     return all.bytesMoved();
+  }
+
+  @Override
+  public Optional<Plan.NodeTime> takeSlowestNode() {
+    return all.takeSlowestNode();
   }
 
   @Override

@@ -90,7 +90,24 @@ public record Plan(
   ///   used, which is charged nothing
   /// @param seconds the time that it took
   /// @param bytesMoved the network traffic that it caused
-  public record Step(String name, double seconds, long bytesMoved) {}
+  /// @param slowestNode on a cluster, the node that one of its pins or queries waited for longest
+  public record Step(String name, double seconds, long bytesMoved, Optional<NodeTime> slowestNode) {
+    /// A step that asked no node.
+    public Step(String name, double seconds, long bytesMoved) {
+      this(name, seconds, bytesMoved, Optional.empty());
+    }
+  }
+
+  /// How long a node took over its own partitions' part of one pin or query.
+  ///
+  /// @param node its id
+  /// @param seconds including the time in its queue
+  public record NodeTime(String node, double seconds) {
+    /// The longer of two, either of which may be absent.
+    public static Optional<NodeTime> longer(Optional<NodeTime> a, Optional<NodeTime> b) {
+      return a.isEmpty() || (b.isPresent() && b.get().seconds > a.get().seconds) ? b : a;
+    }
+  }
 
   /// Copies the collections.
   public Plan {

@@ -34,25 +34,30 @@ final class StepTimer {
     chargedSummaryBytes += summaryBytes;
     chargedBytes += bytes;
     if (summaryBytes > 0) {
-      add("summarise", 0, summaryBytes);
+      add(new Plan.Step("summarise", 0, summaryBytes));
     }
-    add(step, seconds, bytes - summaryBytes);
+    add(new Plan.Step(step, seconds, bytes - summaryBytes, drops.takeSlowestNode()));
     return seconds;
   }
 
   /// Names a method that another step used. It is charged nothing.
   void name(String method) {
-    add(method, 0, 0);
+    add(new Plan.Step(method, 0, 0));
   }
 
   List<Plan.Step> steps() {
     return List.copyOf(steps.values());
   }
 
-  private void add(String step, double seconds, long bytes) {
+  private void add(Plan.Step step) {
     steps.merge(
+        step.name(),
         step,
-        new Plan.Step(step, seconds, bytes),
-        (a, b) -> new Plan.Step(step, a.seconds() + b.seconds(), a.bytesMoved() + b.bytesMoved()));
+        (a, b) ->
+            new Plan.Step(
+                a.name(),
+                a.seconds() + b.seconds(),
+                a.bytesMoved() + b.bytesMoved(),
+                Plan.NodeTime.longer(a.slowestNode(), b.slowestNode())));
   }
 }

@@ -2,7 +2,9 @@ package depot.query;
 
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import depot.plan.Plan;
 import depot.search.Deadline;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 
@@ -55,5 +57,10 @@ public interface DropSource {
   /// Those of them that asked for nets or brought them.
   default long summaryBytesMoved() {
     return 0;
+  }
+
+  /// The node that has been slowest since the last call, if the drops are on nodes.
+  default Optional<Plan.NodeTime> takeSlowestNode() {
+    return Optional.empty();
   }
 }

@@ -20,6 +20,7 @@ import depot.cli.plans.AssignCommand;
 import depot.cli.plans.PlanCommand;
 import depot.cli.plans.ScoreCommand;
 import depot.cli.plans.VerifyCommand;
+import depot.runtime.Release;
 import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Command;
     name = "depot",
     description = "Chooses depot sites so that the farthest drop is as near as it can be.",
     mixinStandardHelpOptions = true,
-    version = "depot 0.1.0",
+    version = "depot " + Release.VERSION,
     subcommands = {
       DemoCommand.class,
       PlanCommand.class,

@@ -3,20 +3,23 @@ package depot.server;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.encoder.JsonEncoder;
 import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.encoder.Encoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
 
 /// Logs go to stderr. `DEPOT_LOG` sets the level of depot's own, and `DEPOT_LIBRARY_LOG` that of
-/// its libraries. This is code, since a configuration file would cost every node an XML parser.
+/// its libraries. `DEPOT_LOG_FORMAT=json` makes each line a JSON object. This is code, since a
+/// configuration file would cost every node an XML parser.
 public final class Logging extends ContextAwareBase implements Configurator {
   @Override
   public ExecutionStatus configure(LoggerContext loggers) {
-    var encoder = new PatternLayoutEncoder();
+    Encoder<ILoggingEvent> encoder =
+        "json".equalsIgnoreCase(System.getenv("DEPOT_LOG_FORMAT")) ? json() : text();
     encoder.setContext(loggers);
-    encoder.setPattern("%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level %logger{0}: %msg%n%ex{12}");
     encoder.start();
     var stderr = new ConsoleAppender<ILoggingEvent>();
     stderr.setContext(loggers);
@@ -35,5 +38,23 @@ public final class Logging extends ContextAwareBase implements Configurator {
     // gRPC logs through the JDK.
     java.util.logging.Logger.getLogger("").setLevel(java.util.logging.Level.WARNING);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+
+  private static Encoder<ILoggingEvent> text() {
+    var encoder = new PatternLayoutEncoder();
+    encoder.setPattern("%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level %logger{0}: %msg%n%ex{12}");
+    return encoder;
+  }
+
+  private static Encoder<ILoggingEvent> json() {
+    var encoder = new JsonEncoder();
+    encoder.setWithFormattedMessage(true);
+    encoder.setWithMessage(false);
+    encoder.setWithArguments(false);
+    encoder.setWithSequenceNumber(false);
+    encoder.setWithNanoseconds(false);
+    encoder.setWithContext(false);
+    encoder.setWithMDC(false);
+    return encoder;
   }
 }

@@ -117,6 +117,7 @@ public final class Node implements AutoCloseable {
         open(new MembershipTasks(parts, services, settings.directory(), settings.repairDelay()));
     new ClusterRoutes(parts.cache(), membership).addTo(router);
     services.addTo(router, settings.maxSeconds());
+    services.addMetricsTo(probes);
     probes.measure(parts.cache(), membership.reports());
     problem = membership.reports()::problem;
     open(environment.trimHeap(!self.has(NodeRole.PLANNER)));

@@ -19,6 +19,7 @@ import depot.raft.StateMachine;
 import depot.server.api.ApiDescription;
 import depot.server.api.LoadRoutes;
 import depot.server.api.PartitionRoutes;
+import depot.server.api.ProbeRoutes;
 import depot.server.api.RemovalRoutes;
 import depot.server.http.Router;
 import java.io.IOException;
@@ -76,6 +77,10 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   /// Starts the nightly schedule, if there is one. Call it on every planner, so that one without a
   /// schedule releases its reserved name.
+  void addMetricsTo(ProbeRoutes probes) {
+    planning.addMetricsTo(probes);
+  }
+
   Optional<NightlyScheduler> startSchedule(Optional<NightlySchedule> schedule) {
     planning.reserveName(schedule);
     return schedule.map(planning::startSchedule);

@@ -21,6 +21,7 @@ import depot.runtime.Threads;
 import depot.runtime.Timing;
 import depot.server.api.MapRoutes;
 import depot.server.api.PlanRoutes;
+import depot.server.api.ProbeRoutes;
 import depot.server.api.RequestRoutes;
 import depot.server.http.Router;
 import java.io.IOException;
@@ -93,6 +94,12 @@ final class PlanningServices implements AutoCloseable {
 
   PlanJobRunner jobRunner() {
     return jobRunner;
+  }
+
+  void addMetricsTo(ProbeRoutes probes) {
+    if (jobServer != null) {
+      probes.measure(jobServer, jobRunner);
+    }
   }
 
   PlanRequests requests() {

@@ -152,6 +152,7 @@ class ApiIT {
     assertThat(get(200, "/v1/plans/1/discs.csv").body()).isEqualTo("lat,lon,size,hole,weight\n");
     assertThat(get(200, "/v1/plans/1/certificate.csv").body()).startsWith("lat,lon,weight\n");
     assertThat(get(200, "/v1/plans/1/sites.csv").body().lines()).hasSize(3);
+    assertThat(get(200, "/v1/plans/1/curve.csv").body().lines()).hasSize(2);
     assertThat(json(get(200, "/v1/plans/1/sites.geojson")).get("features")).hasSize(2);
   }
 

@@ -66,7 +66,8 @@ public final class MembershipTargets {
             Optional.of("full"),
             1,
             2,
-            List.of(new NodeReport.Held(1, status, Optional.empty()))));
+            List.of(new NodeReport.Held(1, status, Optional.empty())),
+            "0.1.0"));
     return calls;
   }
 }

@@ -55,15 +55,22 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private void print(ClusterStatus status, PrintWriter out) {
+    long uncounted = status.partitions().stream().filter(it -> it.drops().isEmpty()).count();
     out.printf(
         Locale.ROOT,
         "%s: %,d drops in %s partitions (%s) on %s nodes, at epoch %s%n",
         status.state(),
         status.drops(),
-        status.partitionCount(),
+        uncounted == 0
+            ? status.partitionCount()
+            : status.partitionCount() - uncounted + " of " + status.partitionCount(),
         status.space(),
         status.nodes().size(),
         status.epoch());
+    if (uncounted > 0) {
+      out.printf(
+          "the drops of the other %s are not counted while they have no leader%n", uncounted);
+    }
     out.printf("cluster %s, format level %s%n", status.identity(), status.formatLevel());
     status.problems().forEach(problem -> out.println("  " + problem));
     status
@@ -73,7 +80,7 @@ public final class StatusCommand implements Callable<Integer> {
     PlanSummaryText.openLoads(status.openLoads()).forEach(out::println);
     table(
         out,
-        "NODE URL MACHINE ZONE ROLES FORMATS REPLICAS LEADS STORED FREE STATE",
+        "NODE URL MACHINE ZONE ROLES VERSION FORMATS REPLICAS LEADS STORED FREE STATE",
         status.nodes().stream().map(StatusCommand::row));
     boolean few = all || status.partitions().size() <= MAX_HEALTHY_SHOWN;
     List<Group> shown =
@@ -96,6 +103,7 @@ public final class StatusCommand implements Callable<Integer> {
         node.machine(),
         node.zone(),
         String.join(",", node.roles()),
+        node.version().orElse("-"),
         node.formatLevels().oldest() + "-" + node.formatLevels().newest(),
         "" + node.replicas(),
         "" + node.leads(),

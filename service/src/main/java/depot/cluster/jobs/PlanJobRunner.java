@@ -2,6 +2,7 @@ package depot.cluster.jobs;
 
 import depot.cluster.archive.ArchivePublisher;
 import depot.cluster.archive.PlanArchive;
+import depot.cluster.archive.PlanHeader;
 import depot.cluster.archive.Requester;
 import depot.cluster.tree.AggregationTree;
 import depot.cut.NetCache;
@@ -16,7 +17,10 @@ import depot.planner.PlanPublisher;
 import depot.planner.Planner;
 import depot.search.Deadline;
 import java.time.InstantSource;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -34,6 +38,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
 
   private final NetCache nets = new NetCache();
   private final AtomicInteger planning = new AtomicInteger();
+  private final Map<Requester, PlanHeader> lastPlans = new ConcurrentSkipListMap<>();
   private final AggregationTree tree;
   private final PlanArchive archive;
   private final InstantSource calendar;
@@ -47,6 +52,11 @@ public final class PlanJobRunner implements PlanJobServer.Work {
   /// Whether a question is being answered.
   public boolean isBusy() {
     return planning.get() > 0;
+  }
+
+  /// The last plan of k sites that this planner has published for each kind of requester.
+  public Map<Requester, PlanHeader> lastPlans() {
+    return Collections.unmodifiableMap(lastPlans);
   }
 
   /// Makes a first plan for the real drops and reserves a place for an empty cut, but publishes
@@ -99,6 +109,9 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     }
     if (outcome instanceof PlanOutcome.Issued(Plan plan)) {
       log.info("Published plan {} for {}, with factor {}", plan.id(), question, plan.factor());
+      if (question.kind() == Question.Kind.PLAN) {
+        lastPlans.put(requester, publication.listing().orElseThrow().header());
+      }
     } else if (deadline.cancelled().getAsBoolean()) {
       log.info("Stopped work on request {}", request);
     } else {

@@ -209,7 +209,7 @@ public final class PlanJobServer {
     }
   }
 
-  private OpenRequest[] openRequests() {
+  public OpenRequest[] openRequests() {
     synchronized (jobs) {
       return jobs.values().stream()
           .filter(Job::isOpen)

@@ -76,7 +76,8 @@ public record ClusterStatus(
       long storedBytes,
       DiskLevel disk,
       Optional<Long> diskFreeBytes,
-      Optional<Long> diskTotalBytes) {}
+      Optional<Long> diskTotalBytes,
+      Optional<String> version) {}
 
   /// @param partition absent for the catalog
   /// @param state `healthy`, `moving`, `degraded` or `unavailable`
@@ -321,7 +322,8 @@ public record ClusterStatus(
             .sum(),
         record.disk(),
         report.map(NodeReport::diskFreeBytes),
-        report.map(NodeReport::diskTotalBytes));
+        report.map(NodeReport::diskTotalBytes),
+        report.map(NodeReport::version));
   }
 
   private static Group group(GroupAssignment assignment, ReplicaCopies copies) {

@@ -8,12 +8,14 @@ import java.util.Optional;
 ///
 /// @param machine where it actually runs, which may differ from the map
 /// @param problem why it is not ready
+/// @param version of depot
 public record NodeReport(
     String machine,
     Optional<String> problem,
     long diskFreeBytes,
     long diskTotalBytes,
-    List<Held> replicas) {
+    List<Held> replicas,
+    String version) {
   /// One of its replicas. The catalog's has no contents.
   public record Held(
       int group, ReplicaStatus status, Optional<PartitionLifecycle.Contents> contents) {}

@@ -10,6 +10,7 @@ import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
 import depot.raft.ReplicaStatus;
+import depot.runtime.Release;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -65,7 +66,8 @@ public final class NodeReporter {
         problem(),
         directory.toFile().getUsableSpace(),
         directory.toFile().getTotalSpace(),
-        held);
+        held,
+        Release.VERSION);
   }
 
   private Optional<PartitionLifecycle.Contents> contents(int group) {

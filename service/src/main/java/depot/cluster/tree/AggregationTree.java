@@ -9,6 +9,7 @@ import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.Timeouts;
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import depot.plan.Plan.NodeTime;
 import depot.query.CoveredResult;
 import depot.query.DropSource;
 import depot.query.PartitionQuery;
@@ -18,12 +19,14 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -149,6 +152,8 @@ public final class AggregationTree {
   private final class Root implements DropSource {
     private final AtomicLong bytesMoved = new AtomicLong();
     private final AtomicLong summaryBytesMoved = new AtomicLong();
+    private final AtomicReference<Optional<NodeTime>> slowest =
+        new AtomicReference<>(Optional.empty());
 
     /// For each partition, the replicas that were passed over for a later one. They are asked last,
     /// so that a plan waits for a slow replica only once. The next plan starts again from the
@@ -228,6 +233,11 @@ public final class AggregationTree {
       return summaryBytesMoved.get();
     }
 
+    @Override
+    public Optional<NodeTime> takeSlowestNode() {
+      return slowest.getAndSet(Optional.empty());
+    }
+
     private <R> CoveredResult<R> run(
         TreeOperation<R> operation,
         List<PartitionTask> tasks,
@@ -242,6 +252,7 @@ public final class AggregationTree {
       TreeResponse<R> response =
           new ScatterGather<>(caller, fanIn, request, retryUntil.secondsLeft(), deadline).run();
       bytesMoved.addAndGet(response.bytesMoved());
+      slowest.accumulateAndGet(response.slowest(), NodeTime::longer);
       if (operation instanceof TreeOperation.Query<R> asked && asked.query().returnsSummary()) {
         summaryBytesMoved.addAndGet(response.bytesMoved());
       }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.FailureDetector;
 import depot.cluster.rpc.Timeouts;
+import depot.plan.Plan.NodeTime;
 import depot.search.Deadline;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -59,6 +60,7 @@ final class ScatterGather<R> {
   private boolean anySent;
   private double nextRetrySeconds;
   private long bytesMoved;
+  private Optional<NodeTime> slowest = Optional.empty();
 
   /// @param retrySeconds for how long replicas that have failed are asked again
   ScatterGather(
@@ -92,7 +94,17 @@ final class ScatterGather<R> {
     } finally {
       calls.values().forEach(handle -> handle.cancel().run());
     }
-    return merger.total(bytesMoved);
+    calls.keySet().forEach(this::noteTime);
+    return merger.total(bytesMoved).withSlowest(slowest);
+  }
+
+  /// A call's time is its node's own, unless that node answers and waits for others.
+  private void noteTime(Call call) {
+    String node = call.branch().node();
+    if (detector.isSuspected(node)
+        || call.branch().tasks().stream().allMatch(task -> task.nodes().getFirst().equals(node))) {
+      slowest = NodeTime.longer(slowest, Optional.of(new NodeTime(node, ageSeconds(call))));
+    }
   }
 
   private void dispatch() {
@@ -172,12 +184,14 @@ final class ScatterGather<R> {
 
   private void onCompletion(Call call, Optional<TreeResponse<R>> response) {
     calls.remove(call);
+    noteTime(call);
     TreeBranch branch = call.branch();
     if (response.isEmpty()) {
       branch.tasks().forEach(task -> nodesOf(failed, task).add(branch.node()));
       return;
     }
     bytesMoved += response.get().bytesMoved();
+    slowest = NodeTime.longer(slowest, response.get().slowest());
     merger.offer(response.get());
     for (PartitionTask task : branch.tasks()) {
       if (!response.get().partitions().contains(task.partition())) {

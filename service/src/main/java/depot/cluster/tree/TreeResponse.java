@@ -3,13 +3,16 @@ package depot.cluster.tree;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.rpc.HeaderAndPayload;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
+import depot.plan.Plan.NodeTime;
 import depot.query.CoveredResult;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /// The message that travels up the tree: a result, and exactly what went into it. Its payload is
@@ -17,12 +20,21 @@ import java.util.Set;
 ///
 /// @param servedBy the node that answered for each covered partition
 /// @param bytesMoved over the network, below the node that responds
-record TreeResponse<R>(CoveredResult<R> covered, Map<Integer, String> servedBy, long bytesMoved) {
+/// @param slowest of that node and those below it
+record TreeResponse<R>(
+    CoveredResult<R> covered,
+    Map<Integer, String> servedBy,
+    long bytesMoved,
+    Optional<NodeTime> slowest) {
   /// All but the result.
   ///
   /// @param failed nodes of the request that the responding node has found to be down
   record Header(
-      List<Served> partitions, List<OpenLoad> openLoads, long bytesMoved, List<String> failed) {}
+      List<Served> partitions,
+      List<OpenLoad> openLoads,
+      long bytesMoved,
+      List<String> failed,
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<NodeTime> slowest) {}
 
   /// A covered partition and the node that answered for it; an array, like a [PartitionTask].
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -33,6 +45,10 @@ record TreeResponse<R>(CoveredResult<R> covered, Map<Integer, String> servedBy, 
       throw new IllegalArgumentException(
           "%s served, but %s covered".formatted(servedBy, covered.coverage()));
     }
+  }
+
+  TreeResponse(CoveredResult<R> covered, Map<Integer, String> servedBy, long bytesMoved) {
+    this(covered, servedBy, bytesMoved, Optional.empty());
   }
 
   static <R> TreeResponse<R> empty(TreeOperation<R> operation) {
@@ -49,7 +65,8 @@ record TreeResponse<R>(CoveredResult<R> covered, Map<Integer, String> servedBy, 
     return new TreeResponse<>(
         new CoveredResult<>(coverage, operation.decodeResult(message.payload())),
         servedBy,
-        header.bytesMoved());
+        header.bytesMoved(),
+        header.slowest());
   }
 
   HeaderAndPayload<Header> pack(TreeOperation<R> operation, List<String> failed) {
@@ -58,7 +75,7 @@ record TreeResponse<R>(CoveredResult<R> covered, Map<Integer, String> servedBy, 
             .map(entry -> new Served(entry, requireNonNull(servedBy.get(entry.partition()))))
             .toList();
     return HeaderAndPayload.of(
-        new Header(partitions, covered.coverage().openLoads(), bytesMoved, failed),
+        new Header(partitions, covered.coverage().openLoads(), bytesMoved, failed, slowest),
         operation.encodeResult(covered.result()));
   }
 
@@ -67,6 +84,10 @@ record TreeResponse<R>(CoveredResult<R> covered, Map<Integer, String> servedBy, 
   }
 
   TreeResponse<R> withBytesMoved(long bytes) {
-    return new TreeResponse<>(covered, servedBy, bytes);
+    return new TreeResponse<>(covered, servedBy, bytes, slowest);
+  }
+
+  TreeResponse<R> withSlowest(Optional<NodeTime> node) {
+    return new TreeResponse<>(covered, servedBy, bytesMoved, node);
   }
 }

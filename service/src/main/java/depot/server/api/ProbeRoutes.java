@@ -1,14 +1,22 @@
 package depot.server.api;
 
+import depot.cluster.archive.PlanHeader;
 import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.NightlyScheduler;
+import depot.cluster.jobs.PlanJobRunner;
+import depot.cluster.jobs.PlanJobServer;
 import depot.cluster.membership.NodeReport;
 import depot.cluster.membership.NodeReporter;
+import depot.cluster.membership.PartitionLifecycle.Contents;
 import depot.cluster.tls.NodeTls;
+import depot.raft.ReplicaStatus.Phase;
+import depot.runtime.Release;
 import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
 import depot.server.http.Router;
+import depot.spatial.Rounding;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Info;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
@@ -17,8 +25,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.DoubleSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /// `/healthz`, `/readyz` and `/metrics`: this node alone, answered without the network.
 public final class ProbeRoutes {
@@ -36,6 +48,12 @@ public final class ProbeRoutes {
         "Heap in use",
         () -> (double) (runtime.totalMemory() - runtime.freeMemory()));
     gauge("depot_heap_limit_bytes", "The maximum heap size", () -> (double) runtime.maxMemory());
+    Info.builder()
+        .name("depot_build")
+        .help("The release that this node runs")
+        .labelNames("version")
+        .register(metrics)
+        .addLabelValues(Release.VERSION);
   }
 
   public void addTo(Router router) {
@@ -52,6 +70,14 @@ public final class ProbeRoutes {
         "depot_groups",
         "The partitions and the catalog, each of which should have a leader",
         () -> topology.map().partitions() + 1);
+    gauge(
+        "depot_drops",
+        "The drops of the partitions led here",
+        () -> sum(reports.own(), phase -> phase == Phase.LEADING, Contents::drops));
+    gauge(
+        "depot_stored_bytes",
+        "The size of the drops on this node's disk",
+        () -> sum(reports.own(), _ -> true, Contents::bytes));
     gauge(
         "depot_disk_free_bytes",
         "Free space on this node's disk",
@@ -70,6 +96,44 @@ public final class ProbeRoutes {
                     Collectors.groupingBy(it -> it.status().phase().name(), Collectors.counting()))
                 .forEach((phase, count) ->
                     sample.call(count.doubleValue(), phase.toLowerCase(Locale.ROOT))))
+        .register(metrics);
+  }
+
+  /// Adds the metrics of a planner.
+  public void measure(PlanJobServer jobs, PlanJobRunner runner) {
+    gauge("depot_requests_running", "Questions being answered here", () -> count(jobs, true));
+    gauge("depot_requests_queued", "Questions waiting here", () -> count(jobs, false));
+    planGauge("depot_plan_radius", "Its radius", runner, PlanHeader::radius);
+    planGauge("depot_plan_lower_bound", "Its lower bound", runner, PlanHeader::lowerBound);
+    planGauge(
+        "depot_plan_factor",
+        "Its proved factor",
+        runner,
+        it -> Rounding.factorUp(it.radius(), it.lowerBound()));
+    planGauge(
+        "depot_plan_issued_timestamp_seconds",
+        "When it was issued",
+        runner,
+        it -> (double) it.issuedAt().getEpochSecond());
+  }
+
+  private static double count(PlanJobServer jobs, boolean running) {
+    return (double)
+        Stream.of(jobs.openRequests()).filter(it -> it.threads() > 0 == running).count();
+  }
+
+  private void planGauge(
+      String name, String help, PlanJobRunner runner, ToDoubleFunction<PlanHeader> value) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help("This planner's last plan of k sites for each kind of requester: " + help)
+        .labelNames("requester")
+        .callback(sample ->
+            runner
+                .lastPlans()
+                .forEach((requester, plan) ->
+                    sample.call(
+                        value.applyAsDouble(plan), requester.name().toLowerCase(Locale.ROOT))))
         .register(metrics);
   }
 
@@ -93,6 +157,16 @@ public final class ProbeRoutes {
         "depot_tls_files_ok",
         "0 if the TLS files on disk are invalid or have expired",
         () -> tls.problem().isEmpty() ? 1 : 0);
+  }
+
+  private static double sum(
+      NodeReport report, Predicate<Phase> phases, ToLongFunction<Contents> amount) {
+    return (double)
+        report.replicas().stream()
+            .filter(held -> phases.test(held.status().phase()))
+            .flatMap(held -> held.contents().stream())
+            .mapToLong(amount)
+            .sum();
   }
 
   private static long greatestLag(NodeReport report) {

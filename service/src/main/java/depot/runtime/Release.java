@@ -1,0 +1,8 @@
+package depot.runtime;
+
+/// Which release of depot this is.
+public final class Release {
+  public static final String VERSION = "0.1.0";
+
+  private Release() {}
+}
