@@ -50,6 +50,7 @@ enum FileKind {
   WORKING_RUN("partitions/\\d+-\\d+/[\\d-]+\\.(flushed|merged)", "", PARTITION),
   CATALOG_MAP("GROUP/checkpoint-[\\d-]+/files/map", "GROUP/unfinished/files/map", CATALOG),
   CATALOG_PLANS("GROUP/checkpoint-[\\d-]+/files/plans", "GROUP/unfinished/files/plans", CATALOG),
+  CATALOG_FENCES("GROUP/checkpoint-[\\d-]+/files/fences", "GROUP/unfinished/files/fences", CATALOG),
   PLAN_BODY("plans/[0-9a-f]{64}", "/plans/*", ARCHIVE),
   CACHED_MAP("map", "/.depot-draft", NODE),
   NODE_LOCK("lock", "", NODE),
@@ -64,6 +65,9 @@ enum FileKind {
   BATCH_PART(".*\\.part", ""),
   /// Empty files whose names say that a repair is under way. The power-loss test covers them.
   REPAIR_MARKER("GROUP/(damaged|must-reach-[\\d-]+)", ""),
+  /// An empty file that exists while a peer is fenced. The rounds with an old copy of a holder lose
+  /// it.
+  PROMISE_MARKER("GROUP/promised", ""),
   /// Kept for an operator, and never read.
   SET_ASIDE("GROUP/(.*/)?replaced-.*|foreign/.*", ""),
   /// What is left of a replica that has moved to another node.
@@ -138,12 +142,12 @@ enum FileKind {
       case RAFT_LOCK -> newest(disk, replica.logDirectory().resolveSibling(""));
       case CHECKPOINT_MANIFEST -> newest(disk, replica.checkpoint().path());
       case DOWNLOAD -> DurableFiles.list(replica.checkpoint().files()).stream().findFirst();
-      case STORE_MANIFEST, FLUSHED_RUN, MERGED_RUN, CATALOG_MAP, CATALOG_PLANS ->
+      case STORE_MANIFEST, FLUSHED_RUN, MERGED_RUN, CATALOG_MAP, CATALOG_PLANS, CATALOG_FENCES ->
           newest(disk, replica.checkpoint().files());
       case WORKING_RUN -> workingRun(replica);
       case PLAN_BODY -> newest(disk, disk.root().resolve("plans"));
       case CACHED_MAP, NODE_LOCK, IDENTITY -> newest(disk, disk.root());
-      case DRAFT, BATCH_PART, REPAIR_MARKER, SET_ASIDE, RETIRED -> Optional.empty();
+      case DRAFT, BATCH_PART, REPAIR_MARKER, PROMISE_MARKER, SET_ASIDE, RETIRED -> Optional.empty();
     };
   }
 
