@@ -110,7 +110,8 @@ class OccupancyQueryTest {
     var cells = new HashSet<Cell>();
     bitmap
         .pages()
-        .forEach((key, page) -> {
+        .forEach((key, stored) -> {
+          OccupancyBitmap.Page page = stored.expanded();
           for (int index = 0; index < OccupancyBitmap.PAGE_BLOCKS; index++) {
             long[] block = page.block(index);
             long firstRow = ((key >> 32) * 8 + index / 8) * 64;
