@@ -143,7 +143,7 @@ class HullMethodTest {
   @Test
   void aWarmPlanFreesASiteForANewPlaceWithFewMoves() {
     Solution earlier = search(SQUARE, NONE, NONE, SITES).solution();
-    Points grown = SQUARE.concat(Points.of(Space.EUCLIDEAN_2, 1e6, 0));
+    Points grown = SQUARE.concat(Points.of(Space.EUCLIDEAN_2, 1e6, 0, 0, -2e6));
 
     Plan plan = planFrom(earlier.sites(), grown, Question.MAX_SITES);
 
