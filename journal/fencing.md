@@ -69,7 +69,7 @@ is not yet compiled, and have not profiled it. At 1,000 drops a second, before t
 
 What the first runs showed:
 
-- **Fences came up to 6 s after a death,** because their timeout was stretched like any other after a few stalls. It now grows half as fast as a failover's, and the catalog's is the same.
+- **Fences came up to 6 s after a death,** because their timeout was stretched like any other after a few stalls. It now grows half as fast as the others and ignores pauses, and the catalog's is the same.
 - **A starting node waited 2 s for a frozen seed,** though the others had confirmed its cluster. It now waits 200 ms.
 - **The restarted replica usually won the election,** since its first timeout is the shortest. It then took no write for 2 to 4 s, while it replayed its log. It now leaves the election
   to a running peer for 1.5 s, and is not handed the leadership until it has applied the log.

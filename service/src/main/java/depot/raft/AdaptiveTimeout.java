@@ -3,9 +3,7 @@ package depot.raft;
 import depot.runtime.Timing;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Deque;
-import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -42,6 +40,7 @@ public final class AdaptiveTimeout {
 
   private double factor = 1;
   private double failoverFactor = 1;
+  private double fenceFactor = 1;
 
   public AdaptiveTimeout(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
@@ -87,11 +86,11 @@ public final class AdaptiveTimeout {
     return Duration.ofNanos((long) (usual.toNanos() * failoverFactor));
   }
 
-  /// The silence after which a member is fenced. It grows half as fast as a failover's timeout,
-  /// since a fence is of use only if it is set before the next failure.
-  public Duration fenceAfter() {
-    Duration usual = Timing.Replicas.FENCE_AFTER;
-    return Collections.max(List.of(usual, stretchForFailover(usual).dividedBy(2)));
+  /// The silence after which a member is fenced. It ignores pauses and grows half as fast as other
+  /// timeouts, since a fence is of use only if it is set before the next failure.
+  public synchronized Duration fenceAfter() {
+    dropExpired();
+    return Duration.ofNanos((long) (Timing.Replicas.FENCE_AFTER.toNanos() * fenceFactor));
   }
 
   private void dropExpired() {
@@ -103,12 +102,14 @@ public final class AdaptiveTimeout {
   private void updateFactor() {
     stalls.removeIf(this::isExpired);
     factor = factorFor(stalls.stream(), MARGIN);
-    failoverFactor =
-        factorFor(
-            Stream.concat(
-                stalls.stream().filter(stall -> !stall.pause),
-                stalls.stream().filter(Stall::pause).skip(IGNORED_PAUSES)),
-            FAILOVER_MARGIN);
+    failoverFactor = factorFor(withoutFirstPauses(), FAILOVER_MARGIN);
+    fenceFactor = Math.max(1, factorFor(withoutFirstPauses(), MARGIN) / 2);
+  }
+
+  private Stream<Stall> withoutFirstPauses() {
+    return Stream.concat(
+        stalls.stream().filter(stall -> !stall.pause),
+        stalls.stream().filter(Stall::pause).skip(IGNORED_PAUSES));
   }
 
   private static double factorFor(Stream<Stall> counted, double margin) {

@@ -45,7 +45,7 @@ class AdaptiveTimeoutTest {
   }
 
   @Test
-  void aFenceWaitsHalfAsMuchLongerAsAFailover() {
+  void aFenceIsStretchedHalfAsMuchAsOtherTimeouts() {
     assertThat(adaptiveTimeout.fenceAfter()).isEqualTo(USUAL);
     for (int i = 0; i < 3; i++) {
       waitFor(450);
