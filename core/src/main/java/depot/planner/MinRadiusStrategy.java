@@ -345,6 +345,14 @@ final class MinRadiusStrategy implements PlanStrategy {
       tally = allowed.tally();
       draft = last;
     }
+    if (question.seconds() > 0) {
+      // A search that had no time has reported nothing, and late drops outdate any other's report.
+      progress.accept(
+          new PlanProgress(
+              deadline.secondsElapsed(),
+              Rounding.radiusUp(tally.radius()),
+              last.certificate().lowerBound()));
+    }
     return SiteEvaluation.exact(cut, last.allSites(), last.certificate(), tally);
   }
 
