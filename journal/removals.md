@@ -29,6 +29,18 @@ the segment itself, and a rewritten run is a new one.
 
 Listing the cells that a removal touched would let a planner keep the rest. It was rejected: each cache would need its own repair, and a mistake in any would be a false bound.
 
+## The purge
+
+**It checks, and does not assume.** Each node is asked again until it finds no pending run, no older checkpoint, no log file from before the purge and nothing set aside. The deleting is done by the usual merges, checkpoints
+and trimming, so none of their safety rules is bypassed, and a restart in the middle loses only time.
+
+Ratis trims its log by whole files, and has no call that closes one. Reaching into its locks was rejected, and so was an election in every partition. The purge appends padding until the file is full.
+
+A plan is withdrawn if a drop that it shows is no longer one, by a lookup on a cut pinned after the plan was stored. That needs no polygons, covers retractions, and also finds bodies that were never published.
+Deleting one waits until its cut is over five seconds old, when it can no longer be published.
+
+The allowed area and the retention period are options of a node, like its tokens and its schedule. In the catalog they could not differ between nodes, but they would need a new format of the map.
+
 ## Checks
 
 The fault suite's checker knows which batch each drop came from, which a partition does not. The planted bug `removal-keeps-old-rows` undoes the one line.

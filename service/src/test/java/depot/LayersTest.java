@@ -101,7 +101,16 @@ class LayersTest {
     oneWay("cli", "plans", "drops", "nodes", "local", "common");
     oneWay("server", "api", "http");
     oneWay(
-        "cluster", "jobs", "archive", "tree", "partition", "membership", "catalog", "rpc", "tls");
+        "cluster",
+        "purge",
+        "jobs",
+        "archive",
+        "tree",
+        "partition",
+        "membership",
+        "catalog",
+        "rpc",
+        "tls");
     oneWay("raft", "replica", "ratis", "recovery", "transport", "storage");
     oneWay("solver", "hull", "repair", "anneal", "cover", "state", "index", "greedy");
     oneWay("bound", "raster", "lattice", "volume", "exact", "lp", "tiling");

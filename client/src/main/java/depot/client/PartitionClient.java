@@ -3,15 +3,18 @@ package depot.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.DropBinary;
+import depot.formats.GeoJsonPolygons;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.spatial.Area;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -56,6 +59,17 @@ public final class PartitionClient {
   public Shape shape() throws IOException {
     JsonNode shape = connection.getJson("/v1/partitions");
     return new Shape(Space.named(shape.path("space").asString()), shape.path("partitions").asInt());
+  }
+
+  /// Where a drop must be for its batch to be saved, if the cluster has such a limit.
+  public Optional<Area> allowedArea() throws IOException {
+    JsonNode shape = connection.getJson("/v1/partitions");
+    return shape
+        .optional("allowedArea")
+        .map(json ->
+            GeoJsonPolygons.read("the allowed area", json.toString().getBytes(UTF_8), _ -> {}))
+        .map(
+            polygons -> new Area(Space.named(shape.path("space").asString()), polygons, List.of()));
   }
 
   /// Saves a batch exactly once, however often it has to be sent, now or by a later call.

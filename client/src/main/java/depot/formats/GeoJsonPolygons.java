@@ -42,7 +42,7 @@ public final class GeoJsonPolygons {
     return JsonValue.JSON.writeValueAsBytes(toTree(polygons));
   }
 
-  static ObjectNode toTree(List<Polygon> polygons) {
+  public static ObjectNode toTree(List<Polygon> polygons) {
     ObjectNode tree = JsonValue.JSON.createObjectNode().put("type", "MultiPolygon");
     ArrayNode coordinates = tree.putArray("coordinates");
     for (Polygon polygon : polygons) {

@@ -1,8 +1,11 @@
 package depot.spatial;
 
+import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 
 /// The points that lie in one of some polygons, if any are given, and in none of some others. The
 /// polygons bound longitude and latitude, or x and y. Safe to share between threads.
@@ -48,6 +51,13 @@ public final class Area {
     double x = coordinates[offset + xAxis];
     double y = coordinates[offset + yAxis];
     return (within.isEmpty() || withinEdges.contains(x, y)) && !excludeEdges.contains(x, y);
+  }
+
+  /// The index of the first of some points that is not in the area.
+  public OptionalInt firstOutside(Points points) {
+    return IntStream.range(0, points.size())
+        .filter(point -> !contains(points.coordinates(), points.offset(point)))
+        .findFirst();
   }
 
   /// @param box the least coordinate on each axis, then the greatest

@@ -8,6 +8,7 @@ import depot.cli.drops.EraseCommand;
 import depot.cli.drops.GenerateCommand;
 import depot.cli.drops.IngestCommand;
 import depot.cli.drops.LoadsCommand;
+import depot.cli.drops.PurgeCommand;
 import depot.cli.drops.RestoreCommand;
 import depot.cli.drops.RetractCommand;
 import depot.cli.nodes.AdminCommand;
@@ -42,6 +43,7 @@ import picocli.CommandLine.Command;
       LoadsCommand.class,
       RetractCommand.class,
       EraseCommand.class,
+      PurgeCommand.class,
       UpCommand.class,
       DownCommand.class,
       NodeCommand.class,

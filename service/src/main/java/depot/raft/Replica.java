@@ -1,5 +1,6 @@
 package depot.raft;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,9 @@ import java.util.function.Supplier;
 public interface Replica {
   /// A mebibyte, and space for a header.
   int MAX_COMMAND_BYTES = (1 << 20) + (16 << 10);
+
+  /// A file of the log is closed before it grows past this.
+  long MAX_LOG_FILE_BYTES = 4 << 20;
 
   /// What was read from one replica's state machine, which may be stale.
   record Reading<R>(LogReport report, R value) {}
@@ -58,6 +62,13 @@ public interface Replica {
 
   /// Asks for a checkpoint soon, so that the last one stops holding on to files. Returns at once.
   void requestCheckpoint();
+
+  /// Which of its files may still hold a command up to an index, or a state from before its latest
+  /// checkpoint, in words. They go by themselves, once a checkpoint is past them and no member
+  /// needs them. A replica with no files has none.
+  default Optional<String> oldFiles(long index) throws IOException {
+    return Optional.empty();
+  }
 
   /// Reports that a file of this replica is bad. From then on it neither answers nor counts as a
   /// copy, until it has checked all its files and replaced the damaged ones. Returns at once.

@@ -239,6 +239,12 @@ public final class Timing {
   public static final class Archive {
     private Archive() {}
 
+    /// Between searches for named plans that have expired: a tenth of their retention, from a
+    /// second to ten minutes.
+    public static Duration expiryDelay(Duration retention) {
+      return Duration.ofSeconds(Math.clamp(retention.toSeconds() / 10, 1, 600));
+    }
+
     /// Between a finished plan's polls while it waits for those ahead. Each costs a commit in the
     /// catalog, and the pause adds to the plan's lateness.
     public static final Duration QUEUE_POLL_PAUSE = Duration.ofMillis(30);

@@ -109,7 +109,8 @@ public final class Node implements AutoCloseable {
                 parts.peers(),
                 transport::url,
                 parts.catalog(),
-                settings.directory()));
+                settings.directory(),
+                settings.policy()));
     if (self.has(NodeRole.PLANNER)) {
       services.startSchedule(settings.schedule()).ifPresent(probes::measure);
     }

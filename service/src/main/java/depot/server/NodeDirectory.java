@@ -31,10 +31,12 @@ import org.slf4j.LoggerFactory;
 /// groups/      the replicas
 /// partitions/  the partitions' working files
 /// plans/       the archive's bodies
-/// foreign/N/   what was found here and belongs to another cluster; never read or deleted
+/// foreign/N/   what was found here and belongs to another cluster; never read, and deleted
+///              only by a purge that asks for it
 /// ```
 final class NodeDirectory implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(NodeDirectory.class);
+  static final String FOREIGN = "foreign";
   private static final String IDENTITY = "identity";
   private static final String MAP = "map";
   private static final String GROUPS = "groups";
@@ -196,7 +198,7 @@ final class NodeDirectory implements AutoCloseable {
     Path aside;
     int serial = 0;
     do {
-      aside = directory.resolve("foreign").resolve(Integer.toString(++serial));
+      aside = directory.resolve(FOREIGN).resolve(Integer.toString(++serial));
     } while (Files.exists(aside));
     for (Path path : paths) {
       Path target = aside.resolve(directory.relativize(path));

@@ -12,6 +12,7 @@ import depot.cluster.membership.PartitionLifecycle;
 import depot.cluster.membership.PlanCopies;
 import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionHost;
+import depot.cluster.purge.NodePurge;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.raft.Replica;
@@ -52,18 +53,31 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
       Peers peers,
       Function<RpcEndpoint, String> urls,
       Catalog catalog,
-      Path directory)
+      Path directory,
+      DataPolicy policy)
       throws IOException {
     partitions =
         new PartitionHost(topology, peers, directory.resolve("partitions"), InstantSource.system());
     partitionRoutes =
         new PartitionRoutes(
-            topology, partitions, new DropExporter(topology, peers, partitions), urls);
+            topology,
+            partitions,
+            new DropExporter(topology, peers, partitions),
+            urls,
+            policy.allowedArea());
     loadRoutes = new LoadRoutes(topology, partitions, partitionRoutes);
-    removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes);
     planning =
         new PlanningServices(
             topology, peers, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
+    policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(topology, retention));
+    var purge =
+        new NodePurge(
+            peers,
+            partitions,
+            planning.archive(),
+            planning::drops,
+            directory.resolve(NodeDirectory.FOREIGN));
+    removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes, purge);
     warmUp = new JitWarmUp(topology, partitions, planning);
   }
 

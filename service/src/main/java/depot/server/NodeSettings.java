@@ -32,7 +32,8 @@ public record NodeSettings(
     Optional<TlsFiles> tls,
     Duration repairDelay,
     Optional<NightlySchedule> schedule,
-    int maxSeconds) {
+    int maxSeconds,
+    DataPolicy policy) {
   public NodeSettings {
     seeds = List.copyOf(seeds);
     if (!cluster.matches("[A-Za-z0-9._-]{1,100}")) {

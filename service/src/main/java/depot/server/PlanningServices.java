@@ -45,6 +45,7 @@ final class PlanningServices implements AutoCloseable {
   private final PeriodicTask treeKeepAlive;
   private final PlanJobRunner jobRunner;
   private final PlanRequests requests;
+  private volatile Optional<PeriodicTask> planExpiry = Optional.empty();
   private volatile Optional<PeriodicTask> nightlyTask = Optional.empty();
   private volatile Optional<Thread> nameReservation = Optional.empty();
   private @Nullable PlanJobServer jobServer;
@@ -162,6 +163,26 @@ final class PlanningServices implements AutoCloseable {
     nightly.runIfDue();
   }
 
+  /// Starts to delete the named plans that are older than the retention period. One planner does
+  /// it.
+  void expireNamedPlans(Topology topology, Duration retention) {
+    Duration delay = Timing.Archive.expiryDelay(retention);
+    planExpiry =
+        Optional.of(
+            PeriodicTask.withFixedDelay(
+                Threads.virtual("plan-expiry"),
+                delay,
+                delay,
+                () -> {
+                  if (topology.isFirstPlanner()) {
+                    archive
+                        .expireNamed(retention, InstantSource.system().instant())
+                        .forEach(
+                            id -> log.info("Plan {} was deleted at the end of its retention", id));
+                  }
+                }));
+  }
+
   PlanArchive archive() {
     return archive;
   }
@@ -171,6 +192,7 @@ final class PlanningServices implements AutoCloseable {
     if (jobServer != null) {
       jobServer.close();
     }
+    planExpiry.ifPresent(PeriodicTask::closeNow);
     nightlyTask.ifPresent(PeriodicTask::closeNow);
     nameReservation.ifPresent(Thread::interrupt);
     treeKeepAlive.close();

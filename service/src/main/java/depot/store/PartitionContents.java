@@ -224,6 +224,19 @@ final class PartitionContents {
     runs.keepOnly(pins.usedAtMillis().keySet());
   }
 
+  /// Drops the pins from before a removal, and says whether no run is left that has its drops, or
+  /// those of an earlier removal.
+  boolean purge(long removal) throws IOException {
+    pins.dropBefore(removal);
+    deleteUnneededRuns();
+    return !removals.anyPendingIn(
+        runs.all().stream().filter(run -> run.range().to() <= removal).toList());
+  }
+
+  void forgetPendingParts() throws IOException {
+    pendingParts.forgetAll();
+  }
+
   /// Drops stale pins while old versions take too much disk.
   void dropCostlyPins(long nowMillis) throws IOException {
     while (runs.retainedBytes() > Math.max(settings.allowedRetainedBytes(), runs.liveBytes() / 8)

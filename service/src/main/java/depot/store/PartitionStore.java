@@ -64,6 +64,7 @@ public final class PartitionStore implements AutoCloseable {
   /// one itself.
   private volatile boolean removalWaits;
 
+  private long purgedRemoval;
   private volatile boolean closed;
 
   /// Opens the state in a checkpoint, which is left as it is. An empty one is version 0.
@@ -165,6 +166,34 @@ public final class PartitionStore implements AutoCloseable {
       wait();
     }
     return Optional.empty();
+  }
+
+  /// Deletes the parts of unfinished batches and retractions, whose senders must start again.
+  /// Returns the version of the latest removal, or 0 if there has been none and nothing was done.
+  public synchronized long beginPurge() throws IOException {
+    requireOpen();
+    long removal = contents.removals.latestUpTo(contents.version());
+    if (removal > 0) {
+      contents.forgetPendingParts();
+    }
+    return removal;
+  }
+
+  /// Gives up every version before a removal, and says whether its drops are now in no working
+  /// file. Once they are not, no later checkpoint has them.
+  public synchronized boolean purge(long removal) throws IOException {
+    if (!closed
+        && contents.version() >= removal
+        && contents.purge(removal)
+        && !compaction.isMerging()) {
+      purgedRemoval = Math.max(purgedRemoval, removal);
+    }
+    return purgedRemoval >= removal;
+  }
+
+  /// The latest removal for which [#purge] has succeeded since the store was opened.
+  public synchronized long purgedRemoval() {
+    return purgedRemoval;
   }
 
   /// Whether a version that has been passed can never be read again.

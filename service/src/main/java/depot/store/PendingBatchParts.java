@@ -51,6 +51,12 @@ final class PendingBatchParts {
     return found;
   }
 
+  void forgetAll() throws IOException {
+    while (!runs.isEmpty()) {
+      runs.pollFirstEntry().getValue().delete();
+    }
+  }
+
   void forget(Digest id) throws IOException {
     for (var entries = runs.entrySet().iterator(); entries.hasNext(); ) {
       Map.Entry<BatchPart, SortedRun> entry = entries.next();

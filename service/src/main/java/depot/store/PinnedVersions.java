@@ -39,6 +39,10 @@ final class PinnedVersions {
     return !usedAtMillis.subMap(range.from(), false, range.to(), false).isEmpty();
   }
 
+  void dropBefore(long version) {
+    usedAtMillis.headMap(version).clear();
+  }
+
   /// Drops the stalest pin if it was last used before this time.
   boolean dropOneUnusedSince(long millis) {
     if (usedAtMillis.isEmpty() || leastRecentlyUsed().getValue() >= millis) {

@@ -123,6 +123,11 @@ class ApiIT {
     }
     call(200, "PUT", erasure, triangle.formatted(1));
     call(409, "PUT", erasure, triangle.formatted(2));
+    String point = call(200, "POST", "/v1/admin/partitions/1/purge", "").body();
+    String purge =
+        "{\"round\": \"r\", \"points\": [%s], \"deleteForeign\": false}".formatted(point);
+    call(200, "POST", "/v1/admin/nodes/%s/purge".formatted(NODE), purge);
+    call(400, "POST", "/v1/admin/nodes/%s/purge".formatted(NODE), "{}");
   }
 
   private void callPlans() throws IOException {

@@ -8,6 +8,7 @@ import depot.geometry.Space;
 import depot.lab.faults.history.Violation;
 import depot.plan.Question;
 import depot.raft.Replication;
+import depot.server.DataPolicy;
 import depot.server.Node;
 import depot.server.NodeSettings;
 import depot.server.http.AllowedHosts;
@@ -124,7 +125,8 @@ final class SimulatedCluster {
         Optional.empty(),
         shape.repairDelay,
         Optional.empty(),
-        Question.MAX_SECONDS);
+        Question.MAX_SECONDS,
+        DataPolicy.NONE);
   }
 
   private Node.Environment environmentOf(SimulatedProcess process) {

@@ -7,6 +7,7 @@ import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
+import depot.client.PartitionClient;
 import depot.files.DropFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,7 +40,14 @@ public final class IngestCommand implements Callable<Integer> {
         var spool = new PipeSpool()) {
       var ingestion =
           new Ingestion(
-              loads.scan(given, connection, spool, terminal), new LoadClient(connection), terminal);
+              loads.scan(
+                  given,
+                  new PartitionClient(connection).allowedArea(),
+                  connection,
+                  spool,
+                  terminal),
+              new LoadClient(connection),
+              terminal);
       return report(ingestion.run(loads.batchesInFlight()), terminal);
     } catch (UncheckedIOException failure) {
       throw Objects.requireNonNull(failure.getCause());

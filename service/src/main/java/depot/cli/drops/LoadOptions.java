@@ -11,12 +11,15 @@ import depot.formats.BadInputException;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.load.LoadManifest;
+import depot.spatial.Area;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -71,14 +74,22 @@ final class LoadOptions {
   }
 
   /// Reads every file once.
-  FileLoads scan(DropFiles given, ClusterConnection connection, PipeSpool spool, Terminal terminal)
+  ///
+  /// @param allowed where all their drops must be
+  FileLoads scan(
+      DropFiles given,
+      Optional<Area> allowed,
+      ClusterConnection connection,
+      PipeSpool spool,
+      Terminal terminal)
       throws IOException {
     PartitionClient.Shape shape = new PartitionClient(connection).shape();
     if (given.columns().partition().isEmpty()) {
       given.byPartition().values().forEach(file -> requireKnown(file, partitionOf(file), shape));
     }
     DropFiles files = spool.withoutPipes(new DropFiles(given.byPartition(), given.columns(), true));
-    return new FileLoads(files, reading, chunk -> route(files, chunk, shape), givenId(), terminal);
+    return new FileLoads(
+        files, reading, chunk -> route(files, chunk, shape, allowed), givenId(), terminal);
   }
 
   int batchesInFlight() {
@@ -94,7 +105,7 @@ final class LoadOptions {
   }
 
   private SortedMap<Integer, Points> route(
-      DropFiles files, DropFiles.Chunk chunk, PartitionClient.Shape shape) {
+      DropFiles files, DropFiles.Chunk chunk, PartitionClient.Shape shape, Optional<Area> allowed) {
     if (chunk.drops().space() != shape.space()) {
       throw new BadInputException(
           chunk.file().toString(),
@@ -105,6 +116,14 @@ final class LoadOptions {
                   shape.space() == Space.GEO
                       ? "; if x,y are longitude and latitude, give --columns lon=x,lat=y"
                       : ""));
+    }
+    OptionalInt outside =
+        allowed.map(area -> area.firstOutside(chunk.drops())).orElse(OptionalInt.empty());
+    if (outside.isPresent()) {
+      throw new BadInputException(
+          chunk.file().toString(),
+          "the drop %s is outside the cluster's allowed area; are its columns swapped? See --columns"
+              .formatted(Arrays.toString(chunk.drops().at(outside.getAsInt()))));
     }
     SortedMap<Integer, Points> byPartition =
         files.columns().partition().isPresent()

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,7 +56,7 @@ public final class RetractCommand implements Callable<Integer> {
     try (Terminal terminal = Terminal.of(spec);
         ClusterConnection connection = cluster.connect();
         var spool = new PipeSpool()) {
-      FileLoads files = loads.scan(given, connection, spool, terminal);
+      FileLoads files = loads.scan(given, Optional.empty(), connection, spool, terminal);
       Map<FilePart, Load> found = find(files, new LoadClient(connection));
       found.values().removeIf(load -> load.isRetracted() && !load.isUnfinished());
       if (found.isEmpty()) {

@@ -167,6 +167,7 @@ public final class NodeCommand implements Callable<Integer> {
   private int maxSeconds = 3_600;
 
   @Mixin private NightlyOptions nightly;
+  @Mixin private DataPolicyOptions policy;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -217,7 +218,8 @@ public final class NodeCommand implements Callable<Integer> {
         tls.read(hasSecret ? clusterHosts : List.of()),
         Duration.ofSeconds(repairSeconds),
         nightly.read(Space.named(space)),
-        maxSeconds);
+        maxSeconds,
+        policy.read(Space.named(space)));
   }
 
   private Member self() {

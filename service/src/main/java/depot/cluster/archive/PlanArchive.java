@@ -15,10 +15,15 @@ import depot.search.Deadline;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// The published plans, from any node: their order is in the catalog, and their bodies are stored
@@ -29,6 +34,7 @@ public final class PlanArchive {
 
   private final Topology topology;
   private final PlanChainClient chain;
+  private final PlanBodyStore store;
   private final PlanBodyClient bodies;
   private final PlanRepair repair;
   private final long unnamedLimitBytes;
@@ -40,7 +46,7 @@ public final class PlanArchive {
   public PlanArchive(
       Topology topology, Peers peers, Catalog catalog, Path directory, long unnamedLimitBytes) {
 
-    var store = new PlanBodyStore(directory);
+    this.store = new PlanBodyStore(directory);
     this.topology = topology;
     this.chain = new PlanChainClient(catalog);
     this.bodies = new PlanBodyClient(store, topology, peers);
@@ -71,6 +77,74 @@ public final class PlanArchive {
   /// Removes a plan from the chain. Its body is deleted later, like that of an expired plan.
   public void delete(long id) throws ArchiveUnavailableException {
     chain.submit(new PlanChainCommand.Delete(id), Timing.CLIENT_COMMIT);
+  }
+
+  /// What [#withdraw] did.
+  ///
+  /// @param plans the ids of those that it removed from the chain
+  /// @param bodies how many files it deleted here
+  public record Withdrawal(List<Long> plans, int bodies) {}
+
+  /// Deletes the unwanted bodies on this node at once, listed or not, and removes their plans from
+  /// the chain. A damaged body may be one of them, so it goes too unless it is listed.
+  ///
+  /// @param test is asked for once the bodies here have been listed, if there are any
+  public Withdrawal withdraw(Supplier<Predicate<Plan>> test)
+      throws IOException, InterruptedException {
+    Set<String> keys = store.files();
+    Deadline publishable = Timeouts.after(PlanChain.MAX_CUT_AGE.plusSeconds(1));
+    Predicate<Plan> isUnwanted = keys.isEmpty() ? _ -> false : test.get();
+    var unwanted = new HashSet<String>();
+    var damaged = new HashSet<String>();
+    for (String key : keys) {
+      Optional<PlanBody> body = store.get(key, PlanBody.Extent.WHOLE);
+      if (body.isEmpty()) {
+        damaged.add(key);
+      } else if (isUnwanted.test(body.get().plan())) {
+        unwanted.add(key);
+      }
+    }
+    if (unwanted.isEmpty() && damaged.isEmpty()) {
+      return new Withdrawal(List.of(), 0);
+    }
+    // After this, a body that is not listed is too old to be published.
+    Thread.sleep(publishable.timeLeft());
+    var plans = new ArrayList<Long>();
+    for (PlanListing listing : listAll(Timing.CLIENT_COMMIT)) {
+      damaged.remove(listing.header().body());
+      if (unwanted.contains(listing.header().body())) {
+        delete(listing.id());
+        plans.add(listing.id());
+      }
+    }
+    unwanted.addAll(damaged);
+    for (String key : unwanted) {
+      store.delete(key);
+    }
+    return new Withdrawal(plans, unwanted.size());
+  }
+
+  /// Deletes the named plans that were published longer ago than the retention period, and returns
+  /// their ids. Both this node's clock and that of the catalog's leader must say so.
+  public List<Long> expireNamed(Duration retention, Instant now)
+      throws ArchiveUnavailableException {
+    Instant leaders =
+        chain.submit(new PlanChainCommand.ReadClock(), Timing.CLIENT_COMMIT).time().timeOfDay();
+    Instant limit = (now.isBefore(leaders) ? now : leaders).minus(retention);
+    var expired = new ArrayList<Long>();
+    for (PlanListing listing : listAll(Timing.CLIENT_COMMIT)) {
+      if (listing.header().name() != null && listing.publishedAt().isBefore(limit)) {
+        delete(listing.id());
+        expired.add(listing.id());
+      }
+    }
+    return expired;
+  }
+
+  private List<PlanListing> listAll(Duration timeout) throws ArchiveUnavailableException {
+    return chain
+        .list(id -> new PlanChainCommand.Before(id, null, PlanChainClient.PAGE_PLANS), timeout)
+        .plans();
   }
 
   /// Reserves the name of this node's schedule, in place of any that it had before.
@@ -156,12 +230,7 @@ public final class PlanArchive {
 
   /// Counts every published plan's copies on the disks of those of these nodes that hold it.
   public PlanCopies countCopies(Set<String> nodes) throws ArchiveUnavailableException {
-    List<PlanListing> plans =
-        chain
-            .list(
-                id -> new PlanChainCommand.Before(id, null, PlanChainClient.PAGE_PLANS),
-                Timing.Archive.COUNT_TIMEOUT)
-            .plans();
+    List<PlanListing> plans = listAll(Timing.Archive.COUNT_TIMEOUT);
     List<String> holders =
         plans.stream()
             .flatMap(plan -> plan.holders().stream())

@@ -231,12 +231,17 @@ final class PlanBodyStore {
       if (!listed.contains(key)
           && !retained.contains(key)
           && newestId - unlistedSince.computeIfAbsent(key, _ -> newestId) > PlanChain.MAX_LAG) {
-        Files.deleteIfExists(directory.resolve(key));
-        verified.remove(key);
-        damaged.remove(key);
+        delete(key);
       }
     }
     retained.clear();
+  }
+
+  /// Deletes a body that is not listed, and never will be.
+  synchronized void delete(String key) throws IOException {
+    Files.deleteIfExists(directory.resolve(key));
+    verified.remove(key);
+    damaged.remove(key);
   }
 
   private static FileStamp stamp(Path file) throws IOException {

@@ -11,7 +11,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// The [PlanChain], from any node. Reads pass through the catalog's log, so none is stale.
 final class PlanChainClient {
-  /// A reply is limited to 32 MiB, and named plans never expire, so long lists come in pages.
+  /// A reply is limited to 32 MiB, and named plans may never expire, so long lists come in pages.
   static final int PAGE_PLANS = 2_000;
 
   /// @param newestId of all plans, when the first page was read

@@ -56,9 +56,37 @@ record HostedPartition(
       long liveBytes = machine.store().map(store -> store.statistics().liveBytes()).orElse(0L);
       return write(encoded, liveBytes, MAX_RUNS / 2, timeout);
     }
+    if (command instanceof PartitionCommand.Purge) {
+      return withAppliedIndex(write(encoded, 0, MAX_RUNS, timeout));
+    }
     PartitionReply answer = commit(encoded, timeout);
     replica.announceCommits();
     return answer;
+  }
+
+  private PartitionReply withAppliedIndex(PartitionReply answer) {
+    ReplicaStatus status = replica.status();
+    if (answer.kind() != Kind.DONE) {
+      return answer;
+    }
+    return status.phase().running()
+        ? new PartitionReply(Kind.DONE, answer.version(), status.appliedIndex(), 0, "")
+        : PartitionReply.of(Kind.UNKNOWN, "its leader has just stopped");
+  }
+
+  /// Takes the next step of a purge, and says what still holds removed drops.
+  Optional<String> purge(PurgePoint point) throws IOException {
+    if (!replica.status().phase().running()) {
+      return Optional.of("a replica that is not running");
+    }
+    if (!machine.use(store -> Optional.of(store.purge(point.removal()))).orElse(false)) {
+      return Optional.of("runs that are still to be rewritten");
+    }
+    if (!machine.isPurgedInCheckpoint(point.removal())) {
+      replica.requestCheckpoint();
+      return Optional.of("its checkpoint");
+    }
+    return replica.oldFiles(point.logIndex());
   }
 
   Optional<QuorumPins.LocalPin> pinLocally() {

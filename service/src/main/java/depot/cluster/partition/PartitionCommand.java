@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 ///
 /// ```
 /// command = format:1 partition:4 (pin | retain | save | open | close | list | restore
-///                                 | retract | erase)
+///                                 | retract | erase | purge)
 /// pin     = 'P'
 /// retain  = 'K' version:8
 /// save    = 'S' part request:8 (0 | 1 load:text sender:text index:4 rows:4) block
@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 /// restore = 'R' load:text loads receipt*
 /// retract = 'T' dryRun:1 (the fields of a save)
 /// erase   = 'E' dryRun:1 id:16 polygons
+/// purge   = 'U' length:4 padding
 /// ```
 ///
 /// See `DropBinary` for a block, [BackupReceipt] for a receipt, [PolygonCodec] for polygons, and
@@ -161,6 +162,30 @@ sealed interface PartitionCommand {
     }
   }
 
+  /// Begins a purge; see [PartitionStore#beginPurge]. A log is trimmed by whole files, so padding
+  /// fills the one that has the removed drops.
+  record Purge(int partition, int paddingBytes) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return header(partition, 'U', Integer.BYTES + paddingBytes).putInt(paddingBytes).array();
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.REMOVALS;
+    }
+
+    private static Purge read(int partition, ByteBuffer bytes) {
+      int padding = bytes.getInt();
+      if (padding != bytes.remaining()) {
+        throw new IllegalArgumentException(
+            "%s bytes of padding, not %s".formatted(bytes.remaining(), padding));
+      }
+      bytes.position(bytes.limit());
+      return new Purge(partition, padding);
+    }
+  }
+
   /// Begins or resumes a load, which is its answer.
   record OpenLoad(int partition, LoadManifest manifest) implements PartitionCommand {
     @Override
@@ -254,6 +279,7 @@ sealed interface PartitionCommand {
       case 'T' -> new Retract(readFlag(bytes), Save.read(partition, bytes));
       case 'E' ->
           new Erase(partition, readFlag(bytes), Digest.read(bytes), PolygonCodec.read(bytes));
+      case 'U' -> Purge.read(partition, bytes);
       case 'O' -> new OpenLoad(partition, LoadFormat.readManifest(bytes));
       case 'C' -> new CloseLoad(partition, LoadFormat.readText(bytes));
       case 'L' ->

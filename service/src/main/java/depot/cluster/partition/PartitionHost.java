@@ -49,6 +49,7 @@ import java.util.stream.IntStream;
 /// leader.
 public final class PartitionHost implements PartitionAccess, AutoCloseable {
   private static final Duration BUSY_PAUSE = Duration.ofMillis(10);
+  private static final int PURGE_PADDING_BYTES = 1 << 20;
   private static final PartitionReply NO_ROOM =
       PartitionReply.of(Kind.BUSY, "this node has too many batches in flight");
 
@@ -189,6 +190,31 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     Digest digest = Digest.of(List.of(id.getBytes(UTF_8)));
     return forwarder.submit(
         new PartitionCommand.Erase(partition, dryRun, digest, polygons), Timeouts.after(timeout));
+  }
+
+  /// Begins to purge a partition, from any node. Empty if it has no leader that takes the entries.
+  public Optional<PurgePoint> beginPurge(int partition, Duration timeout)
+      throws InterruptedException {
+    PartitionReply begun =
+        submitDespiteBusy(new PartitionCommand.Purge(partition, 0), Timeouts.after(timeout));
+    PartitionReply last = begun;
+    for (long padded = 0;
+        begun.version() > 0 && last.kind() == Kind.DONE && padded <= Replica.MAX_LOG_FILE_BYTES;
+        padded += PURGE_PADDING_BYTES) {
+      last =
+          submitDespiteBusy(
+              new PartitionCommand.Purge(partition, PURGE_PADDING_BYTES), Timeouts.after(timeout));
+    }
+    return last.kind() == Kind.DONE
+        ? Optional.of(new PurgePoint(partition, begun.version(), begun.drops()))
+        : Optional.empty();
+  }
+
+  /// Takes the next step of a purge in this node's own replica, if it has one, and says what still
+  /// holds removed drops.
+  public Optional<String> purge(PurgePoint point) throws IOException {
+    HostedPartition here = hosted.get(point.partition());
+    return here == null ? Optional.empty() : here.purge(point);
   }
 
   private PartitionReply sumOf(List<PartitionCommand> counts, Duration timeout)

@@ -58,6 +58,10 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   /// The names of the files in the latest checkpoint, which replication scrubs.
   private volatile Set<String> checkpointed = Set.of();
 
+  /// The latest removal whose drops the latest checkpoint is known to lack; 0 until a checkpoint
+  /// follows the last entry of a purge.
+  private volatile long purgedInCheckpoint;
+
   /// Has no state until it is restored.
   ///
   /// @param onDamage must have this replica restored from a peer
@@ -81,6 +85,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
     close();
     try {
       damaged = false;
+      purgedInCheckpoint = 0;
       checkpointed = names(checkpoint);
       store = new PartitionStore(partition, space, checkpoint, scratch, settings, clock);
     } catch (UnknownFormatException unknown) {
@@ -117,7 +122,10 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
 
   @Override
   public void checkpoint(Path directory) throws IOException {
-    store().orElseThrow(this::unusable).checkpoint(directory);
+    PartitionStore current = store().orElseThrow(this::unusable);
+    long purged = current.purgedRemoval();
+    current.checkpoint(directory);
+    purgedInCheckpoint = purged;
     checkpointed = names(directory);
   }
 
@@ -165,6 +173,10 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
     }
   }
 
+  boolean isPurgedInCheckpoint(long removal) {
+    return purgedInCheckpoint >= removal;
+  }
+
   Optional<PartitionStore> store() {
     return Optional.ofNullable(store);
   }
@@ -201,6 +213,11 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       }
       case PartitionCommand.Erase(int _, boolean dryRun, var id, var polygons) ->
           current -> Optional.of(answer(current.erase(id, polygons, dryRun)));
+      case PartitionCommand.Purge _ ->
+          current -> {
+            purgedInCheckpoint = 0;
+            return Optional.of(new PartitionReply(Kind.DONE, current.beginPurge(), 0, 0, ""));
+          };
       case PartitionCommand.OpenLoad(int _, var manifest) ->
           current -> Optional.of(PartitionReply.of(List.of(current.openLoad(manifest))));
       case PartitionCommand.CloseLoad(int _, String id) ->

@@ -24,7 +24,6 @@ final class RatisSettings {
   static final int MAX_APPEND_BYTES = Replica.MAX_COMMAND_BYTES + 1024;
 
   private static final long MIN_LOG_FILE_BYTES = 128 << 10;
-  private static final long MAX_LOG_FILE_BYTES = 4 << 20;
 
   private RatisSettings() {}
 
@@ -74,6 +73,7 @@ final class RatisSettings {
     RaftServerConfigKeys.setStorageDir(properties, List.of(replicaDir.directory().toFile()));
     long share = Runtime.getRuntime().maxMemory() / 8 / Math.max(1, groups);
     Log.setSegmentSizeMax(
-        properties, SizeInBytes.valueOf(Math.clamp(share, MIN_LOG_FILE_BYTES, MAX_LOG_FILE_BYTES)));
+        properties,
+        SizeInBytes.valueOf(Math.clamp(share, MIN_LOG_FILE_BYTES, Replica.MAX_LOG_FILE_BYTES)));
   }
 }

@@ -427,6 +427,11 @@ public final class ReplicaLifecycle implements Replica {
   }
 
   @Override
+  public Optional<String> oldFiles(long index) throws IOException {
+    return replicaDir.oldFiles(index);
+  }
+
+  @Override
   public void requestCheckpoint() {
     checkpointRequested.set(true);
     wakeups.release();

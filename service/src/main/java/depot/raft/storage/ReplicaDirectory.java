@@ -117,6 +117,19 @@ public record ReplicaDirectory(UUID cluster, String group, Path directory) {
     return directory.toFile().getUsableSpace();
   }
 
+  /// See [depot.raft.Replica#oldFiles].
+  public Optional<String> oldFiles(long index) throws IOException {
+    if (Files.exists(directory.resolve("unfinished")) || Checkpoint.all(directory).size() > 1) {
+      return Optional.of("an earlier checkpoint");
+    }
+    if (LogFile.all(log()).stream().anyMatch(file -> file.first() <= index)) {
+      return Optional.of("an earlier file of its log");
+    }
+    return ReplacedFiles.list(this).isEmpty() && DurableFiles.list(incoming()).isEmpty()
+        ? Optional.empty()
+        : Optional.of("files that a repair set aside or copied");
+  }
+
   private Path tombstone() {
     return directory.resolve("retired");
   }

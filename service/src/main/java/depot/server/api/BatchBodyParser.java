@@ -9,8 +9,12 @@ import depot.formats.DropJson;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.server.http.ProblemException;
+import depot.spatial.Area;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +30,26 @@ final class BatchBodyParser {
 
   /// @throws ProblemException 400, 413 or 415
   static Batch parse(Space space, String id, String contentType, byte[] body) {
+    return parse(space, id, contentType, body, Optional.empty());
+  }
+
+  /// The same, but every drop must be in the allowed area.
+  static Batch parse(
+      Space space, String id, String contentType, byte[] body, Optional<Area> allowed) {
     var batch = new Batch.Builder(space);
     Consumer<Points> sink =
         drops -> {
           if (batch.drops() + drops.size() > MAX_DROPS) {
             throw new ProblemException(413, "a batch holds at most %s drops".formatted(MAX_DROPS));
+          }
+          OptionalInt outside =
+              allowed.map(area -> area.firstOutside(drops)).orElse(OptionalInt.empty());
+          if (outside.isPresent()) {
+            long row = batch.drops() + outside.getAsInt() + 1L;
+            throw refusal(
+                    "row %s, %s, is outside the cluster's allowed area"
+                        .formatted(row, Arrays.toString(drops.at(outside.getAsInt()))))
+                .with("row", row);
           }
           batch.add(drops);
         };

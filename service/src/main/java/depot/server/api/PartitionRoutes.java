@@ -8,15 +8,19 @@ import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionReply;
 import depot.cluster.rpc.RpcEndpoint;
+import depot.formats.GeoJsonPolygons;
+import depot.geometry.Polygon;
 import depot.index.Segment;
 import depot.runtime.Timing;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
 import depot.server.http.Router;
+import depot.spatial.Area;
 import depot.store.Digest;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -39,12 +43,18 @@ public final class PartitionRoutes {
   private final PartitionHost host;
   private final DropExporter exporter;
   private final Function<RpcEndpoint, String> urls;
+  private final Optional<Area> allowedArea;
 
   public PartitionRoutes(
       Topology topology,
       PartitionHost host,
       DropExporter exporter,
-      Function<RpcEndpoint, String> urls) {
+      Function<RpcEndpoint, String> urls,
+      List<Polygon> allowedArea) {
+    this.allowedArea =
+        allowedArea.isEmpty()
+            ? Optional.empty()
+            : Optional.of(new Area(topology.map().space(), allowedArea, List.of()));
     this.urls = urls;
     this.topology = topology;
     this.host = host;
@@ -62,9 +72,11 @@ public final class PartitionRoutes {
 
   private HttpReply shape() {
     var map = topology.map();
-    return HttpReply.json(
-        200,
-        new TreeMap<>(Map.of("space", map.space().toString(), "partitions", map.partitions())));
+    var shape =
+        new TreeMap<String, Object>(
+            Map.of("space", map.space().toString(), "partitions", map.partitions()));
+    allowedArea.ifPresent(area -> shape.put("allowedArea", GeoJsonPolygons.toTree(area.within())));
+    return HttpReply.json(200, shape);
   }
 
   private HttpReply save(HttpCall call) throws InterruptedException {
@@ -86,6 +98,11 @@ public final class PartitionRoutes {
 
   /// @throws ProblemException 429, before the body is read, if the node has no room for the batch
   Batch batch(HttpCall call, int partition, String id) {
+    return batch(call, partition, id, allowedArea);
+  }
+
+  /// The same, for drops that must be in another area, or in none.
+  Batch batch(HttpCall call, int partition, String id, Optional<Area> area) {
     Optional<PartitionReply> refusal = host.earlyRefusal(partition);
     if (refusal.isPresent()) {
       throw tryAgain(429, partition, refusal.get());
@@ -94,7 +111,8 @@ public final class PartitionRoutes {
         topology.map().space(),
         id,
         call.header("Content-Type").orElse(""),
-        call.body(BatchBodyParser.MAX_BYTES));
+        call.body(BatchBodyParser.MAX_BYTES),
+        area);
   }
 
   /// @param name what to call the batch in an error

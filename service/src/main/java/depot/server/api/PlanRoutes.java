@@ -257,7 +257,7 @@ public final class PlanRoutes {
         .filter(listing -> listing.id() == id)
         .orElseThrow(() ->
             new ProblemException(
-                410, "plan %s was deleted, or had no name and has expired".formatted(id)));
+                410, "plan %s was deleted or purged, or has expired".formatted(id)));
   }
 
   private static ObjectNode summary(PlanListing listing) {

@@ -6,6 +6,7 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Batch;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionReply;
+import depot.cluster.purge.NodePurge;
 import depot.files.PolygonValidator;
 import depot.formats.GeoJsonPolygons;
 import depot.geometry.Polygon;
@@ -18,20 +19,26 @@ import depot.server.http.Router;
 import depot.store.LoadBatch;
 import java.util.List;
 import java.util.Optional;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
 
-/// Retractions of batches and erasures of areas, in one partition at a time.
+/// Retractions of batches and erasures of areas, in one partition at a time; and the steps of a
+/// purge.
 public final class RemovalRoutes {
   /// An erasure is one log entry, and stays in every checkpoint of a partition that it takes from.
   private static final int MAX_VERTICES = 50_000;
 
-  private static final int MAX_POLYGON_BYTES = 4 << 20;
+  private static final int MAX_BODY_BYTES = 4 << 20;
 
   private final ParseLimiter parsing = new ParseLimiter(Timing.CLIENT_READ);
   private final Topology topology;
   private final PartitionHost host;
   private final PartitionRoutes batches;
+  private final NodePurge purge;
 
-  public RemovalRoutes(Topology topology, PartitionHost host, PartitionRoutes batches) {
+  public RemovalRoutes(
+      Topology topology, PartitionHost host, PartitionRoutes batches, NodePurge purge) {
+    this.purge = purge;
     this.topology = topology;
     this.host = host;
     this.batches = batches;
@@ -41,13 +48,15 @@ public final class RemovalRoutes {
     router
         .post("/v1/partitions/{p}/batches/{id}/retract", this::retractBatch)
         .post("/v1/partitions/{p}/loads/{id}/batches/{n}/retract", this::retractBatchOfLoad)
-        .put("/v1/partitions/{p}/erasures/{id}", this::erase);
+        .put("/v1/partitions/{p}/erasures/{id}", this::erase)
+        .post("/v1/admin/partitions/{p}/purge", this::beginPurge)
+        .post("/v1/admin/nodes/{id}/purge", this::purgeNode);
   }
 
   private HttpReply retractBatch(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
     String id = PartitionRoutes.id(call);
-    Batch batch = batches.batch(call, partition, id);
+    Batch batch = batches.batch(call, partition, id, Optional.empty());
     PartitionReply outcome =
         host.retract(partition, batch, Optional.empty(), admit(call), Timing.CLIENT_COMMIT);
     if (outcome.kind() == PartitionReply.Kind.DONE && outcome.version() == 0) {
@@ -61,7 +70,7 @@ public final class RemovalRoutes {
 
   private HttpReply retractBatchOfLoad(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
-    Batch batch = batches.batch(call, partition, call.path("id"));
+    Batch batch = batches.batch(call, partition, call.path("id"), Optional.empty());
     LoadBatch place = LoadRoutes.position(call, batch);
     return reply(
         partition,
@@ -72,11 +81,42 @@ public final class RemovalRoutes {
   private HttpReply erase(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
     String id = PartitionRoutes.id(call);
-    List<Polygon> polygons = parsing.parse(call.body(MAX_POLYGON_BYTES), this::polygons);
+    List<Polygon> polygons = parsing.parse(call.body(MAX_BODY_BYTES), this::polygons);
     return reply(
         partition,
         "erasure '%s' was made with other polygons".formatted(id),
         host.erase(partition, id, polygons, admit(call), Timing.CLIENT_COMMIT));
+  }
+
+  private HttpReply beginPurge(HttpCall call) throws InterruptedException {
+    int partition = batches.partition(call);
+    requireFormatLevel();
+    return HttpReply.json(
+        200,
+        host.beginPurge(partition, Timing.CLIENT_COMMIT)
+            .orElseThrow(() ->
+                new ProblemException(
+                    503,
+                    "partition %s takes no writes now; it is safe to ask again"
+                        .formatted(partition))));
+  }
+
+  private HttpReply purgeNode(HttpCall call) {
+    String node = call.path("id");
+    if (topology.map().member(node).isEmpty()) {
+      throw new ProblemException(404, "there is no node '%s'".formatted(node));
+    }
+    requireFormatLevel();
+    NodePurge.Request request;
+    try {
+      request = JsonMapper.shared().readValue(call.body(MAX_BODY_BYTES), NodePurge.Request.class);
+    } catch (JacksonException bad) {
+      throw new ProblemException(400, "the body is not a purge: " + bad.getOriginalMessage());
+    }
+    if (request == null) {
+      throw new ProblemException(400, "the body is null");
+    }
+    return HttpReply.json(200, purge.ask(node, request));
   }
 
   private List<Polygon> polygons(byte[] body) {
@@ -97,13 +137,17 @@ public final class RemovalRoutes {
     return polygons;
   }
 
-  /// Refuses a removal that the cluster cannot yet make, and says whether this one is a dry run.
-  private boolean admit(HttpCall call) {
+  private void requireFormatLevel() {
     int level = topology.map().formatLevel();
     if (level < FormatLevels.REMOVALS) {
       topology.doubt();
       throw new ProblemException(409, FormatLevels.notReached(FormatLevels.REMOVALS, level));
     }
+  }
+
+  /// Refuses a removal that the cluster cannot yet make, and says whether this one is a dry run.
+  private boolean admit(HttpCall call) {
+    requireFormatLevel();
     return switch (call.query("dryRun").orElse("false")) {
       case "true" -> true;
       case "false" -> false;

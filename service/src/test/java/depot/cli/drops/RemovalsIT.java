@@ -1,5 +1,6 @@
 package depot.cli.drops;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,9 +8,11 @@ import depot.cli.CommandRun;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
+import depot.client.PlanClient;
 import depot.client.RemovalClient;
 import depot.client.RowHasher;
 import depot.cluster.TestCluster;
+import depot.cluster.rpc.Timeouts;
 import depot.formats.DropCsv;
 import depot.formats.PlanFiles;
 import depot.geometry.Points;
@@ -17,9 +20,17 @@ import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.plan.Plan;
+import depot.plan.Question;
+import depot.search.Deadline;
+import depot.store.DurableFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
@@ -135,6 +146,97 @@ class RemovalsIT {
       assertThat(drops(connection)).isEqualTo(4);
       assertThat(run(fresh, "retract", strays, "--partition=2")).contains("Retracted 4 drops");
     }
+  }
+
+  @Test
+  void aPurgeLeavesAnErasedDropOnNoDiskAndWithdrawsOnlyThePlansThatShowIt() throws IOException {
+    // Too many digits for the decimal coding, so logs, segments and certificates hold its very
+    // bits.
+    double secret = -80.123456789012;
+    Path home = directory.resolve("cluster");
+    try (var cluster = TestCluster.up(home, 3, 2);
+        ClusterConnection connection = cluster.connect()) {
+      var client = new PartitionClient(connection);
+      client.save(0, "usual", usual(1));
+      long harmless = verifiedPlan(cluster, "harmless", 0).id();
+      client.save(0, "secret", Points.of(Space.GEO, secret, 40, 30, 30));
+      long showing = verifiedPlan(cluster, "showing", 0).id();
+      run(
+          cluster,
+          "erase",
+          "--within",
+          Files.writeString(directory.resolve("area.json"), ANTARCTICA));
+      assertThat(filesWith(secret, home))
+          .anyMatch(it -> it.contains("log_"))
+          .anyMatch(it -> it.contains("plans"));
+
+      assertThat(run(cluster, "purge"))
+          .contains("Withdrew the plans [%s]".formatted(showing), "from 3 nodes");
+
+      assertThat(filesWith(secret, home)).isEmpty();
+      assertThatThrownBy(
+              () -> connection.getJson("/v1/plans/%s/certificate.csv".formatted(showing)))
+          .hasMessageContaining("410");
+      assertThat(new PlanClient(connection).get(harmless).id()).isEqualTo(harmless);
+      assertThat(verifiedPlan(cluster, "after", 0).coverage().drops()).isEqualTo(USUAL_DROPS + 1);
+    }
+  }
+
+  @Test
+  void dropsOutsideTheAllowedAreaAreRefusedAndNamedPlansExpire() throws Exception {
+    Path area = Files.writeString(directory.resolve("area.json"), ANTARCTICA);
+    try (var cluster =
+            TestCluster.up(
+                directory.resolve("cluster"),
+                1,
+                1,
+                "--single-copy",
+                "--",
+                "--allowed-area=" + area,
+                "--plan-retention-days=0.00003");
+        ClusterConnection connection = cluster.connect()) {
+      CommandRun.depot("ingest", file("0.csv", STRAYS), "--url", cluster.url())
+          .complains("[-85.0, -60.0]", "allowed area");
+      assertThat(new LoadClient(connection).listAll(OptionalInt.empty())).isEmpty();
+      var client = new PartitionClient(connection);
+      assertThatThrownBy(() -> client.save(0, "a", STRAYS)).hasMessageContainingAll("400", "row 3");
+      assertThat(client.save(0, "a", STRAYS.select(0, 1)).version()).isOne();
+
+      var plans = new PlanClient(connection);
+      long unnamed = plans.ask(Question.of(1, 0)).await(_ -> {}).id();
+      long named = plans.ask(Question.of(1, 0).withName("monday")).await(_ -> {}).id();
+      Deadline timeout = Timeouts.after(Duration.ofSeconds(60));
+      while (connection.getJson("/v1/plans").path("plans").size() > 1 && !timeout.passed()) {
+        Thread.sleep(200);
+      }
+      assertThatThrownBy(() -> plans.get(named)).hasMessageContaining("410");
+      assertThat(plans.get(unnamed).id()).isEqualTo(unnamed);
+    }
+  }
+
+  /// The files that hold a number as text, or as a double in either byte order.
+  private static List<String> filesWith(double number, Path root) throws IOException {
+    long bits = Double.doubleToLongBits(number);
+    List<String> forms =
+        List.of(
+            Double.toString(number),
+            new String(ByteBuffer.allocate(Long.BYTES).putLong(bits).array(), ISO_8859_1),
+            new String(
+                ByteBuffer.allocate(Long.BYTES).putLong(Long.reverseBytes(bits)).array(),
+                ISO_8859_1));
+    var found = new ArrayList<String>();
+    try {
+      for (Path entry : DurableFiles.list(root)) {
+        if (Files.isDirectory(entry)) {
+          found.addAll(filesWith(number, entry));
+        } else if (forms.stream().anyMatch(Files.readString(entry, ISO_8859_1)::contains)) {
+          found.add(entry.toString());
+        }
+      }
+    } catch (NoSuchFileException deletedMeanwhile) {
+      return filesWith(number, root);
+    }
+    return found;
   }
 
   private Plan verifiedPlan(TestCluster cluster, String name, double seconds) throws IOException {

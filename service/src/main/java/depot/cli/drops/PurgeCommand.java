@@ -1,0 +1,165 @@
+package depot.cli.drops;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.cli.common.ClusterOptions;
+import depot.cli.common.ExitCode;
+import depot.cli.common.ParallelTasks;
+import depot.cli.common.PlanSummaryText;
+import depot.cli.common.Terminal;
+import depot.client.ApiRequest;
+import depot.client.ClusterConnection;
+import depot.client.PartitionClient;
+import depot.cluster.membership.ClusterStatus;
+import depot.cluster.partition.PurgePoint;
+import depot.cluster.purge.NodePurge;
+import depot.cluster.rpc.Timeouts;
+import depot.search.Deadline;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
+
+/// `depot purge`.
+@Command(
+    name = "purge",
+    mixinStandardHelpOptions = true,
+    description = {
+      "Deletes the drops that were erased or retracted from every node's disk. It needs an administrator's token.",
+      "Archived plans that show any of them are withdrawn, and older plans can no longer be verified."
+          + " Backups are not changed. It is safe to repeat."
+    })
+public final class PurgeCommand implements Callable<Integer> {
+  private static final int CALLS_AT_ONCE = 8;
+  private static final Duration POLL = Duration.ofSeconds(2);
+
+  /// A partition's purge is six entries of its log.
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+
+  @Spec private CommandSpec spec;
+  @Mixin private ClusterOptions cluster;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description = "How long the nodes may take (default: ${DEFAULT-VALUE}).")
+  private int waitSeconds = 600;
+
+  @Option(
+      names = "--delete-foreign",
+      description = "Also deletes, unread, the files of other clusters that nodes have set aside.")
+  private boolean deleteForeign;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (Terminal terminal = Terminal.of(spec);
+        ClusterConnection connection = cluster.connect()) {
+      List<PurgePoint> points = begin(connection);
+      if (points.isEmpty()) {
+        terminal.result("Nothing to purge: no drop has been erased or retracted");
+        return ExitCode.DONE;
+      }
+      Deadline deadline = Timeouts.after(Duration.ofSeconds(waitSeconds));
+      var withdrawn = new TreeSet<Long>();
+      SortedMap<String, NodePurge.Report> reports;
+      // A repair may copy a plan while it is being withdrawn, so the last round must find none.
+      do {
+        reports = round(connection, points, deadline, terminal);
+        reports.values().forEach(report -> withdrawn.addAll(report.withdrawn()));
+      } while (remaining(reports).isEmpty()
+          && reports.values().stream().anyMatch(report -> report.deletedBodies() > 0));
+      if (!withdrawn.isEmpty()) {
+        terminal.result("Withdrew the plans " + withdrawn);
+      }
+      var left = new ArrayList<>(remaining(reports));
+      reports.forEach((node, report) ->
+          report
+              .foreign()
+              .forEach(path ->
+                  left.add(
+                      "%s: %s is of another cluster; see --delete-foreign".formatted(node, path))));
+      left.forEach(what -> terminal.note("depot: not purged: " + what));
+      if (left.isEmpty()) {
+        terminal.result(
+            "Purged the removed drops of %s from %s"
+                .formatted(
+                    PlanSummaryText.count(points.size(), "partition"),
+                    PlanSummaryText.count(reports.size(), "node")));
+      }
+      return left.isEmpty() ? ExitCode.DONE : ExitCode.FAILED;
+    }
+  }
+
+  /// Returns the partitions that have had a removal.
+  private static List<PurgePoint> begin(ClusterConnection connection) throws IOException {
+    var points = new ConcurrentLinkedQueue<PurgePoint>();
+    ParallelTasks.forEach(
+        IntStream.range(0, new PartitionClient(connection).shape().partitions()).boxed().toList(),
+        CALLS_AT_ONCE,
+        partition ->
+            points.add(post(connection, "partitions/" + partition, new byte[0], PurgePoint.class)));
+    return points.stream().filter(point -> point.removal() > 0).toList();
+  }
+
+  /// Asks each node until it has nothing left, or the time is over.
+  private SortedMap<String, NodePurge.Report> round(
+      ClusterConnection connection, List<PurgePoint> points, Deadline deadline, Terminal terminal)
+      throws IOException, InterruptedException {
+    byte[] request =
+        JsonMapper.shared()
+            .writeValueAsBytes(
+                new NodePurge.Request(UUID.randomUUID().toString(), points, deleteForeign));
+    var reports = new ConcurrentSkipListMap<String, NodePurge.Report>();
+    List<String> nodes =
+        ClusterStatus.fetch(connection).nodes().stream().map(ClusterStatus.Node::id).toList();
+    while (true) {
+      ParallelTasks.forEach(
+          nodes,
+          CALLS_AT_ONCE,
+          node ->
+              reports.put(
+                  node,
+                  post(
+                      connection,
+                      "nodes/" + URLEncoder.encode(node, UTF_8),
+                      request,
+                      NodePurge.Report.class)));
+      List<String> remaining = remaining(reports);
+      if (remaining.isEmpty() || deadline.passed()) {
+        return reports;
+      }
+      terminal.progress("Waiting for " + remaining.getFirst());
+      Thread.sleep(POLL);
+    }
+  }
+
+  private static List<String> remaining(SortedMap<String, NodePurge.Report> reports) {
+    return reports.entrySet().stream()
+        .flatMap(
+            node -> node.getValue().remaining().stream().map(what -> node.getKey() + ": " + what))
+        .toList();
+  }
+
+  private static <T> T post(
+      ClusterConnection connection, String subject, byte[] body, Class<T> reply)
+      throws IOException {
+    ApiRequest request =
+        ApiRequest.of("POST", "/v1/admin/%s/purge".formatted(subject), "application/json", body)
+            .withTimeout(CALL_TIMEOUT);
+    return JsonMapper.shared().readValue(connection.send(request).body(), reply);
+  }
+}

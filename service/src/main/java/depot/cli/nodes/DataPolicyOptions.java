@@ -1,0 +1,47 @@
+package depot.cli.nodes;
+
+import depot.cli.common.PolygonFiles;
+import depot.geometry.Polygon;
+import depot.geometry.Space;
+import depot.plan.Scope;
+import depot.server.DataPolicy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/// The options of a node that make its [DataPolicy].
+final class DataPolicyOptions {
+  private static final int MAX_RETENTION_DAYS = 36_500;
+
+  @Option(
+      names = "--allowed-area",
+      paramLabel = "GEOJSON",
+      description =
+          "Refuses a batch that has a drop outside these polygons. Give it to every node.")
+  private @Nullable Path allowedArea;
+
+  @Option(
+      names = "--plan-retention-days",
+      paramLabel = "DAYS",
+      description =
+          "Deletes named plans this long after they were published (default: never). Give it to every planner.")
+  private @Nullable Double retentionDays;
+
+  DataPolicy read(Space space) {
+    List<Polygon> polygons =
+        allowedArea == null ? List.of() : new PolygonFiles().read(List.of(allowedArea));
+    new Scope(List.of(), polygons, List.of()).requireIn(space);
+    if (retentionDays != null && !(retentionDays > 0 && retentionDays <= MAX_RETENTION_DAYS)) {
+      throw new IllegalArgumentException(
+          "--plan-retention-days must be above 0 and at most %s, not %s"
+              .formatted(MAX_RETENTION_DAYS, retentionDays));
+    }
+    return new DataPolicy(
+        polygons,
+        Optional.ofNullable(retentionDays)
+            .map(days -> Duration.ofMillis((long) (days * Duration.ofDays(1).toMillis()))));
+  }
+}

@@ -1,0 +1,187 @@
+package depot.cluster.purge;
+
+import depot.cluster.archive.PlanArchive;
+import depot.cluster.partition.PartitionHost;
+import depot.cluster.partition.PurgePoint;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.RpcMethod;
+import depot.cluster.rpc.Timeouts;
+import depot.cut.Cut;
+import depot.geometry.Points;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.Siting;
+import depot.query.DropLookupQuery;
+import depot.query.DropSource;
+import depot.runtime.Threads;
+import depot.runtime.Timing;
+import depot.search.Deadline;
+import depot.store.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// One node's part in a purge: it deletes the files that still hold removed drops. A purge keeps no
+/// state that matters. Its client asks each node again until that node finds nothing left.
+public final class NodePurge {
+  private static final Logger log = LoggerFactory.getLogger(NodePurge.class);
+  private static final RpcMethod<Request, Report> STEP =
+      RpcMethod.of("purge.step", Request.class, Report.class);
+
+  private static final int MAX_ROUNDS = 4;
+  private static final int MAX_REPORTED = 10;
+  private static final double QUERY_TIMEOUT_SECONDS = 60;
+
+  /// @param round any text. The node examines its plans once for each
+  /// @param deleteForeign whether the files of other clusters that it has set aside go too
+  public record Request(String round, List<PurgePoint> points, boolean deleteForeign) {
+    public Request {
+      Objects.requireNonNull(round, "round");
+      points = List.copyOf(points);
+    }
+  }
+
+  /// @param remaining some of what may still hold removed drops, in words; empty once nothing does
+  /// @param withdrawn the plans that this round has removed from the archive
+  /// @param deletedBodies how many files of plans it has deleted
+  /// @param foreign the directories with files of other clusters, which were not examined
+  public record Report(
+      List<String> remaining, List<Long> withdrawn, int deletedBodies, List<String> foreign) {}
+
+  private final Peers peers;
+  private final PartitionHost partitions;
+  private final PlanArchive archive;
+  private final Supplier<DropSource> drops;
+  private final Path foreign;
+  private final SequencedMap<String, Future<PlanArchive.Withdrawal>> rounds = new LinkedHashMap<>();
+
+  /// @param foreign where this node sets the files of other clusters aside
+  public NodePurge(
+      Peers peers,
+      PartitionHost partitions,
+      PlanArchive archive,
+      Supplier<DropSource> drops,
+      Path foreign) {
+    this.peers = peers;
+    this.partitions = partitions;
+    this.archive = archive;
+    this.drops = drops;
+    this.foreign = foreign;
+    peers.serve(STEP, (request, _) -> step(request));
+  }
+
+  /// Has any node take its next step.
+  public Report ask(String node, Request request) {
+    return peers
+        .tryCall(node, STEP, request, Timeouts.SLOW_CALL)
+        .orElseGet(() -> new Report(List.of("it does not answer"), List.of(), 0, List.of()));
+  }
+
+  private Report step(Request request) {
+    var remaining = new ArrayList<String>();
+    List<String> aside = List.of();
+    try {
+      for (PurgePoint point : request.points()) {
+        partitions
+            .purge(point)
+            .ifPresent(
+                what -> remaining.add("partition %s: %s".formatted(point.partition(), what)));
+      }
+      if (request.deleteForeign()) {
+        DurableFiles.deleteTree(foreign);
+      }
+      aside = DurableFiles.list(foreign).stream().map(Path::toString).toList();
+    } catch (IOException failure) {
+      remaining.add("its disk has failed: " + failure.getMessage());
+    }
+    PlanArchive.Withdrawal done = withdrawal(request.round(), remaining);
+    return new Report(
+        remaining.stream().limit(MAX_REPORTED).toList(), done.plans(), done.bodies(), aside);
+  }
+
+  /// The plans are examined in the background. After a failure, the next call begins again.
+  private synchronized PlanArchive.Withdrawal withdrawal(String round, List<String> remaining) {
+    Future<PlanArchive.Withdrawal> work = rounds.computeIfAbsent(round, _ -> startWithdrawal());
+    if (rounds.size() > MAX_ROUNDS) {
+      rounds.pollFirstEntry();
+    }
+    switch (work.state()) {
+      case SUCCESS -> {
+        return work.resultNow();
+      }
+      case RUNNING, CANCELLED -> remaining.add("plans that are still to be examined");
+      case FAILED -> {
+        rounds.remove(round);
+        remaining.add("plans that could not be examined: " + work.exceptionNow().getMessage());
+      }
+    }
+    return new PlanArchive.Withdrawal(List.of(), 0);
+  }
+
+  private Future<PlanArchive.Withdrawal> startWithdrawal() {
+    var work =
+        new FutureTask<>(() -> {
+          PlanArchive.Withdrawal done = archive.withdraw(this::removedDropsTest);
+          if (done.bodies() > 0) {
+            log.info(
+                "A purge deleted {} files of plans, and withdrew plans {}",
+                done.bodies(),
+                done.plans());
+          }
+          return done;
+        });
+    Threads.virtual("purge-plans").start(work);
+    return work;
+  }
+
+  /// The cut is pinned after the plans were stored, so each of their drops is in it unless it was
+  /// removed.
+  private Predicate<Plan> removedDropsTest() {
+    DropSource source = drops.get();
+    Coverage pinned = source.pin(Timeouts.after(Timing.CLIENT_COMMIT));
+    if (!pinned.partitions().equals(source.partitions())) {
+      throw new IllegalStateException("some partitions are unavailable");
+    }
+    return plan -> {
+      var cut =
+          new Cut(
+              source,
+              pinned,
+              Deadline.after(QUERY_TIMEOUT_SECONDS, System::nanoTime),
+              QUERY_TIMEOUT_SECONDS);
+      return !cut.descendsFrom(plan.coverage())
+          && plan.forEachK().stream()
+              .map(NodePurge::dropsShownBy)
+              .anyMatch(shown -> cut.ask(new DropLookupQuery(shown)).cardinality() < shown.size());
+    };
+  }
+
+  /// The certificate's rows, the farthest drop, and the sites that stand on drops.
+  private static Points dropsShownBy(Plan plan) {
+    Plan.SiteStatistics statistics = plan.statistics();
+    Points shown = plan.certificate().rows();
+    if (statistics == null) {
+      return shown.concat(plan.newSites());
+    }
+    boolean atDrops = plan.question().siting() instanceof Siting.AtDrops;
+    int[] sites =
+        IntStream.range(plan.fixedSites(), plan.sites().size())
+            .filter(
+                site -> atDrops || (statistics.drops()[site] > 0 && statistics.radii()[site] == 0))
+            .toArray();
+    return shown
+        .concat(plan.sites().select(sites))
+        .concat(Points.of(plan.space(), statistics.farthestDrop()));
+  }
+}

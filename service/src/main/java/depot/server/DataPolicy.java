@@ -1,0 +1,14 @@
+package depot.server;
+
+import depot.geometry.Polygon;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/// Which drops a node takes, and how long plans are kept. Every node should have the same.
+///
+/// @param allowedArea a batch with a drop outside these polygons is refused; none for no limit
+/// @param planRetention after this long a named plan is deleted; empty to keep it for ever
+public record DataPolicy(List<Polygon> allowedArea, Optional<Duration> planRetention) {
+  public static final DataPolicy NONE = new DataPolicy(List.of(), Optional.empty());
+}
