@@ -49,5 +49,19 @@ With it, 22 plans gave 16 violations, such as a row that is not a covered drop. 
 Level 2 was rolled forward from a real build of the commit before it, one node at a time under that traffic (`lab/upgrade-from`): 2,541 batches and 113 plans, with no violation.
 The level rose after the third node, and an erasure and a verified plan followed.
 
+With removals added to the simulation's traffic for one run, 600 faults and 533 plans broke no promise.
+
+One run on three nodes that shared six busy cores, with 40 million courier drops in two partitions, k = 500 and a client saving small batches throughout:
+
+| Step | Result |
+|---|---|
+| Retract a load of 2 million rows, some with their columns swapped | 5.1 s, the command's start included. The next plan had no site in Antarctica, where the one before had 25 |
+| Erase 7.6 million drops | 2.1 s |
+| The command for a five-second plan, straight after each | 9.5 and 9.4 s, against 9.2 s before any removal |
+| 298 small batches meanwhile | Median 28 ms, worst 0.65 s |
+| Purge | 15 s. It withdrew three of the four plans, and the disks fell from 1,598 to 541 MB |
+
+Nothing was measured at billions of drops, where a node must rewrite many partitions before a plan can read them.
+
 **A wrong guess.** A warm plan was to treat a removal like a lost partition, and repair the old certificate. That took up to two seconds of its search, and kept the sites in Antarctica, which no local move brings back.
 It now starts like a plan with `--from`, from the sites that still serve a drop.
