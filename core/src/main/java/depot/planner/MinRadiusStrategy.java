@@ -124,7 +124,8 @@ final class MinRadiusStrategy implements PlanStrategy {
 
   private Coverage searchedCoverage = Coverage.NONE;
 
-  /// The search's best certificate among those that no new drop can weaken.
+  /// The search's best certificate among those that no new drop can weaken. It holds on
+  /// [#searchedCoverage].
   private Certificate forAnyCentre;
 
   /// What the latest search reached on its own cut.
@@ -251,6 +252,8 @@ final class MinRadiusStrategy implements PlanStrategy {
     spareSites = draft.sites().size() - best.sites().size();
     displacedSites = 0;
     searchedCoverage = cut.coverage();
+    // An interrupted search may have left one, of drops that this cut lacks.
+    forAnyCentre = Certificate.none(problem.space());
     searchedRadius = radius;
   }
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import depot.cut.Cut;
 import depot.cut.NetCache;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
@@ -25,6 +26,7 @@ import depot.query.NetQuery;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
 import depot.search.Deadline;
+import depot.search.schedule.WorkClock;
 import depot.verify.Verifier;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -131,6 +133,44 @@ class FailingDropsTest {
           }
         };
     assertOwesNothingToPartitionZero(issued(ask(true, null)));
+  }
+
+  /// The search proves a bound, and then meets the silent partition. The next attempt's trial audit
+  /// leaves no time to search again.
+  @Test
+  void aBoundFromAnInterruptedSearchDoesNotOutliveItsPartition() {
+    var clock = new WorkClock();
+    Deadline deadline = Deadline.after(1, clock);
+    var bounds = new TreeSet<Double>();
+    beforePin = _ -> unpinned.addAll(silent);
+    beforeSurvey =
+        query -> {
+          if (pins == 2 && query instanceof AuditQuery) {
+            clock.advance(deadline.timeLeft().toNanos());
+          }
+        };
+    var drops = new Scripted();
+    var planner = new Planner(drops, publisher, memory, 1 << 30, () -> Instant.EPOCH, 1);
+    var whole = new Cut(drops, drops.pin(deadline), deadline, 1);
+    pins = 0;
+
+    PlanOutcome outcome =
+        planner.answer(
+            Question.of(9, 1).withAllowPartial(true).withThreads(1),
+            deadline,
+            null,
+            progress -> {
+              if (bounds.add(progress.lowerBound()) && bounds.size() == 2) {
+                silent.add(0);
+                // As the search's next audit would.
+                var _ = whole.tally(batches.getFirst());
+              }
+            });
+
+    Plan plan = issued(outcome);
+    assertThat(pins).as("the first, that of the second attempt, and the final").isEqualTo(3);
+    assertThat(plan.missing()).containsExactly(0);
+    assertExact(plan, batches.get(1).concat(batches.get(2)));
   }
 
   @Test
