@@ -172,3 +172,33 @@ The third fix changed one row of `IdentityPollTest`, which expected the defect. 
 - `PlannerTest` had become looser: with sites at drops, even a certificate for any centres was held only to the higher optimum at drops. Such a certificate is held to the optimum for any sites again.
 - `MoveLimitTest` allowed a factor of 1.5 where its counted work gives 1.01 to 1.13. It now allows 1.2.
 - `NewPlacesTest` stays. Eight events give 1.089 times the calm radius, under a ceiling of 1.11, and the factors that may rise by 0.01 do not rise at all. The defects that it guards against [cost far more](new-places.md).
+
+## A seventh reading: fencing, failovers, reservations and removals together
+
+**Read:** fencing, rebuilding and the restart gate, against the lab's model; the catalog's own membership; takeovers and pins with no leader; witnesses for lost nodes; the chain, its reservations and the bodies; plan requests,
+standbys and their deadline; the admission and hedging of batches; the planner of moves; the identity poll; removals in the store, and the purge; and what the planner keeps from one attempt to the next.
+Not read: Ratis's own sources, the tree's gathering, the status, the solvers and bounds, and the commands `retract`, `erase` and `purge`. Each test failed before its fix. All were shown in one process.
+
+| Finding | Schedule | Fix | Test |
+|---|---|---|---|
+| **A plan's bound rested on drops that it did not cover** | A search proves a bound, and then a partition falls silent. The next attempt leaves that partition out, has no time to search, and takes the old certificate for one of its own cut. A removal between the attempts would do the same | The certificate is forgotten together with its cut | `FailingDropsTest` |
+| **A rebuild's record hid damage, and batches were lost** | Long after a rebuild, two logs are damaged at its two entries. Each replica appends them again from the record, and lowers its own marker of what it has lost. Both then run without the later entries | A log that has lost later entries is left alone | `FencingTest` |
+| **A catalog that had shrunk was never repaired** | Two members are dropped, and a third dies before they are replaced. The catalog runs on two, but its map shows no majority. Any restart of those two then stops the cluster | The catalog has a majority whenever it can commit a step | `PlacementPolicyTest` |
+| A rebuilt partition was never repaired | A new member dies before the move is recorded. The leader waits for it, and the map sees one of three former members | A move that only remains to be recorded waits for nobody | `LeaderReconcilerTest` |
+| A drain ended while the catalog still needed the node | Two members are dropped, so the draining one stays. The move is recorded all the same, and the node may be removed | It is recorded only once every working leaver has left. It is cancelled when a member that stays is marked away | `LeaderReconcilerTest`, `PlacementPolicyTest` |
+| One failed replica kept the catalog from growing | Its node answers, so it is wanted again. Members are added in turn, and its turn never ends | It is not wanted while its replica has failed | `LeaderReconcilerTest` |
+
+The model could find none of these. It has no damage that shows, no map and no planner.
+
+**What held,** by reading: the code follows the model's rules for promises, starts, changes of members, rebuilds and pins. No way was found to lose a batch with one faulty disk, to lose a named plan, to publish twice, or to save a batch after a 429.
+
+**Suspicions, not shown.**
+- A planner counts a request's time from the arrival of its call. If it was paused with that call unread, it may publish after a waiting client has been refused. The plan is correct. An asynchronous request is closed in the catalog, and is safe.
+- A survivor does not rebuild while either silent member's node answers for a replica that can never run, as on a full disk. It waits until that node is mended or stopped.
+- A leader that dies while its group has four members, one of them dead, leaves no majority and no fence. The group waits for either of the two.
+- A catalog that has shrunk to three and then loses two for good cannot go on, though three of its five disks remain.
+
+**Changes to tests.**
+- The independent check's comparison of `sites.csv` had stopped noticing a row with more cells than the header. It does again.
+- `FailingDropsTest` lets a refusal come 0.3 s before `seconds` plus 10, and no longer after it. That follows the promise of one deadline, and its windows are as narrow as before.
+- No other change to a test, a round or a checker asks for less.
