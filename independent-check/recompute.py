@@ -77,7 +77,8 @@ class Recomputation:
         if allowed and any(site not in allowed for site in sites[kept:]):
             yield "P9", "a site stands where none may"
         if not plan["exact"]:
-            if "farthestDrop" in plan or any(set(site) != {"at"} for site in plan["sites"]):
+            labels = {"id", "town", "townDistance"}
+            if plan.keys() & {"farthestDrop", "demand", "distances"} or any(set(site) - labels != {"at"} for site in plan["sites"]):
                 yield "P9", "a one-round plan has figures that only an audit gives"
             return
         if sum(site["drops"] for site in plan["sites"]) != plan["drops"]:
