@@ -56,6 +56,11 @@ class TokensIT {
       GET /v1/requests/r read,plan,export,admin
       DELETE /v1/requests/r plan,admin
       GET /v1/density read,plan,export,admin
+      POST /v1/partitions/0/batches/b/retract admin
+      POST /v1/partitions/0/loads/l/batches/0/retract admin
+      PUT /v1/partitions/0/erasures/e admin
+      POST /v1/admin/partitions/0/purge admin
+      POST /v1/admin/nodes/n/purge admin
       POST /v1/admin/nodes/n/drain admin
       POST /v1/admin/nodes/n/activate admin
       POST /v1/admin/nodes/n/remove admin
@@ -105,6 +110,7 @@ class TokensIT {
               "127.0.0.1 with the export token: GET /v1/partitions/0/drops",
               "127.0.0.1 with the plan token: POST /v1/plans",
               "127.0.0.1 with the admin token: DELETE /v1/requests/r",
+              "127.0.0.1 with the admin token: PUT /v1/partitions/0/erasures/e",
               "127.0.0.1 with the admin token: POST /v1/admin/nodes/n/drain",
               "127.0.0.1 with no valid token: refused with 401");
     } finally {
