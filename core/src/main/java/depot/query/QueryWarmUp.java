@@ -2,11 +2,13 @@ package depot.query;
 
 import depot.audit.AuditRequest;
 import depot.coreset.Net;
+import depot.coreset.OccupancyBitmap;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.spatial.NestedGrid;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /// Warms up the JIT by running a plan's queries on real drops. Code that was compiled for a
@@ -20,6 +22,11 @@ public final class QueryWarmUp {
 
   /// A quarter of the slices.
   private static final long HULL_SLICES = 0xffff;
+
+  /// A bitmap's cells are about 64 times narrower than those of the hulls.
+  private static final int BITMAP_LEVELS_BELOW_NET = 12;
+
+  private static final int BITMAP_PAGES = 4;
 
   private QueryWarmUp() {}
 
@@ -35,6 +42,12 @@ public final class QueryWarmUp {
         && exponent >= HullQuery.MIN_EXPONENT
         && exponent <= HullQuery.MAX_EXPONENT) {
       answerThroughCodec(new HullQuery(space, exponent, HULL_SLICES, Coverage.NONE), snapshot);
+    }
+    if (space.axes() == 2) {
+      int level = Math.min(NestedGrid.FINEST, net.level() + BITMAP_LEVELS_BELOW_NET);
+      List<Long> pages = OccupancyBitmap.pagesOf(net.points(), level);
+      List<Long> some = pages.subList(0, Math.min(pages.size(), BITMAP_PAGES));
+      answerThroughCodec(new OccupancyQuery(space, level, some, Coverage.NONE), snapshot);
     }
     Points sites =
         net.points()

@@ -36,7 +36,7 @@ record HullMethod(
     SiteSchedule audits)
     implements SiteMethod {
   /// The share of a stage that goes to cooling. The rest is for polishing.
-  private static final double COOLING_SHARE = 0.85;
+  private static final double COOLING_SHARE = 0.88;
 
   private static final int COOLING_ROUNDS_PER_POLISHING_ROUND = 4;
   private static final int MIN_POLISHING_ROUNDS = 8;

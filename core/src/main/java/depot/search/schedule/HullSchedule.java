@@ -15,8 +15,8 @@ public final class HullSchedule {
   /// There is only one stage unless the time would hold this many first ones.
   private static final double MIN_FIRST_STAGES = 5;
 
-  /// A stage has this many rounds, times the root of its processor seconds for each site.
-  private static final double ROUNDS_FACTOR = 900;
+  /// A stage has this many rounds, times its processor seconds for each site to the power 2/3.
+  private static final double ROUNDS_FACTOR = 3_000;
 
   private static final int MIN_ROUNDS = 8;
 
@@ -96,7 +96,7 @@ public final class HullSchedule {
   /// The number of rounds into which a stage is divided.
   public int rounds(Scheduler stage) {
     double secondsPerSite = stage.secondsLeft() * stage.threads() / sites;
-    return Math.max(MIN_ROUNDS, (int) (ROUNDS_FACTOR * Math.sqrt(secondsPerSite)));
+    return Math.max(MIN_ROUNDS, (int) (ROUNDS_FACTOR * StrictMath.pow(secondsPerSite, 2.0 / 3)));
   }
 
   /// The span for a repair after the last stage, or empty if no audit could follow it.

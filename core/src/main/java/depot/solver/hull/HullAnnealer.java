@@ -25,25 +25,22 @@ public final class HullAnnealer {
   /// The band narrows geometrically, as a share of the radius.
   private static final double FIRST_BAND = 0.12;
 
-  private static final double LAST_BAND = 0.006;
+  private static final double LAST_BAND = 0.008;
 
-  /// The price of a site is this many radii over the band, times `exp(PRICE_GROWTH · excess / k)`.
-  private static final double PRICE_FACTOR = 1.6;
-
+  /// The price of a site is multiplied by `exp(PRICE_GROWTH · excess / k)`.
   private static final double PRICE_GROWTH = 40;
 
   /// The temperature falls geometrically, as a share of the price, and then to zero.
-  private static final double FIRST_TEMPERATURE = 0.1;
+  private static final double FIRST_TEMPERATURE = 0.09;
 
-  private static final double LAST_TEMPERATURE = 0.04;
+  private static final double LAST_TEMPERATURE = 0.03;
   private static final double QUENCH_SHARE = 0.1;
 
   /// The rates below are for one round of a cooling with up to this many. Longer ones scale them.
   private static final double NOMINAL_ROUNDS = 50;
 
   private static final double FIRST_WEIGHT_GROWTH = 0.05;
-  private static final double LAST_WEIGHT_GROWTH = 1.2;
-  private static final double WEIGHT_DECAY = 0.01;
+  private static final double LAST_WEIGHT_GROWTH = 1.5;
   private static final double RADIUS_GAIN = 0.3;
 
   /// The count may at first exceed k by this share, and by nothing after this share of the time.
@@ -54,9 +51,9 @@ public final class HullAnnealer {
 
   /// Cooling leaves a share of k for the worst places that remain: this over its number of rounds,
   /// and at least the second figure.
-  private static final double SPARE_SHARE_ROUNDS = 0.1;
+  private static final double SPARE_SHARE_ROUNDS = 0.12;
 
-  private static final double MIN_SPARE_SHARE = 0.002;
+  private static final double MIN_SPARE_SHARE = 0.003;
 
   /// The lattice start has this share of k, less the second figure over the number of rounds. A
   /// short search ends at a longer radius, and the lattice's spacing should be right for that.
@@ -67,17 +64,16 @@ public final class HullAnnealer {
   private static final int FIRST_SWEEPS = 10;
   private static final int ROUNDS_BETWEEN_GAP_CHECKS = 8;
 
-  /// In polishing, every weight is the same, and the band narrows to this share of the radius.
-  private static final float POLISH_WEIGHT = 50;
+  /// In polishing, the band narrows to this share of the radius.
+  private static final double LAST_POLISH_BAND = 0.002;
 
-  private static final double LAST_POLISH_BAND = 0.004;
   private static final double POLISH_OVER_RELAXATION = 1.4;
   private static final double POLISH_DAMPING = 0.3;
 
   /// Each round of polishing moves the target this share of the way to just below the best radius.
   private static final double POLISH_RADIUS_GAIN = 0.25;
 
-  private static final double POLISH_TARGET = 0.999;
+  private static final double POLISH_TARGET = 0.998;
 
   /// A feature beyond this many radii is a *violation*, which sweeps alone are slow to close. While
   /// there is one, polishing has at least this many rounds, even if its phase is over.
@@ -120,12 +116,22 @@ public final class HullAnnealer {
   /// @param priceGrowth multiplies the growth of a site's price with the excess
   /// @param weightGrowth multiplies the growth of the penalty weights
   /// @param sweeps in each round after the first
+  /// @param price of a site, in radii over the band
+  /// @param weightDecay the share of a penalty weight that a round removes
+  /// @param polishWeight every penalty weight, in polishing
   private record Cooling(
-      double firstBand, double heat, double priceGrowth, double weightGrowth, int sweeps) {
-    static final Cooling FRESH = new Cooling(FIRST_BAND, 1, 1, 1, 0);
+      double firstBand,
+      double heat,
+      double priceGrowth,
+      double weightGrowth,
+      int sweeps,
+      double price,
+      double weightDecay,
+      float polishWeight) {
+    static final Cooling FRESH = new Cooling(FIRST_BAND, 1, 1, 1, 0, 3.2, 0.06, 300);
 
     /// More heat would undo the earlier plan's work. Held sites yield less, so the rest is firmer.
-    static final Cooling WARM = new Cooling(0.08, 0.2, 5, 4, 2);
+    static final Cooling WARM = new Cooling(0.08, 0.2, 5, 4, 2, 1.6, 0.01, 50);
   }
 
   /// At most k sites, and their radius over the region.
@@ -224,7 +230,7 @@ public final class HullAnnealer {
   }
 
   private Objective objective(PenaltyWeights weights, double band) {
-    double price = movePriceShare * PRICE_FACTOR * radius / band;
+    double price = movePriceShare * cooling.price() * radius / band;
     return new Objective(region, rim, weights, moves.at(radius, price), radius, band);
   }
 
@@ -246,6 +252,8 @@ public final class HullAnnealer {
   /// Lowers the temperature to zero over a phase. The count may then be a little over or under k.
   public void cool(Scheduler phase, int rounds) {
     double rate = Math.min(1, NOMINAL_ROUNDS / rounds);
+    // A long cooling would otherwise spend half of its time on finding the radius.
+    double radiusGain = RADIUS_GAIN * Math.min(1, 2 * NOMINAL_ROUNDS / rounds);
     // Freeing a site costs a warm start too much to leave any for polishing.
     double spareShare =
         moves.applies() ? 0 : Math.max(MIN_SPARE_SHARE, SPARE_SHARE_ROUNDS / rounds);
@@ -274,8 +282,8 @@ public final class HullAnnealer {
             new MetropolisWalk(relaxer, objective, conditions).run(slice);
           });
       gather(patches);
-      radius *= 1 + rate * RADIUS_GAIN * Math.clamp(excess(), -MAX_EXCESS, MAX_EXCESS);
-      weights.decay(rate * WEIGHT_DECAY);
+      radius *= 1 + radiusGain * Math.clamp(excess(), -MAX_EXCESS, MAX_EXCESS);
+      weights.decay(rate * cooling.weightDecay());
       steerMovePrice(rate);
     }
   }
@@ -286,7 +294,7 @@ public final class HullAnnealer {
 
   private MetropolisWalk.Conditions conditions(
       double progress, double band, double rate, int patches) {
-    double price = PRICE_FACTOR * radius / band;
+    double price = cooling.price() * radius / band;
     double quench = Math.min(1, (1 - progress) / QUENCH_SHARE);
     int overdraft = (int) (MAX_EXCESS * k * Math.max(0, 1 - progress / EXCESS_ENDS));
     return new MetropolisWalk.Conditions(
@@ -311,7 +319,7 @@ public final class HullAnnealer {
   ///   farther.
   public Optional<Cover> polish(Scheduler phase, Scheduler limit, int rounds, double firstBand) {
     var weights = new PenaltyWeights(sites.size(), radius);
-    weights.setAll(POLISH_WEIGHT);
+    weights.setAll(cooling.polishWeight());
     fillGaps();
     List<Site> best = sites;
     double bestRadius = Double.POSITIVE_INFINITY;
@@ -404,7 +412,7 @@ public final class HullAnnealer {
   /// Removes sites above k, those first whose loss adds least energy. Each pass allows more.
   private void removeCheapest(Objective objective, int pass) {
     record Removal(Relaxer relaxer, Site site, double cost) {}
-    double limit = StrictMath.pow(4, pass + 1) * PRICE_FACTOR * radius / objective.band();
+    double limit = StrictMath.pow(4, pass + 1) * cooling.price() * radius / objective.band();
     List<Patch> patches = split();
     List<List<Removal>> options =
         loop.map(

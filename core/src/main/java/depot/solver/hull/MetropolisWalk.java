@@ -9,14 +9,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 /// One round of annealing in one patch: random trials, accepted by the Metropolis rule. The number
 /// of sites may change, and each has a price in energy.
 final class MetropolisWalk {
-  private static final double REMOVAL_SHARE = 0.3;
-  private static final double INSERTION_SHARE = 0.35;
+  private static final double REMOVAL_SHARE = 0.35;
+  private static final double INSERTION_SHARE = 0.25;
 
   /// A site with a regular cell is picked this much less often than another.
   private static final double REGULAR_PICK_RATE = 0.1;
 
   /// This share of the insertions and moves starts at the farthest feature of many sites.
-  private static final double WORST_FEATURE_SHARE = 0.15;
+  private static final double WORST_FEATURE_SHARE = 0.25;
 
   private static final int WORST_FEATURE_PICKS = 30;
 

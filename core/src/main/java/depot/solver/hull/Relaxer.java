@@ -11,10 +11,10 @@ final class Relaxer {
   static final double OVER_RELAXATION = 1.35;
   static final double DAMPING = 0.05;
 
-  private static final int MAX_SWEEPS = 12;
+  private static final int MAX_SWEEPS = 16;
 
   /// A site that steps by more than this many bands has its neighbours relaxed again.
-  private static final double WAKING_STEP_BANDS = 0.6;
+  private static final double WAKING_STEP_BANDS = 0.5;
 
   /// A trial is abandoned if this many sweeps with the last one's gain would not save it. The
   /// number falls to zero by the last sweep.
