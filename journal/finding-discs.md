@@ -60,8 +60,64 @@ Three million drops, two seconds on eight threads, with the raster forced. The f
 | pole | 1.008 | no proof in time | no proof in time |
 | uniform-2d | 1.014 | 1.051 | no proof in time |
 
-The sweep adapts its rows to the time, and serves bounds above 700 km. The raster needs about 6 processor milliseconds a site before it proves anything. So the
+The sweep adapts its rows to the time, and serves bounds above 700 km. A full stage of the raster needs about 6 processor milliseconds a site. So the
 sweep stays, and `BoundMethod` takes discs only where the map of holes shows that they fit, and the time and memory suffice.
+
+## The bound against time
+
+These runs are on the same 667 million drops, in one process on ten cores of a busy machine, with the bitmap and the net remembered. Processor seconds are threads times seconds.
+
+| Threads | Seconds | Sweep, km | Solid discs, km | What runs |
+|---|---|---|---|---|
+| 5 | 0.4 | 29.10 (no proof) | 31.85 to 31.97 | A quick stage of two rounds |
+| 5 | 0.6 | 31.00 to 31.10 | 32.78 to 32.82 | Of three |
+| 10 | 1.4 | | 34.03, 34.21 | A quick stage, then a full one |
+| 6 | 3 | | 34.30, 34.38 | |
+| 10 | 5.3 | | 34.69 to 34.71 | Two full stages |
+| 10 | 22 | | 34.81 | |
+| 10 | 26 | | **34.91** | The finest summaries and raster |
+
+The certificates of 32.78 and 34.91 km were verified against all the drops.
+
+**A quick stage** has 64 lines, few rows and one round of convergence, and aims 4% low. We had expected rounds to be the cost of a short search, but half of its 0.7 s went to
+setting up: a greedy packing, and linking tiles on one thread. It now skips the packing and links in parallel. Weights follow a change of the bound to the power 1.7, so
+that the bound can be steered even before the last round. Every search with under 3.5 times the work of a full stage starts with one. A late proof then leaves about 32 km, where it left 29.1.
+
+| A quick stage of three rounds, with | Bound, km | Seconds on five threads |
+|---|---|---|
+| **16 nodes, and tiles of 0.9 bounds** | 32.82 | 0.52 |
+| 8 nodes | 32.63 | 0.59 |
+| Only the three smallest discs | 32.55 | 0.56 |
+| Half of the sweeps | 32.67 | 0.47 |
+| Tiles of 1.3 bounds; of 1.8 | 31.94; 30.28 | 0.27; 0.13 |
+
+**The solver's settings no longer matter.** At 53 processor seconds, 26 single changes of steps, sweeps, tries, rasters and tiles gave 34.65 to 34.73 km, against 34.72. Vectors of 32 bytes in
+place of 64 changed nothing. Kernels in 16 bits halved their memory, and saved no time. What limits a long search is its summaries:
+
+| 22 s on ten threads | km |
+|---|---|
+| The remembered net of 2.6 million drops, and bitmap of 109 × 171 m | 34.806 |
+| A bitmap with cells half as wide | 34.832 |
+| A net of 10 million | 34.858 |
+| Both | 34.881 |
+| Both, with 1,024 lines and 64 nodes | 34.903 |
+
+So a search with 25 s and 20 stages' work left fetches both in the background (`RasterSummaries`). They are four times as large as the usual ones, and are not remembered.
+
+**The time of a proof** was a constant, and the last stage then ended up to 3% past its deadline. It is now estimated from the rounds before it, and two proofs' time is kept free.
+That costs about 0.02 km.
+
+## What the summaries cost
+
+| 667 million drops, k = 2,000 | The planner's memory | Processor seconds to read, warm |
+|---|---|---|
+| The coarse net, 88,000 drops | 2 MB | 1.3 to 1.9 |
+| Hulls, 170,000 cells | 7.5 MB | 4.8 |
+| The bitmap | 48 MB | 12 |
+| The fine net, 2.6 million drops | 43 MB | 4.4 |
+
+They cost ingestion nothing: a data node keeps none of them, and reads each off its segments when asked. The price is the first plan after a planner starts, which must wait for 23 processor seconds of
+reading, and more on cold code. Later plans ask only about newer segments.
 
 ## What failed
 
@@ -69,7 +125,7 @@ sweep stays, and `BoundMethod` takes discs only where the map of holes shows tha
   A quick first stage with discs now comes first. It costs about 0.03 km, and leaves 34.3.
 - **Switching as soon as a late bitmap arrived.** On a cold JVM the interrupted sweep had proved nothing, and the raster then ran out of time: 29.1 km after six
   seconds. Asking for the time of two stages was too strict: a first ten-second plan on nine threads then kept to the sweep, with 32.9 km and a factor of 1.121.
-  A late bitmap is now used if 2.4 times the shortest stage is left, and that plan proves 34.57 km and 1.061. On a cold JVM it has no earlier weighted certificate.
+  Asking for 2.4 times the shortest stage gave that plan 34.57 km and 1.061. With a quick stage to fall back on, 0.9 times is enough.
 - **At least seven rounds a stage** missed a two-second deadline in two runs of three. A late stage may now do with five.
 
 ## Limits
@@ -77,5 +133,5 @@ sweep stays, and `BoundMethod` takes discs only where the map of holes shows tha
 - No disc was found around a pole. Cells narrow towards it, and holes are measured across at most 27 of them. Discs serve at 72°, and drops serve everywhere.
 - A warm plan keeps the earlier certificate until it beats it, and [starts from its rows](warm-plans.md#the-bound).
 - After a lost partition or batch, all discs are withdrawn, even those that other drops still fill.
-- On a cold JVM a one-second plan can end with no weighted certificate: 0.151 where the sweep gave 0.160, for 50 sites in a square.
+- A search with time for only a quick stage has no greedy packing to fall back on. If that stage is late, the plan keeps farthest-first's bound, 24.2 km.
 - A plan for the fewest sites uses no discs.

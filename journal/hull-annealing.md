@@ -42,6 +42,26 @@ On a cluster of three nodes sharing four cores, with 12 million drops of courier
 and 109.1 km, against 121.6 and 114.3 with the cover search alone (`lab/run reach`, a different seed each). All were verified. The warm plan that followed moved 254
 sites after annealing and 257 without it; in a run with no new places it moved 21.
 
+## Tuning by factorial trials
+
+A cluster's plan leaves four sites spare, and on two threads for 8.8 s the prototype's constants then gave 36.71 to 36.90 km in 24 runs, with a mean of 36.78. One run's noise of 0.05 km hides
+the effect of any single constant. So each of 340 runs set 13 to 16 constants high or low at random, and a least-squares fit gave each effect to within about 0.009 km. The second and third
+series started from the better ends of the one before.
+
+| Change | km |
+|---|---|
+| The price of a site, from 1.3 to 2 and from 2 to 3.2 radii over the band | −0.028, −0.029; to 5, +0.012 |
+| The weight in polishing, from 25 to 100 and on to 300 | −0.033, −0.025 |
+| The decay of the weights, from 0.005 to 0.03 and on to 0.08 | −0.034, −0.013 |
+| Waking neighbours after a step of 0.6 bands, not 1 | −0.038 |
+| Three sites in 1,000 left for polishing, not one | −0.022 |
+| One early stage, not two; a narrower band in later stages; larger patches; the last temperature | None |
+
+Eighteen new runs with the chosen constants gave 36.69 to 36.73 km. With four threads and 1.4 s there was no difference: 36.90 to 36.98 km. A warm start keeps the earlier price and weights, for which its own were tuned.
+
+**Half a second on three threads** is at the edge of the method. A quarter of that time goes to indexing the hulls and laying the lattice, and the trials that fit in the rest cannot always close the lattice's gaps.
+Of 150 such runs, half were under 37.9 km and a tenth over 38.4; the worst gave 40.6. No constant mended that.
+
 ## When it loses
 
 Hulls fill in the gaps between sparse drops, which the cover search makes use of. The share of the occupied cells that are *full*, with a drop within a fifth of
