@@ -27,11 +27,17 @@ final class RasterSearch {
   /// The total weight falls as the inverse square of the bound, so 0.5 would correct it at once.
   private static final double STEERING_EXPONENT = 0.33;
 
-  /// A quick stage has too few rounds to correct it in parts.
-  private static final double QUICK_STEERING_EXPONENT = 0.55;
+  /// A quick stage has too few rounds to correct it in parts, and a large error would take too
+  /// many.
+  private static final double FULL_STEERING_EXPONENT = 0.55;
 
-  /// Smaller steps could not follow a change of the bound.
+  private static final double LARGE_ERROR = 0.04;
+
+  /// Smaller steps follow a change of the bound poorly, so it then rises only for a larger error.
+  /// It still falls, since a proof that is light by any amount is worth nothing.
   private static final double MIN_STEP_TO_STEER = 0.05;
+
+  private static final double MAX_SETTLED_ERROR = 0.01;
 
   /// After a failed proof the bound falls by this much more than the missing weight asks for.
   private static final double RETREAT_SHARE = 0.001;
@@ -149,19 +155,23 @@ final class RasterSearch {
   }
 
   private void play(RasterLp lp, Round round) {
-    double bound = lp.bound();
-    boolean quick = round.effort().isQuick();
-    if (quick ? lp.rounds() > 0 : lp.rounds() > 1 && round.step() > MIN_STEP_TO_STEER) {
-      int k = problem.k();
-      double target = k * (1 + round.expectedLoss(lp.meanOverload()));
-      // A larger bound also gives more of the weight to the fixed depots.
-      double exponent =
-          (quick ? QUICK_STEERING_EXPONENT : STEERING_EXPONENT)
-              * k
-              / (k + problem.fixed().size() / 2.0);
-      bound *= StrictMath.pow(lp.totalWeight() / target, exponent);
-    }
-    double next = Math.min(bound, best.maxRadius());
+    double next = Math.min(steered(lp, round), best.maxRadius());
     schedule.timeRound(() -> lp.run(round, next), round.effort().proofLines());
+  }
+
+  /// The bound at which the weight that a proof leaves should be just above k.
+  private double steered(RasterLp lp, Round round) {
+    int k = problem.k();
+    double ratio = lp.totalWeight() / (k * (1 + round.expectedLoss(lp.meanOverload())));
+    double error = Math.abs(ratio - 1);
+    boolean quick = round.effort().isQuick();
+    boolean settled =
+        !quick && round.step() <= MIN_STEP_TO_STEER && ratio > 1 && error < MAX_SETTLED_ERROR;
+    if (lp.rounds() < (quick ? 1 : 2) || settled) {
+      return lp.bound();
+    }
+    double exponent = quick || error > LARGE_ERROR ? FULL_STEERING_EXPONENT : STEERING_EXPONENT;
+    // A larger bound also gives more of the weight to the fixed depots.
+    return lp.bound() * StrictMath.pow(ratio, exponent * k / (k + problem.fixed().size() / 2.0));
   }
 }

@@ -31,14 +31,16 @@ public record Round(
     /// The finest raster gains 0.06% of the bound, and its proof takes four times as long.
     private static final double MIN_FINEST_WORK = 20;
 
-    private static final Effort QUICK = new Effort(64, 0.15, 0.0007, 2);
+    private static final int MIN_FULL_LINES = 256;
 
     /// @param work as a multiple of the least that a full stage needs
     public static Effort of(double work) {
       if (work < RasterLpSchedule.MIN_FULL_WORK) {
-        return QUICK;
+        return work < RasterLpSchedule.MIN_FULL_WORK / 2
+            ? new Effort(64, 0.15, 0.0007, 2)
+            : new Effort(128, 0.3, 0.0007, 3);
       }
-      int lines = work < 3 ? 256 : work < MIN_FINEST_WORK ? 512 : Raster.MAX_LINES;
+      int lines = work < 3 ? MIN_FULL_LINES : work < MIN_FINEST_WORK ? 512 : Raster.MAX_LINES;
       return new Effort(lines, work < 1.5 ? 0.35 : 1, 0.0007 * Math.clamp(20 / work, 0.4, 1), 4);
     }
 
@@ -53,7 +55,7 @@ public record Round(
 
     /// Whether it is that of a quick stage.
     public boolean isQuick() {
-      return equals(QUICK);
+      return proofLines < MIN_FULL_LINES;
     }
 
     /// Balls are widened by half of a raster cell's diagonal, in sides of a tile. So a ball centred
@@ -69,7 +71,7 @@ public record Round(
   public double expectedLoss(double meanOverload) {
     if (effort.isQuick()) {
       // Its one round of convergence removes nearly all of the overload.
-      return (generating ? 0.3 : 1) * (0.022 + 0.8 * meanOverload);
+      return (generating ? 0.3 : 1) * (0.004 + 0.5 / effort.proofLines + 0.95 * meanOverload);
     }
     return progress * (0.0004 + 0.75 / effort.proofLines + 0.5 * meanOverload);
   }

@@ -34,8 +34,13 @@ public final class BoundSchedule {
   private double proofsAfterGeneration;
 
   public BoundSchedule(Scheduler scheduler) {
+    this(scheduler, 0);
+  }
+
+  BoundSchedule(Scheduler scheduler, double minOvertimeSeconds) {
+    double overtime = Math.max(minOvertimeSeconds, MAX_OVERTIME_SHARE * scheduler.secondsLeft());
     this.scheduler = scheduler;
-    this.latest = scheduler.deadline().extendedBy(MAX_OVERTIME_SHARE * scheduler.secondsLeft());
+    this.latest = scheduler.deadline().extendedBy(overtime);
     this.stage = scheduler;
     this.convergence = scheduler;
   }

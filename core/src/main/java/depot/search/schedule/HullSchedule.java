@@ -29,7 +29,10 @@ public final class HullSchedule {
   private static final double MIN_RESERVED_SHARE = 0.03;
 
   /// Without an early stage, only an audit of greedy sites has been timed, and that is far quicker.
-  private static final double SINGLE_STAGE_RESERVED_SHARE = 0.18;
+  /// The only stage leaves this share of the time, or this many such audits, for its one audit.
+  private static final double SINGLE_STAGE_RESERVED_SHARE = 0.22;
+
+  private static final double SINGLE_STAGE_RESERVED_AUDITS = 2.2;
 
   /// The share of the time before the last audit that polishing or a repair may take.
   private static final double REPAIR_SHARE = 0.6;
@@ -87,8 +90,11 @@ public final class HullSchedule {
         Math.max(
             MIN_RESERVED_AUDITS * audit,
             Math.min(RESERVED_AUDITS * audit, MAX_RESERVED_SHARE * left));
-    double share = earlyStages() == 0 ? SINGLE_STAGE_RESERVED_SHARE : MIN_RESERVED_SHARE;
-    double seconds = Math.max(left / 3, (1 - share) * left - reserve);
+    double reserved =
+        earlyStages() == 0
+            ? Math.max(SINGLE_STAGE_RESERVED_SHARE * left, SINGLE_STAGE_RESERVED_AUDITS * audit)
+            : MIN_RESERVED_SHARE * left + reserve;
+    double seconds = Math.max(left / 3, left - reserved);
     double exponent = following == 0 ? 0 : (double) following / earlyStages();
     return span.forSeconds(seconds / StrictMath.pow(firstStages, exponent));
   }

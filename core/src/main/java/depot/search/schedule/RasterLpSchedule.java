@@ -18,7 +18,7 @@ public final class RasterLpSchedule {
   private static final double MIN_WORK_TO_SWITCH = 0.9;
 
   /// A stage with less work is a quick one, and has no use for a fine net.
-  public static final double MIN_FULL_WORK = 0.85;
+  public static final double MIN_FULL_WORK = 0.95;
 
   /// With this much work and time left, the finest summaries are worth fetching. They are abandoned
   /// after a share of that time.
@@ -46,7 +46,7 @@ public final class RasterLpSchedule {
   private static final double PROOF_TIME_EXPONENT = 1.6;
 
   /// Rounds grow so fast at first that a quick stage keeps this many for its one of convergence.
-  private static final double QUICK_CONVERGENCE_ROUNDS = 1.7;
+  private static final double QUICK_CONVERGENCE_ROUNDS = 1.5;
 
   /// In a quick stage it takes this share of a round.
   private static final double QUICK_PROOF_ROUNDS = 0.4;
@@ -59,6 +59,9 @@ public final class RasterLpSchedule {
   /// The time that is kept for the proof, which is worth nothing if it is late.
   private static final double RESERVED_PROOFS = 2;
 
+  /// A short search has little or nothing to fall back on, and a plan may be twice this late.
+  private static final double MIN_OVERTIME_SECONDS = 0.1;
+
   private final BoundSchedule stages;
   private final double minStageSeconds;
   private Scheduler stage;
@@ -69,7 +72,7 @@ public final class RasterLpSchedule {
   private double proofSeconds;
 
   public RasterLpSchedule(Scheduler scheduler, int k) {
-    this.stages = new BoundSchedule(scheduler);
+    this.stages = new BoundSchedule(scheduler, MIN_OVERTIME_SECONDS);
     this.stage = scheduler;
     this.minStageSeconds = MIN_STAGE_SECONDS_PER_SITE * k / scheduler.threads();
   }
@@ -175,7 +178,7 @@ public final class RasterLpSchedule {
   /// How many more rounds of convergence fit. They slow down to about the time of a proof.
   public double convergenceRoundsLeft() {
     return (stage.secondsLeft() - RESERVED_PROOFS * proofSeconds)
-        / ((roundSeconds + proofSeconds) / 2);
+        / Math.max(roundSeconds, (roundSeconds + proofSeconds) / 2);
   }
 
   /// Whether most of the stage's time is left.
