@@ -104,6 +104,9 @@ place of 64 changed nothing. Kernels in 16 bits halved their memory, and saved n
 
 So a search with 25 s and 20 stages' work left fetches both in the background (`RasterSummaries`). They are four times as large as the usual ones, and are not remembered.
 
+**A proof that is light by any amount is worth nothing,** and in a two-second search one of 1,999.5 left 31.9 km in place of 34.2. So the bound may now fall even in the last round. A first proof may also
+take 0.1 s past the end of a short search.
+
 **The time of a proof** was a constant, and the last stage then ended up to 3% past its deadline. It is now estimated from the rounds before it, and two proofs' time is kept free.
 That costs about 0.02 km.
 
@@ -117,7 +120,7 @@ That costs about 0.02 km.
 | The fine net, 2.6 million drops | 43 MB | 4.4 |
 
 They cost ingestion nothing: a data node keeps none of them, and reads each off its segments when asked. The price is the first plan after a planner starts, which must wait for 23 processor seconds of
-reading, and more on cold code. Later plans ask only about newer segments.
+reading, and more on cold code. Later plans ask only about newer segments. The bitmap's queries wait for those of the hulls, which gain more for a third of the work.
 
 ## What failed
 

@@ -58,9 +58,11 @@ series started from the better ends of the one before.
 | One early stage, not two; a narrower band in later stages; larger patches; the last temperature | None |
 
 Eighteen new runs with the chosen constants gave 36.69 to 36.73 km. With four threads and 1.4 s there was no difference: 36.90 to 36.98 km. A warm start keeps the earlier price and weights, for which its own were tuned.
+The temperatures, the last band and the growth of the weights had no clear effect, and went back to their earlier values after those runs.
 
 **Half a second on three threads** is at the edge of the method. A quarter of that time goes to indexing the hulls and laying the lattice, and the trials that fit in the rest cannot always close the lattice's gaps.
-Of 150 such runs, half were under 37.9 km and a tenth over 38.4; the worst gave 40.6. No constant mended that.
+Of 150 such runs, half were under 37.9 km and a tenth over 38.4; the worst gave 40.6. No constant mended that. On a cluster such a search annealed for only half of its time,
+since it reserved both a share of the time and three audits. It now reserves the larger of a share and two audits.
 
 ## When it loses
 

@@ -100,6 +100,7 @@ public final class RadiusSearch {
                           workingSet,
                           incumbent,
                           schedule)));
+      workingSet.fetchFirst(hulls);
       return Optional.of(run(hulls, nets, scheduler).name());
     }
   }

@@ -25,22 +25,22 @@ public final class HullAnnealer {
   /// The band narrows geometrically, as a share of the radius.
   private static final double FIRST_BAND = 0.12;
 
-  private static final double LAST_BAND = 0.008;
+  private static final double LAST_BAND = 0.006;
 
   /// The price of a site is multiplied by `exp(PRICE_GROWTH · excess / k)`.
   private static final double PRICE_GROWTH = 40;
 
   /// The temperature falls geometrically, as a share of the price, and then to zero.
-  private static final double FIRST_TEMPERATURE = 0.09;
+  private static final double FIRST_TEMPERATURE = 0.1;
 
-  private static final double LAST_TEMPERATURE = 0.03;
+  private static final double LAST_TEMPERATURE = 0.04;
   private static final double QUENCH_SHARE = 0.1;
 
   /// The rates below are for one round of a cooling with up to this many. Longer ones scale them.
   private static final double NOMINAL_ROUNDS = 50;
 
   private static final double FIRST_WEIGHT_GROWTH = 0.05;
-  private static final double LAST_WEIGHT_GROWTH = 1.5;
+  private static final double LAST_WEIGHT_GROWTH = 1.2;
   private static final double RADIUS_GAIN = 0.3;
 
   /// The count may at first exceed k by this share, and by nothing after this share of the time.
