@@ -47,6 +47,24 @@ build() {
     echo "Building depot..." >&2
     maven --quiet -Dquick -Dmaven.test.skip --projects "$1" --also-make package >&2 </dev/null
     touch "$stamp"
+    train "$root/service/target/depot.jar"
+  fi
+}
+
+# aot_cache JAR: prints the name of the AOT cache for that build and this JDK, as AotCache.java does.
+aot_cache() {
+  local sum=(sha256sum) version digest
+  command -v sha256sum >/dev/null || sum=(shasum -a 256)
+  version=$(sed -n 's/^JAVA_RUNTIME_VERSION="\(.*\)"/\1/p' "$JAVA_HOME/release")
+  digest=$(cat "$1" "${1%/*}"/lib/depot-*.jar | "${sum[@]}") || true
+  echo "${1%/*}/depot-$version-${digest:0:16}.aot"
+}
+
+# train JAR: builds its AOT cache, unless it has one or DEPOT_TRAIN is 'no'. Nodes also run without.
+train() {
+  if [ "${DEPOT_TRAIN:-}" != no ] && [ ! -f "$(aot_cache "$1")" ]; then
+    echo "Building the AOT cache (DEPOT_TRAIN=no skips this)..." >&2
+    "$JAVA_HOME/bin/java" "${safe_jit[@]}" -jar "$1" train >/dev/null </dev/null || true
   fi
 }
 

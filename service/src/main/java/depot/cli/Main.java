@@ -16,6 +16,7 @@ import depot.cli.nodes.CertsCommand;
 import depot.cli.nodes.DownCommand;
 import depot.cli.nodes.NodeCommand;
 import depot.cli.nodes.StatusCommand;
+import depot.cli.nodes.TrainCommand;
 import depot.cli.nodes.UpCommand;
 import depot.cli.plans.AssignCommand;
 import depot.cli.plans.PlanCommand;
@@ -52,6 +53,7 @@ import picocli.CommandLine.Command;
       AdminCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      TrainCommand.class,
       CompletionCommand.class,
       CommandLine.HelpCommand.class,
     })

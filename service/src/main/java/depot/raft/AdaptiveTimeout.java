@@ -86,6 +86,12 @@ public final class AdaptiveTimeout {
     return Duration.ofNanos((long) (usual.toNanos() * failoverFactor));
   }
 
+  /// Whether a failover's timeouts have at least doubled.
+  public synchronized boolean isOverloaded() {
+    dropExpired();
+    return failoverFactor >= 2;
+  }
+
   /// The silence after which a member is fenced. It ignores pauses and grows half as fast as other
   /// timeouts, since a fence is of use only if it is set before the next failure.
   public synchronized Duration fenceAfter() {

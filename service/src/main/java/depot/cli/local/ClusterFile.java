@@ -55,6 +55,10 @@ public record ClusterFile(String space, int partitions, List<String> shared, Lis
       return List.of(URI.create(url).getPort(), raftPort);
     }
 
+    Entry withCommand(List<String> command) {
+      return new Entry(id, url, raftPort, pid, dir, log, command);
+    }
+
     Entry withPid(long pid) {
       return new Entry(id, url, raftPort, pid, dir, log, command);
     }

@@ -66,8 +66,9 @@ public final class LocalCluster {
     return running.size();
   }
 
-  private static ClusterFile start(Path home, ClusterFile clusterFile, Consumer<String> progress)
+  private static ClusterFile start(Path home, ClusterFile saved, Consumer<String> progress)
       throws IOException, InterruptedException {
+    ClusterFile clusterFile = AotCache.withCurrent(saved);
     Map<String, ProcessHandle> running = NodeProcesses.running(clusterFile);
     var started = new HashMap<ClusterFile.Entry, ProcessHandle>();
     var entries = new ArrayList<ClusterFile.Entry>();

@@ -169,10 +169,7 @@ public record LocalClusterSpec(
       throws IOException {
     String id = "node-%02d".formatted(index);
     String dir = directory.resolve(id).toString();
-    var command = new ArrayList<String>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(jvmOptions("node"));
-    command.addAll(jvmOptions(planner ? "planner" : "data"));
+    var command = new ArrayList<>(jvmCommand(planner));
     if (!planner) {
       command.add("-XX:ActiveProcessorCount=" + coresOfADataNode());
     }
@@ -195,6 +192,15 @@ public record LocalClusterSpec(
     return Math.min(cores, Math.max(2, 4 * cores / nodes));
   }
 
+  /// This JDK's `java`, with a node's options.
+  static List<String> jvmCommand(boolean planner) throws IOException {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(jvmOptions("node"));
+    command.addAll(jvmOptions(planner ? "planner" : "data"));
+    return command;
+  }
+
   /// From the files that the `depot` launcher also gives to a node.
   private static List<String> jvmOptions(String kind) throws IOException {
     try (InputStream file =
@@ -208,7 +214,7 @@ public record LocalClusterSpec(
   }
 
   /// The jar that holds this class, or that was built beside its directory of classes.
-  private static Path jar() throws IOException {
+  static Path jar() throws IOException {
     try {
       Path code =
           Path.of(

@@ -2,6 +2,7 @@ package depot.cli.nodes;
 
 import depot.cli.common.ExitCode;
 import depot.cli.common.PartitionRanges;
+import depot.cli.local.AotCache;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
@@ -171,14 +172,19 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    // Virtual threads are not preempted: with one carrier, an audit would hold up every request.
-    int carriers = Math.max(8, Runtime.getRuntime().availableProcessors());
-    System.getProperties().putIfAbsent("jdk.virtualThreadScheduler.parallelism", "" + carriers);
-    var node = new Node(settings());
+    AotCache.requireNotStale();
+    Node node = node();
     Threads.addShutdownHook("shutdown", () -> stop(node));
     node.start();
     Thread.sleep(Long.MAX_VALUE);
     return ExitCode.DONE;
+  }
+
+  Node node() throws IOException {
+    // Virtual threads are not preempted: with one carrier, an audit would hold up every request.
+    int carriers = Math.max(8, Runtime.getRuntime().availableProcessors());
+    System.getProperties().putIfAbsent("jdk.virtualThreadScheduler.parallelism", "" + carriers);
+    return new Node(settings());
   }
 
   private static void stop(Node node) {

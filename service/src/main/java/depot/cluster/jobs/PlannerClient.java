@@ -74,10 +74,17 @@ record PlannerClient(Topology topology, Peers peers) {
     Duration timeout = Timeouts.plannerCall(poll.question().largeBytes());
     Duration patience =
         poll.action() == PlanJobServer.Action.START
-            ? Timeouts.plannerPatience(poll.question().seconds() - poll.secondsElapsed())
+            ? patience(poll.question().seconds() - poll.secondsElapsed())
             : Duration.ZERO;
     return call(planner, PlanJobServer.POLL, poll, timeout, patience)
         .filter(reply -> reply.state().isPresent());
+  }
+
+  /// Grows where live nodes have been slow, since a second planner would slow them further.
+  private Duration patience(double secondsLeft) {
+    Duration usual = Timeouts.SILENT_PLANNER;
+    return Timeouts.plannerPatience(secondsLeft)
+        .plus(peers.detector().stretch(usual).minus(usual));
   }
 
   /// Asks the planners in the background whether one is working on a request. The result never

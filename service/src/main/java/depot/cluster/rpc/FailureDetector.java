@@ -125,8 +125,13 @@ public final class FailureDetector {
     }
   }
 
+  /// Lengthens a wait after which a node is given up, if live nodes have lately been slow.
+  public Duration stretch(Duration usual) {
+    return adaptiveTimeout.stretchForFailover(usual);
+  }
+
   private Duration suspectAfter() {
-    return adaptiveTimeout.stretchForFailover(Timeouts.PING);
+    return stretch(Timeouts.PING);
   }
 
   private boolean answersPing(String node, boolean failedBefore) {

@@ -79,8 +79,8 @@ public final class AppendEntriesHandler {
 
   /// Never blocks. A replica that has restarted knows of no leader until an append has reached it,
   /// so a heartbeat cannot hide that its disk was rolled back.
-  public boolean accept(GroupHeartbeat heartbeat) {
-    contact.note(heartbeat.term(), false);
+  public boolean accept(GroupHeartbeat heartbeat, boolean leaderOverloaded) {
+    contact.noteHeartbeat(heartbeat.term(), leaderOverloaded);
     return division.getInfo().getCurrentTerm() == heartbeat.term()
         && division.getInfo().getLeaderId() != null
         && division.getRaftLog().getLastCommittedIndex() >= heartbeat.commitIndex()

@@ -19,14 +19,19 @@ public record GroupHeartbeat(RaftGroupId group, long term, long commitIndex) {
     return new GroupHeartbeat(group, append.getLeaderTerm(), append.getLeaderCommit());
   }
 
-  static byte[] encode(List<GroupHeartbeat> heartbeats) {
-    var bytes = ByteBuffer.allocate(BYTES * heartbeats.size());
+  /// @param overloaded the sender omits the faster heartbeats. One more byte, at the end, says so
+  static byte[] encode(List<GroupHeartbeat> heartbeats, boolean overloaded) {
+    var bytes = ByteBuffer.allocate(BYTES * heartbeats.size() + (overloaded ? 1 : 0));
     for (GroupHeartbeat heartbeat : heartbeats) {
       UUID id = heartbeat.group.getUuid();
       bytes.putLong(id.getMostSignificantBits()).putLong(id.getLeastSignificantBits());
       bytes.putLong(heartbeat.term).putLong(heartbeat.commitIndex);
     }
     return bytes.array();
+  }
+
+  public static boolean isFromOverloadedNode(byte[] encoded) {
+    return encoded.length % BYTES != 0;
   }
 
   public static List<GroupHeartbeat> decode(byte[] encoded) {

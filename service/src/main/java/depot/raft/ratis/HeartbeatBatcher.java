@@ -29,7 +29,8 @@ import org.apache.ratis.thirdparty.io.netty.channel.EventLoop;
 /// and each of Ratis's own heartbeats wakes about a dozen.
 ///
 /// A peer that is being sent entries gets heartbeats more often, so that its [Takeover] can notice
-/// a failure sooner.
+/// a failure sooner. An overloaded node omits those, and says so: they would add to the load, and
+/// its peers wait longer anyway.
 ///
 /// Only accepted heartbeats are handled here. A [GroupHeartbeat] that is refused, lost or late
 /// wakes its [LogSender], which then sends an ordinary append.
@@ -51,6 +52,9 @@ final class HeartbeatBatcher implements AutoCloseable {
   private final EventLoop thread;
   private final Future<?> timer;
   private final AtomicBoolean busyTimerSet = new AtomicBoolean();
+
+  /// Only the timer uses this. It changes just before every peer is told.
+  private boolean overloaded;
 
   HeartbeatBatcher(ReplicationClient peerClient, NettyResources network) {
     this.peerClient = peerClient;
@@ -76,6 +80,11 @@ final class HeartbeatBatcher implements AutoCloseable {
   }
 
   private void sendAll() {
+    boolean wasOverloaded = overloaded;
+    overloaded = peerClient.adaptiveTimeout().isOverloaded();
+    if (wasOverloaded && !overloaded) {
+      noteBusy();
+    }
     Map<String, List<Entry>> byPeer = collect(senders);
     streams.values().removeIf(stream -> stream.closeUnless(byPeer.containsKey(stream.peer)));
     timedOut.retainAll(byPeer.keySet());
@@ -85,7 +94,7 @@ final class HeartbeatBatcher implements AutoCloseable {
   private void sendToBusyPeers() {
     busyTimerSet.set(false);
     List<LogSender> busy = senders.stream().filter(LogSender::isBusy).toList();
-    if (!busy.isEmpty() && !timer.isCancelled()) {
+    if (!overloaded && !busy.isEmpty() && !timer.isCancelled()) {
       noteBusy();
       streams.values().removeIf(stream -> stream.closeUnless(true));
       collect(busy).forEach(this::send);
@@ -135,7 +144,7 @@ final class HeartbeatBatcher implements AutoCloseable {
 
     void send(List<Entry> entries) {
       unanswered.add(new Message(entries, System.nanoTime()));
-      call.sendMessage(GroupHeartbeat.encode(entries.stream().map(Entry::heartbeat).toList()));
+      call.sendMessage(GroupHeartbeat.encode(entries.stream().map(Entry::heartbeat).toList(), overloaded));
     }
 
     /// Closes the stream if it is unwanted, overdue, broken or on a dropped connection, and returns

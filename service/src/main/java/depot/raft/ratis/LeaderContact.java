@@ -20,10 +20,21 @@ final class LeaderContact {
 
   private long busyUntilNanos;
 
+  /// The term whose leader last said that it omits the faster heartbeats, or -1.
+  private long overloadedTerm = -1;
+
   LeaderContact(AdaptiveTimeout adaptiveTimeout, LongSupplier nanoClock) {
     this.adaptiveTimeout = adaptiveTimeout;
     this.nanoClock = nanoClock;
     this.busyUntilNanos = nanoClock.getAsLong();
+  }
+
+  /// Records a batched heartbeat, whether or not it is then accepted.
+  synchronized void noteHeartbeat(long term, boolean leaderOverloaded) {
+    if (term >= overloadedTerm) {
+      overloadedTerm = leaderOverloaded ? term : -1;
+    }
+    note(term, false);
   }
 
   /// Records a heartbeat or an append, whether or not it is then accepted.
@@ -48,7 +59,7 @@ final class LeaderContact {
       busyUntilNanos = now + Timing.Raft.BUSY_AFTER_ENTRIES.toNanos() / 2;
     }
     Duration period =
-        busyUntilNanos - now > 0 ? Timing.Raft.BUSY_HEARTBEAT_PERIOD : Timing.Raft.HEARTBEAT_PERIOD;
+        busyUntilNanos - now > 0 && term != overloadedTerm ? Timing.Raft.BUSY_HEARTBEAT_PERIOD : Timing.Raft.HEARTBEAT_PERIOD;
     latest = Optional.of(new Contact(term, now, now + period.toNanos()));
   }
 

@@ -110,6 +110,7 @@ public final class RatisReplication implements Replication {
   /// One bit for each heartbeat: whether the replica here follows that leader, and lacks nothing.
   private byte[] acceptHeartbeats(byte[] encoded) {
     List<GroupHeartbeat> heartbeats = GroupHeartbeat.decode(encoded);
+    boolean overloaded = GroupHeartbeat.isFromOverloadedNode(encoded);
     var accepted = new BitSet();
     for (int i = 0; i < heartbeats.size(); i++) {
       GroupHeartbeat heartbeat = heartbeats.get(i);
@@ -117,7 +118,7 @@ public final class RatisReplication implements Replication {
           i,
           Optional.ofNullable(byId.get(heartbeat.group()))
               .flatMap(replica -> replica.handle().running())
-              .filter(replica -> replica.appendHandler().accept(heartbeat))
+              .filter(replica -> replica.appendHandler().accept(heartbeat, overloaded))
               .isPresent());
     }
     return accepted.toByteArray();

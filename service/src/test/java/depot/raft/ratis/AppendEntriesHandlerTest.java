@@ -134,21 +134,21 @@ class AppendEntriesHandlerTest {
   void aHeartbeatIsAcceptedOnlyFromTheKnownLeaderAndWithNothingMissing() throws Exception {
     diskMayWrite.complete(true);
     RaftGroupId group = replica.adapter().replicaDir().id();
-    assertThat(replica.appendHandler().accept(new GroupHeartbeat(group, 1, 0)))
+    assertThat(replica.appendHandler().accept(new GroupHeartbeat(group, 1, 0), false))
         .as("before any append")
         .isFalse();
     // The replica has no peers here, so on a slow machine it may stand for election in between.
     TestGroup.eventually(() -> {
       accept(LogPosition.GENESIS, entry(2, 1, THREE));
-      return replica.appendHandler().accept(new GroupHeartbeat(group, 2, 0));
+      return replica.appendHandler().accept(new GroupHeartbeat(group, 2, 0), false);
     });
-    assertThat(replica.appendHandler().accept(new GroupHeartbeat(group, 1, 0)))
+    assertThat(replica.appendHandler().accept(new GroupHeartbeat(group, 1, 0), false))
         .as("a deposed leader")
         .isFalse();
-    assertThat(replica.appendHandler().accept(new GroupHeartbeat(group, 3, 0)))
+    assertThat(replica.appendHandler().accept(new GroupHeartbeat(group, 3, 0), false))
         .as("a new leader")
         .isFalse();
-    assertThat(replica.appendHandler().accept(new GroupHeartbeat(group, 2, 1)))
+    assertThat(replica.appendHandler().accept(new GroupHeartbeat(group, 2, 1), false))
         .as("a missed commit")
         .isFalse();
   }

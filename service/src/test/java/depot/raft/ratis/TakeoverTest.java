@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.junit.jupiter.api.Test;
 
 class TakeoverTest {
@@ -41,6 +42,23 @@ class TakeoverTest {
     assertThat(standing(THREE, Map.of("b", misses(5), "c", inLaterTerm))).isEmpty();
     assertThat(standing(members("a", "b", "c", "d", "e"), Map.of("b", misses(5), "c", misses(5))))
         .isEmpty();
+  }
+
+  @Test
+  void anOverloadedLeaderIsNotExpectedToSendTheFasterHeartbeats() {
+    var sent = List.of(new GroupHeartbeat(RaftGroupId.emptyGroupId(), 1, 0));
+    byte[] overloaded = GroupHeartbeat.encode(sent, true);
+    assertThat(GroupHeartbeat.decode(overloaded)).isEqualTo(sent);
+
+    contact.noteHeartbeat(1, GroupHeartbeat.isFromOverloadedNode(overloaded));
+    contact.note(1, true);
+    assertThat(contact.overdue(1)).contains(Duration.ofMillis(-400));
+    contact.noteHeartbeat(1, GroupHeartbeat.isFromOverloadedNode(GroupHeartbeat.encode(sent, false)));
+    assertThat(contact.overdue(1)).contains(Duration.ofMillis(-100));
+
+    contact.noteHeartbeat(1, true);
+    contact.note(2, true);
+    assertThat(contact.overdue(2)).contains(Duration.ofMillis(-100));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package depot.lab.faults.sabotage;
 
+import depot.cli.local.AotCache;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,9 +52,10 @@ public record ProgramVariant(boolean smallFiles, Optional<PlantedBug> sabotage) 
     return command;
   }
 
-  /// A command that runs a jar or a class path, with a directory put first on that path.
+  /// A command that runs a jar or a class path, with a directory put first on that path. It has no
+  /// AOT cache, whose classes the JVM would prefer.
   static List<String> preferring(Path directory, List<String> original) {
-    var command = new ArrayList<>(original);
+    var command = new ArrayList<>(AotCache.without(original));
     int jar = command.indexOf("-jar");
     if (jar >= 0) {
       command.set(jar, "-cp");
