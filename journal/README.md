@@ -60,6 +60,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [Old versions must not hold compaction back](versions-under-compaction.md) | Merges mostly ignore pins, and one file serves many versions |
 | [Bytes and nanoseconds a drop](ingestion-cost.md) | A loser tree, and merges at a ratio of seven |
 | [A node's footprint](node-footprint.md) | The serial collector, one Netty arena, and a trimmed heap |
+| [An AOT cache](aot-cache.md) | Trained with each build, and named by a digest because the JDK does not notice a changed jar |
 | [Zones](zones.md) | Spread first, rebuild a lost zone slowly, and query the planner's own zone |
 | [Taking drops back](removals.md) | Record a removal at once, rewrite before any read, and let one test of ancestry guard every cache |
 | [Idle nodes, and overloaded ones](idle-and-starved.md) | One heartbeat for each peer, and timeouts that stretch where live peers are late |

@@ -31,6 +31,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /// One trial on a fresh cluster: client traffic, rounds of faults, and a check of what clients saw.
 ///
@@ -49,8 +50,6 @@ record FaultTrial(
   /// @param directory gets the nodes' disks and logs, `faults.log` and `history.json.gz`
   TrialResults run(Path directory) throws IOException, InterruptedException {
     Path home = Files.createDirectories(directory).toRealPath();
-    Path classes = home.resolve("classes");
-    variant.writeClasses(classes);
     int zones = rounds.stream().anyMatch(FaultSchedule::needsZones) ? 3 : 1;
     DepotProcess.up(
         home, nodes, zones, partitions, space, "--repair-after", "" + Nemesis.REPAIR_AFTER_SECONDS);
@@ -58,12 +57,14 @@ record FaultTrial(
       fillAndFoundAgain(home);
     }
     LocalCluster.down(home);
+    UnaryOperator<List<String>> commands =
+        variant.build(home, ClusterFile.read(home).nodes().getLast().command());
     var violations = new ArrayList<Violation>();
     Nemesis nemesis;
     FaultLog faultLog;
     History history;
     try (var log = new PrintWriter(Files.newBufferedWriter(home.resolve("faults.log")), true);
-        var rig = new FaultyCluster(home, command -> variant.command(command, classes), seed);
+        var rig = new FaultyCluster(home, commands, seed);
         var clients = new RecordingClient(rig::urls, Optional.empty());
         var traffic = new ClientTraffic(clients, space, partitions, rates, seed)) {
       log.println(this);

@@ -57,7 +57,10 @@ public final class AotCache {
       command.add(1, "-XX:AOTCacheOutput=" + output);
       command.addAll(List.of("train", RECORD_OPTION, scratch.toString()));
       Process process =
-          new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(log.toFile())
+              .start();
       try {
         if (!process.waitFor(TIMEOUT) || process.exitValue() != 0 || !Files.exists(output)) {
           List<String> lines = Files.readAllLines(log, StandardCharsets.ISO_8859_1);

@@ -19,10 +19,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ConcurrentMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine;
@@ -66,11 +66,13 @@ final class TrainingRun {
     try (var connection = ClusterConnection.to(urls)) {
       awaitHealth(connection);
       var partitions = new PartitionClient(connection);
-      inParallel(PARTITIONS, partition -> {
-        for (int chunk = 0; chunk < workload.chunkCount(partition); chunk++) {
-          partitions.save(partition, "large-" + chunk, workload.chunk(partition, chunk));
-        }
-      });
+      inParallel(
+          PARTITIONS,
+          partition -> {
+            for (int chunk = 0; chunk < workload.chunkCount(partition); chunk++) {
+              partitions.save(partition, "large-" + chunk, workload.chunk(partition, chunk));
+            }
+          });
       sendSmallBatches(partitions, BATCHES_PER_SENDER);
       var plans = new PlanClient(connection);
       plans.plan(Question.of(SITES, 0));
@@ -114,12 +116,14 @@ final class TrainingRun {
   private void sendSmallBatches(PartitionClient client, int batchesPerSender)
       throws IOException, InterruptedException {
     var traffic = new TrafficGenerator(workload, 1_000, batchesPerSender);
-    inParallel(SENDERS, sender -> {
-      for (long number = 0; number < batchesPerSender; number++) {
-        TrafficGenerator.Batch batch = traffic.batch(number * SENDERS + sender);
-        client.save(batch.partition(), batch.id(), batch.drops());
-      }
-    });
+    inParallel(
+        SENDERS,
+        sender -> {
+          for (long number = 0; number < batchesPerSender; number++) {
+            TrafficGenerator.Batch batch = traffic.batch(number * SENDERS + sender);
+            client.save(batch.partition(), batch.id(), batch.drops());
+          }
+        });
   }
 
   private static void awaitHealth(ClusterConnection connection)
@@ -134,10 +138,11 @@ final class TrainingRun {
     try {
       List<Future<Integer>> results =
           IntStream.range(0, count)
-              .mapToObj(index -> threads.submit(() -> {
-                task.run(index);
-                return index;
-              }))
+              .mapToObj(index ->
+                  threads.submit(() -> {
+                    task.run(index);
+                    return index;
+                  }))
               .toList();
       for (Future<Integer> result : results) {
         result.get();

@@ -83,8 +83,7 @@ record PlannerClient(Topology topology, Peers peers) {
   /// Grows where live nodes have been slow, since a second planner would slow them further.
   private Duration patience(double secondsLeft) {
     Duration usual = Timeouts.SILENT_PLANNER;
-    return Timeouts.plannerPatience(secondsLeft)
-        .plus(peers.detector().stretch(usual).minus(usual));
+    return Timeouts.plannerPatience(secondsLeft).plus(peers.detector().stretch(usual).minus(usual));
   }
 
   /// Asks the planners in the background whether one is working on a request. The result never

@@ -144,7 +144,8 @@ final class HeartbeatBatcher implements AutoCloseable {
 
     void send(List<Entry> entries) {
       unanswered.add(new Message(entries, System.nanoTime()));
-      call.sendMessage(GroupHeartbeat.encode(entries.stream().map(Entry::heartbeat).toList(), overloaded));
+      call.sendMessage(
+          GroupHeartbeat.encode(entries.stream().map(Entry::heartbeat).toList(), overloaded));
     }
 
     /// Closes the stream if it is unwanted, overdue, broken or on a dropped connection, and returns

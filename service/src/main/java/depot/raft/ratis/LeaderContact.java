@@ -59,7 +59,9 @@ final class LeaderContact {
       busyUntilNanos = now + Timing.Raft.BUSY_AFTER_ENTRIES.toNanos() / 2;
     }
     Duration period =
-        busyUntilNanos - now > 0 && term != overloadedTerm ? Timing.Raft.BUSY_HEARTBEAT_PERIOD : Timing.Raft.HEARTBEAT_PERIOD;
+        busyUntilNanos - now > 0 && term != overloadedTerm
+            ? Timing.Raft.BUSY_HEARTBEAT_PERIOD
+            : Timing.Raft.HEARTBEAT_PERIOD;
     latest = Optional.of(new Contact(term, now, now + period.toNanos()));
   }
 

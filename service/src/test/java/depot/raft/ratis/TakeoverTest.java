@@ -53,7 +53,8 @@ class TakeoverTest {
     contact.noteHeartbeat(1, GroupHeartbeat.isFromOverloadedNode(overloaded));
     contact.note(1, true);
     assertThat(contact.overdue(1)).contains(Duration.ofMillis(-400));
-    contact.noteHeartbeat(1, GroupHeartbeat.isFromOverloadedNode(GroupHeartbeat.encode(sent, false)));
+    contact.noteHeartbeat(
+        1, GroupHeartbeat.isFromOverloadedNode(GroupHeartbeat.encode(sent, false)));
     assertThat(contact.overdue(1)).contains(Duration.ofMillis(-100));
 
     contact.noteHeartbeat(1, true);

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.spi.ToolProvider;
 
 /// The program that the nodes of one run execute: the shipped jar, behind some edited classes.
 ///
@@ -38,6 +40,32 @@ public record ProgramVariant(boolean smallFiles, Optional<PlantedBug> sabotage) 
       Path file = copy(edit.className(), directory);
       Files.write(file, edit.applyTo(Files.readAllBytes(file)));
     }
+  }
+
+  /// How to change nodes' commands to run this variant, whose files go in a directory. If the
+  /// shipped program has an AOT cache, the variant gets one too. A planted bug could break the
+  /// training run, so it gets none.
+  ///
+  /// @param planner the shipped command of a planner
+  public UnaryOperator<List<String>> build(Path directory, List<String> planner)
+      throws IOException, InterruptedException {
+    Path classes = directory.resolve("classes");
+    writeClasses(classes);
+    if (!smallFiles || sabotage.isPresent() || AotCache.without(planner).equals(planner)) {
+      return shipped -> command(shipped, classes);
+    }
+    Path jar = directory.resolve("edits.jar");
+    Path cache = directory.resolve("edits.aot");
+    writeJar(classes, jar);
+    AotCache.build(command(planner.subList(0, planner.indexOf("node")), jar), cache);
+    return shipped -> AotCache.with(cache, command(shipped, jar));
+  }
+
+  /// The JVM archives classes only from jars.
+  static void writeJar(Path classes, Path jar) {
+    ToolProvider.findFirst("jar")
+        .orElseThrow()
+        .run(System.err, System.err, "-cf", jar.toString(), "-C", classes.toString(), ".");
   }
 
   /// A node's command, changed to prefer the classes in a directory.

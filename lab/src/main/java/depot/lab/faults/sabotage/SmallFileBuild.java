@@ -27,7 +27,6 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
-import java.util.spi.ToolProvider;
 import java.util.stream.IntStream;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -71,9 +70,7 @@ public final class SmallFileBuild {
     classArchive = home.resolve("classes.jsa");
     Path classes = home.resolve("classes");
     ProgramVariant.writeClasses(EDITS, classes);
-    ToolProvider.findFirst("jar")
-        .orElseThrow()
-        .run(System.err, System.err, "-cf", jar.toString(), "-C", classes.toString(), ".");
+    ProgramVariant.writeJar(classes, jar);
     Path training = home.resolve("training");
     template = DepotProcess.up(training, 3, 1, SPACE);
     LocalCluster.down(training);

@@ -1,0 +1,52 @@
+package depot.cli.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cli.Shell;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// The AOT cache, in an unpacked release.
+class AotCacheIT {
+  private static final String FROM_CACHE = "depot.cli.Main source: shared objects file";
+
+  @TempDir private Path directory;
+
+  @Test
+  void nodesUseItOnlyWithTheBuildThatItWasTrainedOn() throws IOException, InterruptedException {
+    String cache =
+        run("""
+        tar -xzf "$("$ROOT/tools/release" --no-build .)" --strip-components 1 --exclude '*.aot'
+        ./depot train
+        """)
+            .strip();
+    assertThat(startNode("-Xlog:class+load")).contains(FROM_CACHE);
+    List<String> plain = List.of("java", "-jar", directory.toRealPath() + "/depot.jar");
+    var node = new ClusterFile.Entry("a", "http://a:1", 2, 0, "a", "a.log", plain);
+    ClusterFile cluster = AotCache.withCurrent(new ClusterFile("geo", 1, List.of(), List.of(node)));
+    assertThat(cluster.nodes().getFirst().command()).contains("-XX:AOTCache=" + cache);
+    assertThat(startNode("-XX:-UseCompactObjectHeaders"))
+        .as("a cache that does not suit is ignored in silence")
+        .isEqualTo(startNode(""));
+
+    run("\"$JAVA_HOME/bin/jar\" -uf lib/depot-core-*.jar NOTICE");
+    assertThat(startNode("-Xlog:class+load")).contains("192.0.2.1").doesNotContain(FROM_CACHE);
+    assertThat(AotCache.withCurrent(cluster).nodes().getFirst().command()).isEqualTo(plain);
+    assertThat(startNode("-XX:AOTCache=" + cache)).contains("the classes of another build");
+  }
+
+  /// The address is not this machine's, so the node stops once it has accepted its settings.
+  private String startNode(String jvmOption) throws IOException, InterruptedException {
+    return run(
+        "DEPOT_JAVA_OPTIONS='%s' ./depot node --dir state --seeds 127.0.0.1 --bind 192.0.2.1 || true"
+            .formatted(jvmOption));
+  }
+
+  private String run(String script) throws IOException, InterruptedException {
+    return new Shell(directory, Map.of()).run(script);
+  }
+}
