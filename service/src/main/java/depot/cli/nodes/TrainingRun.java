@@ -14,15 +14,13 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import java.util.ArrayList;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine;
@@ -43,7 +41,7 @@ final class TrainingRun {
   }
 
   private final Workload workload = Workload.named("courier", DROPS, PARTITIONS, 1);
-  private final ConcurrentMap<Integer, Node> nodes = new ConcurrentHashMap<>();
+  private final AtomicReferenceArray<Node> nodes = new AtomicReferenceArray<>(NODES);
   private final String cluster = UUID.randomUUID().toString();
   private final Path directory;
   private final int firstPort;
@@ -79,7 +77,7 @@ final class TrainingRun {
       plans.plan(Question.of(SITES, 1));
       connection.send(ApiRequest.get("/metrics"));
 
-      nodes.remove(0).close();
+      nodes.get(0).close();
       sendSmallBatches(partitions, BATCHES_PER_SENDER / 10);
       start(0);
       awaitHealth(connection);
@@ -101,7 +99,7 @@ final class TrainingRun {
             "--seeds=" + seeds,
             "--partitions=" + PARTITIONS);
     Node node = command.node();
-    nodes.put(index, node);
+    nodes.set(index, node);
     node.start();
   }
 
@@ -134,23 +132,22 @@ final class TrainingRun {
   }
 
   private static void inParallel(int count, Task task) throws IOException, InterruptedException {
-    var threads = Executors.newVirtualThreadPerTaskExecutor();
+    var results = new ArrayList<FutureTask<?>>();
+    for (int i = 0; i < count; i++) {
+      int index = i;
+      results.add(
+          new FutureTask<>(() -> {
+            task.run(index);
+            return index;
+          }));
+      Thread.startVirtualThread(results.getLast());
+    }
     try {
-      List<Future<Integer>> results =
-          IntStream.range(0, count)
-              .mapToObj(index ->
-                  threads.submit(() -> {
-                    task.run(index);
-                    return index;
-                  }))
-              .toList();
-      for (Future<Integer> result : results) {
+      for (FutureTask<?> result : results) {
         result.get();
       }
     } catch (ExecutionException failure) {
       throw new IOException("the training run failed: " + failure.getCause(), failure);
-    } finally {
-      threads.shutdownNow();
     }
   }
 }
