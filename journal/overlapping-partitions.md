@@ -35,7 +35,28 @@ Six of 96 partitions on one thread, in runs as a backfill leaves them; 100 milli
 
 ## On a cluster
 
-The measurements follow.
+`lab/run reach --nodes 4 --partitions 48 --threads 4 20 20`, with traffic and new places. The nodes and the planner shared three cores, which for each site is about a third of the processor time
+that the targets assume. **No target is met here,** and the full size has not been run.
+
+| | Drops, k | The very first plan | The second | Target | |
+|---|---|---|---|---|---|
+| courier | 60 million, 1,200 | 1.114 | 1.122 | 1.09 | verified |
+| courier-mixed | 60 million, 1,200 | 1.137 | 1.208 | 1.10 | verified |
+| uniform-2d | 50 million, 1,000 | 1.054 | 1.050 | 1.045 | not verified; asked 25 s after the backfill |
+| The same, before the last two passes were spared | | 1.422 | 1.044 | | not verified; 12 s after it |
+| uniform-3d | 6 million, 1,200 | 1.331 | 1.228 | 1.19 | verified |
+| uniform-4d | 6 million, 1,200 | 1.997 | 1.380 | 1.25 | verified |
+
+The latest came after 20.7 s. We did not trace why the second plan of `courier-mixed` had a lower bound than the first.
+
+With k = 300, 15 million drops (1.5 in the 4-cube), three nodes, two threads and ten seconds, there is one spare site for three new places. The repair at the end then decides the factor, for both commits:
+
+| | `8e57a56`, not verified | Now, verified | Midway, with four spare sites, not verified |
+|---|---|---|---|
+| uniform-2d | 1.63, 1.38 | 1.57, 1.47, 1.08 | 1.060, 1.064 |
+| courier-mixed | 1.43, 1.58 | 1.33, 1.41, 1.19 | 1.22, 1.09, 1.09; 1.10, 1.09 |
+| uniform-4d | 1.62, 1.48 | 1.77, 1.52, 1.48 | 1.47, 1.25 |
+| The longest wait, s | 12.3 | 12.2 | 10.7 |
 
 ## Options that we did not build
 
@@ -52,5 +73,6 @@ The measurements follow.
 ## What remains
 
 - A first plan still makes about six passes, on code that is not yet compiled. Where the nodes and the planner share a few cores, it can end with no weighted certificate.
+- With more new places than spare sites, a repair of half a second seldom closes the gap on slow cores, and makes the plan up to 2 s late.
 - Merging nets compares coordinates, at 25 to 50 ns for a point on each level of the tree. Offset-value codes would save perhaps a third.
 - Drops that are dealt at random but do not fill their cells, as in `courier-mixed`, cannot be sampled. Their bitmap is fetched before it shows that no disc fits.
