@@ -12,7 +12,7 @@ import java.util.Map;
 public record DensityGrid(double side, Map<Square, Long> drops) {
   /// A square, by its least corner.
   public record Square(double first, double second) {
-    static Square around(double first, double second, double side) {
+    public static Square around(double first, double second, double side) {
       return new Square(
           Math.floor(first / side) * side + 0.0, Math.floor(second / side) * side + 0.0);
     }

@@ -14,7 +14,7 @@ import java.util.Map;
 public record DensityQuery(Space space, double side, int budget)
     implements PartitionQuery<DensityGrid> {
   private static final int SKETCH_SQUARES = 256;
-  private static final int MAX_SQUARES = 65_536;
+  static final int MAX_SQUARES = 65_536;
   private static final int SQUARE_BYTES = 24;
 
   public DensityQuery {
@@ -25,11 +25,15 @@ public record DensityQuery(Space space, double side, int budget)
 
   /// The drops of the partitions that answer in time. A first, small query finds the scale.
   public static CoveredResult<DensityGrid> forMap(DropSource drops, Deadline deadline) {
-    Coverage cut = drops.pin(deadline.fromNow(deadline.secondsLeft() / 3));
+    Coverage cut = pin(drops, deadline);
     var sketch = new DensityQuery(drops.space(), DensityGrid.FINEST_SIDE, SKETCH_SQUARES);
     double side =
         Math.max(DensityGrid.FINEST_SIDE, drops.ask(cut, sketch, deadline).result().side() / 32);
     return drops.ask(cut, new DensityQuery(drops.space(), side, MAX_SQUARES), deadline);
+  }
+
+  static Coverage pin(DropSource drops, Deadline deadline) {
+    return drops.pin(deadline.fromNow(deadline.secondsLeft() / 3));
   }
 
   @Override

@@ -90,7 +90,7 @@ public final class Node implements AutoCloseable {
             () -> assembled ? Optional.empty() : problem.get().or(() -> Optional.of("starting")));
     var probes = new ProbeRoutes(metrics, () -> problem.get());
     probes.addTo(router);
-    MapRoutes.addPageTo(router);
+    new MapRoutes(settings.basemap()).addTo(router);
     Optional<SSLContext> tls = tls(probes);
     HttpRpcTransport transport =
         open(

@@ -7,6 +7,7 @@ import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.tls.TlsFiles;
 import depot.server.http.AllowedHosts;
 import depot.server.http.Credentials;
+import depot.web.Basemap;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +34,8 @@ public record NodeSettings(
     Duration repairDelay,
     Optional<NightlySchedule> schedule,
     int maxSeconds,
-    DataPolicy policy) {
+    DataPolicy policy,
+    Optional<Basemap> basemap) {
   public NodeSettings {
     seeds = List.copyOf(seeds);
     if (!cluster.matches("[A-Za-z0-9._-]{1,100}")) {

@@ -19,7 +19,7 @@ import depot.query.DropSource;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
-import depot.server.api.MapRoutes;
+import depot.server.api.DensityRoutes;
 import depot.server.api.PlanRoutes;
 import depot.server.api.ProbeRoutes;
 import depot.server.api.RequestRoutes;
@@ -110,7 +110,7 @@ final class PlanningServices implements AutoCloseable {
   void addTo(Router router, int maxSeconds) {
     var plans = new PlanRoutes(archive);
     plans.addTo(router);
-    new MapRoutes(tree::drops, System::nanoTime).addTo(router);
+    new DensityRoutes(tree::drops, System::nanoTime).addTo(router);
     new RequestRoutes(requests, plans, tree.drops(), maxSeconds, UUID::randomUUID).addTo(router);
   }
 

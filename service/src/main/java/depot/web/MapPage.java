@@ -4,14 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import depot.coreset.DensityGrid;
+import depot.formats.Gazetteer;
 import depot.formats.PlanJson;
+import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.query.CoveredResult;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
@@ -20,26 +24,31 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /// The map, as one HTML document that needs nothing else: each `{{name}}` in `page.html` is
-/// replaced by the resource of that name. A node serves it empty, and it then calls the API; as a
-/// file it has its plan embedded.
+/// replaced by the resource of that name, in base 64 if it is gzipped. A node serves it with no
+/// plan, and it then calls the API; as a file it has its plan embedded.
 public final class MapPage {
   public static final String FILE_NAME = "map.html";
 
   private static final Pattern INCLUDE = Pattern.compile("\\{\\{([\\w./-]+)}}");
-  private static final String CARRIED = "carried";
 
   private MapPage() {}
 
-  public static byte[] served() {
-    return assemble("null");
+  public static byte[] served(Optional<Basemap> basemap) {
+    ObjectNode carried = JsonMapper.shared().createObjectNode();
+    basemap.ifPresent(map -> {
+      ObjectNode fields = carried.putObject("basemap").put("attribution", map.attribution());
+      if (map.origin().isPresent()) {
+        fields.put(map.isTileUrl() ? "tiles" : "archive", map.location());
+      }
+    });
+    return assemble(carried, true);
   }
 
   /// @param density as from [#toJson], or a null node
   public static byte[] standalone(Plan plan, JsonNode density) {
     ObjectNode carried = JsonMapper.shared().createObjectNode();
     carried.set("plan", PlanJson.toTree(plan)).set("density", density);
-    // Nothing in a string may end the script element that holds it.
-    return assemble(carried.toString().replace("<", "\\u003c"));
+    return assemble(carried, plan.space() == Space.GEO);
   }
 
   /// The body of `GET /v1/density`.
@@ -61,18 +70,31 @@ public final class MapPage {
     return tree;
   }
 
-  private static byte[] assemble(String carried) {
-    return INCLUDE
-        .matcher(resource("page.html"))
-        .replaceAll(include ->
-            Matcher.quoteReplacement(
-                include.group(1).equals(CARRIED) ? carried : resource(include.group(1))))
+  /// @param withWorld whether to include the gzipped resources, which are the outlines and towns
+  private static byte[] assemble(ObjectNode carried, boolean withWorld) {
+    Matcher includes = INCLUDE.matcher(new String(resource("page.html"), UTF_8));
+    return includes
+        .replaceAll(include -> Matcher.quoteReplacement(text(include.group(1), carried, withWorld)))
         .getBytes(UTF_8);
   }
 
-  private static String resource(String name) {
-    try (InputStream bytes = requireNonNull(MapPage.class.getResourceAsStream(name), name)) {
-      return new String(bytes.readAllBytes(), UTF_8);
+  private static String text(String name, ObjectNode carried, boolean withWorld) {
+    if (name.equals("carried")) {
+      // Nothing in a string may end the script element that holds it.
+      return carried.toString().replace("<", "\\u003c");
+    }
+    if (name.endsWith(".gz")) {
+      return withWorld ? Base64.getEncoder().encodeToString(resource(name)) : "";
+    }
+    return new String(resource(name), UTF_8);
+  }
+
+  private static byte[] resource(String name) {
+    try (InputStream bytes =
+        name.equals("towns.tsv.gz")
+            ? Gazetteer.gzippedTable()
+            : requireNonNull(MapPage.class.getResourceAsStream(name), name)) {
+      return bytes.readAllBytes();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,139 +1,146 @@
-// The map itself: outlines, density, sites and their reach.
+// The map itself: it draws what it is given, and finds the site under the pointer.
 
-const carriedJson = (id) => JSON.parse(document.getElementById(id).textContent);
-const scriptUrl = (id) => URL.createObjectURL(new Blob([document.getElementById(id).textContent], {type: 'text/javascript'}));
-
-const zoomed = (far, near) => ['interpolate', ['linear'], ['zoom'], 3, far, 10, near];
-
-const dot = (scale) => zoomed(['*', scale, ['get', 'pixels']], 4.5 * scale);
-
-const shaded = (palest) => ['interpolate', ['linear'], ['get', 'shade'], 0, palest, 0.55, '#f5a04a', 1, '#8f1d4c'];
-
-const ring = (color, radius, width) => ({'circle-opacity': 0, 'circle-radius': radius, 'circle-stroke-color': color, 'circle-stroke-width': width});
+const scriptUrl = (id) => URL.createObjectURL(new Blob([$(id).textContent], {type: 'text/javascript'}));
 
 /** Pixels: the more sites, the finer they are drawn. */
-const dotSize = (sites) => Math.max(1.2, Math.min(4.5, 50 / Math.sqrt(sites.length)));
+const dotSize = (sites) => Math.max(1.3, Math.min(5, 60 / Math.sqrt(sites)));
 
-/** Bottom to top. Each layer draws the source of its own name. */
-const LAYERS = [
-  ['land', 'fill', {'fill-color': '#fbfbf8', 'fill-outline-color': '#9aa7b3'}],
-  ['density', 'fill', {'fill-antialias': false, 'fill-color': shaded('#fbeccb')}],
-  ['specks', 'circle', {'circle-color': shaded('#f3c27c'), 'circle-radius': ['get', 'pixels']}],
-  ['borders', 'line', {'line-color': '#9aa7b3', 'line-width': 0.6}],
-  ['reach', 'line', {'line-color': '#12408a', 'line-opacity': zoomed(['*', 0.12, ['get', 'pixels']], 0.6), 'line-width': zoomed(0.7, 1.2)}],
-  ['area', 'line', {'line-color': '#1d2733', 'line-width': 1.5, 'line-dasharray': [3, 2]}],
-  ['other', 'circle', ring('#00866b', dot(1), dot(0.55))],
-  ['sites', 'circle', {'circle-color': ['case', ['get', 'fixed'], 'black', '#12408a'], 'circle-radius': dot(1)}],
-  ['suspects', 'circle', ring('#7b2fbe', 8, 2.5)],
-  ['farthest', 'circle', {'circle-color': 'white', 'circle-radius': 5, 'circle-stroke-color': '#b3141e', 'circle-stroke-width': 3}],
-];
+/** Demand spans five orders of magnitude, so a dot's width goes with its cube root, within limits. */
+const demandSize = (plan, site) => (site.drops === undefined ? 1 : Math.max(0.9, Math.min(3.5, 1.3 * Math.cbrt(site.drops * plan.sites.length / plan.drops))));
+
+const REACH_PIXELS = 12;
 
 class Chart {
   static async open() {
     const maplibre = await import(scriptUrl('maplibre'));
     maplibre.setWorkerUrl(scriptUrl('maplibre-worker'));
-    const style = {
-      version: 8,
-      sources: Object.fromEntries(LAYERS.map(([id]) => [id, {type: 'geojson', data: collection([]), tolerance: 0.1}])),
-      layers: [{id: 'sea', type: 'background', paint: {'background-color': 'white'}},
-        ...LAYERS.map(([id, type, paint]) => ({id, type, paint, source: id}))],
-    };
-    const map = new maplibre.Map({container: 'map', style, attributionControl: false, dragRotate: false});
+    const map = new maplibre.Map({
+      container: 'map', style: emptyStyle(), attributionControl: false, dragRotate: false, maxPitch: 0, fadeDuration: 0, renderWorldCopies: false,
+    });
+    map.touchZoomRotate.disableRotation();
     map.addControl(new maplibre.NavigationControl({showCompass: false}), 'bottom-right');
     await map.once('load');
     return new Chart(maplibre, map);
   }
 
   constructor(maplibre, map) {
-    Object.assign(this, {maplibre, map, popup: new maplibre.Popup({closeOnClick: false})});
-    map.on('click', (event) => this.describeSiteNear(event.point));
+    Object.assign(this, {maplibre, map, popup: new maplibre.Popup({closeOnClick: false, focusAfterOpen: false, maxWidth: '280px', offset: 8}), tasks: 0});
     map.on('mousemove', ({lngLat}) => {
       $('pointer').textContent = this.projection?.fromMap(lngLat.toArray()).map((value) => value.toPrecision(6)).join(', ') ?? '';
     });
-    map.on('idle', () => (document.body.dataset.drawn = this.plan?.id ?? ''));
+    map.on('idle', () => this.tasks || (document.body.dataset.drawn = this.plan?.id ?? ''));
+  }
+
+  /** Sets the space and the first view. Later calls do nothing, so the view stays from plan to plan. */
+  frame(space, points, margin, basemap) {
+    if (this.projection) return;
+    this.projection = space === 'geo' ? sphere : plane(points, margin);
+    if (space === 'geo') {
+      this.whileBusy(attempt(async () => {
+        await drawWorld(this);
+        if (basemap) await drawBasemap(this, basemap);
+      }));
+    } else {
+      this.map.on('move', () => drawAxes(this.map, this.projection));
+    }
+    // A few remote points should not shrink all the others to a speck.
+    const corners = extent(space === 'geo' ? withoutOutliers(points) : points);
+    this.fit(corners.flatMap((corner) => this.projection.circle(corner, margin, 8)), {padding: 30, animate: false});
   }
 
   show(plan) {
-    const first = !this.plan;
     this.plan = plan;
-    this.popup.remove();
-    if (first) this.frame(plan);
     const {projection} = this;
-    this.draw('sites', this.dots(plan));
-    this.drawReach(isFlat(plan) ? plan.sites : []);
+    const steps = plan.sites.length > 5000 ? 12 : plan.sites.length > 100 ? 48 : 144;
+    this.choose(null);
+    this.drawSites(plan.sites);
+    this.draw('reach', (isFlat(plan) ? plan.sites : []).map((site) => this.reachOf(site, steps)));
     this.draw('suspects', (plan.suspects ?? []).map((suspect) => feature('Point', projection.toMap(suspect.at))));
     this.draw('area', ringsOf(plan).map((corners) => feature('LineString', corners.map(projection.toMap))));
     this.draw('farthest', plan.farthestDrop ? [feature('Point', projection.toMap(plan.farthestDrop.at))] : []);
   }
 
-  drawReach(sites) {
-    const steps = sites.length > 5000 ? 12 : sites.length > 100 ? 48 : 144;
-    this.draw('reach', sites.map((site) =>
-      feature('LineString', this.projection.circle(site.at, site.radius ?? this.plan.radius, steps), {pixels: dotSize(sites)})));
+  /** The plan's own sites, or an edited copy of them. */
+  drawSites(sites) {
+    this.sites = sites;
+    this.draw('sites', this.dots(this.plan, sites));
   }
 
-  compareWith(other) {
-    this.draw('other', other ? this.dots(other) : []);
+  drawPins(ids) {
+    this.draw('pins', this.dots(this.plan, this.sites.filter((site) => ids.has(site.id))));
   }
 
-  shade({side, squares}) {
-    const densest = squares.reduce((most, square) => Math.max(most, square[2]), 2);
-    this.draw('density', squares.map(([a, b, drops]) => {
-      const corners = [[a, b], [a + side, b], [a + side, b + side], [a, b + side], [a, b]];
-      return feature('Polygon', [corners.map(this.projection.toMap)], {shade: Math.log(drops) / Math.log(densest)});
-    }));
-    // Squares that hold a few drops each are too small and too pale to be seen.
-    const pixels = Math.max(1, Math.min(4, 100 / Math.sqrt(squares.length)));
-    this.draw('specks', (densest > 20 ? [] : squares).map(([a, b, drops]) =>
-      feature('Point', this.projection.toMap([a + side / 2, b + side / 2]), {pixels, shade: Math.log(drops) / Math.log(densest)})));
-    $('densest').textContent = count(densest);
-    $('density-key').hidden = squares.length === 0;
+  /** @param moves as from {@link movesBetween} */
+  compareWith(other, moves) {
+    this.draw('other', other ? this.dots(other, moves.closed) : []);
+    this.draw('moves', (moves?.moved ?? []).map(({from, to}) => arrow(this.projection.toMap(from.at), this.projection.toMap(to.at))));
+  }
+
+  /** Marks one site's reach, and opens a card on it; or, given null, neither. */
+  choose(site, card) {
+    this.draw('chosen', site ? [this.reachOf(site, 144)] : []);
+    if (site) this.popup.setLngLat(this.projection.toMap(site.at)).setDOMContent(card);
+    if (site && !this.popup.isOpen()) this.popup.addTo(this.map);
+    if (!site) this.popup.remove();
+  }
+
+  siteNear(point) {
+    const {x, y} = point;
+    const pixels = (hit) => this.map.project(hit.geometry.coordinates).dist(point);
+    const [nearest] = this.map.queryRenderedFeatures([[x - REACH_PIXELS, y - REACH_PIXELS], [x + REACH_PIXELS, y + REACH_PIXELS]], {layers: ['sites']})
+      .sort((a, b) => pixels(a) - pixels(b));
+    return nearest && this.sites.find((site) => site.id === nearest.properties.id);
+  }
+
+  pointAt({lngLat}) {
+    return this.projection.fromMap(lngLat.wrap().toArray()).map((value) => Number(value.toPrecision(9)));
+  }
+
+  /** The least corner in view and then the greatest, in the plan's coordinates. */
+  view() {
+    return this.map.getBounds().toArray().flatMap(this.projection.fromMap);
+  }
+
+  setView([lowFirst, lowSecond, highFirst, highSecond]) {
+    this.fit([[lowFirst, lowSecond], [highFirst, highSecond]].map(this.projection.toMap), {animate: false});
   }
 
   goTo(at) {
-    this.fit(this.projection.circle(at, 3 * this.plan.radius, 8), true);
+    this.fit(this.projection.circle(at, 2 * this.plan.radius, 8), {padding: 30, duration: 600});
+    $('map').scrollIntoView({block: 'nearest'});
   }
 
-  frame(plan) {
-    this.projection = projectionOf(plan);
-    if (plan.space === 'geo') this.drawWorld();
-    else this.map.on('move', () => drawAxes(this.map, this.projection));
-    // A few remote sites should not shrink all the others to a speck.
-    const sites = plan.sites.map((site) => site.at);
-    const corners = extent(plan.space === 'geo' ? withoutOutliers(sites) : sites);
-    this.fit(corners.flatMap((corner) => this.projection.circle(corner, plan.radius, 8)), false);
+  fit(points, options) {
+    this.map.fitBounds(extent(points), {maxZoom: 17, ...options});
   }
 
-  fit(points, animate) {
-    this.map.fitBounds(extent(points), {padding: 40, maxZoom: 17, animate});
+  reachOf(site, steps) {
+    return feature('LineString', this.projection.circle(site.at, site.radius ?? this.plan.radius, steps), {pixels: dotSize(this.plan.sites.length)});
   }
 
-  drawWorld() {
-    const [countries, states] = [carriedJson('countries'), carriedJson('states')];
-    const polygons = topojson.feature(countries, countries.objects.countries).features
-      .flatMap(({geometry}) => (geometry.type === 'Polygon' ? [geometry.coordinates] : geometry.coordinates));
-    this.draw('land', polygons.map((rings) => feature('Polygon', rings.map(unwrapped))));
-    this.draw('borders', [feature('MultiLineString', topojson.mesh(states, states.objects.states, (a, b) => a !== b).coordinates)]);
-    this.map.setPaintProperty('sea', 'background-color', '#dfe9f1');
-    this.map.addControl(new this.maplibre.ScaleControl(), 'bottom-right');
+  dots(plan, sites) {
+    const given = plan.sites.filter((site) => isGiven(plan, site)).length;
+    const [givenPixels, newPixels] = [dotSize(plan.sites.length), dotSize(plan.sites.length - given)];
+    return sites.map((site) => feature('Point', this.projection.toMap(site.at), {
+      id: site.id, label: site.name ?? `#${site.id}`, rank: -(site.drops ?? 0), given: isGiven(plan, site),
+      size: demandSize(plan, site), pixels: isGiven(plan, site) ? givenPixels : newPixels,
+    }));
   }
 
-  describeSiteNear({x, y}) {
-    const pixels = (hit) => this.map.project(hit.geometry.coordinates).dist({x, y});
-    const [nearest] = this.map.queryRenderedFeatures([[x - 12, y - 12], [x + 12, y + 12]], {layers: ['sites']})
-      .sort((a, b) => pixels(a) - pixels(b));
-    this.popup.remove();
-    if (!isFlat(this.plan)) this.drawReach(nearest ? [this.plan.sites[nearest.properties.index]] : []);
-    if (nearest) this.popup.setLngLat(nearest.geometry.coordinates).setText(siteWords(this.plan, nearest.properties.index)).addTo(this.map);
-  }
-
-  dots(plan) {
-    const pixels = dotSize(plan.sites);
-    return plan.sites.map((site, index) => feature('Point', this.projection.toMap(site.at), {index, pixels, fixed: Boolean(site.fixed)}));
-  }
-
-  draw(layer, features) {
+  draw(source, features) {
     delete document.body.dataset.drawn;
-    this.map.getSource(layer).setData(collection(features));
+    this.map.getSource(source).setData(collection(features));
+  }
+
+  /** The body's `data-drawn` tells a test that the picture is final, so it waits for such tasks. */
+  async whileBusy(task) {
+    delete document.body.dataset.drawn;
+    this.tasks++;
+    try {
+      await task();
+    } finally {
+      this.tasks--;
+      this.map.triggerRepaint();
+    }
   }
 }

@@ -2,116 +2,275 @@
 // cluster's plans.
 
 const HEALTH_GAP_MS = 30_000;
+const USUAL_SCHEDULE_NAME = 'nightly';
+const WHOLE_WORLD = [[-50, -150], [65, 150]];
+
+const carried = JSON.parse($('carried').textContent);
+const isServed = !carried.plan;
 
 // Without WebGL there is no map, but the panel still tells the whole answer.
 const chart = await Chart.open().catch((failure) => {
   $('map').textContent = `This browser cannot draw the map: ${failure.message}`;
 });
+let address = readAddress();
+let space = carried.plan?.space;
 let shown;
-let space;
+let compared;
+let densityLayer;
+/** What a click on the map does: 'look', 'edit' or 'draw'. */
+let tool = 'look';
 
-function show(plan, downloads) {
+function remember(changes, isStep = false) {
+  writeAddress(Object.assign(address, changes), isStep);
+}
+
+// Showing plans
+
+function show(plan, other) {
   shown = plan;
-  describePlan(plan, downloads, (at) => chart?.goTo(at));
+  describePlan(plan, isServed ? downloadsOf(plan) : {'plan.json': () => new Blob([JSON.stringify(plan)])}, (at) => chart?.goTo(at));
+  chart?.frame(space, plan.sites.map((site) => site.at), plan.radius, carried.basemap);
   chart?.show(plan);
-  compareWith(null);
+  compareWith(other);
+  showSites();
+  showMarks();
 }
 
 function compareWith(other) {
-  describeComparison(shown, other);
-  chart?.compareWith(other);
+  compared = other;
+  const moves = other && movesBetween(other, shown);
+  describeComparison(shown, other, moves);
+  chart?.compareWith(other, moves);
+  remember({compare: other?.id});
   scrollToTop();
 }
 
-async function showServed(plan) {
-  const first = !shown;
-  show(plan, downloadsOf(plan));
-  history.replaceState(null, '', `#plan=${plan.id}`);
-  await listArchive('/v1/plans?limit=10', []);
-  if (first) chart?.shade(await getJson('/v1/density'));
+function showSites() {
+  $('site-search').value = address.search;
+  listSites(shown, address, {
+    onSort(sort) {
+      remember({sort});
+      showSites();
+    },
+    onChoose(site) {
+      chart?.goTo(site.at);
+      choose(site);
+    },
+  });
 }
 
-async function listArchive(path, newer) {
+function choose(site) {
+  const actions = !site || !isServed ? {} : {
+    [address.pins.has(site.id) ? 'Unpin' : 'Pin']: () => {
+      if (!address.pins.delete(site.id)) address.pins.add(site.id);
+      showMarks();
+      choose(site);
+    },
+    ...(chart?.sites.length > 1 && {Remove: () => score(chart.sites.filter(({id}) => id !== site.id))}),
+  };
+  chart?.choose(site, site && siteCard(shown, site, actions));
+  remember({site: site?.id});
+}
+
+/** Shows the pins and the drawn area, on the map and in the form that uses them. */
+function showMarks() {
+  const {pins, area} = address;
+  const pinned = shown?.sites.filter((site) => pins.has(site.id)).length ?? 0;
+  $('pinned').hidden = $('pin-key').hidden = pinned === 0;
+  $('pinned-words').textContent = `Keeps ${counted(pinned, 'pinned depot')}, beside the new ones.`;
+  $('drawn').hidden = area.length < 3;
+  if (shown) chart?.drawPins(pins);
+  const corners = tool === 'draw' ? area : [...area, ...area.slice(0, 1)];
+  if (chart?.projection) chart.draw('sketch', area.length ? [feature('LineString', [corners[0], ...corners].map(chart.projection.toMap))] : []);
+  remember({});
+}
+
+/** Shows another of the cluster's plans, as a step that Back undoes. */
+async function step(plan, other) {
+  remember({plan: plan.id, site: undefined}, true);
+  show(plan, other);
+  await Promise.all([listArchive(), shadeOnce()]);
+}
+
+async function shadeOnce() {
+  if (!chart || densityLayer?.whole.squares.length) return;
+  await chart.whileBusy(async () => {
+    const whole = isServed ? await getJson('/v1/density') : carried.density;
+    if (!whole) return;
+    // Without a plan, the drops say where to look. A plot with neither has no scale yet.
+    const points = whole.squares.length ? whole.squares.map((square) => square.slice(0, 2)) : space === 'geo' && WHOLE_WORLD;
+    if (points) chart.frame(space, points, whole.side, carried.basemap);
+    if (points) densityLayer = new DensityLayer(chart, whole, isServed && ((box) => getJson(`/v1/density?box=${encodeURIComponent(box)}`)));
+  });
+}
+
+const fetchPlan = (id) => getJson(`/v1/plans/${id}`);
+
+async function listArchive(path = '/v1/plans?limit=10', newer = []) {
   const page = await getJson(path);
   const plans = [...newer, ...page.plans];
-  const fetched = (plan) => getJson(`/v1/plans/${plan.id}`);
   fillTable('archive', ['Plan', 'Depots', 'Radius', 'Factor', ''], plans.map((plan) => [
-    link(`${plan.id} ${plan.name ?? ''}${plan.complete ? '' : ' PARTIAL'}${plan.allPartitions === false ? ' (some partitions)' : ''}`, async () => showServed(await fetched(plan))),
+    link(`${plan.id} ${plan.name ?? ''}${plan.complete ? '' : ' PARTIAL'}${plan.allPartitions === false ? ' (some partitions)' : ''}`, async () => {
+      address.pins.clear();
+      await step(await fetchPlan(plan.id));
+    }),
     plan.kind === 'score' ? 'score' : count(plan.k), length(space, plan.radius), factorText(plan.factor),
-    !shown ? '' : plan.id === shown.id ? 'shown' : link('compare', async () => compareWith(await fetched(plan))),
+    !shown ? '' : plan.id === shown.id ? 'shown' : link('compare', async () => compareWith(await fetchPlan(plan.id))),
   ]));
   Object.assign($('older'), {hidden: !page.next, onclick: attempt(() => listArchive(page.next, plans))});
 }
 
+/** Any what-if becomes the latest plan, so the nightly one is preferred, even if something else schedules it. */
+async function openingPlan() {
+  const [name = USUAL_SCHEDULE_NAME] = (await getJson('/v1/plans?limit=1')).scheduleNames;
+  const unlessAbsent = (failure) => {
+    if (failure.status !== 404 && failure.status !== 410) throw failure;
+  };
+  return await getJson(`/v1/plans/latest?name=${encodeURIComponent(name)}`).catch(unlessAbsent) ?? getJson('/v1/plans/latest').catch(unlessAbsent);
+}
+
+/** Makes the page what its address says. */
+async function followAddress() {
+  address = readAddress();
+  const {plan: id, compare, site, view} = address;
+  try {
+    const plan = carried.plan ?? await (id === undefined ? openingPlan() : fetchPlan(id));
+    $('no-plan').hidden = Boolean(plan);
+    if (plan) {
+      address.plan = plan.id;
+      if (!shown) $('question').elements.k.value = plan.k || plan.sites.length;
+      show(plan, isServed && compare !== undefined ? await fetchPlan(compare) : undefined);
+      choose(plan.sites.find((it) => it.id === site));
+    } else {
+      await shadeOnce();
+    }
+    if (view && chart?.projection) chart.setView(view);
+  } finally {
+    if (isServed) await listArchive();
+  }
+  await shadeOnce();
+}
+
+// Asking
+
 async function whatIf() {
-  const question = await questionIn($('question'), space);
-  const bar = Object.assign($('progress').firstChild, {max: question.seconds || 1, value: 0});
+  const pinned = shown?.sites.filter((site) => address.pins.has(site.id)) ?? [];
+  const question = await questionIn($('question'), space, pinned, address.area);
+  const drafts = [];
   const busy = (is) => {
     $('ask').disabled = is;
     $('progress').hidden = $('withdraw').hidden = !is;
   };
-  $('progress-words').textContent = 'Waiting for the first draft…';
+  useTool('look');
+  $('progress-bar').max = question.seconds || 1;
+  drawProgress(drafts, question.seconds, space);
   busy(true);
+  $('progress').scrollIntoView({block: 'nearest'});
   try {
-    await showServed(await ask(question, (withdraw) => ($('withdraw').onclick = attempt(withdraw)), (progress) => {
-      bar.value = progress.seconds ?? 0;
-      if (progress.radius === undefined) return;
-      $('progress-words').textContent = `So far: ${figures({...progress, space}).map((figure) => figure.join(' ').toLowerCase()).join(', ')}`;
-    }));
+    const plan = await ask(question, (withdraw) => ($('withdraw').onclick = attempt(withdraw)), (draft) => {
+      if (draft.radius === undefined) return;
+      drafts.push(draft);
+      drawProgress(drafts, question.seconds, space);
+    });
+    // Given depots come first and in their order, and the pinned ones first among them.
+    address.pins = new Set(plan.sites.slice(0, pinned.length).map((site) => site.id));
+    await step(plan);
   } finally {
     busy(false);
   }
+}
+
+/** A run of edits is compared with the plan from which it began. */
+const scorer = new Scorer((plan) => attempt(() => step(plan, shown.kind === 'score' && compared ? compared : shown))());
+
+/** Shows edited sites at once, and their score when it comes. */
+async function score(sites, pin) {
+  if (pin !== undefined) address.pins.add(pin);
+  choose(null);
+  chart.drawSites(sites);
+  await scorer.score(shown, sites).catch((failure) => {
+    chart.drawSites(shown.sites);
+    throw failure;
+  });
+}
+
+const TOOL_HINTS = {
+  look: '',
+  edit: 'Drag a depot to move it, click one to pin or remove it, or click elsewhere to add one. Back undoes a step.',
+  draw: 'Click each corner, then the button again. The next what-if uses the area.',
+};
+
+function useTool(name) {
+  tool = name;
+  for (const button of $('tools').querySelectorAll('button')) button.ariaPressed = String(button.value === name);
+  Object.assign($('tool-hint'), {hidden: name === 'look', textContent: TOOL_HINTS[name]});
+  if (chart) chart.map.getCanvas().style.cursor = name === 'look' ? '' : 'crosshair';
+  if (name === 'draw') address.area = [];
+  showMarks();
+}
+
+async function clickMap(event) {
+  if (tool === 'draw') {
+    address.area.push(chart.pointAt(event));
+    return showMarks();
+  }
+  const site = shown && chart.siteNear(event.point);
+  if (site || tool === 'look' || !shown || !isFlat(shown) || chart.popup.isOpen()) return choose(site);
+  const id = 1 + [...chart.sites, ...(compared ?? shown).sites].reduce((most, it) => Math.max(most, it.id), 0);
+  await score([...chart.sites, {id, at: chart.pointAt(event)}], id);
 }
 
 async function checkHealth() {
   describeHealth(await getJson('/v1/status').catch(() => ({state: 'unreachable'})));
 }
 
-// The plan that the address names; else the schedule's; else, while that has none, the latest.
-async function openingPlan() {
-  const id = /^#plan=(\d+)$/.exec(location.hash)?.[1];
-  if (id) return getJson(`/v1/plans/${id}`);
-  const [name] = (await getJson('/v1/plans?limit=1')).scheduleNames;
-  if (!name) return getJson('/v1/plans/latest');
-  return getJson(`/v1/plans/latest?name=${encodeURIComponent(name)}`).catch((failure) => {
-    if (failure.status !== 404) throw failure;
-    return getJson('/v1/plans/latest');
-  });
-}
-
 async function connect() {
   ({space} = await getJson('/v1/partitions'));
   $('login').hidden = true;
   $('live').hidden = false;
+  $('tools').hidden = !chart;
   checkHealth();
-  try {
-    await showServed(await openingPlan());
-    $('question').elements.k.value = shown.k || 1;
-  } catch (failure) {
-    await listArchive('/v1/plans?limit=10', []);
-    if (failure.status !== 404 || location.hash) throw failure;
-    $('no-plan').hidden = false;
-  }
+  await followAddress();
 }
 
-$('question').onchange = () => showFieldsOfGoal($('question'));
-$('stop-comparing').onclick = () => compareWith(null);
-$('health-badge').onclick = () => {
-  Object.assign($('health'), {open: true}).scrollIntoView();
-  checkHealth();
+// Events
+
+if (chart) {
+  chart.map.on('click', attempt(clickMap));
+  chart.map.on('moveend', () => chart.projection && remember({view: chart.view()}));
+  chart.popup.on('close', () => chart.draw('chosen', []));
+  allowDragging(chart, () => tool === 'edit' && shown, (site, at) =>
+    attempt(() => score(chart.sites.map((it) => (it.id === site.id ? {...it, at} : it)), site.id))());
+}
+$('tools').onclick = ({target}) => target.value && useTool(target.value === tool ? 'look' : target.value);
+$('site-search').oninput = ({target}) => {
+  remember({search: target.value});
+  showSites();
 };
+$('unpin').onclick = () => {
+  address.pins.clear();
+  showMarks();
+};
+$('clear-area').onclick = () => {
+  address.area = [];
+  showMarks();
+};
+$('question').onchange = () => showFieldsOfGoal($('question'));
 $('question').onsubmit = attempt(whatIf);
+$('stop-comparing').onclick = () => compareWith(undefined);
+$('health-badge').onclick = async () => {
+  Object.assign($('health'), {open: true}).scrollIntoView();
+  await checkHealth();
+  $('health').scrollIntoView();
+};
 $('login').onsubmit = attempt(({target}) => {
   sessionStorage.setItem('token', target.elements.token.value);
   return connect();
 });
+addEventListener('hashchange', attempt(followAddress));
 
-const carried = carriedJson('carried');
-if (carried) {
-  show(carried.plan, {'plan.json': () => new Blob([JSON.stringify(carried.plan)])});
-  if (carried.density) chart?.shade(carried.density);
-} else {
-  await attempt(connect)();
+await attempt(isServed ? connect : followAddress)();
+if (isServed) {
   // A request for a token is not shown as an error.
   if (!$('login').hidden && !sessionStorage.getItem('token')) $('trouble').hidden = true;
   // A status asks every node, so only a page that someone is looking at repeats it.

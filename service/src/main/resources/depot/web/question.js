@@ -8,7 +8,7 @@ function fieldsOf(line) {
 
 async function pointsIn(file, space) {
   const [header, ...rows] = (await file.text()).trimEnd().split(/\r?\n/).map(fieldsOf);
-  const axes = space === 'geo' ? ['lat', 'lon'] : ['x', 'y', 'z', 'w'].slice(0, Number(space.at(-1)));
+  const axes = axesOf(space);
   const columns = axes.map((axis) => header.findIndex((name) => SPELLINGS[axis].test(name.toLowerCase())));
   if (columns.includes(-1)) throw new Error(`${file.name} needs the columns ${axes.join(',')}.`);
   return rows.map((row, index) => columns.map((column) => {
@@ -27,17 +27,23 @@ function rangeIn(text) {
   return Array.from({length: last - first + 1}, (_, step) => first + step);
 }
 
-async function questionIn(form, space) {
+/**
+ * @param pinned sites that stay, before any from a file
+ * @param corners of an area drawn on the map, which takes the place of a file's
+ */
+async function questionIn(form, space, pinned, corners) {
   const field = form.elements;
   const points = (input) => input.files[0] && pointsIn(input.files[0], space);
   const polygons = (input) => input.files[0] && jsonIn(input.files[0]);
   const scope = {
     only: field.only.value.match(/\d+(-\d+)?/g)?.flatMap(rangeIn), within: await polygons(field.within), exclude: await polygons(field.exclude),
+    ...(corners.length > 2 && {[field.drawn.value]: polygonOf(space, corners)}),
     allowPartial: field.allowPartial.checked, name: field.name.value || undefined,
   };
-  const mine = await points(field.fixed);
+  const kept = [...pinned.map((site) => depotOf(space, site)), ...await points(field.fixed) ?? []];
+  const mine = kept.length ? kept : undefined;
   if (field.goal.value === 'score') {
-    if (!mine) throw new Error('Choose a file under “My depots” to score.');
+    if (!mine) throw new Error('Pin some depots, or choose a file under “My depots”, to score.');
     return {score: mine, ...scope};
   }
   // On a map a bare 30 would be metres; as text it is refused because it has no unit.

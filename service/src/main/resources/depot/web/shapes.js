@@ -5,7 +5,11 @@ const RADIANS = Math.PI / 180;
 
 const turns = (steps) => Array.from({length: steps + 1}, (_, step) => 2 * Math.PI * step / steps);
 
+/** `firstAxisUnit` is the least distance between points whose first coordinates differ by one. */
+const EUCLIDEAN = {firstAxisUnit: 1, distance: (a, b) => Math.hypot(...a.map((value, axis) => value - b[axis]))};
+
 const sphere = {
+  firstAxisUnit: EARTH_METRES * RADIANS,
   toMap: ([lat, lon]) => [lon, Math.max(-85, Math.min(85, lat))],
   fromMap: ([lon, lat]) => [lat, lon],
   circle([lat, lon], metres, steps) {
@@ -23,10 +27,10 @@ const sphere = {
   },
 };
 
-/** A scatter plot of x and y: the sites' extent becomes one degree at the equator, where the map is flat. */
-function plane(plan) {
-  const [[left, bottom], [right, top]] = extent(plan.sites.map((site) => site.at));
-  const span = Math.max(right - left, top - bottom) + 2 * plan.radius || 1;
+/** A scatter plot of x and y: the points' extent becomes one degree at the equator, where the map is flat. */
+function plane(points, margin) {
+  const [[left, bottom], [right, top]] = extent(points);
+  const span = Math.max(right - left, top - bottom) + 2 * margin || 1;
   const [middleX, middleY] = [(left + right) / 2, (bottom + top) / 2];
   return {
     toMap: ([x, y]) => [(x - middleX) / span, (y - middleY) / span].map((value) => Math.max(-80, Math.min(80, value))),
@@ -34,14 +38,16 @@ function plane(plan) {
     circle([x, y], radius, steps) {
       return turns(steps).map((angle) => this.toMap([x + radius * Math.cos(angle), y + radius * Math.sin(angle)]));
     },
-    distance: (a, b) => Math.hypot(...a.map((value, axis) => value - b[axis])),
   };
 }
 
 /** Whether the space has two dimensions. In more, the projections of all the balls would hide the plot. */
 const isFlat = (plan) => !/[34]$/.test(plan.space);
 
-const projectionOf = (plan) => (plan.space === 'geo' ? sphere : plane(plan));
+const axesOf = (space) => (space === 'geo' ? ['lat', 'lon'] : ['x', 'y', 'z', 'w'].slice(0, Number(space.at(-1))));
+
+/** All of a score's sites were given, so there the difference means nothing. */
+const isGiven = (plan, site) => Boolean(site.fixed) && plan.kind !== 'score';
 
 /** The corners of the points' box, leaving out a share of the points at each edge. */
 function extent(points, share = 0) {
@@ -65,8 +71,10 @@ function ringsOf({space, question}) {
 const feature = (type, coordinates, properties = {}) => ({type: 'Feature', properties, geometry: {type, coordinates}});
 const collection = (features) => ({type: 'FeatureCollection', features});
 
-/** An outline that crosses the antimeridian would otherwise be drawn right across the world. */
-function unwrapped(ring) {
-  let previous = ring[0][0];
-  return ring.map(([lon, lat]) => [previous = lon + 360 * Math.round((previous - lon) / 360), lat]);
+/** A line with a head, between two places on the map. */
+function arrow(from, to) {
+  const squeeze = Math.cos(to[1] * RADIANS);
+  const [east, north] = [(from[0] - to[0]) * squeeze, from[1] - to[1]];
+  const barb = (side) => [to[0] + (0.2 * east - side * north) / squeeze, to[1] + 0.2 * north + side * east];
+  return feature('MultiLineString', [[from, to], [barb(0.08), to, barb(-0.08)]]);
 }

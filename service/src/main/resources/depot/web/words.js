@@ -25,6 +25,16 @@ function proof(plan) {
 
 const figures = (plan) => [['Radius', length(plan.space, plan.radius)], ...proof(plan)];
 
+/** How the drops are shared among the sites, and how far they are from them, as [name, value]. */
+function spread({space, demand, distances}) {
+  const estimate = ({value, error}) => length(space, Number(value.toPrecision(3)), Math.round) + (error ? ` ± ${length(space, Number(error.toPrecision(2)), Math.round)}` : '');
+  return [
+    ...(demand ? [['Drops a depot', `${count(demand.least)} to ${count(demand.greatest)}; median ${count(demand.median)}`]] : []),
+    ...(distances ? [['Mean distance', estimate(distances.mean)], ['Half are within', estimate(distances.median)],
+      ['90% are within', estimate(distances.p90)], ['99% are within', estimate(distances.p99)]] : []),
+  ];
+}
+
 function headline(plan) {
   const reach = `${plan.drops === 1 ? 'The one drop' : `Every one of ${count(plan.drops)} drops`} is within ` +
     `${length(plan.space, plan.radius)} of ${plan.sites.length === 1 ? 'the depot' : `one of ${counted(plan.sites.length, 'depot')}`}.`;
@@ -39,8 +49,8 @@ function headline(plan) {
 function notes(plan) {
   const lines = [`Covers ${counted(plan.partitions.length, 'partition')}, as of ${new Date(plan.issuedAt).toLocaleString('en-US', {dateStyle: 'medium', timeStyle: 'long'})}.`];
   if (!plan.exact) lines.push('Made in one round: the radius is only an upper bound.');
-  const fixed = plan.sites.filter((site) => site.fixed).length;
-  if (fixed) lines.push(`${count(fixed)} of the depots were given, and are drawn in black.`);
+  const given = plan.sites.filter((site) => isGiven(plan, site)).length;
+  if (given) lines.push(`${count(given)} of the depots were given, and are drawn hollow.`);
   if (!isFlat(plan)) lines.push('The plot shows x and y alone; distances are in all the dimensions. Click a depot for its reach.');
   if (plan.movement) {
     const start = plan.movement.fromPlan ? `since plan ${plan.movement.fromPlan}` : 'from those given';
@@ -67,10 +77,14 @@ function warnings(plan) {
   return found;
 }
 
-function siteWords(plan, index) {
-  const site = plan.sites[index];
-  const place = `Depot ${index} at ${site.at.map((value) => Number(value.toPrecision(8))).join(', ')}.`;
-  if (site.drops === undefined) return place;
-  return `${place} It serves ${counted(site.drops, 'drop')} (${(100 * site.drops / plan.drops).toPrecision(2)}% of all), ` +
-    `the farthest ${length(plan.space, site.radius)} away.`;
+const pointText = (at) => at.map((value) => Number(value.toPrecision(7))).join(', ');
+
+function siteWords(plan, site) {
+  const lines = [`at ${pointText(site.at)}${site.town ? `, ${length(plan.space, site.townDistance)} from ${site.town}` : ''}.`];
+  if (site.drops === 0) lines.push('It serves no drop.');
+  if (site.drops > 0) {
+    lines.push(`It serves ${counted(site.drops, 'drop')} (${Number((100 * site.drops / plan.drops).toPrecision(2))}% of all), ` +
+      `${site.nearestDrop === undefined ? 'up' : `from ${length(plan.space, site.nearestDrop)}`} to ${length(plan.space, site.radius)} away.`);
+  }
+  return lines;
 }

@@ -229,6 +229,14 @@ class ApiIT {
             "/", "/v1/density", "/v1/status", "/healthz", "/readyz", "/metrics", "/openapi.json")) {
       get(200, path);
     }
+    get(200, "/v1/density?box=-1e100,-1e100,1e100,1e100");
+    for (String absurd : Set.of("", "1,2", "1,1,0,0", "0,0,1,NaN", "0,0,1,1e999")) {
+      get(400, "/v1/density?box=" + absurd);
+    }
+    assertThat(json(get(200, "/v1/density?box=0,0,1e-9,1e-9")).get("side").asDouble())
+        .as("a reader cannot locate a drop")
+        .isEqualTo(1.0 / 1024);
+    get(404, "/v1/basemap.pmtiles");
     String node = "/v1/admin/nodes/" + NODE;
     call(200, "POST", node + "/activate", "");
     call(409, "POST", node + "/drain", "");

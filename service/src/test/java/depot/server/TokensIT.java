@@ -56,6 +56,7 @@ class TokensIT {
       GET /v1/requests/r read,plan,export,admin
       DELETE /v1/requests/r plan,admin
       GET /v1/density read,plan,export,admin
+      GET /v1/basemap.pmtiles read,plan,export,admin
       POST /v1/partitions/0/batches/b/retract admin
       POST /v1/partitions/0/loads/l/batches/0/retract admin
       PUT /v1/partitions/0/erasures/e admin

@@ -5,23 +5,32 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.BrowserType;
+import com.microsoft.playwright.Locator;
+import com.microsoft.playwright.Mouse;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
+import com.microsoft.playwright.Route;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import com.microsoft.playwright.options.AriaRole;
+import com.microsoft.playwright.options.BoundingBox;
 import depot.cli.local.LocalCredentials;
 import depot.cluster.TestCluster;
+import java.awt.image.BufferedImage;
+import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.imageio.ImageIO;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +43,8 @@ class MapIT {
   private interface Visit {
     void look(Page page) throws IOException;
   }
+
+  private static final String TILE_SERVER = "https://tiles.example";
 
   @TempDir private Path directory;
 
@@ -54,6 +65,8 @@ class MapIT {
             assertThat(page.locator("#health-badge")).hasText("cluster healthy");
             ask(page, 300, 3);
             assertThat(page.locator("#progress-words")).containsText("So far: radius");
+            assertThat(page.locator("#progress-upper"))
+                .hasAttribute("points", Pattern.compile("\\d,\\d"));
             assertThat(page.locator("#headline"))
                 .containsText("Every one of 200,000 drops is within");
             assertThat(page.locator("#density-key")).isVisible();
@@ -70,6 +83,10 @@ class MapIT {
             assertThat(page.locator("#warnings")).containsText("SUPERSEDED");
             screenshot(page, 1, "superseded");
             askTheOtherQuestions(page);
+
+            page.evaluate("location.hash = 'plan=1&view=40.4,-74.6,41.1,-73.4'");
+            assertThat(page.locator("#density-key")).containsText("in a square of 870 m");
+            screenshot(page, 1, "new-york");
           });
     }
   }
@@ -111,8 +128,11 @@ class MapIT {
             ask(page, 60, 0);
             assertThat(page.locator("#warnings .alarm")).containsText("PARTIAL PLAN");
             page.locator("#health-badge").click();
-            assertThat(page.locator("#health-words")).containsText("is unavailable");
-            assertThat(page.locator("#nodes")).isInViewport();
+            assertThat(page.locator("#health-words")).containsText("cannot be reached");
+            assertThat(page.locator("#health-picture")).isInViewport();
+            page.locator(".down[title^=node-03]").click();
+            page.locator(".down.marked[title^=Partition]").click();
+            assertThat(page.locator("#health-detail")).containsText("is unavailable");
             screenshot(page, 2, "health");
           });
     }
@@ -122,15 +142,119 @@ class MapIT {
   void theMapOpensOnTheSchedulesPlanThoughAWhatIfIsNewer() throws IOException {
     String at = "--nightly-at=%tR UTC".formatted(LocalTime.now(ZoneOffset.UTC).plusHours(12));
     String nightly = "{\"k\": 1, \"seconds\": 0, \"name\": \"nightly\"}";
+    String streets = "--basemap=" + TILE_SERVER + "/{z}/{x}/{y}.png";
     try (var cluster =
-        TestCluster.up(directory, 1, 1, "--single-copy", "--", at, "--nightly-question", nightly)) {
+        TestCluster.up(
+            directory, 1, 1, "--single-copy", "--", at, "--nightly-question", nightly, streets)) {
       cluster.send("node-00", "PUT", "/v1/partitions/0/batches/a", "[[40, -74], [34, -118]]");
       cluster.send("node-00", "POST", "/v1/plans", nightly);
       cluster.send("node-00", "POST", "/v1/plans", "{\"k\": 2, \"seconds\": 0}");
       browse(
           cluster.url().toString(),
-          page -> assertThat(page.locator("#plan-title")).containsText("Plan 1"));
+          page -> {
+            assertThat(page.locator("#plan-title")).containsText("Plan 1");
+            screenshot(page, 1, "tiles");
+            Assertions.assertThat(colourOfTheMap(page)).isEqualTo(TestTiles.PICTURE_COLOUR);
+            page.evaluate("location.hash = 'plan=2'");
+            assertThat(page.locator("#plan-title")).hasText("Plan 2");
+          });
     }
+  }
+
+  @Test
+  void aPlannerEditsACityOverItsStreetsAndALinkKeepsTheView() throws IOException {
+    Path streets = Files.write(directory.resolve("city.pmtiles"), TestTiles.archiveOfWater());
+    try (var cluster =
+        TestCluster.up(
+            directory.resolve("cluster"), 1, 1, "--single-copy", "--", "--basemap=" + streets)) {
+      cluster.send(
+          "node-00",
+          "PUT",
+          "/v1/partitions/0/batches/a",
+          "[[40.70, -74.0], [40.70, -74.0], [40.72, -74.0], [40.80, -73.9]]");
+      cluster.send(
+          "node-00",
+          "POST",
+          "/v1/plans",
+          """
+          {"score": [{"lat": 40.70, "lon": -74, "name": "<img src=//x.example/>"},
+                     {"lat": 40.80, "lon": -73.9, "name": "Bronx"}]}\
+          """);
+      browse(
+          cluster.url() + "#plan=1&view=40.65,-74.05,40.75,-73.95",
+          page -> {
+            screenshot(page, 1, "city");
+            Assertions.assertThat(colourOfTheMap(page)).isEqualTo(TestTiles.WATER_COLOUR);
+            searchAndSort(page);
+            editSites(page);
+            drawAnArea(page);
+            page.setViewportSize(390, 800);
+            screenshot(page, 5, "phone");
+            Assertions.assertThat(page.evaluate("document.documentElement.scrollWidth"))
+                .isEqualTo(390);
+          });
+    }
+  }
+
+  private static void searchAndSort(Page page) {
+    Locator firstRow = page.locator("#site-table tr").nth(1);
+    page.locator("#sites summary").click();
+    assertThat(firstRow).containsText("<img src=//x.example/>");
+    click(page, "Drops↓");
+    assertThat(firstRow).containsText("Bronx");
+    page.locator("#site-search").fill("new york");
+    assertThat(page.locator("#site-count")).hasText("1 of 1 site");
+  }
+
+  /// The first site is in the middle of the view, with a drop 2.224 km to its north.
+  private static void editSites(Page page) {
+    BoundingBox map = page.locator("#map").boundingBox();
+    double x = map.x + map.width / 2;
+    double y = map.y + map.height / 2;
+    assertThat(page.locator("#headline")).containsText("within 2.224 km");
+    click(page, "Edit sites");
+    page.mouse().move(x, y);
+    page.mouse().down();
+    page.mouse().move(x, y - map.height / 10, new Mouse.MoveOptions().setSteps(2));
+    page.mouse().up();
+    assertThat(page.locator("#headline")).containsText("within 1.1");
+    assertThat(page.locator("#comparison-note")).containsText("1 depot moved");
+    screenshot(page, 2, "dragged");
+
+    page.mouse().click(x + 200, y);
+    assertThat(page.locator("#comparison-note")).containsText("1 opened and 0 closed");
+    page.reload();
+    screenshot(page, 3, "reloaded");
+    assertThat(page.locator("#comparison-note")).containsText("1 opened and 0 closed");
+    assertThat(page.locator("#site-search")).hasValue("new york");
+    assertThat(page.locator("#pinned")).containsText("2 pinned depots");
+    page.mouse().click(x + 200, y);
+    click(page, "Remove");
+    assertThat(page.locator("#plan-title")).hasText("Plan 4");
+    assertThat(page.locator("#comparison-note")).containsText("0 opened and 0 closed");
+    page.goBack();
+    assertThat(page.locator("#plan-title")).hasText("Plan 3");
+  }
+
+  /// A triangle around the middle of the view leaves out the drop in the Bronx.
+  private static void drawAnArea(Page page) {
+    BoundingBox map = page.locator("#map").boundingBox();
+    click(page, "Draw an area");
+    page.mouse().click(map.x + map.width / 2, map.y + 0.15 * map.height);
+    page.mouse().click(map.x + 0.2 * map.width, map.y + 0.8 * map.height);
+    page.mouse().click(map.x + 0.8 * map.width, map.y + 0.8 * map.height);
+    ask(page, 1, 0);
+    assertThat(page.locator("#warnings")).containsText("1 drop outside the area");
+    assertThat(page.locator("#notes")).containsText("2 of the depots were given");
+  }
+
+  /// The colour of most of the window's right half.
+  private static int colourOfTheMap(Page page) throws IOException {
+    BufferedImage picture = ImageIO.read(new ByteArrayInputStream(page.screenshot()));
+    int half = picture.getWidth() / 2;
+    int[] pixels = picture.getRGB(half, 0, half, picture.getHeight(), null, 0, half);
+    Arrays.sort(pixels);
+    return pixels[pixels.length / 2] & 0xffffff;
   }
 
   @Test
@@ -234,8 +358,16 @@ class MapIT {
       page.setDefaultTimeout((double) TestCluster.TIMEOUT.toMillis());
       PlaywrightAssertions.setDefaultAssertionTimeout((double) TestCluster.TIMEOUT.toMillis());
       page.onPageError(troubles::add);
+      page.route(
+          TILE_SERVER + "/**",
+          route ->
+              route.fulfill(
+                  new Route.FulfillOptions()
+                      .setHeaders(Map.of("Access-Control-Allow-Origin", "*"))
+                      .setBodyBytes(TestTiles.picture())));
+      String node = url.split("#", -1)[0];
       page.onRequest(request -> {
-        if (Stream.of(url, "blob:", "data:").noneMatch(request.url()::startsWith)) {
+        if (Stream.of(node, TILE_SERVER, "blob:", "data:").noneMatch(request.url()::startsWith)) {
           troubles.add(request.url());
         }
       });

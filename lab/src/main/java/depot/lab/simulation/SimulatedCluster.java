@@ -126,7 +126,8 @@ final class SimulatedCluster {
         shape.repairDelay,
         Optional.empty(),
         Question.MAX_SECONDS,
-        DataPolicy.NONE);
+        DataPolicy.NONE,
+        Optional.empty());
   }
 
   private Node.Environment environmentOf(SimulatedProcess process) {

@@ -14,6 +14,7 @@ import depot.server.Node;
 import depot.server.NodeSettings;
 import depot.server.http.AllowedHosts;
 import depot.server.http.Credentials;
+import depot.web.Basemap;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -170,6 +171,18 @@ public final class NodeCommand implements Callable<Integer> {
   @Mixin private NightlyOptions nightly;
   @Mixin private DataPolicyOptions policy;
 
+  @Option(
+      names = "--basemap",
+      paramLabel = "URL|FILE",
+      description = "Streets for the map: a tile URL with {z}/{x}/{y}, or a PMTiles URL or file.")
+  private @Nullable String basemap;
+
+  @Option(
+      names = "--basemap-credit",
+      paramLabel = "TEXT",
+      description = "The attribution that the basemap's licence asks for.")
+  private String basemapCredit = "";
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     AotCache.requireNotStale();
@@ -225,7 +238,8 @@ public final class NodeCommand implements Callable<Integer> {
         Duration.ofSeconds(repairSeconds),
         nightly.read(Space.named(space)),
         maxSeconds,
-        policy.read(Space.named(space)));
+        policy.read(Space.named(space)),
+        basemap == null ? Optional.empty() : Optional.of(Basemap.checked(basemap, basemapCredit)));
   }
 
   private Member self() {

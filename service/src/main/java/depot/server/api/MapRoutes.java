@@ -1,72 +1,73 @@
 package depot.server.api;
 
-import depot.query.DensityQuery;
-import depot.query.DropSource;
-import depot.search.Deadline;
+import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
+import depot.server.http.ProblemException;
 import depot.server.http.Router;
+import depot.web.Basemap;
 import depot.web.MapPage;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/// The map page, and the density of drops that it draws.
+/// The map page and its basemap. They need no cluster, so a node that is starting serves them too.
 public final class MapRoutes {
-  private static final double TIMEOUT_SECONDS = 15;
-  private static final double DENSITY_CACHE_SECONDS = 10;
-
-  /// The page may run only its own scripts, and connect only to this node.
+  /// The page may run only its own scripts, and connect only to this node and the basemap's server.
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'none'; script-src 'unsafe-inline' blob:; worker-src blob:; style-src 'unsafe-inline';"
-          + " img-src data: blob:; connect-src 'self' blob:; frame-ancestors 'none'";
+          + " img-src data: blob:%1$s; connect-src 'self' blob:%1$s; frame-ancestors 'none'";
 
-  private record CachedDensity(HttpReply reply, Deadline life) {}
+  private static final Pattern RANGE = Pattern.compile("bytes=(\\d{1,18})-(\\d{1,18})");
+  private static final int MAX_RANGE_BYTES = 4 << 20;
 
-  /// Built once, on first use, since this route needs no token.
-  private static final class Page {
-    static final byte[] PLAIN = MapPage.served();
-  }
+  private final Optional<Basemap> basemap;
+  private @Nullable HttpReply page;
 
-  private final Supplier<DropSource> drops;
-  private final LongSupplier nanoClock;
-  private final ReentrantLock queryLock = new ReentrantLock();
-  private @Nullable CachedDensity picture;
-
-  public MapRoutes(Supplier<DropSource> drops, LongSupplier nanoClock) {
-    this.drops = drops;
-    this.nanoClock = nanoClock;
-  }
-
-  /// Added separately, since it needs no cluster and no token: a node that is starting serves it
-  /// too.
-  public static void addPageTo(Router router) {
-    router.get(
-        "/",
-        _ ->
-            HttpReply.of(200, "text/html; charset=utf-8", Page.PLAIN)
-                .withHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY));
+  public MapRoutes(Optional<Basemap> basemap) {
+    this.basemap = basemap;
   }
 
   public void addTo(Router router) {
-    router.get("/v1/density", _ -> density());
+    router.get("/", _ -> page()).get("/v1/basemap.pmtiles", this::archiveRange);
   }
 
-  /// The result is cached, so a node queries the cluster at a bounded rate however many readers
-  /// there are.
-  private HttpReply density() {
-    queryLock.lock();
-    try {
-      if (picture == null || picture.life().passed()) {
-        var density = DensityQuery.forMap(drops.get(), Deadline.after(TIMEOUT_SECONDS, nanoClock));
-        double life = density.coverage().drops() == 0 ? 0 : DENSITY_CACHE_SECONDS;
-        picture =
-            new CachedDensity(
-                HttpReply.json(200, MapPage.toJson(density)), Deadline.after(life, nanoClock));
-      }
-      return picture.reply();
-    } finally {
-      queryLock.unlock();
+  /// Built once, on first use, since this route needs no token.
+  private synchronized HttpReply page() {
+    if (page == null) {
+      String origin = basemap.flatMap(Basemap::origin).map(it -> " " + it).orElse("");
+      page =
+          HttpReply.of(200, "text/html; charset=utf-8", MapPage.served(basemap))
+              .withHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY.formatted(origin));
+    }
+    return page;
+  }
+
+  /// An archive may be far larger than the heap, and its readers only ever ask for ranges.
+  private HttpReply archiveRange(HttpCall call) throws IOException {
+    Path file =
+        basemap
+            .flatMap(Basemap::file)
+            .orElseThrow(() -> new ProblemException(404, "this node was given no --basemap file"));
+    Matcher range = RANGE.matcher(call.header("Range").orElse(""));
+    long size = Files.size(file);
+    long first = range.matches() ? Long.parseLong(range.group(1)) : size;
+    long last = range.matches() ? Math.min(size - 1, Long.parseLong(range.group(2))) : 0;
+    if (first > last || last - first >= MAX_RANGE_BYTES) {
+      throw new ProblemException(
+          416,
+          "ask for at most %s of the file's %s bytes, with 'Range: bytes=FIRST-LAST'"
+              .formatted(MAX_RANGE_BYTES, size));
+    }
+    try (InputStream bytes = Files.newInputStream(file)) {
+      bytes.skipNBytes(first);
+      return HttpReply.of(
+              206, "application/vnd.pmtiles", bytes.readNBytes((int) (last - first + 1)))
+          .withHeader("Content-Range", "bytes %s-%s/%s".formatted(first, last, size));
     }
   }
 }

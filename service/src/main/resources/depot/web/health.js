@@ -1,0 +1,65 @@
+// The cluster as a picture: a square for each node, by zone, and one for each partition.
+
+const GRADES = {ready: 'good', healthy: 'good', moving: 'busy', unready: 'weak', degraded: 'weak'};
+const PROBLEMS_SHOWN = 3;
+
+const isAvailable = (group) => group.state !== 'unavailable';
+
+function gradeOf({state, standing}) {
+  return state === 'ready' && standing === 'draining' ? 'busy' : GRADES[state] ?? 'down';
+}
+
+/** Such as "998 ready, 2 unreachable". */
+function statesText(things) {
+  return [...Map.groupBy(things, (thing) => thing.state)].map(([state, some]) => `${count(some.length)} ${state}`).join(', ');
+}
+
+function nodeWords(node, groups) {
+  const holds = node.state === 'unreachable' ? '' : ` It leads ${count(node.leads)}, and stores ${count(Math.ceil(node.storedBytes / 1e6))} MB.`;
+  return `${node.id} (${node.roles.join(', ')}) is ${node.state}${node.problem ? `: ${node.problem}` : ''}. It is in ${counted(groups.length, 'group')}.${holds}`;
+}
+
+const groupName = (group) => (group.partition === undefined ? 'The catalog' : `Partition ${group.partition}`);
+
+function groupWords(group) {
+  return `${groupName(group)} is ${group.state}${group.drops === undefined ? '' : `, with ${counted(group.drops, 'drop')}`}: ` +
+    `${group.replicas.map((copy) => `${copy.node} is ${copy.phase}`).join(', ')}.`;
+}
+
+function dropsWords({drops, partitions, nodes}) {
+  const available = partitions.filter(isAvailable).length;
+  return available === partitions.length
+    ? `${counted(drops, 'drop')} in ${counted(available, 'partition')} on ${counted(nodes.length, 'node')}.`
+    : `${count(partitions.length - available)} of ${counted(partitions.length, 'partition')} cannot be reached. The others hold ${counted(drops, 'drop')}.`;
+}
+
+function describeHealth(status) {
+  Object.assign($('health-badge'), {hidden: false, textContent: `cluster ${status.state}`, className: `badge ${status.state}`});
+  if (!status.nodes) return $('health-picture').replaceChildren();
+  $('health-words').textContent = dropsWords(status);
+  $('problems').replaceChildren(...status.problems.slice(0, PROBLEMS_SHOWN).map((problem) => element('li', {}, problem)));
+  const groups = [status.catalog, ...status.partitions];
+  const squares = new Map();
+
+  // A click on a node marks its groups, and a click on a group marks its nodes.
+  const explain = (thing) => {
+    const holds = (node, group) => group.replicas.some((copy) => copy.node === node.id);
+    const related = thing.replicas ? status.nodes.filter((node) => holds(node, thing)) : groups.filter((group) => holds(thing, group));
+    const marked = new Set([thing, ...related]);
+    squares.forEach((square, other) => square.classList.toggle('marked', marked.has(other)));
+    $('health-detail').textContent = thing.replicas ? groupWords(thing) : nodeWords(thing, related);
+  };
+  const block = (title, things, peers) => {
+    const grid = element('div', {className: 'squares', style: `--side: ${peers > 2000 ? 6 : peers > 200 ? 9 : 18}px`});
+    for (const thing of things) {
+      const square = element('i', {className: gradeOf(thing), title: `${thing.id ?? groupName(thing)} is ${thing.state}`, onclick: () => explain(thing)});
+      squares.set(thing, grid.appendChild(square));
+    }
+    return element('div', {}, element('b', {}, title), ` ${statesText(things)}`, grid);
+  };
+  const zones = [...Map.groupBy(status.nodes, (node) => node.zone)].sort(([a], [b]) => a.localeCompare(b));
+  $('health-picture').replaceChildren(
+    ...zones.map(([zone, nodes]) => block(zones.length > 1 ? `Zone ${zone}` : 'Nodes', nodes, status.nodes.length)),
+    block('Catalog', [status.catalog], 1), block('Partitions', status.partitions, status.partitions.length));
+  $('health-detail').textContent = 'Click a square for its replicas.';
+}
