@@ -19,3 +19,26 @@ versions, and leaves out partitions that are away.
 **What screenshots showed that assertions had not.** After a what-if the answer was scrolled out of sight, above the form. In three
 dimensions the sites' circles buried the plot, so there a site's circle is drawn only on a click. Squares of one drop were too pale to see, and a
 compared plan's dots could hardly be told from the plan's own.
+
+## In a city
+
+**Problem.** A new user found New York a mosaic of opaque 10 km squares with no name on it, and lower Manhattan under water.
+
+| Coasts and lakes | Gzipped | In a screenshot of New York |
+|---|---|---|
+| Natural Earth, 1:50 million (before) | | No harbour, and no lakes |
+| OpenStreetMap at 1 km, everywhere | 1.0 MB | Manhattan appears, with saw teeth for shores |
+| OpenStreetMap at 250 m, simplified by how many people live near (**chosen**) | 1.1 MB | The rivers and bays are recognisable. Small lakes were triangles, and are left out |
+
+Outlines and towns stay gzipped in the page, and the browser inflates them. Labels use the browser's fonts, so no glyphs are bundled. The page grew from 2.5 MB to 4.3 MB;
+the file of a Euclidean plan has no world, and shrank to 1.8 MB.
+
+**Density in a box** is the existing density query inside the existing area query, so nodes send nothing new and an upgrade needs no format level. The alternative, a
+pyramid of tiles, would ask a dozen queries for each view. A box is at most 256 squares across, and a node runs one query at a time. With ten million drops on two cores, New York took 0.1 s.
+The read token may not export drops, and an unlimited zoom would have done just that: so boxes are rounded to whole squares, and those stop at about 100 m.
+
+**Editing has no state of its own.** Each change is a score in the archive, so it has an id, a link and downloads, and the browser's Back is the undo. The price is one archived plan for each change.
+
+**The opening view.** The interface makes any complete what-if the latest plan. Naming the page's what-ifs would keep them for ever, so the page prefers the name `nightly` instead.
+
+**Not tried:** a real street archive, since none was at hand. The tests draw a vector archive and a tile server of one colour, and look for that colour in a screenshot.
