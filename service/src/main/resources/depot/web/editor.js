@@ -26,9 +26,9 @@ function allowDragging(chart, isOn, onDrop) {
   map.on('touchstart', grab('touchmove', 'touchend'));
 }
 
-/** A site as a question takes it. Its id and name come back in the answer. */
-function depotOf(space, {id, name, at}) {
-  return {...Object.fromEntries(axesOf(space).map((axis, index) => [axis, at[index]])), id: String(id), ...(name && {name})};
+/** A site as a question takes it. Its id, name and columns come back in the answer. */
+function depotOf(space, {id, name, columns, at}) {
+  return {...columns, ...Object.fromEntries(axesOf(space).map((axis, index) => [axis, at[index]])), id: String(id), ...(name && {name})};
 }
 
 /** The drops that a plan was about. */

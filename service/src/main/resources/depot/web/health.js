@@ -33,6 +33,11 @@ function dropsWords({drops, partitions, nodes}) {
     : `${count(partitions.length - available)} of ${counted(partitions.length, 'partition')} cannot be reached. The others hold ${counted(drops, 'drop')}.`;
 }
 
+const nameOf = (thing) => thing.id ?? groupName(thing);
+
+/** The name of the square that was clicked, which stays chosen when the status is renewed. */
+let explained;
+
 function describeHealth(status) {
   Object.assign($('health-badge'), {hidden: false, textContent: `cluster ${status.state}`, className: `badge ${status.state}`});
   if (!status.nodes) return $('health-picture').replaceChildren();
@@ -43,6 +48,7 @@ function describeHealth(status) {
 
   // A click on a node marks its groups, and a click on a group marks its nodes.
   const explain = (thing) => {
+    explained = nameOf(thing);
     const holds = (node, group) => group.replicas.some((copy) => copy.node === node.id);
     const related = thing.replicas ? status.nodes.filter((node) => holds(node, thing)) : groups.filter((group) => holds(thing, group));
     const marked = new Set([thing, ...related]);
@@ -52,7 +58,7 @@ function describeHealth(status) {
   const block = (title, things, peers) => {
     const grid = element('div', {className: 'squares', style: `--side: ${peers > 2000 ? 6 : peers > 200 ? 9 : 18}px`});
     for (const thing of things) {
-      const square = element('i', {className: gradeOf(thing), title: `${thing.id ?? groupName(thing)} is ${thing.state}`, onclick: () => explain(thing)});
+      const square = element('i', {className: gradeOf(thing), title: `${nameOf(thing)} is ${thing.state}`, onclick: () => explain(thing)});
       squares.set(thing, grid.appendChild(square));
     }
     return element('div', {}, element('b', {}, title), ` ${statesText(things)}`, grid);
@@ -61,5 +67,7 @@ function describeHealth(status) {
   $('health-picture').replaceChildren(
     ...zones.map(([zone, nodes]) => block(zones.length > 1 ? `Zone ${zone}` : 'Nodes', nodes, status.nodes.length)),
     block('Catalog', [status.catalog], 1), block('Partitions', status.partitions, status.partitions.length));
-  $('health-detail').textContent = 'Click a square for its replicas.';
+  const chosen = [...squares.keys()].find((thing) => nameOf(thing) === explained);
+  if (chosen) explain(chosen);
+  else $('health-detail').textContent = 'Click a square for its replicas.';
 }

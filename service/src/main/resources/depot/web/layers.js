@@ -19,11 +19,11 @@ const label = (layout) => ({'text-field': ['get', 'label'], 'text-font': ['sans-
 
 /** Bottom to top. A layer draws the source of its own name, unless it names another. */
 const LAYERS = [
-  {id: 'land', type: 'fill', paint: {'fill-color': '#fbfbf8', 'fill-antialias': false}},
+  {id: 'land', type: 'fill', paint: {'fill-color': '#fbfbf8', 'fill-outline-color': COLORS.coast}},
   {id: 'density', type: 'fill', paint: {'fill-antialias': false, 'fill-color': shaded('#fbe3b3'), 'fill-opacity': zoomed(0.9, 0.5)}},
   {id: 'specks', type: 'circle', paint: {'circle-color': shaded('#eeb160'), 'circle-radius': ['get', 'pixels'], 'circle-opacity': 0.8}},
-  {id: 'borders', type: 'line', paint: {'line-color': '#8d8798', 'line-opacity': zoomed(1, 0.3), 'line-width': 0.8, 'line-dasharray': [4, 2]}},
-  {id: 'coast', source: 'land', type: 'line', paint: {'line-color': zoomed(COLORS.coast, '#3f6f99'), 'line-width': zoomed(0.4, 1.3)}},
+  {id: 'borders', type: 'line', paint: {'line-color': '#9a95a5', 'line-opacity': zoomed(1, 0.3), 'line-width': 0.6}},
+  {id: 'coast', source: 'land', type: 'line', minzoom: 6, paint: {'line-color': zoomed(COLORS.coast, '#3f6f99'), 'line-width': zoomed(0.4, 1.3)}},
   {id: 'reach', type: 'line', paint: {'line-color': COLORS.site, 'line-opacity': zoomed(['*', 0.1, ['get', 'pixels']], 0.4), 'line-width': zoomed(0.7, 1)}},
   {id: 'chosen', type: 'line', paint: {'line-color': COLORS.site, 'line-width': 2.5}},
   {id: 'area', type: 'line', paint: {'line-color': COLORS.ink, 'line-width': 1.5, 'line-dasharray': [3, 2]}},
@@ -39,7 +39,7 @@ const LAYERS = [
   {id: 'pins', type: 'circle', paint: ring('#e6a700', dot(2), 2.5)},
   {id: 'suspects', type: 'circle', paint: ring('#7b2fbe', 8, 2.5)},
   {id: 'farthest', type: 'circle', paint: {'circle-color': 'white', 'circle-radius': 5, 'circle-stroke-color': COLORS.alarm, 'circle-stroke-width': 3}},
-  {id: 'towns', type: 'symbol', filter: ['>=', ['zoom'], ['get', 'minZoom']], paint: halo('#333c47'),
+  {id: 'towns', type: 'symbol', paint: halo('#333c47'),
     layout: label({'text-size': ['get', 'pixels'], 'text-padding': zoomed(22, 16)})},
   {id: 'names', source: 'sites', type: 'symbol', minzoom: 7.5, paint: halo(COLORS.site),
     layout: label({'text-size': 12, 'text-anchor': 'top', 'text-radial-offset': ['+', 0.3, ['*', 0.42, ['get', 'size']]]})},
@@ -47,7 +47,7 @@ const LAYERS = [
 
 function emptyStyle() {
   const layers = LAYERS.map((layer) => ({source: layer.id, ...layer}));
-  const source = (id) => ({type: 'geojson', data: collection([]), tolerance: id === 'land' ? 0.5 : 0.1});
+  const source = (id) => ({type: 'geojson', data: collection([]), buffer: 32, tolerance: id === 'land' || id === 'borders' ? 0.7 : 0.1});
   return {
     version: 8,
     sources: Object.fromEntries(layers.map((layer) => [layer.source, source(layer.source)])),

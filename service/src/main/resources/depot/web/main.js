@@ -238,7 +238,10 @@ async function connect() {
 if (chart) {
   chart.map.on('click', attempt(clickMap));
   chart.map.on('moveend', () => chart.projection && remember({view: chart.view()}));
-  chart.popup.on('close', () => chart.draw('chosen', []));
+  chart.popup.on('close', () => {
+    chart.draw('chosen', []);
+    remember({site: undefined});
+  });
   allowDragging(chart, () => tool === 'edit' && shown, (site, at) =>
     attempt(() => score(chart.sites.map((it) => (it.id === site.id ? {...it, at} : it)), site.id))());
 }

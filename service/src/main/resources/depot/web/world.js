@@ -21,7 +21,14 @@ async function drawWorld(chart) {
   const shapes = (name) => topojson.feature(outlines, outlines.objects[name]);
   chart.draw('land', shapes('land').features);
   chart.draw('borders', [shapes('countries'), shapes('states')]);
-  chart.draw('towns', townsIn(await unzipped('towns').text()));
+  const towns = townsIn(await unzipped('towns').text());
+  // All the towns take seconds to index on a slow device, so only those in view are handed to the map.
+  const drawTowns = () => {
+    const [view, zoom] = [chart.map.getBounds(), chart.map.getZoom()];
+    chart.draw('towns', towns.filter(({geometry, properties}) => properties.minZoom <= zoom && view.contains(geometry.coordinates)));
+  };
+  chart.map.on('moveend', drawTowns);
+  drawTowns();
   $('credits').textContent = '© OpenStreetMap contributors, GeoNames';
 }
 

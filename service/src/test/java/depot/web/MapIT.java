@@ -63,6 +63,7 @@ class MapIT {
           page -> {
             assertThat(page.locator("#no-plan")).isVisible();
             assertThat(page.locator("#health-badge")).hasText("cluster healthy");
+            screenshot(page, "", "no-plan");
             ask(page, 300, 3);
             assertThat(page.locator("#progress-words")).containsText("So far: radius");
             assertThat(page.locator("#progress-upper"))
@@ -334,7 +335,11 @@ class MapIT {
   }
 
   private static void screenshot(Page page, int plan, String name) {
-    assertThat(page.locator("body")).hasAttribute("data-drawn", Integer.toString(plan));
+    screenshot(page, Integer.toString(plan), name);
+  }
+
+  private static void screenshot(Page page, String plan, String name) {
+    assertThat(page.locator("body")).hasAttribute("data-drawn", plan);
     page.screenshot(
         new Page.ScreenshotOptions().setPath(Path.of("target", "screenshots", name + ".png")));
   }
