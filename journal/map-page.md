@@ -41,4 +41,8 @@ The read token may not export drops, and an unlimited zoom would have done just 
 
 **The opening view.** The interface makes any complete what-if the latest plan. Naming the page's what-ifs would keep them for ever, so the page prefers the name `nightly` instead.
 
+**What screenshots showed.** Towns' names hid the sites beneath them, and a legend spoke of squares of 4.3e-116 m. Handing all 46,000 towns to the map and stroking
+every coast cost 13 processor-seconds for the first picture without a GPU, and a test on two cores timed out; with only the towns in view, and strokes only from zoom 6, it is 9.
+The health picture was looked at with a made-up status of 3,000 nodes in three zones: one dead node among them shows at a glance.
+
 **Not tried:** a real street archive, since none was at hand. The tests draw a vector archive and a tile server of one colour, and look for that colour in a screenshot.

@@ -3,6 +3,9 @@
 const SHARPEN_ABOVE_PIXELS = 8;
 const SPECKS_BELOW_PIXELS = 4;
 const MAX_SPECKS = 20_000;
+const SPARSE_DROPS = 20;
+/** With only a few places, the squares never had to grow, and each is one place. */
+const POINT_SIDE = 1e-100;
 const SETTLE_MS = 200;
 
 class DensityLayer {
@@ -46,12 +49,12 @@ class DensityLayer {
     }));
     // Scattered squares are too small and too pale to be seen, until the map is zoomed in on them.
     const pixels = Math.max(1.2, Math.min(4, 150 / Math.sqrt(squares.length)));
-    this.chart.draw('specks', (squares.length > MAX_SPECKS ? [] : squares).map(([a, b, drops]) =>
+    this.chart.draw('specks', (squares.length > MAX_SPECKS && densest > SPARSE_DROPS ? [] : squares).map(([a, b, drops]) =>
       feature('Point', projection.toMap([a + side / 2, b + side / 2]), {pixels, shade: shade(drops)})));
     const lastZoom = map.getZoom() + Math.log2(Math.max(SPECKS_BELOW_PIXELS, 2 * pixels) / this.pixelsOf(side));
     map.setLayerZoomRange('specks', 0, Math.max(0, Math.min(24, lastZoom)));
     const width = projection === sphere ? length('geo', Number((side * RADIANS * EARTH_METRES).toPrecision(2)), Math.round) : rounded(side, Math.round);
-    $('densest').textContent = `${count(densest)} drops in a square of ${width}`;
+    $('densest').textContent = `${count(densest)} drops ${side < POINT_SIDE ? 'at a place' : `in a square of ${width}`}`;
     $('density-key').hidden = squares.length === 0;
   }
 }

@@ -28,7 +28,7 @@ function allowDragging(chart, isOn, onDrop) {
 
 /** A site as a question takes it. Its id, name and columns come back in the answer. */
 function depotOf(space, {id, name, columns, at}) {
-  return {...columns, ...Object.fromEntries(axesOf(space).map((axis, index) => [axis, at[index]])), id: String(id), ...(name && {name})};
+  return {...columns, ...Object.fromEntries(axesOf(space).map((axis, index) => [axis, at[index]])), id: id?.toString(), name};
 }
 
 /** The drops that a plan was about. */

@@ -29,6 +29,8 @@ const LAYERS = [
   {id: 'area', type: 'line', paint: {'line-color': COLORS.ink, 'line-width': 1.5, 'line-dasharray': [3, 2]}},
   {id: 'sketch', type: 'line', paint: {'line-color': COLORS.alarm, 'line-width': 2}},
   {id: 'corners', source: 'sketch', type: 'circle', paint: {'circle-color': COLORS.alarm, 'circle-radius': 3.5}},
+  {id: 'towns', type: 'symbol', paint: halo('#333c47'),
+    layout: label({'text-size': ['get', 'pixels'], 'text-padding': zoomed(22, 16)})},
   {id: 'other', type: 'circle', paint: ring(COLORS.moved, dot(), zoomed(1, 2))},
   // Given depots are hollow, so that a few new ones stand out among thousands.
   {id: 'sites', type: 'circle', layout: {'circle-sort-key': ['case', ['get', 'given'], 0, 1]}, paint: {
@@ -39,8 +41,6 @@ const LAYERS = [
   {id: 'pins', type: 'circle', paint: ring('#e6a700', dot(2), 2.5)},
   {id: 'suspects', type: 'circle', paint: ring('#7b2fbe', 8, 2.5)},
   {id: 'farthest', type: 'circle', paint: {'circle-color': 'white', 'circle-radius': 5, 'circle-stroke-color': COLORS.alarm, 'circle-stroke-width': 3}},
-  {id: 'towns', type: 'symbol', paint: halo('#333c47'),
-    layout: label({'text-size': ['get', 'pixels'], 'text-padding': zoomed(22, 16)})},
   {id: 'names', source: 'sites', type: 'symbol', minzoom: 7.5, paint: halo(COLORS.site),
     layout: label({'text-size': 12, 'text-anchor': 'top', 'text-radial-offset': ['+', 0.3, ['*', 0.42, ['get', 'size']]]})},
 ];

@@ -1,6 +1,7 @@
 package depot.web;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.microsoft.playwright.Browser;
@@ -209,7 +210,7 @@ class MapIT {
 
   /// The first site is in the middle of the view, with a drop 2.224 km to its north.
   private static void editSites(Page page) {
-    BoundingBox map = page.locator("#map").boundingBox();
+    BoundingBox map = requireNonNull(page.locator("#map").boundingBox());
     double x = map.x + map.width / 2;
     double y = map.y + map.height / 2;
     assertThat(page.locator("#headline")).containsText("within 2.224 km");
@@ -239,7 +240,7 @@ class MapIT {
 
   /// A triangle around the middle of the view leaves out the drop in the Bronx.
   private static void drawAnArea(Page page) {
-    BoundingBox map = page.locator("#map").boundingBox();
+    BoundingBox map = requireNonNull(page.locator("#map").boundingBox());
     click(page, "Draw an area");
     page.mouse().click(map.x + map.width / 2, map.y + 0.15 * map.height);
     page.mouse().click(map.x + 0.2 * map.width, map.y + 0.8 * map.height);
@@ -312,6 +313,7 @@ class MapIT {
     assertThat(page.locator("#notes")).containsText("2 of the depots were given");
     assertThat(page.locator("#warnings")).containsText("are left out");
     assertThat(page.locator("#headline")).isInViewport();
+    assertThat(page.locator("#site-table")).containsText("Troy, NY");
     screenshot(page, 3, "fewest");
     page.locator("[name=goal]").selectOption("score");
     page.locator("#ask").click();
