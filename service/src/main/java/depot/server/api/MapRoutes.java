@@ -17,11 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /// The map page and its basemap. They need no cluster, so a node that is starting serves them too.
 public final class MapRoutes {
-  /// The page may run only its own scripts, and connect only to this node and the basemap's server.
-  private static final String CONTENT_SECURITY_POLICY =
-      "default-src 'none'; script-src 'unsafe-inline' blob:; worker-src blob:; style-src 'unsafe-inline';"
-          + " img-src data: blob:%1$s; connect-src 'self' blob:%1$s; frame-ancestors 'none'";
-
   private static final Pattern RANGE = Pattern.compile("bytes=(\\d{1,18})-(\\d{1,18})");
   private static final int MAX_RANGE_BYTES = 4 << 20;
 
@@ -39,12 +34,19 @@ public final class MapRoutes {
   /// Built once, on first use, since this route needs no token.
   private synchronized HttpReply page() {
     if (page == null) {
-      String origin = basemap.flatMap(Basemap::origin).map(it -> " " + it).orElse("");
       page =
           HttpReply.of(200, "text/html; charset=utf-8", MapPage.served(basemap))
-              .withHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY.formatted(origin));
+              .withHeader("Content-Security-Policy", securityPolicy());
     }
     return page;
+  }
+
+  /// The page may run only its own scripts, and connect only to this node and the basemap's server.
+  private String securityPolicy() {
+    return ("default-src 'none'; script-src 'unsafe-inline' blob:; worker-src blob:;"
+            + " style-src 'unsafe-inline'; img-src data: blob:%1$s; connect-src 'self' blob:%1$s;"
+            + " frame-ancestors 'none'")
+        .formatted(basemap.flatMap(Basemap::origin).map(it -> " " + it).orElse(""));
   }
 
   /// An archive may be far larger than the heap, and its readers only ever ask for ranges.
