@@ -49,6 +49,8 @@ With it, 22 plans gave 16 violations, such as a row that is not a covered drop. 
 Level 2 was rolled forward from a real build of the commit before it, one node at a time under that traffic (`lab/upgrade-from`): 2,541 batches and 113 plans, with no violation.
 The level rose after the third node, and an erasure and a verified plan followed.
 
+Seed 5 (six nodes on four starved cores; removals, then faults during compaction and copying, a blackout and an empty disk) ran twice. Its 330 plans were right, but both runs missed the 60 s for recovery,
+with the catalog's followers a few entries apart. Without removals the same seed missed it too, with a replica still copying. It has not run on a quiet machine.
 With removals added to the simulation's traffic for one run, 600 faults and 533 plans broke no promise.
 
 One run on three nodes that shared six busy cores, with 40 million courier drops in two partitions, k = 500 and a client saving small batches throughout:
