@@ -110,6 +110,23 @@ take 0.1 s past the end of a short search.
 **The time of a proof** was a constant, and the last stage then ended up to 3% past its deadline. It is now estimated from the rounds before it, and two proofs' time is kept free.
 That costs about 0.02 km.
 
+## The factor against time
+
+Whole fresh plans in one process, with the summaries remembered, on ten cores of a busy machine. Plans for 16 threads ran on ten, for 1.6 times as long, which understates their fixed costs. No sites
+were left spare, as they are on a cluster, at a cost of about 0.001. These plans were not verified.
+
+| Plan | Radius, km | Bound, km | Factor | Goal on a cluster |
+|---|---|---|---|---|
+| 8 threads, 1 s | 37.10 to 37.19 | 32.85 to 33.00 | 1.125 to 1.131 | 1.20 |
+| 16 threads, 2 s | 36.79, 36.84 | 34.35, 34.36 | 1.071, 1.072 | 1.10 |
+| 8 threads, 10 s | 36.68, 36.73 | 34.74, 34.75 | 1.056, 1.057 | 1.065 |
+| 16 threads, 10 s | 36.66, 36.66 | 34.79, 34.79 | 1.054, 1.054 | 1.06 |
+| 16 threads, 60 s | 36.60 | 34.94 | 1.047 | 1.054 |
+
+**On a cluster** of 16 nodes that shared those ten cores, with traffic and eight threads, ten-second plans reached 1.059, 1.062 and 1.063 once the summaries were remembered and the merges had ended.
+Just after a backfill, with new places, the first three gave 1.68, 1.18 and 1.094, all verified, and the first took 13.6 s. There the data nodes' merges and the reading of the summaries leave the planner
+less than a core, and audits queue behind that reading. One-second plans had almost no time to search on those cores. Plans of 1.4 s, which had 0.7 s, gave 1.17, 1.18, 1.24 and 1.61, before the changes for late proofs.
+
 ## What the summaries cost
 
 | 667 million drops, k = 2,000 | The planner's memory | Processor seconds to read, warm |
@@ -120,7 +137,7 @@ That costs about 0.02 km.
 | The fine net, 2.6 million drops | 43 MB | 4.4 |
 
 They cost ingestion nothing: a data node keeps none of them, and reads each off its segments when asked. The price is the first plan after a planner starts, which must wait for 23 processor seconds of
-reading, and more on cold code. Later plans ask only about newer segments. The bitmap's queries wait for those of the hulls, which gain more for a third of the work.
+reading, and more on cold code. Later plans ask only about newer segments.
 
 ## What failed
 
@@ -129,6 +146,7 @@ reading, and more on cold code. Later plans ask only about newer segments. The b
 - **Switching as soon as a late bitmap arrived.** On a cold JVM the interrupted sweep had proved nothing, and the raster then ran out of time: 29.1 km after six
   seconds. Asking for the time of two stages was too strict: a first ten-second plan on nine threads then kept to the sweep, with 32.9 km and a factor of 1.121.
   Asking for 2.4 times the shortest stage gave that plan 34.57 km and 1.061. With a quick stage to fall back on, 0.9 times is enough.
+- **Fetching the hulls before the bitmap and the fine nets** did not help a first plan on a cluster that is short of cores. It stayed at 1.68, and the second went from 1.18 to 1.29.
 - **At least seven rounds a stage** missed a two-second deadline in two runs of three. A late stage may now do with five.
 
 ## Limits

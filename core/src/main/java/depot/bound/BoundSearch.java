@@ -47,10 +47,6 @@ public final class BoundSearch {
   /// Where drops fill areas, it reaches about this multiple.
   private static final double USUAL_PACKING_GAIN = 1.2;
 
-  /// The bitmap waits for the hulls, which gain more for a third of the work, for up to this share
-  /// of the time.
-  private static final double MAX_BITMAP_DELAY_SHARE = 0.4;
-
   /// A quick stage with discs reaches about this share of a full one's bound.
   private static final double QUICK_AIM = 0.96;
 
@@ -140,10 +136,7 @@ public final class BoundSearch {
     double diagonal = RasterSummaries.CELL_DIAGONAL_BOUNDS * rough;
     Optional<HoleMap> remembered = workingSet.holes().remembered(net, diagonal);
     AsyncCall<Optional<HoleMap>> fetched =
-        scheduler.start(() -> {
-          workingSet.awaitFirstFetch(scheduler.share(MAX_BITMAP_DELAY_SHARE));
-          return workingSet.holes().fetch(net, diagonal, scheduler::isOver);
-        });
+        scheduler.start(() -> workingSet.holes().fetch(net, diagonal, scheduler::isOver));
     // A packing gives an early bound and a better guess, but would take a fifth of a quick stage.
     boolean weighted = isWeighted(best.best(), problem.k());
     boolean hurried = !weighted && remembered.isPresent() && !schedule.hasTimeForFullStage();

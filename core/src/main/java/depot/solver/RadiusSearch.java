@@ -100,7 +100,6 @@ public final class RadiusSearch {
                           workingSet,
                           incumbent,
                           schedule)));
-      workingSet.fetchFirst(hulls);
       return Optional.of(run(hulls, nets, scheduler).name());
     }
   }

@@ -12,7 +12,6 @@ import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /// The few drops of a cut that the searches hold in memory: its nets, and the drops that constraint
 /// generation has added. The search for sites and the search for a bound share one. Each builds its
@@ -30,7 +29,6 @@ public final class WorkingSet implements AutoCloseable {
   private final Deque<Points> added = new ArrayDeque<>();
   private int addedDrops;
   private volatile boolean closed;
-  private volatile @Nullable AsyncCall<?> urgent;
 
   /// With no maps of holes, and so no solid discs.
   public WorkingSet(Space space, NetSource nets) {
@@ -73,20 +71,6 @@ public final class WorkingSet implements AutoCloseable {
   /// See [NetSource#hulls].
   public HullSource hulls() {
     return nets.hulls();
-  }
-
-  /// Notes a fetch that should reach the partitions before a bitmap's, whose long queries would
-  /// hold it up.
-  public void fetchFirst(AsyncCall<?> call) {
-    urgent = call;
-  }
-
-  /// Waits for that fetch, if there is one, until the end of a span.
-  public void awaitFirstFetch(Scheduler wait) {
-    AsyncCall<?> call = urgent;
-    if (call != null) {
-      var _ = wait.await(call);
-    }
   }
 
   /// See [NetSource#fetchOnce].
