@@ -202,3 +202,32 @@ The model could find none of these. It has no damage that shows, no map and no p
 - The independent check's comparison of `sites.csv` had stopped noticing a row with more cells than the header. It does again.
 - `FailingDropsTest` lets a refusal come 0.3 s before `seconds` plus 10, and no longer after it. That follows the promise of one deadline, and its windows are as narrow as before.
 - No other change to a test, a round or a checker asks for less.
+
+## An eighth reading: the open suspicions, Ratis, pins, the tree and the status
+
+**Read:** the seventh reading's fixes; a request's way to its planner; fencing, rebuilding and the gate again; pins with no leader; the tree's gathering, merging and cache; and how the status counts copies. Of Ratis 3.3.0:
+votes, elections, the request that starts a takeover, the commit rule and changes of members. Not read: its log's files and the follower's side of an append, the counting of plans' copies, the solvers and bounds, and the commands for removals.
+
+The four suspicions were all true. No lost batch and no wrong figure was found.
+
+| Finding | Schedule | Outcome | Test |
+|---|---|---|---|
+| **A plan could follow its refusal** | A planner is paused with a call unread. It wakes after the client was refused, counts the request as new, and has five seconds until the lease ends | Fixed. Work begins only with a second call, which names the job and so was sent after it was created. That costs one round trip | `PlanRequestsTest` |
+| A survivor never rebuilt | A peer's node answers for a replica that has failed, and so is never silent | Fixed. A peer counts only while it runs or recovers, as it does for a leader | `FencingTest` |
+| Two of four members wait | A leader dies between adding a member and removing the dead one | A limit. Removing first would leave two members, which the model shows to be unsafe. The status now says whom an election needs | `FencingTest` |
+| A shrunk catalog does not outlive two more losses | Two are dropped, two others are lost, and the dropped ones return | A limit, and a real cost of shrinking: five members would have committed nothing without the third disk, and gone on. The remedy for two lost disks works, and the status says whom it needs | `RepairIT` |
+
+The first two tests failed before their fixes. The last runs on real processes. A request from a node of an earlier release is still trusted at its first call.
+
+**What held,** by reading:
+- *Ratis.* A takeover's request changes nothing unless its term and leader are current, and the election is an ordinary one. Its rule that lets one member elect itself needs a list of one. A commit counts only
+  the replies that we pass on, and one that passed just before a promise is for entries before the one that the fence waits for. A change of members is refused while another is uncommitted.
+- *Pins.* Any change from a list of three is in one of any two of its logs, and a former holder still ignores the fenced member after a rebuild.
+- *The tree.* A response counts whole or not at all, and only for the very versions and digests that were asked for.
+- *The status.* No way was found to `healthy` without every copy on a disk. It does not promise that they can reach each other: at rest, and with no fence, a follower whose replication port is cut off still counts.
+
+**Suspicions, not shown.**
+- A replica that starts and fails in turn, as one may on a full disk, still puts off a rebuild each time that it is seen running.
+- If a failed peer answers, a rebuild's newcomers see a majority, and run as invited outsiders instead of only copying. The new test passes that way, but the lab's model has no failed replicas.
+
+**Changes to tests.** One test in `PlanRequestsTest` silenced a node after its first call, and now does after its second, since no work begins before that. It asserts the same.

@@ -227,6 +227,46 @@ class FencingTest {
     holdsThroughout(() -> a.phase() == Phase.WAITING && registry.record().rebuild().isEmpty());
   }
 
+  @Test
+  void aSurvivorRebuildsThoughBothOtherNodesAnswerForReplicasThatHaveFailed() throws Exception {
+    registry.repairDelay = Duration.ofSeconds(2);
+    c.machine.outdated = true;
+    group.write(1);
+    awaitFence();
+    b.machine.outdated = true;
+    group.write(1);
+    eventually(() -> b.phase() == Phase.FAILED && c.phase() == Phase.FAILED);
+
+    offerSparesTo(a);
+    group.assertNothingLost(List.of(a, d, e));
+
+    b.machine.outdated = false;
+    c.machine.outdated = false;
+    restart(b, () -> b.directory);
+    restart(c, () -> c.directory);
+    holdsThroughout(() -> !commits(b) && !commits(c));
+    group.assertNothingLost(List.of(a, d, e));
+  }
+
+  /// As in a repair, between adding the newcomer and removing the dead member.
+  @Test
+  void twoOfFourMembersWaitUntilAThirdStartsOnAnyDisk() throws Exception {
+    c.stop();
+    awaitFence();
+    d.start();
+    group.changeMembers(a, b, c, d);
+    group.write(2);
+    a.stop();
+    e.start();
+    registry.successors = _ -> Optional.of(TestGroup.peers(List.of(b, d, e)));
+    holdsThroughout(() -> !commits(b) && !commits(d));
+    assertThat(registry.record().rebuild()).isEmpty();
+
+    restart(a, a::wipe);
+    a.replication().declareLost("c");
+    group.assertNothingLost(List.of(a, b, d));
+  }
+
   /// The record can supply the rebuild's two entries again, but not those that followed them.
   @Test
   void aRebuildsRecordDoesNotHideLaterDamageToBothHolders() throws Exception {

@@ -12,6 +12,8 @@ final class MemoryFenceRegistry implements FenceRegistry {
   volatile boolean down;
   volatile Predicate<FenceCommand> delays = _ -> false;
 
+  volatile Duration repairDelay = Duration.ZERO;
+
   /// Given the silent members.
   volatile Function<List<String>, Optional<List<RaftMember>>> successors = _ -> Optional.empty();
 
@@ -38,7 +40,7 @@ final class MemoryFenceRegistry implements FenceRegistry {
 
   @Override
   public Optional<List<RaftMember>> membersToRebuildWith(List<String> silent, Duration silence) {
-    return successors.apply(silent);
+    return silence.compareTo(repairDelay) < 0 ? Optional.empty() : successors.apply(silent);
   }
 
   synchronized FenceRecord record() {

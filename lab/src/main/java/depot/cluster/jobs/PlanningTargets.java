@@ -49,7 +49,8 @@ public final class PlanningTargets {
             0.5,
             PlanJobServer.Action.START,
             "f",
-            false);
+            false,
+            "j");
     Stream<byte[]> replies =
         Stream.<RequestState>of(
                 new RequestState.Working("n0", new PlanProgress(1, 3.5, 2)),

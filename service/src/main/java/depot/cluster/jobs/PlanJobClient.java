@@ -30,6 +30,7 @@ final class PlanJobClient {
   private final @Nullable BooleanSupplier clientDisconnected;
 
   private boolean joined;
+  private String knownJob = "";
 
   /// @param clientDisconnected absent for a request that goes on whether or not anybody waits for
   ///   it
@@ -177,11 +178,13 @@ final class PlanJobClient {
   private Optional<RequestState> poll(String planner, PlanJobServer.Action action, PlanJob job) {
     Optional<PlanJobServer.PollReply> reply = planners.poll(planner, message(action, job));
     reply.ifPresent(answered -> joined = answered.joined());
+    reply.map(PlanJobServer.PollReply::job).ifPresent(named -> knownJob = named);
     return reply.flatMap(PlanJobServer.PollReply::state);
   }
 
   private PlanJobServer.Poll message(PlanJobServer.Action action, PlanJob job) {
+    boolean detached = clientDisconnected == null;
     return new PlanJobServer.Poll(
-        request, job, deadline.secondsElapsed(), action, id, clientDisconnected == null);
+        request, job, deadline.secondsElapsed(), action, id, detached, detached ? null : knownJob);
   }
 }

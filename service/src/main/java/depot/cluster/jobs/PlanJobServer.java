@@ -1,5 +1,6 @@
 package depot.cluster.jobs;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.archive.Requester;
@@ -20,6 +21,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -91,31 +95,41 @@ public final class PlanJobServer {
   /// @param secondsElapsed since the request was asked, from which its refusal is counted
   /// @param client the caller's unique id
   /// @param detached the request goes on whether or not the caller calls again
+  /// @param knownJob from the caller's last reply, or empty if it has had none. Absent if the
+  ///   request need not be [confirmed][Job#confirm], or the caller is of an earlier release
   record Poll(
       String request,
       PlanJob question,
       double secondsElapsed,
       Action action,
       String client,
-      boolean detached) {
+      boolean detached,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String knownJob) {
     private Poll withJson(byte[] json) {
       var job = new PlanJob(json, question.seconds(), question.requester());
-      return new Poll(request, job, secondsElapsed, action, client, detached);
+      return new Poll(request, job, secondsElapsed, action, client, detached, knownJob);
     }
   }
 
   /// @param state empty if this planner does not have the request, and has not started it
   /// @param joined another client started the request
-  record PollReply(Optional<RequestState> state, boolean joined) {
-    static final PollReply UNKNOWN = new PollReply(Optional.empty(), false);
+  /// @param job the id under which this planner is working on it
+  record PollReply(
+      Optional<RequestState> state,
+      boolean joined,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String job) {
+    static final PollReply UNKNOWN = new PollReply(Optional.empty(), false, null);
 
     static PollReply of(RequestState state, boolean joined) {
-      return new PollReply(Optional.of(state), joined);
+      return new PollReply(Optional.of(state), joined, null);
     }
   }
 
   /// One request on this planner. It keeps no question, which may be large, once it has ended.
   private final class Job {
+    final String id = UUID.randomUUID().toString();
+    final long createdNanos = nanoClock.getAsLong();
+    final CountDownLatch confirmed = new CountDownLatch(1);
     final String request;
     final Requester requester;
     final String firstClient;
@@ -123,7 +137,7 @@ public final class PlanJobServer {
     final int largeBytes;
     final JobStatus status = new JobStatus(new RequestState.Working(node, null));
     final Leases leases;
-    final Deadline deadline;
+    volatile Deadline deadline;
     volatile @Nullable String name;
     volatile int k;
     volatile int threads;
@@ -134,12 +148,51 @@ public final class PlanJobServer {
       firstClient = first.client();
       seconds = first.question().seconds();
       largeBytes = first.question().largeBytes();
-      Deadline asked = Deadline.after(seconds, nanoClock).begunAgo(first.secondsElapsed());
+      Deadline asked = askedBy(first);
       leases = new Leases(asked);
       leases.renew(first.client(), first.detached());
+      deadline = untilClosedOrOverdue(asked);
+      confirm(first);
+    }
+
+    private Deadline askedBy(Poll poll) {
+      return Deadline.after(seconds, nanoClock).begunAgo(poll.secondsElapsed());
+    }
+
+    private Deadline untilClosedOrOverdue(Deadline asked) {
       Deadline overdue =
           RefusalDeadline.of(asked, seconds).deadline().extendedBy(STOP_SECONDS_PAST_REFUSAL);
-      deadline = asked.orWhen(() -> !isOpen() || overdue.passed());
+      return asked.orWhen(() -> !isOpen() || overdue.passed());
+    }
+
+    /// Lets the work begin, once the time of the refusal is known. A poll may have lain unread for
+    /// any time, but one that names this job was sent after the job was created. So counting its
+    /// seconds back from then can only make the refusal early.
+    ///
+    /// A detached request needs none of this, since the catalog closes it before it is refused.
+    void confirm(Poll poll) {
+      if (confirmed.getCount() > 0 && id.equals(poll.knownJob())) {
+        Deadline asked = askedBy(poll);
+        long startNanos = createdNanos - (long) (1e9 * poll.secondsElapsed());
+        deadline =
+            untilClosedOrOverdue(
+                new Deadline(nanoClock, startNanos, asked.endNanos(), asked.cancelled()));
+        confirmed.countDown();
+      } else if (poll.knownJob() == null) {
+        confirmed.countDown();
+      }
+    }
+
+    /// Returns early if the job is no longer open.
+    void awaitConfirmation() throws InterruptedException {
+      boolean known = false;
+      while (!known && isOpen()) {
+        known = confirmed.await(Timeouts.LONG_POLL.toNanos(), TimeUnit.NANOSECONDS);
+      }
+    }
+
+    PollReply reply(RequestState state, Poll poll) {
+      return new PollReply(Optional.of(state), !firstClient.equals(poll.client()), id);
     }
 
     boolean isOpen() {
@@ -199,7 +252,7 @@ public final class PlanJobServer {
   /// loaded.
   public static void warmUp(Question question, PlanListing answer) {
 
-    var poll = new Poll("", PlanJob.of(question, Requester.USER), 0, Action.START, "", false);
+    var poll = new Poll("", PlanJob.of(question, Requester.USER), 0, Action.START, "", false, "");
     QuestionJson.read(POLL.request().decode(POLL.request().encode(poll)).question().json());
     for (RequestState state :
         List.of(
@@ -235,11 +288,12 @@ public final class PlanJobServer {
         jobs.remove(poll.request());
         return admit(poll);
       }
+      job.confirm(poll);
     }
     RequestState state = job.status.readAfter(Timeouts.within(deadline, Timeouts.LONG_POLL));
     return job.leases.isAbandoned() && !job.status.hasEnded()
         ? PollReply.UNKNOWN
-        : PollReply.of(state, !job.firstClient.equals(poll.client()));
+        : job.reply(state, poll);
   }
 
   /// Even an unknown request is remembered, since this planner might be asked to take it over.
@@ -283,7 +337,7 @@ public final class PlanJobServer {
     Job job = remember(new Job(poll));
     largeBytes += job.largeBytes;
     Threads.daemon("plan-" + job.request).start(() -> run(job, asked));
-    return PollReply.of(job.status.read(), false);
+    return job.reply(job.status.read(), poll);
   }
 
   private Job remember(Job job) {
@@ -303,6 +357,7 @@ public final class PlanJobServer {
       Question question = QuestionJson.read(asked.json());
       job.name = question.name();
       job.k = question.k();
+      job.awaitConfirmation();
       end = runUntilNotPreempted(job, question, Standby.Key.of(job.request, asked));
     } catch (InterruptedException | RuntimeException | Error e) {
       log.error("Request {} failed", job.request, e);

@@ -364,7 +364,8 @@ public record ClusterStatus(
         status
             .map(ReplicaStatus::detail)
             .filter(detail -> !detail.isEmpty())
-            .or(() -> copies.whyNotCounted(assignment.group(), node)),
+            .or(() -> copies.whyNotCounted(assignment.group(), node))
+            .or(() -> copies.majorityNeeded(assignment, node)),
         copies.caughtUp(assignment.group(), node),
         lag,
         held.flatMap(Held::contents).map(Contents::version),

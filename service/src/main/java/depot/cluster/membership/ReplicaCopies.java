@@ -113,6 +113,16 @@ final class ReplicaCopies {
         .filter(_ -> unlisted && group == GroupAssignment.CATALOG && report(node).isEmpty());
   }
 
+  /// Whom a running replica needs for an election, if it has no leader and its members are not the
+  /// map's: the catalog may have shrunk, or a move may be half done.
+  Optional<String> majorityNeeded(GroupAssignment group, String node) {
+    return running(group.group(), node)
+        .filter(_ -> leader(group.group()).isEmpty())
+        .map(status -> status.members().stream().map(RaftMember::id).sorted().toList())
+        .filter(members -> !Set.copyOf(members).equals(Set.copyOf(group.replicas())))
+        .map(members -> "an election needs %s of %s".formatted(members.size() / 2 + 1, members));
+  }
+
   /// Whether the leader has a member that the map does not, as after a move that was cancelled.
   boolean strayMember(GroupAssignment group) {
     return members(group.group())

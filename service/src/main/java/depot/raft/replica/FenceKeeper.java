@@ -12,6 +12,7 @@ import depot.raft.recovery.FencePromise;
 import depot.raft.storage.GroupMembers;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.PeerState;
+import depot.raft.transport.PeerRefusedException;
 import depot.raft.transport.ReplicationMethod;
 import depot.runtime.Timing;
 import java.io.IOException;
@@ -191,7 +192,7 @@ final class FenceKeeper {
     promise.repairMarker();
     Optional<String> peer = promise.peer().filter(replica.members()::includes);
     Optional<PeerState> answer = peer.flatMap(this::ask);
-    if (answer.isPresent()) {
+    if (answer.filter(state -> runsOrRecovers(peer.orElseThrow(), state)).isPresent()) {
       accompaniedAtNanos = System.nanoTime();
     }
     if (peer.isEmpty() || answer.filter(PeerState::running).isPresent()) {
@@ -238,7 +239,8 @@ final class FenceKeeper {
     if (fenced.isEmpty() || members.everyone().size() != GROUP_SIZE || !members.includes(self)) {
       return;
     }
-    if (ask(otherHolder(members, fenced.get())).isPresent()) {
+    String holder = otherHolder(members, fenced.get());
+    if (ask(holder).filter(state -> runsOrRecovers(holder, state)).isPresent()) {
       accompaniedAtNanos = System.nanoTime();
       return;
     }
@@ -255,6 +257,22 @@ final class FenceKeeper {
               .filter(record -> record.isHolder(self))
               .map(record -> new RebuildRequest(record.epoch(), last, successors.get()));
       rebuildRequest.ifPresent(_ -> restart.run());
+    }
+  }
+
+  /// A node also answers for a replica that has failed. As for a leader, only one that refuses
+  /// Raft's calls for the time being is still recovering. The poll changes nothing there.
+  private boolean runsOrRecovers(String peer, PeerState state) {
+    try {
+      if (!state.running()) {
+        var poll = new ReplicationMethod.TakeoverPoll(group, self);
+        var _ =
+            ratisServer.peerClient.call(
+                peer, ReplicationMethod.TAKEOVER_POLL, poll, Timing.Raft.SMALL_CALL);
+      }
+      return true;
+    } catch (IOException e) {
+      return e instanceof PeerRefusedException;
     }
   }
 

@@ -14,6 +14,10 @@ import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.SamplePlans;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.RpcEndpoint;
+import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcTransport;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
@@ -39,6 +43,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -289,6 +294,51 @@ class PlanRequestsTest {
     assertNoPlanIsTaken();
   }
 
+  /// The calls say that the request is new, as they did when they were sent.
+  @Test
+  void aPlannerThatReadsItsCallsOnlyAfterTheRefusalStartsNoPlan() throws Exception {
+    RpcTransport wire = network.transportOf("n4");
+    var unread = new CopyOnWriteArrayList<Callable<byte[]>>();
+    var toPausedPlanners =
+        new RpcTransport() {
+          @Override
+          public byte[] send(RpcEndpoint to, String method, byte[] request, Duration timeout)
+              throws RpcException {
+            if (method.equals(PlanJobServer.POLL.name())) {
+              unread.add(() -> wire.send(to, method, request, timeout));
+              skippedNanos = 610_000_000_000L;
+            }
+            throw new RpcException(RpcException.Kind.NO_REPLY, "paused");
+          }
+
+          @Override
+          public void handle(String method, Handler<byte[], byte[]> handler) {}
+        };
+    var peers =
+        new Peers(
+            "n4",
+            toPausedPlanners,
+            id -> network.member(id).map(Member::endpoint),
+            () -> {},
+            System::nanoTime);
+    var node =
+        new PlanRequests(
+            network.topologyOf("n4"),
+            peers,
+            archives.get(4),
+            () -> System.nanoTime() + skippedNanos,
+            InstantSource.system());
+    assertThat(
+            node.answer(new PlanRequests.Submission("a", false, LONG, USER), () -> false).state())
+        .isInstanceOf(RequestState.Unavailable.class);
+
+    skippedNanosOnPlanners = skippedNanos;
+    unread.getFirst().call();
+    unread.getFirst().call();
+
+    await().during(Duration.ofSeconds(1)).untilAsserted(() -> assertThat(jobs).isEmpty());
+  }
+
   /// The catalog ignores its timeout here, as a thread that is stuck on a disk would.
   @Test
   void theNodeThatIsAskedRefusesOnItsOwnTimerWhateverHangs() throws Exception {
@@ -477,8 +527,8 @@ class PlanRequestsTest {
     var stalled = new CompletableFuture<Boolean>();
     var polls = new AtomicInteger();
     start(3, "left to run", LONG);
-    var _ = inBackground(() -> answer(4, "a", () -> polls.incrementAndGet() > 1 && stalled.join()));
-    await().until(() -> polls.get() > 1);
+    var _ = inBackground(() -> answer(4, "a", () -> polls.incrementAndGet() > 2 && stalled.join()));
+    await().until(() -> polls.get() > 2);
     assertThat(job("a on n1").deadline().passed()).isFalse();
 
     skippedNanosOnPlanners = 6_000_000_000L;

@@ -152,6 +152,46 @@ class RepairIT {
     }
   }
 
+  @Test
+  void aCatalogThatHasShrunkAndLosesTwoMoreSaysWhomItNeedsAndAnOperatorRevivesIt()
+      throws IOException {
+    try (var cluster = TestCluster.up(directory, 5, 1, "--", "--repair-after", "3600")) {
+      var deliveries = new AcknowledgedBatches(cluster, 1);
+      deliveries.saveRound();
+      cluster.awaitHealthy();
+      List<String> rest = cluster.replicas(0).stream().sorted().toList();
+      String[] dropped =
+          cluster.nodes().stream().filter(node -> !rest.contains(node)).toArray(String[]::new);
+      for (String node : dropped) {
+        cluster.kill(node);
+        awaitFences(cluster, node);
+      }
+      // Only a committed list is sure to outlive its leader, and a fence is a later entry.
+      cluster.kill(rest.get(2));
+      cluster.awaitStatus(status ->
+          assertThat(status.partitions().getFirst().replicas())
+              .anyMatch(copy -> tellsOfFence(copy, rest.get(2))));
+      cluster.kill(rest.get(1));
+      cluster.start(dropped);
+      cluster.awaitStatus(status ->
+          assertThat(status.problems())
+              .anyMatch(it -> it.startsWith("the catalog") && it.contains("needs 2 of " + rest)));
+
+      cluster.wipe(rest.get(2));
+      cluster.start(rest.get(2));
+      cluster.awaitStatus(status ->
+          assertThat(status.catalog().replicas())
+              .filteredOn(copy -> copy.node().equals(rest.get(2)))
+              .allMatch(copy -> copy.detail().orElse("").contains(rest.get(1))));
+      succeed("admin", "lost", rest.get(1), "--accept-risk", "--url", cluster.url().toString());
+
+      cluster.awaitStatus(
+          status -> assertThat(status.catalog().replicas()).filteredOn(Copy::caughtUp).hasSize(4));
+      deliveries.saveRound();
+      deliveries.assertNothingIsLost();
+    }
+  }
+
   /// Until no group needs to hear from the node, or it has been replaced.
   private static void awaitFences(TestCluster cluster, String node) {
     cluster.awaitStatus(status ->
