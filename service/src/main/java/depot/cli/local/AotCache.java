@@ -114,12 +114,12 @@ public final class AotCache {
   ///
   /// @throws IllegalArgumentException if this JVM was given the cache of another build
   public static void requireNotStale() throws IOException {
+    // A cached class gives the place where the cache was built as its code source.
+    Path jar = Path.of(System.getProperty("java.class.path"));
     for (String option : ManagementFactory.getRuntimeMXBean().getInputArguments()) {
       if (option.startsWith(USE_OPTION)) {
         Path file = Path.of(option.substring(USE_OPTION.length()));
-        if (isCache(file)
-            && Files.exists(file)
-            && !file.toString().endsWith(suffixOf(LocalClusterSpec.jar()))) {
+        if (isCache(file) && Files.exists(file) && !file.toString().endsWith(suffixOf(jar))) {
           throw new IllegalArgumentException(
               "%s holds the classes of another build of depot. Delete it, and start again"
                   .formatted(file));

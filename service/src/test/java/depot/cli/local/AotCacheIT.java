@@ -18,13 +18,16 @@ class AotCacheIT {
 
   @Test
   void nodesUseItOnlyWithTheBuildThatItWasTrainedOn() throws IOException, InterruptedException {
-    String cache =
-        run("""
-        tar -xzf "$("$ROOT/tools/release" --no-build .)" --strip-components 1 --exclude '*.aot'
-        ./depot train
-        """)
-            .strip();
-    assertThat(startNode("-Xlog:class+load")).contains(FROM_CACHE);
+    String script =
+        """
+        mkdir elsewhere
+        tar -xzf "$("$ROOT/tools/release" --no-build .)" -C elsewhere --strip-components 1 --exclude '*.aot'
+        elsewhere/depot train >/dev/null
+        mv elsewhere/* .
+        ls "$(pwd -P)"/*.aot
+        """;
+    String cache = run(script).strip();
+    assertThat(startNode("-Xlog:class+load")).contains(FROM_CACHE, "192.0.2.1");
     List<String> plain = List.of("java", "-jar", directory.toRealPath() + "/depot.jar");
     var node = new ClusterFile.Entry("a", "http://a:1", 2, 0, "a", "a.log", plain);
     ClusterFile cluster = AotCache.withCurrent(new ClusterFile("geo", 1, List.of(), List.of(node)));
