@@ -28,9 +28,9 @@ compared plan's dots could hardly be told from the plan's own.
 |---|---|---|
 | Natural Earth, 1:50 million (before) | | No harbour, and no lakes |
 | OpenStreetMap at 1 km, everywhere | 1.0 MB | Manhattan appears, with saw teeth for shores |
-| OpenStreetMap at 250 m, simplified by how many people live near (**chosen**) | 1.1 MB | The rivers and bays are recognisable. Small lakes were triangles, and are left out |
+| OpenStreetMap at 250 m, simplified by how many people live near (**chosen**) | 0.8 MB | The rivers and bays are recognisable. Small lakes were triangles, and are left out. Shores are still angular at the scale of streets |
 
-Outlines and towns stay gzipped in the page, and the browser inflates them. Labels use the browser's fonts, so no glyphs are bundled. The page grew from 2.5 MB to 4.3 MB;
+Outlines and towns stay gzipped in the page, and the browser inflates them. Labels use the browser's fonts, so no glyphs are bundled. The page grew from 2.5 MB to 4.7 MB;
 the file of a Euclidean plan has no world, and shrank to 1.8 MB.
 
 **Density in a box** is the existing density query inside the existing area query, so nodes send nothing new and an upgrade needs no format level. The alternative, a
@@ -43,6 +43,8 @@ The read token may not export drops, and an unlimited zoom would have done just 
 
 **What screenshots showed.** Towns' names hid the sites beneath them, and a legend spoke of squares of 4.3e-116 m. Handing all 46,000 towns to the map and stroking
 every coast cost 13 processor-seconds for the first picture without a GPU, and a test on two cores timed out; with only the towns in view, and strokes only from zoom 6, it is 9.
+A first view that passed over outliers showed 600 given shops and few of the 15 new depots, so it now frames each kind.
+The browser tests take 115 s on two cores, against 74 s before.
 The health picture was looked at with a made-up status of 3,000 nodes in three zones: one dead node among them shows at a glance.
 
 **Not tried:** a real street archive, since none was at hand. The tests draw a vector archive and a tile server of one colour, and look for that colour in a screenshot.

@@ -8,6 +8,8 @@ const dotSize = (sites) => Math.max(1.3, Math.min(5, 60 / Math.sqrt(sites)));
 /** Demand spans five orders of magnitude, so a dot's width goes with its cube root, within limits. */
 const demandSize = (plan, site) => (site.drops === undefined ? 1 : Math.max(0.9, Math.min(3.5, 1.3 * Math.cbrt(site.drops * plan.sites.length / plan.drops))));
 
+/** Given depots recede behind the new ones. */
+const GIVEN_SCALE = 0.6;
 const REACH_PIXELS = 12;
 
 class Chart {
@@ -31,10 +33,13 @@ class Chart {
     map.on('idle', () => this.tasks || (document.body.dataset.drawn = this.plan?.id ?? ''));
   }
 
-  /** Sets the space and the first view. Later calls do nothing, so the view stays from plan to plan. */
-  frame(space, points, margin, basemap) {
+  /**
+   * Sets the space and the first view. Later calls do nothing, so the view stays from plan to plan.
+   * @param groups lists of points, of each of which the view takes in most
+   */
+  frame(space, groups, margin, basemap) {
     if (this.projection) return;
-    this.projection = space === 'geo' ? sphere : plane(points, margin);
+    this.projection = space === 'geo' ? sphere : plane(groups.flat(), margin);
     if (space === 'geo') {
       this.whileBusy(attempt(async () => {
         await drawWorld(this);
@@ -44,7 +49,7 @@ class Chart {
       this.map.on('move', () => drawAxes(this.map, this.projection));
     }
     // A few remote points should not shrink all the others to a speck.
-    const corners = extent(space === 'geo' ? withoutOutliers(points) : points);
+    const corners = extent(space === 'geo' ? groups.flatMap(withoutOutliers) : groups.flat());
     this.fit(corners.flatMap((corner) => this.projection.circle(corner, margin, 8)), {padding: 30, animate: false});
   }
 
@@ -123,7 +128,7 @@ class Chart {
     const [givenPixels, newPixels] = [dotSize(plan.sites.length), dotSize(plan.sites.length - given)];
     return sites.map((site) => feature('Point', this.projection.toMap(site.at), {
       id: site.id, label: site.name ?? `#${site.id}`, rank: -(site.drops ?? 0), given: isGiven(plan, site),
-      size: demandSize(plan, site), pixels: isGiven(plan, site) ? givenPixels : newPixels,
+      size: demandSize(plan, site) * (isGiven(plan, site) ? GIVEN_SCALE : 1), pixels: isGiven(plan, site) ? givenPixels : newPixels,
     }));
   }
 

@@ -29,7 +29,8 @@ function remember(changes, isStep = false) {
 function show(plan, other) {
   shown = plan;
   describePlan(plan, isServed ? downloadsOf(plan) : {'plan.json': () => new Blob([JSON.stringify(plan)])}, (at) => chart?.goTo(at));
-  chart?.frame(space, plan.sites.map((site) => site.at), plan.radius, carried.basemap);
+  const givenAndNew = [...Map.groupBy(plan.sites, (site) => isGiven(plan, site)).values()];
+  chart?.frame(space, givenAndNew.map((sites) => sites.map((site) => site.at)), plan.radius, carried.basemap);
   chart?.show(plan);
   compareWith(other);
   showSites();
@@ -99,7 +100,7 @@ async function shadeOnce() {
     if (!whole) return;
     // Without a plan, the drops say where to look. A plot with neither has no scale yet.
     const points = whole.squares.length ? whole.squares.map((square) => square.slice(0, 2)) : space === 'geo' && WHOLE_WORLD;
-    if (points) chart.frame(space, points, whole.side, carried.basemap);
+    if (points) chart.frame(space, [points], whole.side, carried.basemap);
     if (points) densityLayer = new DensityLayer(chart, whole, isServed && ((box) => getJson(`/v1/density?box=${encodeURIComponent(box)}`)));
   });
 }
