@@ -173,6 +173,11 @@ public record ColumnHeader(
     return slot < space.axes() && (space == Space.GEO || separator == ';');
   }
 
+  /// Whether `12.000` in the slot could mean twelve thousand, as it does beside decimal commas.
+  boolean mayGroupThousands(int slot) {
+    return slot >= space.axes() && separator == ';';
+  }
+
   /// Why a slot does not take a value, which the file gave as `text`.
   public String describeError(int slot, double value, String text) {
     if (slot >= space.axes()) {

@@ -226,6 +226,9 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   }
 
   private double parseSlot(int slot, char[] text, int offset, int length) {
+    if (header.mayGroupThousands(slot) && length > 4 && text[offset + length - 4] == '.') {
+      return Double.NaN;
+    }
     double value = parseDecimal(text, offset, length);
     if (!Double.isNaN(value) || !header.allowsDecimalComma(slot)) {
       return value;

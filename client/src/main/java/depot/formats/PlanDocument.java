@@ -162,6 +162,10 @@ record PlanDocument(
           onlyIf(!columns.isEmpty(), columns));
     }
 
+    boolean hasStatistics() {
+      return drops.isPresent() || radius.isPresent() || nearestDrop.isPresent();
+    }
+
     SiteLabel toLabel(int site) {
       var all = new LinkedHashMap<String, String>();
       name.ifPresent(text -> all.put(NAME, text));
@@ -338,6 +342,11 @@ record PlanDocument(
     }
     if (plan.statistics() == null && farthestDrop.isPresent()) {
       throw new IllegalArgumentException("farthestDrop is given, but exact is false");
+    }
+    if (plan.statistics() == null
+        && (distances.isPresent() || sites.stream().anyMatch(SiteEntry::hasStatistics))) {
+      throw new IllegalArgumentException(
+          "distances or the figures of a site are given, but exact is false");
     }
     Optional<Demand> actual = Optional.ofNullable(plan.statistics()).flatMap(Demand::of);
     if (demand.isPresent() && !demand.equals(actual)) {

@@ -25,20 +25,24 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /// The drops at pinned versions. Every answer that comes out of here covers all of them, once.
 ///
 /// @param clock ends at the question's [RefusalDeadline]
 /// @param ancestry for the earlier cuts that have been asked about, whether all their drops are
 ///   here
+/// @param countedInArea empty until [#inArea] has been asked
 public record Cut(
     DropSource drops,
     Coverage coverage,
     Deadline clock,
     double timeoutSeconds,
-    Map<Coverage, Boolean> ancestry)
+    Map<Coverage, Boolean> ancestry,
+    AtomicReference<@Nullable Coverage> countedInArea)
     implements Auditor {
   private static final int MAX_ARRIVED_CELLS = 1 << 17;
 
@@ -53,7 +57,7 @@ public record Cut(
   }
 
   public Cut(DropSource drops, Coverage coverage, Deadline clock, double timeoutSeconds) {
-    this(drops, coverage, clock, timeoutSeconds, new ConcurrentHashMap<>());
+    this(drops, coverage, clock, timeoutSeconds, new ConcurrentHashMap<>(), new AtomicReference<>());
   }
 
   /// Whether the question has been withdrawn.
@@ -113,7 +117,7 @@ public record Cut(
   <T> Optional<T> tryFetch(BooleanSupplier abandoned, Function<Cut, T> fetch) {
     try {
       return Optional.of(
-          fetch.apply(new Cut(drops, coverage, clock.orWhen(abandoned), timeoutSeconds, ancestry)));
+          fetch.apply(new Cut(drops, coverage, clock.orWhen(abandoned), timeoutSeconds, ancestry, countedInArea)));
     } catch (UnreachableException _) {
       return Optional.empty();
     }
@@ -131,7 +135,12 @@ public record Cut(
   /// The coverage, counting only the drops in the question's area.
   public Coverage inArea() {
     boolean clipped = drops instanceof ScopedDrops scoped && scoped.area() != null;
-    return clipped ? ask(new CountQuery(drops.space())) : coverage;
+    Coverage counted = clipped ? countedInArea.get() : coverage;
+    if (counted == null) {
+      counted = ask(new CountQuery(drops.space()));
+      countedInArea.set(counted);
+    }
+    return counted;
   }
 
   /// Audits new sites together with some fixed depots.
@@ -168,7 +177,7 @@ public record Cut(
   }
 
   public AuditResult tally(Points sites) {
-    return ask(new AuditQuery(AuditRequest.counting(sites, coverage.drops())));
+    return ask(new AuditQuery(AuditRequest.counting(sites, inArea().drops())));
   }
 
   @Override

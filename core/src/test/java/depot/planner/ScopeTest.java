@@ -4,6 +4,7 @@ import static depot.planner.Plans.ask;
 import static depot.planner.Plans.drops;
 import static depot.planner.Plans.issued;
 import static depot.planner.QuestionsTest.verified;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.coreset.NetExtractor;
@@ -13,6 +14,7 @@ import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
+import depot.plan.Distances;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
@@ -106,6 +108,20 @@ class ScopeTest {
       assertThat(issued(planner.answer(question(2, false, scope), now, plan, _ -> {})).movement())
           .isNotNull();
     }
+  }
+
+  @Test
+  void theSampleOfDistancesIsSizedForTheDropsInTheArea() {
+    var random = new SplittableRandom(1);
+    var inside = new Points(Space.EUCLIDEAN_2, random.doubles(2 * 50, 0, 3).toArray());
+    var outside = new Points(Space.EUCLIDEAN_2, random.doubles(2 * 70_000, 20, 30).toArray());
+    var scope = new Scope(List.of(), List.of(FRAME), List.of());
+
+    Plan plan = verified(question(2, false, scope), List.of(inside, outside));
+
+    Distances distances = requireNonNull(requireNonNull(plan.statistics()).distances());
+    assertThat(distances.sampled()).isEqualTo(50);
+    assertThat(distances.mean().error()).isZero();
   }
 
   @Test

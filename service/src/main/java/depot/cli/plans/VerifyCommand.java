@@ -126,6 +126,11 @@ public final class VerifyCommand implements Callable<Integer> {
       terminal.result("PARTIAL: the plan says nothing of the partitions " + plan.missing());
     }
     notes.forEach(terminal::result);
+    if (!plan.smallerPlans().isEmpty()) {
+      terminal.result(
+          "Not checked: the plans for k = %s in smallerPlans. Verify each in its own directory"
+              .formatted(plan.smallerPlans().stream().map(it -> it.question().k()).toList()));
+    }
     List<String> options = expected.missingFor(plan.question());
     if (!options.isEmpty()) {
       terminal.result(

@@ -85,14 +85,17 @@ public final class PlanArchive {
   /// @param bodies how many files it deleted here
   public record Withdrawal(List<Long> plans, int bodies) {}
 
-  /// Deletes the unwanted bodies on this node at once, listed or not, and removes their plans from
+  /// Deletes the unwanted bodies on this node, listed or not, and removes their plans from
   /// the chain. A damaged body may be one of them, so it goes too unless it is listed.
   ///
   /// @param test is asked for once the bodies here have been listed, if there are any
   public Withdrawal withdraw(Supplier<Predicate<Plan>> test)
       throws IOException, InterruptedException {
+    Duration untilPublished = PlanChain.MAX_CUT_AGE.plusSeconds(1);
+    // A plan whose final cut began just before the removal may not have been stored yet.
+    Thread.sleep(untilPublished);
     Set<String> keys = store.files();
-    Deadline publishable = Timeouts.after(PlanChain.MAX_CUT_AGE.plusSeconds(1));
+    Deadline publishable = Timeouts.after(untilPublished);
     Predicate<Plan> isUnwanted = keys.isEmpty() ? _ -> false : test.get();
     var unwanted = new HashSet<String>();
     var damaged = new HashSet<String>();

@@ -261,6 +261,12 @@ class InputFormatsTest {
   }
 
   @Test
+  void aCountWhosePointMayGroupThousandsIsRefused() throws IOException {
+    Path german = write("plz.csv", "lat;lon;n\n48,1;11,6;2.0\n52,5;13,4;12.000\n".getBytes(UTF_8));
+    plan(1, german, "--count-column=n").complains("plz.csv:3", "count '12.000'");
+  }
+
+  @Test
   void aRowStandsForAsManyDropsAsItsCountAndVerifyReadsTheSameColumns() throws IOException {
     Path counted = write("zips.csv", "n,e,people\n1,2,1200000\n50,2,0\n3,4,7\n".getBytes(UTF_8));
     plan(2, counted, "--columns=lat=n,lon=e", "--count-column=people").exits(0);

@@ -156,6 +156,48 @@ class HandOffTest {
     assertThat(depot("verify", out(), file).exits(1).out()).contains(complaint);
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', distances", "/sites/0, drops", "/sites/0, radius", "/sites/0, nearestDrop"})
+  void aOneRoundPlanMayStateNoFigureThatOnlyAnAuditGives(String parent, String field)
+      throws IOException {
+    Path stops = write("stops.csv", STOPS);
+    JsonMapper mapper = JsonMapper.shared();
+    depot("plan", stops, "-k=1", "--seconds=0", "--out", out()).exits(0);
+    JsonNode ofAnother = mapper.readTree(out().resolve("plan.json")).at(parent).get(field);
+    depot("plan", stops, "-k=2", "--one-round", "--out", out()).exits(0);
+    JsonNode json = mapper.readTree(out().resolve("plan.json"));
+    ((ObjectNode) json.at(parent)).set(field, ofAnother);
+    mapper.writeValue(out().resolve("plan.json"), json);
+
+    assertThat(depot("verify", out(), stops).exits(1).out()).contains("exact is false");
+  }
+
+  @Test
+  void verifySaysThatItHasNotCheckedTheSmallerPlansInADocument() throws IOException {
+    Path stops = write("stops.csv", STOPS);
+    JsonMapper mapper = JsonMapper.shared();
+    depot("plan", stops, "-k=1,2", "--seconds=0", "--out", out()).exits(0);
+    var json = (ObjectNode) mapper.readTree(out().resolve("2/plan.json"));
+    json.putArray("smallerPlans").add(mapper.readTree(out().resolve("1/plan.json")));
+    mapper.writeValue(out().resolve("plan.json"), json);
+    Files.copy(out().resolve("2/certificate.csv"), out().resolve("certificate.csv"));
+
+    assertThat(depot("verify", out(), stops).exits(0).out())
+        .contains("Not checked: the plans for k = [1]");
+  }
+
+  @Test
+  void assignGivesDistinctNamesToTheColumnsOfItsOwnEarlierOutput() throws IOException {
+    Path rows = write("rows.csv", "x,y,input_site,site\n1,1,first,second\n");
+    depot("plan", rows, "-k=1", "--seconds=0", "--out", out()).exits(0);
+    Path assigned = directory.resolve("assigned.csv");
+
+    depot("assign", out(), rows, "--out", assigned).exits(0);
+
+    assertThat(Files.readAllLines(assigned))
+        .containsExactly("x,y,input_site,input_site_2,site,distance", "1,1,first,second,0,0.0");
+  }
+
   /// Neighbouring values of k, with no time to search, would not give a monotone curve by chance.
   @ParameterizedTest
   @ValueSource(strings = {"0", "0.8"})

@@ -105,6 +105,22 @@ class PlanArchiveTest {
     assertThat(publisher.publish(fresh)).isPresent();
   }
 
+  /// A plan whose final cut began just before an erasure is published up to five seconds after it.
+  @Test
+  void aPurgeExaminesAPlanThatIsPublishedAfterItBegan() throws Exception {
+    PlanPublisher publisher = publisher(0, "slow", Requester.USER);
+    Plan pinned = reservedBy(publisher, at("named", 1, 1));
+    var examined = new ConcurrentLinkedQueue<Plan>();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<?> purge =
+          threads.submit(() -> archives.getFirst().withdraw(() -> plan -> !examined.add(plan)));
+      Thread.sleep(500);
+      assertThat(publisher.publish(pinned)).isPresent();
+      var _ = purge.get();
+    }
+    assertThat(examined).hasSize(1);
+  }
+
   @Test
   void aPlannerThatFreezesAfterItsPinGetsNoReservation() {
     PlanPublisher publisher = publisher(0, "frozen", Requester.USER);
