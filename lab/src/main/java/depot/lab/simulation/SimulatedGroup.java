@@ -41,7 +41,8 @@ final class SimulatedGroup {
   long term;
   int committed;
 
-  /// The length of the log when each member was last added.
+  /// How many entries were committed when each member was last added. It may have helped to commit
+  /// any later one.
   private final Map<String, Integer> addedAt = new HashMap<>();
 
   SimulatedGroup(String name) {
@@ -52,7 +53,7 @@ final class SimulatedGroup {
     next.stream()
         .map(RaftMember::id)
         .filter(node -> !includes(node))
-        .forEach(node -> addedAt.put(node, log.size()));
+        .forEach(node -> addedAt.put(node, committed));
     members = next;
     membersIndex = committed;
   }

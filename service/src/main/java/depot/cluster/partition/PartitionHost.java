@@ -214,7 +214,13 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   /// holds removed drops.
   public Optional<String> purge(PurgePoint point) throws IOException {
     HostedPartition here = hosted.get(point.partition());
-    return here == null ? Optional.empty() : here.purge(point);
+    if (here != null) {
+      return here.purge(point);
+    }
+    boolean assigned =
+        topology.map().replicas(point.partition()).stream()
+            .anyMatch(node -> node.id().equals(topology.self().id()));
+    return assigned ? Optional.of("a replica that has not started") : Optional.empty();
   }
 
   private PartitionReply sumOf(List<PartitionCommand> counts, Duration timeout)

@@ -89,6 +89,16 @@ class PartitionHostTest {
         .returns(5L, Coverage.Entry::drops);
   }
 
+  /// A node that has changed machines answers before it starts the replicas on its disk.
+  @Test
+  void aReplicaThatHasNotStartedIsNotReportedAsPurged() throws IOException {
+    var point = new PurgePoint(0, 1, 1);
+    hosts.getFirst().release(0);
+
+    assertThat(hosts.getFirst().purge(point)).contains("a replica that has not started");
+    assertThat(outsider().purge(point)).isEmpty();
+  }
+
   @Test
   void aPausedLeaderIsLeftOnceAnotherIsElectedAndNoSooner() throws Exception {
     network.paused.add("n0");
