@@ -231,3 +231,38 @@ The first two tests failed before their fixes. The last runs on real processes. 
 - If a failed peer answers, a rebuild's newcomers see a majority, and run as invited outsiders instead of only copying. The new test passes that way, but the lab's model has no failed replicas.
 
 **Changes to tests.** One test in `PlanRequestsTest` silenced a node after its first call, and now does after its second, since no work begins before that. It asserts the same.
+
+## A ninth reading: removals, purges, other formats and what a plan hands on
+
+**Read:** removals in the store and the log, their routes and commands, restores, the purge, retention and the allowed area; each cache and draft of the planner that outlives a cut; the sample of distances and its check,
+site ids, curves and `assign`; separators, UTF-16, GeoJSON, directories, counts and gzipped bodies. Not read: the searches themselves, the writing of backups, the trimming of logs, Parquet's text columns and the gazetteer.
+Each test failed before its fix. All were shown in one process.
+
+| Finding | Schedule or input | Fix | Test |
+|---|---|---|---|
+| **A purge could succeed, and leave a plan that shows erased drops** | A final cut is pinned, drops are erased, and the purge lists the plans at once. The plan is published up to 5 s after its cut, and is never examined | A node lists its plans only when that time is over | `PlanArchiveTest` |
+| A node reported replicas that it had not started as purged | It has changed machines, and runs nothing until the catalog accepts that | A replica that the map assigns must be running | `PartitionHostTest` |
+| A plan for an area had almost no sample of distances | The sample was sized for all the drops: 6 of the 50 in the area. A city in the national data would get a handful, or none | It is sized for the area, which each cut now counts only once | `ScopeTest` |
+| **`depot verify` accepted false figures in a one-round plan** | `distances`, or a site's `drops`, `radius` or `nearestDrop`, beside `"exact": false`, were ignored | Such a plan is rejected | `HandOffTest` |
+| `depot verify` passed over `smallerPlans` in silence | A document from the archive, with several values of k | It says that they were not checked | `HandOffTest` |
+| A count of `12.000` between semicolons was read as 12 | A German export | It is a bad row | `InputFormatsTest` |
+| `depot assign` wrote two columns of one name | Its input has `site` and `input_site` | The names are made distinct | `HandOffTest` |
+
+**What held.** No way was found to lose an acknowledged drop, to take back a wrong one, to make replicas differ, or to keep a row or disc across a removal, beyond the interrupted search of the seventh reading.
+The store's random test passed for 120 seeds while two more threads merged and applied removals, so that checkpoints and restarts fell within merges. Plans were made, verified and assigned for drops within
+10⁻¹² degrees of each other, at the poles, across the date line, near 10¹⁵, on a lattice full of ties, and for fewer places than k.
+
+**Suspicions and limits, not shown.**
+- A caller that ends a restore early over HTTP, by claiming that it is finished, can leave a batch's receipt without that of its retraction or erasure. Retracting that batch would then subtract drops that
+  are not there, and the merge would fail on every replica. `depot restore` and `depot loads` never do this.
+- A node that has changed machines is not asked about a replica on its disk that the map has since moved away.
+- A purge withdraws a plan whose only drop at a site is that site under other coordinates, as at a pole, once any partition has had a removal.
+
+**Seen, and left.** `town`, `townDistance` and `distances.sampled` in `plan.json` are not verified. Between semicolons, a Euclidean `512.345` is read with a decimal point, even beside decimal commas. A directory's plain subdirectories and GeoJSON files are passed over
+without a word if it has tables of its own, as documented.
+
+**Changes to tests.**
+- `InputFormatsTest` still expects `verify` to fail without the partition column, once `columns.json` is gone. `QuestionsOverFilesTest` still pins `fixed`, and now the id and town. `BatchIngestionIT` has one more partition, and still asks for the first that is absent.
+- `LayersTest` lets the verifier use `Distances`, of which it takes only the figures and the list of percentiles.
+- The independent check compares more of `sites.csv` than before. In a one-round plan it allows just an id and a town, and now also forbids `demand` and `distances`.
+- The simulation rightly lets a member that has acknowledged nothing delete its replica. But it also excused entries that were uncommitted when the member was added, which that member may have helped to commit. It no longer does, and 1,000 faults gave no violation.

@@ -37,7 +37,7 @@ and trimming, so none of their safety rules is bypassed, and a restart in the mi
 Ratis trims its log by whole files, and has no call that closes one. Reaching into its locks was rejected, and so was an election in every partition. The purge appends padding until the file is full.
 
 A plan is withdrawn if a drop that it shows is no longer one, by a lookup on a cut pinned after the plan was stored. That needs no polygons, covers retractions, and also finds bodies that were never published.
-Deleting one waits until its cut is over five seconds old, when it can no longer be published.
+A node first waits for the plans that were pinned before the purge began. Deleting one waits until its cut is over five seconds old, when it can no longer be published.
 
 The allowed area and the retention period are options of a node, like its tokens and its schedule. In the catalog they could not differ between nodes, but they would need a new format of the map.
 

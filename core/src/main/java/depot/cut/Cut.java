@@ -57,7 +57,8 @@ public record Cut(
   }
 
   public Cut(DropSource drops, Coverage coverage, Deadline clock, double timeoutSeconds) {
-    this(drops, coverage, clock, timeoutSeconds, new ConcurrentHashMap<>(), new AtomicReference<>());
+    this(
+        drops, coverage, clock, timeoutSeconds, new ConcurrentHashMap<>(), new AtomicReference<>());
   }
 
   /// Whether the question has been withdrawn.
@@ -117,7 +118,14 @@ public record Cut(
   <T> Optional<T> tryFetch(BooleanSupplier abandoned, Function<Cut, T> fetch) {
     try {
       return Optional.of(
-          fetch.apply(new Cut(drops, coverage, clock.orWhen(abandoned), timeoutSeconds, ancestry, countedInArea)));
+          fetch.apply(
+              new Cut(
+                  drops,
+                  coverage,
+                  clock.orWhen(abandoned),
+                  timeoutSeconds,
+                  ancestry,
+                  countedInArea)));
     } catch (UnreachableException _) {
       return Optional.empty();
     }

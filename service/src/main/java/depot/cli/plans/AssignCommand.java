@@ -167,10 +167,11 @@ public final class AssignCommand implements Callable<Integer> {
 
     List<String> header() {
       List<String> added = ADDED_COLUMNS.subList(0, mayLeaveOut ? 3 : 2);
-      return RowText.distinctNames(Stream.concat(
-              columns.stream().map(name -> added.contains(name) ? "input_" + name : name),
-              added.stream())
-          .toList());
+      return RowText.distinctNames(
+          Stream.concat(
+                  columns.stream().map(name -> added.contains(name) ? "input_" + name : name),
+                  added.stream())
+              .toList());
     }
 
     void write(DropFiles.Chunk chunk, CsvWriter csv) {

@@ -85,8 +85,8 @@ public final class PlanArchive {
   /// @param bodies how many files it deleted here
   public record Withdrawal(List<Long> plans, int bodies) {}
 
-  /// Deletes the unwanted bodies on this node, listed or not, and removes their plans from
-  /// the chain. A damaged body may be one of them, so it goes too unless it is listed.
+  /// Deletes the unwanted bodies on this node, listed or not, and removes their plans from the
+  /// chain. A damaged body may be one of them, so it goes too unless it is listed.
   ///
   /// @param test is asked for once the bodies here have been listed, if there are any
   public Withdrawal withdraw(Supplier<Predicate<Plan>> test)
