@@ -83,3 +83,30 @@ The run with 822 missed three times. After a success the third round starts agai
 The gate for this case then missed three times too, the last by 0.3%, and fell back to 757 sites. So the second round has half of the time again, and in a volume the last round is patched if it misses by up to 1%.
 Patching alone gave 423, and the longer round met the radius with 315. That is one seed; the table above was not measured again.
 We did not repeat the runs on ten million drops.
+
+## The third round is gone: a better first guess instead
+
+A trace of every round showed that the third could not do its job. After we forced the second to miss by 1 to 2%, the third missed too in all six runs on the cube and the 4-cube, and in four of six with 20% more sites.
+It is too short to anneal, and a tight layout misses everywhere at once. Starting it warm mended one run of six. After a success it never won.
+
+The misses began earlier. The first guess assumed that a search gains 30% on a first plan, as on a map; in a volume it gains about 15%. So the first round was 10 to 25% off in radius,
+and the estimate carried that over with a dimension of about 3 where 3.5 was true. Now the first round lands within 3% on even volumes, and usually succeeds, which leaves a good answer whatever the second does.
+After a miss the estimate uses a dimension 0.4 higher. The two rounds are equal again.
+
+200,000 drops, on counted work and one thread, at the radius that `-k` reached in the same time. The last six rows had other drops and seeds than the choice of the constants.
+
+| Sites, fewest to most in three or four runs | Three rounds | **Two, and the better guess** |
+|---|---|---|
+| 4-cube, k = 300, 4 s (the gate; 16 runs now) | 312 to 315 | 309 to 318 |
+| 4-cube, 300, 2 s | 339 to 443 | 339 to 358 |
+| 4-cube, 1,000, 4 s | 1,519 to 1,633 | 1,103 to 1,214 |
+| Cube, 400, 4 s | 438 to 458 | 420 to 422 |
+| Cube, 400, 2 s | 525 to 619 | 437 to 512 |
+| Cube, 1,500, 6 s | 1,887 to 1,913 | 1,587 to 1,605 |
+| 4-cube, 250, 3 s | 271 to 274 | 275 to 279 |
+| gaussian-4d, 300, 3 s | 352 to 361 | 339 to 348 |
+| lattice-4d, 400, 3 s | 441 to 456 | 422 to 451 |
+| duplicates-3d, 300, 3 s | 315 to 318 | 308 to 310 |
+| strays-3d, 250, 3 s | 261 to 270 | 261 to 263 |
+
+Two misses, the last by over 1%, would still leave only the greedy cover. No run had that. With about 100 sites the rounds are many and short, and still end 15 to 45% above k.

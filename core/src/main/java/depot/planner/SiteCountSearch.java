@@ -32,12 +32,11 @@ final class SiteCountSearch {
   /// estimate raises that error to the power of the dimension. So there are two equal rounds.
   private static final List<Double> ROUND_SHARES_IN_VOLUME = List.of(0.5, 1.0);
 
-  /// The second often misses by under 1%, which would leave only the greedy cover. So the search
-  /// for sites keeps time for a third, which adds a few sites to the layout of the second. The
-  /// second keeps half of the time: with less, it misses more often than the third can mend.
-  private static final List<Double> SITE_ROUND_SHARES_IN_VOLUME = List.of(0.3, 0.72, 1.0);
-
   private static final double MIN_VOLUME_DIMENSION = 2.3;
+
+  /// The boundary of a volume makes its measured dimension at least this much too low. That is
+  /// cautious after a success, but after a miss it would lead to another.
+  private static final double DIMENSION_SHORTFALL_IN_VOLUME = 0.4;
 
   /// A round shorter than this many tallies would tell less than the first guess does. The last two
   /// are always tried, since that guess alone would often miss.
@@ -68,6 +67,8 @@ final class SiteCountSearch {
 
   /// About how much longer the radius of a first plan is than that of a searched one.
   private static final double TYPICAL_SEARCH_GAIN = 1.3;
+
+  private static final double TYPICAL_SEARCH_GAIN_IN_VOLUME = 1.15;
 
   private final Question question;
   private final SiteCountBounds bounds;
@@ -107,7 +108,7 @@ final class SiteCountSearch {
             guessFromLowerBound(scheduler));
     Points audited = Points.of(space);
     DraftPlan last = null;
-    for (double round : rounds(guess, SITE_ROUND_SHARES_IN_VOLUME, scheduler)) {
+    for (double round : rounds(guess, scheduler)) {
       OptionalInt k = nearestUndecided(Math.ceil(guess), scheduler);
       if (k.isEmpty()) {
         return;
@@ -126,13 +127,17 @@ final class SiteCountSearch {
       if (met || cover.isMetBy(searches.radius() / patchable)) {
         bounds.offer(met ? last.sites() : cover.completed(last.sites()));
       }
-      guess = estimate(sites, searches.radius() * (1 + margin(met)));
+      double exponent =
+          met || !isVolume()
+              ? dimension
+              : Math.min(space.axes(), dimension + DIMENSION_SHORTFALL_IN_VOLUME);
+      guess = estimate(sites, searches.radius() * (1 + margin(met)), exponent);
     }
   }
 
-  private List<Double> rounds(double guess, List<Double> inVolume, Scheduler scheduler) {
+  private List<Double> rounds(double guess, Scheduler scheduler) {
     double min = scheduler.shareOfTimeLeft(MIN_TALLIES_PER_ROUND * tallySeconds);
-    List<Double> forManySites = isVolume() ? inVolume : ROUND_SHARES;
+    List<Double> forManySites = isVolume() ? ROUND_SHARES_IN_VOLUME : ROUND_SHARES;
     return (guess < FEW_SITES ? ROUND_SHARES_FOR_FEW_SITES : forManySites)
         .stream().filter(share -> share >= Math.min(ALWAYS_TRIED_SHARE, min)).toList();
   }
@@ -159,7 +164,11 @@ final class SiteCountSearch {
 
   /// The k for the question's radius, if this one gave that radius or bound.
   private double estimate(int k, double radius) {
-    return k * StrictMath.pow(radius / question.radius(), dimension);
+    return estimate(k, radius, dimension);
+  }
+
+  private double estimate(int k, double radius, double exponent) {
+    return k * StrictMath.pow(radius / question.radius(), exponent);
   }
 
   /// Where drops lie in clumps that one site each can serve, the greedy cover is far too large, and
@@ -169,14 +178,14 @@ final class SiteCountSearch {
     if (k.isEmpty()) {
       return 0;
     }
-    return estimate(
-        k.getAsInt(), cut.tally(fresh(k.getAsInt()).allSites()).radius() / TYPICAL_SEARCH_GAIN);
+    double gain = isVolume() ? TYPICAL_SEARCH_GAIN_IN_VOLUME : TYPICAL_SEARCH_GAIN;
+    return estimate(k.getAsInt(), cut.tally(fresh(k.getAsInt()).allSites()).radius() / gain);
   }
 
   private void raiseLowerBound(Scheduler scheduler) {
     double guess = picks(isVolume() ? BOUND_PER_GAP_IN_VOLUME : BOUND_PER_GAP);
     DraftPlan last = null;
-    for (double round : rounds(guess, ROUND_SHARES_IN_VOLUME, scheduler)) {
+    for (double round : rounds(guess, scheduler)) {
       OptionalInt k = nearestUndecided(Math.floor(guess), scheduler);
       if (k.isEmpty()) {
         return;
