@@ -85,6 +85,7 @@ public final class RadiusSearch {
       SiteMethod nets = new NetMethod(problem, start, warm, workingSet, incumbent, schedule);
       if ((warm && problem.origin().isEmpty()) || !mayUseHulls(problem, start)) {
         nets.improve(scheduler);
+        incumbent.awaitAuditOfLargeGain();
         return Optional.of(nets.name());
       }
       double radius = expectedRadius(problem, start);
@@ -100,7 +101,9 @@ public final class RadiusSearch {
                           workingSet,
                           incumbent,
                           schedule)));
-      return Optional.of(run(hulls, nets, scheduler).name());
+      SiteMethod used = run(hulls, nets, scheduler);
+      incumbent.awaitAuditOfLargeGain();
+      return Optional.of(used.name());
     }
   }
 

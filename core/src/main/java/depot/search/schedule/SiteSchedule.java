@@ -34,6 +34,11 @@ public final class SiteSchedule {
 
   private static final double CONTINUOUS_AUDITS_FROM = 0.75;
 
+  /// Long enough for a query to pass over a failed node, but at most a share of the search.
+  private static final double MAX_OVERTIME_SECONDS = 1;
+
+  private static final double MAX_OVERTIME_SHARE = 0.5;
+
   private final Scheduler scheduler;
   private final double startSeconds;
   private double auditSeconds;
@@ -47,6 +52,12 @@ public final class SiteSchedule {
   /// The whole span of the search.
   public Scheduler scheduler() {
     return scheduler;
+  }
+
+  /// How long, from now, a search that has ended may wait for an audit that it cannot do without.
+  public Scheduler overtime() {
+    double searched = scheduler.secondsElapsed() - startSeconds;
+    return scheduler.forSeconds(Math.min(MAX_OVERTIME_SECONDS, MAX_OVERTIME_SHARE * searched));
   }
 
   /// Starts an audit of this many sites in the background, and times it.
