@@ -14,7 +14,7 @@ threads: 240 wakes a second, at about 0.2 ms each with cold caches. A fifth was 
 | Ratis's applying thread | Ten polls a second for each group, to make up for a signal that it can miss | A signal that is kept |
 | Our timers | Each at its own moment | On multiples of their period, so they wake together |
 | The heap's watcher | Ten polls a second | After each collection |
-| C2 | After 5,000 calls | After 40,000 |
+| C2 | After 5,000 calls | After 40,000, until [the AOT cache](aot-cache.md) |
 
 Batching alone would have done little: with 200 nodes, no two groups share a pair. The gain is in the threads that are not woken.
 A heartbeat carries a term and a commit index, and can only put off an election. If it is refused, late or lost, an ordinary append follows, so [the safety checks](restart-gate.md)

@@ -23,7 +23,7 @@ classes: 9,000 of them, in 40 MiB of metaspace and 8 of symbols, against 14 MiB 
 
 **Both compilers stay.** C1 alone is the smallest, but audits, sorting and digests run on data nodes. C2 alone would leave the
 first plan after a restart to the interpreter. Neither was timed. **The archive was left out:** it would save 30 MiB a node where
-many share a machine, but not the resident figure, and it costs each build a training run and six seconds.
+many share a machine, but not the resident figure, and it costs each build a training run and six seconds. [An AOT cache](aot-cache.md) came later, for the time to start, and the threshold went.
 
 **A wrong guess: that the serial collector grows only with what is live**, so that a generous `-Xmx` would be free. In JDK 25
 it fills the whole limit before a full collection. A tight limit would kill a node that is given 150 replicas, so `HeapTrimmer`

@@ -85,6 +85,6 @@ were replaced meanwhile, and their replicas were still moving back; it had five 
 Twenty-five nodes and 75 partitions on four cores, the ratio of 200 nodes on 32, formed in 77 s, ingested and planned, with one takeover in all. The 200 were not run again.
 **Their first plans are slower than before:** 21 and 16 s in two runs, against 7 s in one run before this work. Both times a live, cold planner was taken for silent and the question moved.
 In the run that we read, both attempts were then stopped at the deadline, and the client asked again. The likely remedy is a longer `Timeouts.SILENT_PLANNER` for a question with no time to search.
-The second plans took 7.3 and 9.0 s, against 1.6, mostly in the final audit; we have not found which change caused that.
+The second plans took 7.3 and 9.0 s, against 1.6, mostly in the final audit; we have not found which change caused that. See [what followed](aot-cache.md#the-first-plans-on-starved-cores-are-still-slow).
 
 The schedule `pin-without-leader` finds the planted bug `pin-ignores-unapplied-entries`. The bugs planted against the first three guards are still found, although elections now come sooner.
