@@ -58,5 +58,9 @@ With both, that first plan takes 8.4 s, and the ten-second plan is on time.
 
 `lab/run shapes all --points 1000000 -k 10,200,2000,20000 --seconds 2 --threads 2`, at commit 8e57a56 and after those methods, on two busy cores and without verification. Of 84 single runs,
 21 had a factor over 1% better and 16 over 1% worse. We repeated five of the terrains that lost (roads, clumps-3d, sheet-4d, pole and world) with k = 200 and 2,000, another seed and 4 s.
-Only two of those ten were still over 1% worse: clumps-3d with k = 200 (1.127 to 1.159, mostly in the bound) and world with k = 2,000 (1.040 to 1.051, in the radius). We have not found why.
+Only two of those ten were still over 1% worse: clumps-3d with k = 200 (1.127 to 1.159, mostly in the bound) and world with k = 2,000 (1.040 to 1.051, in the radius).
 So few drops seldom use hulls or discs, and with k = 20,000 most searches had no time to start.
+
+Six more runs of each, three in a process, showed no loss on world (1.033 to 1.071 before, 1.034 to 1.078 after). The loss on clumps-3d was real: on warm code, 1.077 to 1.097 had become 1.123 to 1.129.
+Soft balls took 40 to 95% of the time there, for a bound 4% below that of the staged programme. Their first fit left 10 to 14% of its weight on heavy rows, against at most 4% on six evenly filled terrains,
+so the limit went from 15% to 8%. That gives 1.086 to 1.096. The rejected fit still costs 7 to 22% of the time, and in a search of a third of this work soft balls were 1% better on these clumps.

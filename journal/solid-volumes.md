@@ -11,7 +11,7 @@ Most of that gap was in the bound. The staged programme fits its weights to one 
 4. `CalibratedProof` searches four samples of a fiftieth of the regions, to choose the proved radius and the surplus of weight. Then the existing branch and bound proves it. Nothing else bears on soundness.
 
 `BoundMethod` chooses it if there are no fixed depots or candidates, the drops have a dimension of 1.5 or more, they are dense around the rows of a greedy packing,
-and a first small fit leaves at most 15% of its weight on rows heavier than 0.2. The staged programme gets whatever time is left, which with few sites is most of it.
+and a first small fit leaves at most 8% of its weight on rows heavier than 0.2. The staged programme gets whatever time is left, which with few sites is most of it.
 
 ## Figures
 

@@ -73,7 +73,7 @@ public enum BoundMethod {
   /// And if rows above this weight hold at most this share of a first fit, in which a ball holds 1.
   private static final double HEAVY_ROW_WEIGHT = 0.2;
 
-  private static final double MAX_HEAVY_SHARE = 0.15;
+  private static final double MAX_HEAVY_SHARE = 0.08;
   private static final long MIN_VOLUME_CELLS_PER_SITE = 30;
   private static final int SPARSE_SAMPLES = 4_096;
 
