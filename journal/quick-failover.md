@@ -67,6 +67,19 @@ What remains, for a fault just before the end: 0.4 s to suspect the node, or 0.4
 Across zones each of these crosses two or three times. After a burst of stalls, as when nodes have just started, the waits stay longer for a minute. That probably explains the two long writes on slow disks,
 which came within a minute after the nodes were restarted; those two were not traced.
 
+## On thirty machines
+
+[Three real zones](../docs/performance.md#thirty-machines-in-three-zones) met the goals for writes and lateness under single faults, and showed something that one machine had hidden in its noise.
+Four of 96 three-second plans had a factor near 1.47: a good bound, and the greedy sites. Their searches had moved 0.3 MB, exactly the one audit that times the others, and their slowest nodes were quick.
+
+We guessed at a race among the nets, and took stack dumps of 45 plans with no fault; none went wrong. The schedule of faults then showed that a node of the planner's zone had failed during each of the four.
+A short search audits its sites only near its end. The failed node held that audit up past the deadline, so it reported nothing, and the whole search was thrown away.
+
+A search that has ended now waits up to a second for an audit that would cut the radius by a tenth (`Incumbent.awaitAuditOfLargeGain`). Passing unaudited sites to the final audit would cost no time, but
+would need a second audit whenever they turned out worse. The three-second runs were not repeated. Four ten-second plans with such faults then gave 1.059 to 1.066, beside 1.059 to 1.063 with none.
+
+Still open: a planner that takes over has no summaries of its own, and fetched 69 MB, which cost 0.025. And when a whole zone was cut off, one pin took 3.9 s; we have not traced why.
+
 ## On starved cores
 
 We guessed that needless elections would be the danger. They were not: seven takeovers in four minutes of faults, on a third of a core for each node. The harm was in the *calls*.
