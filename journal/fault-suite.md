@@ -196,3 +196,18 @@ Every violation was of the 60 s rule for recovery. None was a wrong answer or a 
 - The independent check saw 207 late plans, and 13 refusals that came more than 10 s after their `seconds`.
 - `FaultsIT` once took 61.8 s to recover on 32 cores that it shared with the clusters of other tests, again with plans refused. Run once more
   with the machine to itself, its slowest recovery took 5.7 s. So the lab's tests run one at a time.
+
+## After fencing, takeovers and removals
+
+On eight-core machines, one cluster to each.
+
+| Commit | Run | Result |
+|---|---|---|
+| `5ba89f9`, and a little later | Seeds 7100 and 7200: 399 faults, 2,161 plans | No violation; the worst recovery took 16.9 s |
+| The same | 196 cells of the disk matrix, with all 70 of the catalog's fences | All recovered, or with two faulty disks waited |
+| `5550050` | Planted bugs | The first twelve were found; the run was then cut short |
+| `da3518a` | Seed 7300: 194 faults, 1,135 plans | No violation; 13.6 s |
+| | Seed 6100, with the rounds that had missed the 60 s | No violation; 37.1 s. On four cores it had still missed them |
+| | Two trials of the rounds for fences, zones and removals: 56 faults | No violation; 33.5 s |
+| | The simulation: 100,000 faults, 80,499 plans | No violation |
+| | The independent check, seed 72 | No breach, and 92 of 92 forgeries caught. Of 847 plans, 42 were over 3.5 s late |
