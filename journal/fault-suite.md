@@ -208,6 +208,6 @@ On eight-core machines, one cluster to each.
 | `5550050` | Planted bugs | The first twelve were found; the run was then cut short |
 | `da3518a` | Seed 7300: 194 faults, 1,135 plans | No violation; 13.6 s |
 | | Seed 6100, with the rounds that had missed the 60 s | No violation; 37.1 s. On four cores it had still missed them |
-| | Two trials of the rounds for fences, zones and removals: 56 faults | No violation; 33.5 s |
+| | Two trials with the rounds for fences, zones and removals: 56 faults | No violation; 33.5 s |
 | | The simulation: 100,000 faults, 80,499 plans | No violation |
 | | The independent check, seed 72 | No breach, and 92 of 92 forgeries caught. Of 847 plans, 42 were over 3.5 s late |
