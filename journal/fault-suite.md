@@ -205,6 +205,7 @@ On eight-core machines, one cluster to each.
 |---|---|---|
 | `5ba89f9`, and a little later | Seeds 7100 and 7200: 399 faults, 2,161 plans | No violation; the worst recovery took 16.9 s |
 | The same | 196 cells of the disk matrix, with all 70 of the catalog's fences | All recovered, or with two faulty disks waited |
+| `5ba89f9` | The independent check, seed 71 | It took the ids and towns of one-round plans for figures of an audit, and was corrected. No other breach. 29 plans were over 3.5 s late, and one refusal came after 14 s |
 | `5550050` | Planted bugs | The first twelve were found; the run was then cut short |
 | `da3518a` | Seed 7300: 194 faults, 1,135 plans | No violation; 13.6 s |
 | | Seed 6100, with the rounds that had missed the 60 s | No violation; 37.1 s. On four cores it had still missed them |
