@@ -153,6 +153,7 @@ class MapIT {
       cluster.send("node-00", "POST", "/v1/plans", "{\"k\": 2, \"seconds\": 0}");
       browse(
           cluster.url().toString(),
+          TILE_SERVER,
           page -> {
             assertThat(page.locator("#plan-title")).containsText("Plan 1");
             screenshot(page, 1, "tiles");
@@ -348,6 +349,11 @@ class MapIT {
 
   /// Fails too if the page throws, or asks for anything from elsewhere.
   private static void browse(String url, Visit visit) throws IOException {
+    browse(url, url.split("#", -1)[0], visit);
+  }
+
+  /// @param streets the one other place that the page may ask for anything
+  private static void browse(String url, String streets, Visit visit) throws IOException {
     var troubles = new CopyOnWriteArrayList<String>();
     var launch =
         new BrowserType.LaunchOptions()
@@ -374,7 +380,7 @@ class MapIT {
                       .setBodyBytes(TestTiles.picture())));
       String node = url.split("#", -1)[0];
       page.onRequest(request -> {
-        if (Stream.of(node, TILE_SERVER, "blob:", "data:").noneMatch(request.url()::startsWith)) {
+        if (Stream.of(node, streets, "blob:", "data:").noneMatch(request.url()::startsWith)) {
           troubles.add(request.url());
         }
       });
