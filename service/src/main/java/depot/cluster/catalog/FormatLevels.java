@@ -13,6 +13,9 @@ public record FormatLevels(int oldest, int newest) {
   /// Adds retractions, erasures and purges.
   public static final int REMOVALS = 2;
 
+  /// Adds entries that are checked more strictly. docs/upgrades.md lists them.
+  public static final int STRICT_ENTRIES = 3;
+
   public FormatLevels {
     if (oldest < FIRST || newest < oldest) {
       throw new IllegalArgumentException("format levels %s to %s".formatted(oldest, newest));
@@ -22,7 +25,7 @@ public record FormatLevels(int oldest, int newest) {
   /// The levels that this program supports. A version that adds a level must still support the one
   /// before it.
   public static FormatLevels supported() {
-    return new FormatLevels(FIRST, REMOVALS);
+    return new FormatLevels(FIRST, STRICT_ENTRIES);
   }
 
   /// The highest level that is not too new for any of these nodes.
