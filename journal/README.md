@@ -98,3 +98,52 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [A blind check of readability](readability-check.md) | What a newcomer guessed from names alone, each miss, and what was mended |
 | [Fuzzing the parsers](fuzzing.md) | Every target, and what it found |
 | [A miscompilation by the JIT](jit-miscompilation.md) | Why every JVM runs with one optimisation off |
+
+## Bugs
+
+One entry for each bug: how it showed, its cause, the fix, what that cost, and its test. The ids are those of the list of bugs at 80a66a99.
+
+### Replication
+
+| Entry | Ids |
+|---|---|
+
+### Membership and repair
+
+| Entry | Ids |
+|---|---|
+
+### Loads, removals and backups
+
+| Entry | Ids |
+|---|---|
+
+### Requests and the archive
+
+| Entry | Ids |
+|---|---|
+
+### Files and clients
+
+| Entry | Ids |
+|---|---|
+
+### The planner and the verifier
+
+| Entry | Ids |
+|---|---|
+
+### Callers and queries
+
+| Entry | Ids |
+|---|---|
+
+### Commands and builds
+
+| Entry | Ids |
+|---|---|
+
+### Found by the independent check
+
+| Entry | Ids |
+|---|---|
