@@ -142,6 +142,22 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 
 | Entry | Ids |
 |---|---|
+| [A copy of a local cluster acted on the original](copied-cluster-directory.md) | IN3 |
+| [With no locale, commands wrote to another directory](no-locale.md) | OP2 |
+| [`down` exited 0 and left nodes running](down-missed-nodes.md) | OP3 |
+| [A rebuild broke the running nodes](rebuild-under-nodes.md) | OP4 |
+| [Ctrl-C during a build broke `./depot` for good](interrupted-build.md) | OP5 |
+| [Two builds, or two calls of `up`, failed each other](commands-at-once.md) | OP6 |
+| [`up` killed a cluster that was serving](up-killed-a-serving-cluster.md) | OP7 |
+| [A damaged AOT cache ran unchecked](damaged-aot-cache.md) | OP8 |
+| [`up` ignored new options, a secret among them](up-ignored-options.md) | OP9 |
+| [`up` ran the old release, or none](up-ran-the-old-release.md) | OP10 |
+| [A node with a comma in its path never served](comma-in-a-path.md) | OP11 |
+| [An interrupted demo left its nodes running](interrupted-demo.md) | OP12 |
+| [A planner got a data node's heap](launcher-roles.md) | OP14 |
+| [`up` failed under a locale with its own digits](locale-digits.md) | OP15 |
+| [A secured cluster's files were readable by all](node-directory-mode.md) | SE13 |
+| [An error ended a periodic task for good](periodic-task-errors.md) | suspected beside OP4 |
 
 ### Found by the independent check
 

@@ -60,16 +60,18 @@ final class DemoCommand implements Callable<Integer> {
     Path directory = Files.createTempDirectory("depot-demo-");
     try (Terminal terminal = Terminal.of(spec);
         var _ = new ShutdownCleanup(() -> remove(directory))) {
-      terminal.note("1. Starting %s nodes in %s".formatted(NODES, directory));
-      var shape = new LocalClusterSpec(NODES, PARTITIONS, 1, workload.space(), false, 0, List.of());
-      ClusterFile clusterFile = LocalCluster.up(directory, shape, terminal::progress);
+      // The hook stays until the nodes have stopped, since Ctrl-C may come while they do.
       try {
-        return show(clusterFile, workload, question, terminal);
-      } finally {
+        terminal.note("1. Starting %s nodes in %s".formatted(NODES, directory));
+        var shape =
+            new LocalClusterSpec(NODES, PARTITIONS, 1, workload.space(), false, 0, List.of());
+        ClusterFile clusterFile = LocalCluster.up(directory, shape, terminal::progress);
+        int exit = show(clusterFile, workload, question, terminal);
         terminal.note("5. Stopping the cluster. 'depot up' starts one that stays.");
+        return exit;
+      } finally {
+        remove(directory);
       }
-    } finally {
-      remove(directory);
     }
   }
 
@@ -91,7 +93,7 @@ final class DemoCommand implements Callable<Integer> {
     }
   }
 
-  private static void remove(Path directory) throws IOException, InterruptedException {
+  private static synchronized void remove(Path directory) throws IOException, InterruptedException {
     if (Files.exists(ClusterFile.file(directory))) {
       LocalCluster.down(directory);
     }

@@ -24,6 +24,7 @@ import depot.cli.plans.ScoreCommand;
 import depot.cli.plans.VerifyCommand;
 import depot.runtime.Release;
 import java.io.PrintWriter;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -61,6 +62,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // Numbers go into names and files, so they must not take a locale's digits or marks.
+    Locale.setDefault(Locale.ROOT);
     System.exit(
         run(
             new PrintWriter(System.out, true, UTF_8),
@@ -81,6 +84,14 @@ public final class Main {
     if (arguments.length == 0) {
       command.usage(err);
       return ExitCode.BAD_INPUT;
+    }
+    // Java would resolve every relative path against a directory of the misread name.
+    if (System.getProperty("user.dir").indexOf('\uFFFD') >= 0) {
+      String problem =
+          ("the working directory's name is not valid in this locale's encoding, %s. Set LC_ALL to"
+                  + " a locale that suits it, such as C.UTF-8, or work in another directory")
+              .formatted(System.getProperty("native.encoding"));
+      return ErrorHandler.report(new IllegalArgumentException(problem), command);
     }
     try {
       return command.execute(arguments);

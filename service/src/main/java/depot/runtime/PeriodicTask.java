@@ -52,7 +52,8 @@ public final class PeriodicTask implements AutoCloseable {
       try {
         round.run();
         lastFailure = "";
-      } catch (Exception e) {
+      } catch (Exception | Error e) {
+        // An error too, as when no thread can be started: nothing else would restart this task.
         if (!closed && !e.toString().equals(lastFailure)) {
           log.warn("{} failed, and will try again", Thread.currentThread().getName(), e);
         }

@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -68,7 +69,13 @@ final class NodeDirectory implements AutoCloseable {
                   + " Use that version to run 'depot backup', and restore into a new cluster")
               .formatted(directory));
     }
-    DurableFiles.createDirectories(directory);
+    if (!Files.isDirectory(directory)) {
+      DurableFiles.createDirectories(directory);
+      // The logs and segments hold every drop, which tokens would otherwise guard in vain.
+      if (Files.getFileStore(directory).supportsFileAttributeView("posix")) {
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+      }
+    }
     lock =
         FileChannel.open(
             directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);

@@ -45,5 +45,18 @@ public record NodeSettings(
     if (seeds.isEmpty() || seeds.size() > 7) {
       throw new IllegalArgumentException("give 1 to 7 seeds, not " + seeds.size());
     }
+    requireUsableDirectory(directory);
+  }
+
+  /// Ratis keeps the path in a property, which it splits at commas and searches for variables.
+  ///
+  /// @throws IllegalArgumentException if it would therefore use another directory
+  public static void requireUsableDirectory(Path directory) {
+    String path = directory.toAbsolutePath().toString();
+    if (path.contains(",") || path.contains("${")) {
+      throw new IllegalArgumentException(
+          "the path of a node's directory cannot have a comma or '${', as %s has. Choose another"
+              .formatted(path));
+    }
   }
 }

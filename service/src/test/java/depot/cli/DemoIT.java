@@ -3,9 +3,13 @@ package depot.cli;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.cluster.TestCluster;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,5 +48,33 @@ class DemoIT {
     assertThat(ProcessHandle.allProcesses())
         .noneMatch(
             process -> process.info().commandLine().orElse("").contains(temporary.toString()));
+  }
+
+  @Test
+  void aSignalWhileTheClusterStopsLeavesNothingBehind() throws IOException, InterruptedException {
+    Path temporary = Files.createDirectory(directory.resolve("temporary"));
+    var command = new ArrayList<>(TestCluster.command("demo", "--points=20000", "--seconds=1"));
+    command.add(1, "-Djava.io.tmpdir=" + temporary);
+    Process demo =
+        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
+    List<ProcessHandle> nodes = List.of();
+    try (BufferedReader output = demo.inputReader()) {
+      var lines = new ArrayList<String>();
+      for (String line = output.readLine(); line != null; line = output.readLine()) {
+        lines.add(line);
+        if (line.startsWith("2.")) {
+          nodes = demo.children().toList();
+        } else if (line.startsWith("5.")) {
+          demo.toHandle().destroy();
+        }
+      }
+      demo.waitFor();
+
+      assertThat(lines).anyMatch(line -> line.startsWith("5."));
+      assertThat(temporary).isEmptyDirectory();
+      assertThat(nodes).hasSize(3).noneMatch(ProcessHandle::isAlive);
+    } finally {
+      nodes.forEach(ProcessHandle::destroyForcibly);
+    }
   }
 }

@@ -84,6 +84,34 @@ class ReleaseIT {
   }
 
   @Test
+  void withNoLocaleACommandWritesWhereItWasTold() throws IOException, InterruptedException {
+    String output =
+        run(
+            """
+            unset LANG LANGUAGE ${!LC_@}
+            opt=$PWD/opt
+            mkdir -p cron/$'z\\xc3\\xbcrich' && cd cron/z*
+            generate=(generate courier --points 10 --partitions 1 --seed 1 --out drops)
+            "$opt/depot" "${generate[@]}"
+            test -f drops/0.csv
+            "$JAVA_HOME/bin/java" -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges \\
+              -jar "$opt/depot.jar" "${generate[@]}" || echo "exit $?"
+            """);
+    assertThat(output).contains("Set LC_ALL", "exit 2");
+    assertThat(directory.resolve("cron").toFile().list()).hasSize(1);
+  }
+
+  @Test
+  void aSmallHeapAndALocaleWithItsOwnDigitsAreAccepted() throws IOException, InterruptedException {
+    run(
+        """
+        export DEPOT_JAVA_OPTIONS='-Xmx256m -Duser.language=ar -Duser.country=EG'
+        opt/depot generate courier --points 10 --partitions 1 --seed 1 --out small
+        test -f small/0.csv
+        """);
+  }
+
+  @Test
   void bashCompletesOptions() throws IOException, InterruptedException {
     assertThat(
             run(

@@ -28,6 +28,19 @@ class PeriodicTaskTest {
   }
 
   @Test
+  void aRoundThatEndsInAnErrorIsRepeated() throws InterruptedException {
+    var rounds = new CountDownLatch(3);
+    PeriodicTask.Round failing =
+        () -> {
+          rounds.countDown();
+          throw new StackOverflowError("expected");
+        };
+    try (var _ = new PeriodicTask("failing", Duration.ofMillis(1), failing)) {
+      rounds.await();
+    }
+  }
+
+  @Test
   void wakingEndsTheDelay() throws InterruptedException {
     var ran = new CountDownLatch(1);
     try (var task =

@@ -7,6 +7,7 @@ import depot.cluster.FormatSamples;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +24,14 @@ class NodeDirectoryTest {
 
   private NodeDirectory open() throws IOException {
     return new NodeDirectory(root, "depot", "n0");
+  }
+
+  @Test
+  void aNewDirectoryIsClosedToOtherUsers() throws IOException {
+    new NodeDirectory(root.resolve("new"), "depot", "n0").close();
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve("new"))))
+        .isEqualTo("rwx------");
   }
 
   @Test

@@ -74,6 +74,7 @@ public final class AotCache {
         process.descendants().forEach(ProcessHandle::destroyForcibly);
         process.destroyForcibly().waitFor();
       }
+      DurableFiles.sync(output);
       Files.move(output, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       DurableFiles.deleteTree(scratch);

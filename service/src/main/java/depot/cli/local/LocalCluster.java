@@ -1,9 +1,14 @@
 package depot.cli.local;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import depot.client.ClusterConnection;
 import depot.cluster.membership.ClusterStatus;
+import depot.server.NodeSettings;
 import depot.store.DurableFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +24,10 @@ import java.util.function.Consumer;
 /// Starts and stops a cluster of processes on this machine.
 public final class LocalCluster {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+  /// How long a cluster that serves gets to become healthy. A full disk, say, does not pass.
+  private static final Duration DEGRADED_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_PORT_ATTEMPTS = 3;
 
@@ -29,67 +38,140 @@ public final class LocalCluster {
     }
   }
 
+  /// @param serves every node is ready and every group has a leader all the same
+  private record Obstacle(boolean serves, String reason) {}
+
   private LocalCluster() {}
 
   /// Founds a cluster, or starts whichever nodes of an existing one are not running. Returns once
-  /// every node is ready and every group has a leader.
+  /// every node is ready and every group has a leader. Calls for one directory take turns.
   public static ClusterFile up(Path directory, LocalClusterSpec shape, Consumer<String> progress)
       throws IOException, InterruptedException {
     Path home = Files.createDirectories(directory).toRealPath();
-    var random = new Random();
-    if (Files.exists(ClusterFile.file(home))) {
-      ClusterFile grown = shape.grow(ClusterFile.read(home), home, random);
-      boolean stopped = NodeProcesses.running(grown).isEmpty();
-      return start(home, stopped ? LocalClusterSpec.onFreePorts(grown, random) : grown, progress);
+    NodeSettings.requireUsableDirectory(home);
+    try (var turn = FileChannel.open(home.resolve("up.lock"), CREATE, WRITE)) {
+      if (turn.tryLock() == null) {
+        progress.accept("Waiting for another 'depot up' in " + home);
+        var _ = turn.lock();
+      }
+      return Files.exists(ClusterFile.file(home))
+          ? resume(home, shape, progress)
+          : found(home, shape, progress);
     }
+  }
+
+  /// A failure leaves no node running.
+  private static ClusterFile found(Path home, LocalClusterSpec shape, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    var random = new Random();
     for (int attempt = 1; ; attempt++) {
       ClusterFile clusterFile =
           (attempt == 1 ? shape : shape.onAnyPorts()).clusterFile(home, random);
       requireUnused(clusterFile);
+      var started = new HashMap<ClusterFile.Entry, ProcessHandle>();
       try {
-        return start(home, clusterFile, progress);
-      } catch (EarlyExit exit) {
+        return start(home, clusterFile, Map.of(), started, progress);
+      } catch (IOException | InterruptedException | IllegalArgumentException failure) {
+        NodeProcesses.kill(started.values());
         // Another program may take a port between the search and the node's start.
         if (attempt == MAX_PORT_ATTEMPTS
-            || !String.valueOf(exit.getMessage()).matches("(?s).*(already in use|bind).*")) {
-          throw exit;
+            || !(failure instanceof EarlyExit)
+            || !String.valueOf(failure.getMessage()).matches("(?s).*(already in use|bind).*")) {
+          throw failure;
         }
         erase(home, clusterFile);
       }
     }
   }
 
+  /// A failure stops no node, since the others may serve.
+  private static ClusterFile resume(Path home, LocalClusterSpec shape, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    var random = new Random();
+    ClusterFile saved = ClusterFile.read(home);
+    for (ClusterFile.Entry node : saved.nodes()) {
+      requireAtHome(node, home);
+    }
+    ClusterFile grown = shape.grow(saved, home, random);
+    Map<String, ProcessHandle> running = NodeProcesses.running(grown);
+    var nodes = new ArrayList<ClusterFile.Entry>();
+    for (ClusterFile.Entry node : grown.nodes()) {
+      if (running.containsKey(node.id())) {
+        nodes.add(node);
+      } else {
+        NodeProcesses.requireStopped(node);
+        nodes.add(shape.onThisRelease(node));
+      }
+    }
+    ClusterFile current = grown.withNodes(nodes);
+    if (running.isEmpty()) {
+      current = LocalClusterSpec.onFreePorts(current, random);
+    }
+    try {
+      return start(home, current, running, new HashMap<>(), progress);
+    } catch (IOException failure) {
+      progress.accept("The nodes that run are left running. 'depot down' stops them.");
+      throw failure;
+    }
+  }
+
   /// Stops every node, however it was started, and keeps the data. Returns how many were running.
   public static int down(Path directory) throws IOException, InterruptedException {
-    Map<String, ProcessHandle> running = NodeProcesses.running(ClusterFile.read(directory));
+    ClusterFile clusterFile = ClusterFile.read(directory);
+    for (ClusterFile.Entry node : clusterFile.nodes()) {
+      // If the directory was moved, its nodes may still run under their old paths.
+      if (Files.exists(ClusterFile.file(homeOf(node)))) {
+        requireAtHome(node, directory);
+      }
+    }
+    Map<String, ProcessHandle> running = NodeProcesses.running(clusterFile);
     NodeProcesses.stop(running.values());
+    for (ClusterFile.Entry node : clusterFile.nodes()) {
+      NodeProcesses.requireStopped(node);
+    }
     return running.size();
   }
 
-  private static ClusterFile start(Path home, ClusterFile saved, Consumer<String> progress)
+  /// A copy's `cluster.json` names the original's data. New paths would not make it a cluster of
+  /// its own either: its nodes have the original's identity, and know its addresses.
+  private static void requireAtHome(ClusterFile.Entry node, Path home) throws IOException {
+    Path recorded = homeOf(node);
+    if (!Files.exists(recorded) || !Files.isSameFile(recorded, home)) {
+      throw new IllegalArgumentException(
+          ("%s describes the cluster in %s, and nothing was changed. For a second cluster with the"
+                  + " same drops, use 'depot backup' and 'depot restore'. If the directory was"
+                  + " moved, move it back, or correct the paths in that file")
+              .formatted(ClusterFile.file(home), recorded));
+    }
+  }
+
+  private static Path homeOf(ClusterFile.Entry node) {
+    return Path.of(node.dir()).resolveSibling("");
+  }
+
+  /// @param started gets each process as it is started
+  private static ClusterFile start(
+      Path home,
+      ClusterFile saved,
+      Map<String, ProcessHandle> running,
+      Map<ClusterFile.Entry, ProcessHandle> started,
+      Consumer<String> progress)
       throws IOException, InterruptedException {
     ClusterFile clusterFile = AotCache.withCurrent(saved);
-    Map<String, ProcessHandle> running = NodeProcesses.running(clusterFile);
-    var started = new HashMap<ClusterFile.Entry, ProcessHandle>();
     var entries = new ArrayList<ClusterFile.Entry>();
     clusterFile.write(home);
-    try {
-      for (ClusterFile.Entry node : clusterFile.nodes()) {
-        ProcessHandle process = running.get(node.id());
-        if (process == null) {
-          process = NodeProcesses.start(node).toHandle();
-          started.put(node, process);
-        }
-        entries.add(node.withPid(process.pid()));
+    for (ClusterFile.Entry node : clusterFile.nodes()) {
+      ProcessHandle process = running.get(node.id());
+      if (process == null) {
+        process = NodeProcesses.start(node).toHandle();
+        started.put(node, process);
       }
-      clusterFile.withNodes(entries).write(home);
-      progress.accept("Started %s of %s nodes".formatted(started.size(), entries.size()));
-      awaitService(clusterFile, started, progress);
-      return clusterFile.withNodes(entries);
-    } catch (IOException | InterruptedException | IllegalArgumentException failure) {
-      NodeProcesses.kill(started.values());
-      throw failure;
+      entries.add(node.withPid(process.pid()));
     }
+    clusterFile.withNodes(entries).write(home);
+    progress.accept("Started %s of %s nodes".formatted(started.size(), entries.size()));
+    awaitService(clusterFile, started, progress);
+    return clusterFile.withNodes(entries);
   }
 
   private static void awaitService(
@@ -98,9 +180,10 @@ public final class LocalCluster {
       Consumer<String> progress)
       throws IOException, InterruptedException {
     long start = System.nanoTime();
+    Duration notServingAt = Duration.ZERO;
     long notes = 0;
     try (ClusterConnection connection = clusterFile.connect(Duration.ZERO)) {
-      for (Optional<String> obstacle = obstacle(connection, clusterFile);
+      for (Optional<Obstacle> obstacle = obstacle(connection, clusterFile);
           obstacle.isPresent();
           obstacle = obstacle(connection, clusterFile)) {
         for (var node : started.entrySet()) {
@@ -109,42 +192,52 @@ public final class LocalCluster {
                 "%s stopped: %s".formatted(node.getKey().id(), logTail(node.getKey())));
           }
         }
+        String reason = obstacle.get().reason();
         Duration waited = Duration.ofNanos(System.nanoTime() - start);
-        if (waited.compareTo(TIMEOUT) > 0) {
+        if (!obstacle.get().serves()) {
+          notServingAt = waited;
+        } else if (waited.minus(notServingAt).compareTo(DEGRADED_TIMEOUT) > 0) {
+          progress.accept("Warning: the cluster serves, but is degraded: " + reason);
+          return;
+        }
+        if (notServingAt.compareTo(TIMEOUT) > 0) {
           throw new IOException(
-              "the cluster did not come up in %s s: %s"
-                  .formatted(TIMEOUT.toSeconds(), obstacle.get()));
+              "the cluster did not come up in %s s: %s".formatted(TIMEOUT.toSeconds(), reason));
         }
         if (waited.dividedBy(PROGRESS_INTERVAL) > notes) {
           notes++;
-          progress.accept("Waiting: " + obstacle.get());
+          progress.accept("Waiting: " + reason);
         }
         Thread.sleep(100 + 20L * clusterFile.nodes().size());
       }
     }
   }
 
-  /// What keeps the cluster from serving, if anything does.
-  private static Optional<String> obstacle(ClusterConnection connection, ClusterFile clusterFile) {
+  /// What keeps the cluster from being healthy, if anything does.
+  private static Optional<Obstacle> obstacle(
+      ClusterConnection connection, ClusterFile clusterFile) {
     ClusterStatus status;
     try {
       status = ClusterStatus.fetch(connection);
     } catch (IOException silent) {
-      return Optional.of(String.valueOf(silent.getMessage()));
+      return Optional.of(new Obstacle(false, String.valueOf(silent.getMessage())));
     }
-    int joined = status.nodes().size() + status.removed().size();
+    boolean joined = status.nodes().size() + status.removed().size() >= clusterFile.nodes().size();
     long ready = status.nodes().stream().filter(node -> node.state().equals("ready")).count();
     long led = status.partitions().stream().filter(group -> group.leader().isPresent()).count();
-    return status.state().equals("healthy") && joined >= clusterFile.nodes().size()
-        ? Optional.empty()
-        : Optional.of(
+    if (joined && status.state().equals("healthy")) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Obstacle(
+            joined && status.state().equals("degraded") && ready == status.nodes().size(),
             "%s of %s nodes are ready, and %s of %s partitions have a leader%s"
                 .formatted(
                     ready,
                     clusterFile.nodes().size(),
                     led,
                     clusterFile.partitions(),
-                    status.problems().stream().findFirst().map(it -> "; " + it).orElse("")));
+                    status.problems().stream().findFirst().map(it -> "; " + it).orElse(""))));
   }
 
   private static String logTail(ClusterFile.Entry node) throws IOException {

@@ -8,8 +8,10 @@ import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -153,6 +155,12 @@ public record LocalClusterSpec(
           "%s holds a cluster in %s zones, not in %s"
               .formatted(directory, clusterFile.zoneCount(), zones));
     }
+    if (Collections.indexOfSubList(clusterFile.shared(), nodeOptions) < 0) {
+      throw new IllegalArgumentException(
+          ("the cluster in %s was not founded with the options %s. To change its options, stop it and"
+                  + " edit 'shared' and each node's 'command' in cluster.json")
+              .formatted(directory, String.join(" ", nodeOptions)));
+    }
     var reserved = new HashSet<Integer>();
     entries.forEach(node -> reserved.addAll(node.ports()));
     int port =
@@ -167,14 +175,10 @@ public record LocalClusterSpec(
   private ClusterFile.Entry entry(
       Path directory, int index, int port, boolean planner, List<String> shared)
       throws IOException {
-    String id = "node-%02d".formatted(index);
+    String id = String.format(Locale.ROOT, "node-%02d", index);
     String dir = directory.resolve(id).toString();
-    var command = new ArrayList<>(jvmCommand(planner));
-    if (!planner) {
-      command.add("-XX:ActiveProcessorCount=" + coresOfADataNode());
-    }
-    command.addAll(
-        List.of("-jar", jar().toString(), "node", "--dir", dir, "--id", id, "--machine", id));
+    var command = new ArrayList<>(program(planner));
+    command.addAll(List.of("node", "--dir", dir, "--id", id, "--machine", id));
     command.addAll(List.of("--port", "" + port, "--raft-port", "" + (port + 1)));
     command.addAll(List.of("--roles", planner ? "data,planner" : "data,catalog"));
     if (zones > 1) {
@@ -183,6 +187,31 @@ public record LocalClusterSpec(
     command.addAll(shared);
     String log = directory.resolve(id + ".log").toString();
     return new ClusterFile.Entry(id, url(port, command), port + 1, 0, dir, log, command);
+  }
+
+  /// A node of an existing cluster, run by this release and this JDK. Those that founded the
+  /// cluster may be older, or gone.
+  ClusterFile.Entry onThisRelease(ClusterFile.Entry node) throws IOException {
+    List<String> saved = node.command();
+    int at = Collections.indexOfSubList(saved, List.of("node", "--dir", node.dir()));
+    if (at < 0) {
+      throw new IllegalArgumentException(
+          "the command of %s in cluster.json lacks 'node --dir %s'"
+              .formatted(node.id(), node.dir()));
+    }
+    var command = new ArrayList<>(program(node.roles().contains("planner")));
+    command.addAll(saved.subList(at, saved.size()));
+    return node.withCommand(command);
+  }
+
+  /// The words of a node's command that come before `node`.
+  private List<String> program(boolean planner) throws IOException {
+    var command = new ArrayList<>(jvmCommand(planner));
+    if (!planner) {
+      command.add("-XX:ActiveProcessorCount=" + coresOfADataNode());
+    }
+    command.addAll(List.of("-jar", jar().toString()));
+    return command;
   }
 
   /// Four times its fair share. If each sized its pools for the whole machine, 200 nodes would need

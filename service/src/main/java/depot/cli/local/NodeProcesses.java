@@ -3,7 +3,10 @@ package depot.cli.local;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.channels.FileChannel;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,15 +57,48 @@ public final class NodeProcesses {
 
   /// Empty for a process that is not a node, or has ended but not been reaped.
   private static Optional<String> directoryOf(ProcessHandle process) {
-    ProcessHandle.Info info = process.info();
-    List<String> arguments = List.of(info.arguments().orElse(new String[0]));
+    if (!process.info().command().orElse("").contains("java")) {
+      return Optional.empty();
+    }
+    List<String> arguments = argumentsOf(process);
     int at = arguments.indexOf("--dir");
-    boolean node =
-        info.command().orElse("").contains("java")
-            && at > 0
-            && at + 1 < arguments.size()
-            && arguments.get(at - 1).equals("node");
+    boolean node = at > 0 && at + 1 < arguments.size() && arguments.get(at - 1).equals("node");
     return node ? Optional.of(arguments.get(at + 1)) : Optional.empty();
+  }
+
+  /// On Linux the JDK gives no arguments for a command that is longer than a page.
+  private static List<String> argumentsOf(ProcessHandle process) {
+    try {
+      byte[] command = Files.readAllBytes(Path.of("/proc", "" + process.pid(), "cmdline"));
+      var encoding = Charset.forName(System.getProperty("native.encoding"));
+      return List.of(new String(command, encoding).split("\0", -1));
+    } catch (IOException _) {
+      return List.of(process.info().arguments().orElse(new String[0]));
+    }
+  }
+
+  /// Fails if a process holds the node's directory. [#running] misses one whose arguments name the
+  /// directory in another way. A process that is ending gets time to let go.
+  static void requireStopped(ClusterFile.Entry node) throws IOException, InterruptedException {
+    Path lock = Path.of(node.dir(), "lock");
+    long deadline = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    while (isLocked(lock)) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new IOException(
+            ("%s is in use by a process that was not started with its command from cluster.json."
+                    + " Stop the process that has %s open")
+                .formatted(node.id(), lock));
+      }
+      Thread.sleep(20);
+    }
+  }
+
+  private static boolean isLocked(Path file) throws IOException {
+    try (var channel = FileChannel.open(file)) {
+      return channel.tryLock(0, Long.MAX_VALUE, true) == null;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   /// Sends SIGTERM, then SIGKILL: a paused process does not handle the first.

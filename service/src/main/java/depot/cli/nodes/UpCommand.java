@@ -6,6 +6,7 @@ import depot.cli.local.LocalCluster;
 import depot.cli.local.LocalClusterSpec;
 import depot.cli.local.LocalCredentials;
 import depot.geometry.Space;
+import depot.server.NodeSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,6 +75,7 @@ public final class UpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    NodeSettings.requireUsableDirectory(directory);
     LocalClusterSpec shape =
         Files.exists(ClusterFile.file(directory)) ? specOf(ClusterFile.read(directory)) : newSpec();
     ClusterFile clusterFile =
@@ -101,6 +103,11 @@ public final class UpCommand implements Callable<Integer> {
           "the cluster in %s has no TLS, and --secure is only for a new one".formatted(directory));
     }
     boolean single = existing.shared().contains("--single-copy");
+    if (singleCopy && !single) {
+      throw new IllegalArgumentException(
+          "the cluster in %s keeps three copies, and --single-copy is only for a new one"
+              .formatted(directory));
+    }
     return shape(
         existing.nodes().size(),
         existing.partitions(),

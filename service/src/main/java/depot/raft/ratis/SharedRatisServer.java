@@ -92,7 +92,9 @@ public final class SharedRatisServer implements AutoCloseable {
     } catch (CompletionException e) {
       adapters.remove(id);
       adapter.division().ifPresent(RaftServer.Division::close);
-      throw new IOException("Ratis can't start " + adapter.replicaDir().group(), e.getCause());
+      throw new IOException(
+          "Ratis can't start %s: %s".formatted(adapter.replicaDir().group(), e.getCause()),
+          e.getCause());
     }
   }
 

@@ -1,9 +1,11 @@
 package depot.cli.local;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cli.Shell;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,16 @@ class AotCacheIT {
     assertThat(startNode("-XX:-UseCompactObjectHeaders"))
         .as("a cache that does not suit is ignored in silence")
         .isEqualTo(startNode(""));
+
+    // The last byte of a string that the cache holds. Nothing but a checksum can notice that.
+    byte[] intact = Files.readAllBytes(Path.of(cache));
+    String text = "holds the classes of another build";
+    byte[] damaged = intact.clone();
+    damaged[new String(intact, ISO_8859_1).indexOf(text) + text.length() - 1] ^= 1;
+    Files.delete(Path.of(cache));
+    Files.write(Path.of(cache), damaged);
+    assertThat(startNode("-Xlog:class+load")).contains("192.0.2.1").doesNotContain(FROM_CACHE);
+    Files.write(Path.of(cache), intact);
 
     run("\"$JAVA_HOME/bin/jar\" -uf lib/depot-core-*.jar NOTICE");
     assertThat(startNode("-Xlog:class+load")).contains("192.0.2.1").doesNotContain(FROM_CACHE);
