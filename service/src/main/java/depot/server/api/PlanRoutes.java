@@ -220,25 +220,31 @@ public final class PlanRoutes {
     return HttpReply.of(200, "application/geo+json", SiteFormats.geoJson(plan));
   }
 
-  private HttpReply show(PlanListing listing, Optional<Long> k, Duration timeout) throws Exception {
+  HttpReply show(PlanListing listing, Optional<Long> k, Duration timeout) throws Exception {
     if (k.isPresent()) {
-      return render(plan -> HttpReply.of(200, "application/json", PlanJson.write(plan)))
-          .of(listing, k, timeout)
-          .withHeader("Cache-Control", "no-store");
+      // From the whole body: without its certificate, a plan would be written as having no discs.
+      return memoryLimit.withReservation(
+          PLAN_HEAP_MULTIPLE * listing.header().bodyBytes(),
+          () -> {
+            ObjectNode tree = PlanJson.toTree(chosen(archive.read(listing, timeout), k));
+            tree.remove("publishedAt");
+            return published(200, listing, PlanJson.write(tree));
+          });
     }
     return memoryLimit.withReservation(
         PLAN_HEAP_MULTIPLE * listing.header().frontBytes(), () -> json(200, listing, timeout));
   }
 
-  /// A cache could show a client an older plan after a newer one, so none may keep the reply.
   private HttpReply json(int status, PlanListing listing, Duration timeout)
       throws ArchiveUnavailableException {
+    return published(status, listing, archive.readJson(listing, timeout));
+  }
+
+  /// A cache could show a client an older plan after a newer one, so none may keep the reply.
+  private static HttpReply published(int status, PlanListing listing, byte[] written) {
     byte[] json =
         PlanJson.withPublication(
-            archive.readJson(listing, timeout),
-            listing.id(),
-            listing.superseded(),
-            listing.publishedAt());
+            written, listing.id(), listing.superseded(), listing.publishedAt());
     return HttpReply.of(status, "application/json", json).withHeader("Cache-Control", "no-store");
   }
 

@@ -34,7 +34,10 @@ public final class ProblemException extends RuntimeException {
 
   public HttpReply reply() {
     HttpReply reply =
-        HttpReply.json(status, members).withHeader("Content-Type", "application/problem+json");
+        HttpReply.json(status, members)
+            .withHeader("Content-Type", "application/problem+json")
+            // A browser would keep a 410 for ever, though `latest` has a plan again.
+            .withHeader("Cache-Control", "no-store");
     return status == 429 || status == 503 ? reply.withHeader("Retry-After", "1") : reply;
   }
 }

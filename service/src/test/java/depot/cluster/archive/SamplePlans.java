@@ -8,6 +8,7 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.SolidDiscs;
 import depot.planner.PlanPublisher;
 import depot.search.Deadline;
 import java.time.Instant;
@@ -58,8 +59,29 @@ public final class SamplePlans {
     return copy(plan, plan.issuedAt(), question, new TreeMap<>(Map.of(0, 1L)));
   }
 
+  /// A plan whose certificate has one disc.
+  public static Plan withADisc() {
+    Plan plan = at(null, 1);
+    Certificate rows = plan.certificate();
+    var disc =
+        new SolidDiscs(
+            Points.of(Space.EUCLIDEAN_2, 1, 2), new double[] {2}, new double[] {0}, new long[] {5});
+    var certificate =
+        new Certificate(rows.rows(), rows.weights(), rows.lowerBound(), disc, rows.centres());
+    return copy(plan, plan.issuedAt(), plan.question(), plan.leftOut(), certificate);
+  }
+
   private static Plan copy(
       Plan plan, Instant issuedAt, Question question, SortedMap<Integer, Long> leftOut) {
+    return copy(plan, issuedAt, question, leftOut, plan.certificate());
+  }
+
+  private static Plan copy(
+      Plan plan,
+      Instant issuedAt,
+      Question question,
+      SortedMap<Integer, Long> leftOut,
+      Certificate certificate) {
     return new Plan(
         0,
         issuedAt,
@@ -68,7 +90,7 @@ public final class SamplePlans {
         plan.missing(),
         plan.sites(),
         plan.radius(),
-        plan.certificate(),
+        certificate,
         null,
         null,
         List.of(),
