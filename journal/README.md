@@ -122,6 +122,18 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 
 | Entry | Ids |
 |---|---|
+| [One wrong clock deleted named plans](retention-clock.md) | RQ1 |
+| [A small question with a huge plan ended every planner](plan-too-large.md) | SE3, RQ2, RQ8, SE10 |
+| [Each node gave a request a deadline of its own](follower-deadline.md) | RQ4, PC8, RQ6, KL17 |
+| [A refused request got a plan](plan-after-refusal.md) | RQ5, KL15 |
+| [One planner's clock used up the next night](nightly-clock.md) | RQ7, RQ14 |
+| [A short pause of the catalog renumbered every site](warm-start-pause.md) | RQ10 |
+| [The plan for one k said that it had no discs](one-k-discs.md) | RQ9 |
+| [A refusal kept an erased drop in the catalog](refusal-names-drop.md) | ST4 |
+| [A cancelled request ran on, and filled the disks](cancelled-request-runs-on.md) | RQ3 |
+| [A refusal outlived its time, in the catalog and in browsers](asked-again.md) | RQ13 |
+| [The catalog knew too little of the schedule's requests](nightly-request-ends.md) | PC2, KN9, SE11 |
+| [Open: a plan whose entry commits late](late-commit.md) | RQ12, KL15, KL19 |
 
 ### Files and clients
 

@@ -58,6 +58,20 @@ public final class QuestionJson {
     return JsonValue.JSON.writeValueAsBytes(tree);
   }
 
+  /// Checks a question in the form that [#write] gives it. That has a value for every site in every
+  /// column, and is in UTF-8, so it may break a limit that the user's text kept.
+  ///
+  /// @throws IllegalArgumentException naming the limit
+  public static void requireReadableWhenWritten(Question question, int maxBytes) {
+    byte[] written = write(question);
+    if (written.length > maxBytes) {
+      throw new IllegalArgumentException(
+          "with all its columns filled in, the question has %s bytes, and the limit is %s"
+              .formatted(written.length, maxBytes));
+    }
+    var _ = new StreamingQuestionParser(written);
+  }
+
   /// Reads a question that names its `space` if it has points, as those from [#write] do. An
   /// unknown field is refused, since to ignore one would answer another question. Its polygons are
   /// not validated again: that was done where the question was first taken.

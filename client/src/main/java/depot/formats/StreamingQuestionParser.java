@@ -37,7 +37,8 @@ final class StreamingQuestionParser {
       for (int tokens = 0; parser.nextToken() != null; tokens++) {
         if (tokens > MAX_OTHER_TOKENS) {
           throw new IllegalArgumentException(
-              "the question has too many fixed depots, vertices or values in columns");
+              "the question has too many fixed depots, vertices or values in columns: the limit is %s JSON tokens, with a value for every site in every column"
+                  .formatted(MAX_OTHER_TOKENS));
         }
         if (parser.currentToken().isStructStart()
             && parser.streamReadContext().getNestingDepth() == 2

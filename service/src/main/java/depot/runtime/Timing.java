@@ -231,6 +231,10 @@ public final class Timing {
     /// A planner's standby gets a better draft at most this long after it was found.
     public static final Duration DRAFT_PERIOD = Duration.ofMillis(50);
 
+    /// Between a planner's checks that the request which it is working on is still open. Each costs
+    /// a commit in the catalog.
+    public static final Duration CLOSURE_CHECK_DELAY = Duration.ofSeconds(2);
+
     /// A scheduled plan is requested at most this long after it is due.
     public static final Duration SCHEDULE_CHECK_DELAY = Duration.ofSeconds(1);
   }
@@ -256,11 +260,18 @@ public final class Timing {
     /// row must be late before it is evicted.
     public static final Duration RENEWAL_PERIOD = Duration.ofMillis(150);
 
-    /// An earlier plan is only a warm start, so it is not worth a long wait.
-    public static final Duration WARM_START_TIMEOUT = Duration.ofMillis(500);
+    /// One try to find the plan from which a question starts.
+    public static final Duration WARM_START_TIMEOUT = Duration.ofSeconds(1);
+
+    /// Between two such tries.
+    public static final Duration WARM_START_PAUSE = Duration.ofMillis(100);
 
     /// Listing the plans to count their copies. The status waits for it, so it is short.
     public static final Duration COUNT_TIMEOUT = Duration.ofSeconds(3);
+
+    /// How often each node reads the clock of the catalog's leader. It costs one call and no
+    /// commit.
+    public static final Duration LEADER_CLOCK_PERIOD = Duration.ofSeconds(2);
 
     /// Between rounds that look for missing copies of plans.
     public static final Duration REPAIR_INTERVAL = Duration.ofSeconds(5);

@@ -4,8 +4,10 @@ import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.Requester;
 import depot.cluster.catalog.Catalog;
+import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
+import depot.cluster.jobs.ClusterCalendar;
 import depot.cluster.jobs.NightlySchedule;
 import depot.cluster.jobs.NightlyScheduler;
 import depot.cluster.jobs.PlanJobRunner;
@@ -45,6 +47,8 @@ final class PlanningServices implements AutoCloseable {
   private final PeriodicTask treeKeepAlive;
   private final PlanJobRunner jobRunner;
   private final PlanRequests requests;
+  private final ClusterCalendar calendar;
+  private final PeriodicTask catalogWatch;
   private volatile Optional<PeriodicTask> planExpiry = Optional.empty();
   private volatile Optional<PeriodicTask> nightlyTask = Optional.empty();
   private volatile Optional<Thread> nameReservation = Optional.empty();
@@ -73,6 +77,14 @@ final class PlanningServices implements AutoCloseable {
     archive = new PlanArchive(topology, peers, catalog, directory, archiveLimitBytes);
     jobRunner = new PlanJobRunner(tree, archive, InstantSource.system());
     requests = new PlanRequests(topology, peers, archive, System::nanoTime, InstantSource.system());
+    calendar =
+        new ClusterCalendar(
+            topology,
+            peers,
+            InstantSource.system(),
+            () -> archive.leaderTime(Timing.CLIENT_READ).map(LeaderTime::timeOfDay),
+            System::nanoTime);
+    calendar.serve();
     if (topology.self().has(NodeRole.PLANNER)) {
       var capacity = new PlannerCapacity(runtime.availableProcessors(), runtime.maxMemory());
       jobServer = new PlanJobServer(topology, peers, capacity, jobRunner, System::nanoTime);
@@ -87,6 +99,20 @@ final class PlanningServices implements AutoCloseable {
     planRepair =
         new PeriodicTask(
             "repairing-plans", Timing.Membership.RECONCILE_PERIOD, archive::maintainIfDue);
+    catalogWatch =
+        new PeriodicTask(
+            "catalog-clock", Timing.Archive.LEADER_CLOCK_PERIOD, () -> watchCatalog(topology));
+  }
+
+  private void watchCatalog(Topology topology) {
+    try {
+      if (archive.leaderTime(Timing.CLIENT_READ).isPresent()
+          && topology.self().has(NodeRole.PLANNER)) {
+        var _ = archive.beginLevel3IfReached();
+      }
+    } catch (ArchiveUnavailableException e) {
+      log.debug("The chain of plans does not know of format level 3 yet: {}", e.getMessage());
+    }
   }
 
   DropSource drops() {
@@ -145,7 +171,7 @@ final class PlanningServices implements AutoCloseable {
                         new PlanRequests.Submission(request, true, question, Requester.SCHEDULE),
                         () -> false)
                     .state(),
-            InstantSource.system());
+            calendar);
     nightlyTask =
         Optional.of(
             PeriodicTask.withFixedDelay(
@@ -160,6 +186,7 @@ final class PlanningServices implements AutoCloseable {
     if (nameReservation.isPresent()) {
       nameReservation.get().join();
     }
+    calendar.refreshIfDue();
     nightly.runIfDue();
   }
 
@@ -176,7 +203,7 @@ final class PlanningServices implements AutoCloseable {
                 () -> {
                   if (topology.isFirstPlanner()) {
                     archive
-                        .expireNamed(retention, InstantSource.system().instant())
+                        .expireNamed(retention)
                         .forEach(
                             id -> log.info("Plan {} was deleted at the end of its retention", id));
                   }
@@ -197,6 +224,7 @@ final class PlanningServices implements AutoCloseable {
     nameReservation.ifPresent(Thread::interrupt);
     treeKeepAlive.close();
     planRepair.close();
+    catalogWatch.close();
   }
 
   private void wakeTree(Topology topology) {

@@ -2,6 +2,7 @@ package depot.cluster.archive;
 
 import depot.cluster.archive.PlanChainReply.TicketState;
 import depot.cluster.catalog.LeaderTime;
+import depot.cluster.rpc.RpcTransport;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.planner.PlanPublisher;
@@ -12,6 +13,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +44,18 @@ public final class ArchivePublisher implements PlanPublisher {
   /// seconds late. On starved machines, two lost attempts would take all of that time.
   private static final double SECONDS_LEFT_BEFORE_RENEWING = 7.5;
 
+  /// Once this many attempts have left bodies that were not listed, each further one waits twice as
+  /// long as the last. Such bodies stay on the disks until they are swept.
+  private static final int UNLISTED_BODIES_BEFORE_PAUSING = 4;
+
+  private static final double FIRST_PAUSE_SECONDS = 0.1;
+
+  /// A pause takes at most this share of the time until the question is refused.
+  private static final double MAX_PAUSE_SHARE = 0.05;
+
+  /// Leaves room for the rest of the call that carries a body.
+  private static final int MAX_BODY_BYTES = RpcTransport.MAX_MESSAGE_BYTES - (64 << 10);
+
   private static final String NO_CATALOG =
       "the catalog has no leader that answers. See 'depot status', start the nodes that are down,"
           + " and ask again";
@@ -60,6 +74,9 @@ public final class ArchivePublisher implements PlanPublisher {
   private volatile @Nullable PublicationTicket reserved;
 
   private int lostReservations;
+  private int savedBodies;
+  private volatile boolean closed;
+  private volatile @Nullable String neverPublishable;
   private String lastFailure = NO_CATALOG;
   private boolean duplicate;
   private Optional<PlanListing> listing = Optional.empty();
@@ -87,11 +104,28 @@ public final class ArchivePublisher implements PlanPublisher {
   @Override
   public Optional<Instant> beginCut(InstantSource localClock, Deadline timeout) {
     release();
-    Optional<LeaderTime> time = chain.catalog().leaderTime(timeout.timeLeft());
+    Duration timeLeft = timeout.timeLeft();
+    pauseAfterUnlistedBodies();
+    Optional<LeaderTime> time = chain.catalog().leaderTime(timeLeft);
     // The time left is read after the leader's clock, so the ticket expires early and never late.
     long validNanos = awaited.timeLeft().toNanos();
     ticket = time.map(it -> new PublicationTicket(request, planner, it, validNanos)).orElse(null);
     return time.map(LeaderTime::timeOfDay).or(() -> fail(NO_CATALOG));
+  }
+
+  private void pauseAfterUnlistedBodies() {
+    if (savedBodies < UNLISTED_BODIES_BEFORE_PAUSING) {
+      return;
+    }
+    double seconds = Math.scalb(FIRST_PAUSE_SECONDS, savedBodies - UNLISTED_BODIES_BEFORE_PAUSING);
+    Deadline pause = awaited.fromNow(Math.min(seconds, MAX_PAUSE_SHARE * awaited.secondsLeft()));
+    try {
+      while (!pause.passed() && !closed) {
+        Thread.sleep(Timing.Archive.QUEUE_POLL_PAUSE);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   @Override
@@ -116,6 +150,9 @@ public final class ArchivePublisher implements PlanPublisher {
         reserved = null;
         return refused(current, reply);
       }
+      if (isClosedWithoutPlan(reply)) {
+        return refused(current, reply);
+      }
       if (renewing) {
         Thread.startVirtualThread(() -> renewWhileReserved(current));
       }
@@ -138,9 +175,16 @@ public final class ArchivePublisher implements PlanPublisher {
     }
     try {
       PlanBody body = PlanBody.of(plan);
+      if (body.bytes().length > MAX_BODY_BYTES) {
+        return failForGood(
+            ("the plan has %s bytes, and the limit is %s. Ask for fewer sites, depots, columns or"
+                    + " values of k")
+                .formatted(body.bytes().length, MAX_BODY_BYTES));
+      }
       PlanHeader header = PlanHeader.of(request, plan, body);
       // Read before the body is saved, and never again: see PlanChain.MAX_LAG.
       long newestSeen = chain.newestSeen();
+      savedBodies++;
       List<String> holders = bodies.save(body, header.body()).orElse(null);
       if (holders == null) {
         log.warn("Too few machines saved the plan for request {}", request);
@@ -183,6 +227,30 @@ public final class ArchivePublisher implements PlanPublisher {
     return lastFailure;
   }
 
+  /// Whether the catalog has said that the request is closed, so that no attempt can succeed.
+  public boolean isClosed() {
+    return closed;
+  }
+
+  /// Why no plan for this question could be published, if that has turned out.
+  public Optional<String> neverPublishable() {
+    return Optional.ofNullable(neverPublishable);
+  }
+
+  /// Asks the catalog whether the request is closed. Any thread may call it.
+  public void checkIfClosed() {
+    if (archive
+        .tryTrace(request, Timing.CLIENT_READ)
+        .filter(ArchivePublisher::isClosedWithoutPlan)
+        .isPresent()) {
+      closed = true;
+    }
+  }
+
+  private static boolean isClosedWithoutPlan(PlanChainReply reply) {
+    return Objects.equals(reply.closed(), true) && reply.first().isEmpty();
+  }
+
   /// The plan's entry in the chain, once it is published.
   public Optional<PlanListing> listing() {
     return listing;
@@ -215,6 +283,12 @@ public final class ArchivePublisher implements PlanPublisher {
     listing = reply.first();
     if (listing.isEmpty()) {
       lostReservations += wasReserved ? 1 : 0;
+      String name = publish.header().name();
+      if (requester == Requester.USER && name != null && reply.scheduleNames().contains(name)) {
+        return failForGood(
+            "the name '%s' is reserved for the schedule and for administrators; choose another"
+                .formatted(name));
+      }
       return refused(publish.ticket(), reply);
     }
     PlanListing listed = listing.get();
@@ -241,6 +315,10 @@ public final class ArchivePublisher implements PlanPublisher {
         "The catalog refused a cut for request {}, which began {}",
         request,
         age.map(it -> it.toMillis() + " ms ago").orElse("under another leader"));
+    if (isClosedWithoutPlan(reply)) {
+      closed = true;
+      return fail("the request was cancelled or refused meanwhile. Ask again");
+    }
     if (age.isEmpty()) {
       return fail("the catalog's leader changed meanwhile. See 'depot status', and ask again");
     }
@@ -253,6 +331,11 @@ public final class ArchivePublisher implements PlanPublisher {
     return fail(
         "the request was closed, or other plans with newer drops came first. See GET /v1/requests,"
             + " and ask again");
+  }
+
+  private <T> Optional<T> failForGood(String reason) {
+    neverPublishable = reason;
+    return fail(reason);
   }
 
   private <T> Optional<T> fail(String reason) {

@@ -1,6 +1,7 @@
 package depot.cluster.archive;
 
 import depot.cluster.catalog.Catalog;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
@@ -15,7 +16,6 @@ import depot.search.Deadline;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 /// on three machines.
 public final class PlanArchive {
 
+  /// The final note of a withdrawn request, as the package `jobs` reads it.
+  private static final String SCHEDULED_PLAN_DELETED =
+      "{\"question\":{\"json\":\"\",\"seconds\":0.0,\"requester\":\"schedule\"},"
+          + "\"askedAtMillis\":0,\"state\":{\"state\":\"withdrawn\"}}";
+
   private record CachedFront(String key, PlanBody front) {}
 
   private final Topology topology;
@@ -41,6 +46,8 @@ public final class PlanArchive {
 
   /// Nearly every read is of the latest plan.
   private volatile @Nullable CachedFront lastRead;
+
+  private volatile boolean level3Begun;
 
   /// @param unnamedLimitBytes beyond this, the oldest plans without a name expire
   public PlanArchive(
@@ -75,7 +82,18 @@ public final class PlanArchive {
   }
 
   /// Removes a plan from the chain. Its body is deleted later, like that of an expired plan.
+  ///
+  /// The request of a scheduled plan is withdrawn first, or its date would get another.
   public void delete(long id) throws ArchiveUnavailableException {
+    for (PlanListing listing :
+        chain
+            .submit(new PlanChainCommand.Before(id + 1, null, 1), Timing.CLIENT_COMMIT)
+            .listings()) {
+      String request = listing.header().request();
+      if (listing.id() == id && request.startsWith(Requester.SCHEDULED_ID_PREFIX)) {
+        closeForGood(request, SCHEDULED_PLAN_DELETED);
+      }
+    }
     chain.submit(new PlanChainCommand.Delete(id), Timing.CLIENT_COMMIT);
   }
 
@@ -127,21 +145,38 @@ public final class PlanArchive {
     return new Withdrawal(plans, unwanted.size());
   }
 
-  /// Deletes the named plans that were published longer ago than the retention period, and returns
-  /// their ids. Both this node's clock and that of the catalog's leader must say so.
-  public List<Long> expireNamed(Duration retention, Instant now)
-      throws ArchiveUnavailableException {
-    Instant leaders =
-        chain.submit(new PlanChainCommand.ReadClock(), Timing.CLIENT_COMMIT).time().timeOfDay();
-    Instant limit = (now.isBefore(leaders) ? now : leaders).minus(retention);
+  /// Deletes the named plans that were listed longer ago than the retention period, and returns
+  /// their ids. Only the chain's own clock counts, which cannot jump, and stands still while the
+  /// catalog is down. Below format level 3 the chain has no such record, and nothing is deleted.
+  public List<Long> expireNamed(Duration retention) throws ArchiveUnavailableException {
+    if (!beginLevel3IfReached()) {
+      return List.of();
+    }
+    long seconds = retention.plusNanos(999_999_999).toSeconds();
     var expired = new ArrayList<Long>();
-    for (PlanListing listing : listAll(Timing.CLIENT_COMMIT)) {
-      if (listing.header().name() != null && listing.publishedAt().isBefore(limit)) {
-        delete(listing.id());
-        expired.add(listing.id());
-      }
+    for (PlanListing listing :
+        chain
+            .list(
+                id -> new PlanChainCommand.Aged(seconds, id, PlanChainClient.PAGE_PLANS),
+                Timing.CLIENT_COMMIT)
+            .plans()) {
+      delete(listing.id());
+      expired.add(listing.id());
     }
     return expired;
+  }
+
+  private boolean isAtLevel3() {
+    return topology.map().formatLevel() >= FormatLevels.STRICT_ENTRIES;
+  }
+
+  /// Tells the chain once that the cluster is at that level, if it is. Returns whether it knows.
+  public boolean beginLevel3IfReached() throws ArchiveUnavailableException {
+    if (!level3Begun && isAtLevel3()) {
+      chain.submit(new PlanChainCommand.BeginLevel3(), Timing.CLIENT_COMMIT);
+      level3Begun = true;
+    }
+    return level3Begun;
   }
 
   private List<PlanListing> listAll(Duration timeout) throws ArchiveUnavailableException {
@@ -190,6 +225,31 @@ public final class PlanArchive {
     return chain.submit(new PlanChainCommand.Close(request, note), Timing.CLIENT_COMMIT);
   }
 
+  /// The same as [#close], but this note replaces an earlier final one.
+  public void closeForGood(String request, String note) throws ArchiveUnavailableException {
+    if (isAtLevel3()) {
+      chain.submit(new PlanChainCommand.Withdraw(request, note), Timing.CLIENT_COMMIT);
+      return;
+    }
+    for (String last = close(request, note).note();
+        last != null && !last.equals(note);
+        last = close(request, note).note()) {
+      reopen(request, last);
+    }
+  }
+
+  /// Reads the clock of the catalog's leader, without a commit. Every node does so regularly, to be
+  /// able to tell the [age][#ageOf] of a reading after that leader is gone.
+  public Optional<LeaderTime> leaderTime(Duration timeout) {
+    return chain.leaderTime(timeout);
+  }
+
+  /// How long ago a leader of the catalog read its clock, by monotonic clocks alone. Empty if this
+  /// node has had no reply from that leader. See [#leaderTime].
+  public Optional<Duration> ageOf(LeaderTime time) {
+    return chain.ageOf(time);
+  }
+
   /// Undoes [#close], for a request that is asked again, unless its final note is another by now.
   public void reopen(String request, String note) throws ArchiveUnavailableException {
     chain.submit(new PlanChainCommand.Reopen(request, note), Timing.CLIENT_COMMIT);
@@ -220,15 +280,11 @@ public final class PlanArchive {
         .published(listing.id(), listing.publishedAt());
   }
 
-  /// A plan from which a question can warm-start, if one can be read quickly.
-  public Optional<Plan> earlier(Question question) {
-    try {
-      var earlier = new PlanChainCommand.Earlier(PlanHeader.subjectOf(question), question.name());
-      List<PlanListing> found = chain.submit(earlier, Timing.Archive.WARM_START_TIMEOUT).listings();
-      return found.isEmpty() ? Optional.empty() : Optional.of(read(found.getFirst()));
-    } catch (ArchiveUnavailableException _) {
-      return Optional.empty();
-    }
+  /// The plan from which a question warm-starts, and takes the ids of its sites, if there is one.
+  public Optional<Plan> earlier(Question question) throws ArchiveUnavailableException {
+    var earlier = new PlanChainCommand.Earlier(PlanHeader.subjectOf(question), question.name());
+    List<PlanListing> found = chain.submit(earlier, Timing.Archive.WARM_START_TIMEOUT).listings();
+    return found.isEmpty() ? Optional.empty() : Optional.of(read(found.getFirst()));
   }
 
   /// Counts every published plan's copies on the disks of those of these nodes that hold it.

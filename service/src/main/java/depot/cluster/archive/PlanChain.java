@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.archive.PlanChainReply.TicketState;
 import depot.cluster.catalog.CatalogTable;
 import depot.cluster.catalog.LeaderTime;
@@ -59,7 +60,8 @@ public final class PlanChain implements CatalogTable {
       Collection<PlanListing> listings,
       long[] floors,
       RequestNotes.Stored notes,
-      List<PublicationQueue.Reservation> queue) {
+      List<PublicationQueue.Reservation> queue,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Long, Long> listedAtNanos) {
     Saved {
       Objects.requireNonNull(time, "time");
       latestIds = new TreeMap<>(Map.copyOf(latestIds));
@@ -69,6 +71,7 @@ public final class PlanChain implements CatalogTable {
       Objects.requireNonNull(floors, "floors");
       Objects.requireNonNull(notes, "notes");
       queue = List.copyOf(queue);
+      listedAtNanos = listedAtNanos == null ? null : new TreeMap<>(Map.copyOf(listedAtNanos));
     }
   }
 
@@ -90,6 +93,10 @@ public final class PlanChain implements CatalogTable {
   private SortedMap<String, LeaderTime> reservedAt = new TreeMap<>();
 
   private NavigableMap<Long, PlanListing> listings = new TreeMap<>();
+
+  /// When each named plan was listed, by the chain's own clock. Absent before
+  /// [PlanChainCommand.BeginLevel3].
+  private @Nullable SortedMap<Long, Long> listedAtNanos;
 
   /// Each partition's greatest version in any plan so far, whether partial or expired.
   private long[] floors = {};
@@ -148,7 +155,37 @@ public final class PlanChain implements CatalogTable {
         notes.reopen(request, note);
         yield found(Stream.empty());
       }
+      case PlanChainCommand.Withdraw(String request, String note) -> {
+        notes.replace(request, note, elapsedNanos);
+        yield trace(new PlanChainCommand.Trace(request, null));
+      }
+      case PlanChainCommand.BeginLevel3() -> {
+        beginLevel3();
+        yield found(Stream.empty());
+      }
+      case PlanChainCommand.Aged(long minAgeSeconds, long before, int limit) ->
+          page(before, limit, listing -> hasAged(listing, minAgeSeconds));
     };
+  }
+
+  private void beginLevel3() {
+    if (listedAtNanos == null) {
+      listedAtNanos = new TreeMap<>();
+      listings.values().forEach(this::recordListingTime);
+      notes.keepScheduledApart();
+    }
+  }
+
+  private void recordListingTime(PlanListing listing) {
+    if (listedAtNanos != null && listing.header().name() != null) {
+      listedAtNanos.put(listing.id(), elapsedNanos);
+    }
+  }
+
+  private boolean hasAged(PlanListing listing, long minAgeSeconds) {
+    Long listedAt = listedAtNanos == null ? null : listedAtNanos.get(listing.id());
+    return listedAt != null
+        && Duration.ofNanos(elapsedNanos - listedAt).toSeconds() >= minAgeSeconds;
   }
 
   /// A reserved version may be among the batches that were lost.
@@ -175,12 +212,16 @@ public final class PlanChain implements CatalogTable {
       }
     }
     Coverage raised = cut.restrictedTo(cut.differingFrom(reserve.pinned()).partitions());
-    return reply(0, List.of(), TicketState.RESERVED, raised, null);
+    List<PlanListing> answer =
+        notes.isClosed(ticket.request()) ? answerTo(ticket.request()).stream().toList() : List.of();
+    return reply(0, answer, TicketState.RESERVED, raised, null)
+        .withClosed(notes.isClosed(ticket.request()));
   }
 
   private PlanChainReply stateOf(PublicationTicket ticket) {
     TicketState state = queue.find(ticket).isPresent() ? TicketState.RESERVED : TicketState.ABSENT;
-    return reply(0, answerTo(ticket.request()).stream().toList(), state, Coverage.NONE, null);
+    return reply(0, answerTo(ticket.request()).stream().toList(), state, Coverage.NONE, null)
+        .withClosed(notes.isClosed(ticket.request()));
   }
 
   private void publish(PlanChainCommand.Publish publish, LeaderTime time) {
@@ -229,7 +270,8 @@ public final class PlanChain implements CatalogTable {
     raiseFloors(publish.versions());
     newest(other -> Objects.equals(other.name(), header.name()))
         .ifPresent(old -> put(old.asSuperseded()));
-    put(new PlanListing(++newestId, publishedAt, header, publish.holders(), false));
+    recordListingTime(
+        put(new PlanListing(++newestId, publishedAt, header, publish.holders(), false)));
     if (header.isWholePlan() && header.name() != null) {
       latestIds.put(header.name(), newestId);
     }
@@ -301,6 +343,9 @@ public final class PlanChain implements CatalogTable {
   private Optional<PlanListing> delete(long id) {
     Optional<PlanListing> deleted = Optional.ofNullable(listings.remove(id));
     deleted.ifPresent(this::forgetRequestOf);
+    if (listedAtNanos != null) {
+      listedAtNanos.remove(id);
+    }
     return deleted;
   }
 
@@ -331,7 +376,8 @@ public final class PlanChain implements CatalogTable {
       notes.put(trace.request(), trace.note());
     }
     List<PlanListing> answer = answerTo(trace.request()).stream().toList();
-    return reply(0, answer, TicketState.ABSENT, Coverage.NONE, notes.get(trace.request()));
+    return reply(0, answer, TicketState.ABSENT, Coverage.NONE, notes.get(trace.request()))
+        .withClosed(notes.isClosed(trace.request()));
   }
 
   private PlanChainReply close(PlanChainCommand.Close close) {
@@ -375,7 +421,7 @@ public final class PlanChain implements CatalogTable {
       Coverage raised,
       @Nullable String note) {
     List<String> names = scheduleNames.values().stream().distinct().sorted().toList();
-    return new PlanChainReply(newestId, now, names, latestId, found, ticket, raised, note);
+    return new PlanChainReply(newestId, now, names, latestId, found, ticket, raised, note, null);
   }
 
   @Override
@@ -393,7 +439,8 @@ public final class PlanChain implements CatalogTable {
                 listings.values(),
                 floors,
                 notes.stored(),
-                queue.reservations()));
+                queue.reservations(),
+                listedAtNanos));
   }
 
   @Override
@@ -413,6 +460,10 @@ public final class PlanChain implements CatalogTable {
     saved.listings().forEach(this::put);
     floors = saved.floors();
     notes = new RequestNotes(saved.notes());
+    listedAtNanos = saved.listedAtNanos() == null ? null : new TreeMap<>(saved.listedAtNanos());
+    if (listedAtNanos != null) {
+      notes.keepScheduledApart();
+    }
     queue = new PublicationQueue(saved.queue());
   }
 

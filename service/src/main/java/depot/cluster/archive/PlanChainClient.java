@@ -1,10 +1,12 @@
 package depot.cluster.archive;
 
 import depot.cluster.catalog.Catalog;
+import depot.cluster.catalog.LeaderTime;
 import depot.runtime.Threads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import tools.jackson.databind.json.JsonMapper;
@@ -19,6 +21,7 @@ final class PlanChainClient {
 
   private final Catalog catalog;
   private final AtomicLong newestSeen = new AtomicLong();
+  private final LeaderClocks clocks = new LeaderClocks();
 
   PlanChainClient(Catalog catalog) {
     this.catalog = catalog;
@@ -31,6 +34,19 @@ final class PlanChainClient {
   /// The newest plan in any reply so far.
   long newestSeen() {
     return newestSeen.get();
+  }
+
+  /// Reads the leader's clock, without a commit.
+  Optional<LeaderTime> leaderTime(Duration timeout) {
+    long sentNanos = System.nanoTime();
+    Optional<LeaderTime> time = catalog.leaderTime(timeout);
+    time.ifPresent(reading -> clocks.observe(reading, sentNanos, System.nanoTime()));
+    return time;
+  }
+
+  /// How long ago a leader read its clock, if this node has had a reply from that leader.
+  Optional<Duration> ageOf(LeaderTime time) {
+    return clocks.ageOf(time, System.nanoTime());
   }
 
   static boolean fits(PlanChainCommand command) {
@@ -55,11 +71,13 @@ final class PlanChainClient {
 
   PlanChainReply submit(PlanChainCommand command, Duration timeout)
       throws ArchiveUnavailableException {
+    long sentNanos = System.nanoTime();
     byte[] reply =
         catalog
             .submit(PlanChain.NAME, JsonMapper.shared().writeValueAsBytes(command), timeout)
             .orElseThrow(() -> noAnswer(timeout));
     PlanChainReply decoded = JsonMapper.shared().readValue(reply, PlanChainReply.class);
+    clocks.observe(decoded.time(), sentNanos, System.nanoTime());
     newestSeen.accumulateAndGet(decoded.newestId(), Math::max);
     return decoded;
   }

@@ -132,6 +132,41 @@ sealed interface PlanChainCommand {
     }
   }
 
+  /// From here on the chain records, by its own clock, when it lists each named plan; those that it
+  /// has already count from now. It also keeps the final notes of the schedule's requests apart:
+  /// see [RequestNotes].
+  @JsonTypeName("begin-level-3")
+  record BeginLevel3() implements PlanChainCommand {
+    @Override
+    public int formatLevel() {
+      return FormatLevels.STRICT_ENTRIES;
+    }
+  }
+
+  /// Finds up to `limit` named plans with ids below `before`, the newest first, that were listed at
+  /// least so long ago by the chain's own clock. Finds none before [BeginLevel3].
+  @JsonTypeName("list-aged")
+  record Aged(long minAgeSeconds, long before, int limit) implements PlanChainCommand {
+    @Override
+    public int formatLevel() {
+      return FormatLevels.STRICT_ENTRIES;
+    }
+  }
+
+  /// The same as [Close], but also replaces an earlier final note.
+  @JsonTypeName("withdraw-request")
+  record Withdraw(String request, String note) implements PlanChainCommand {
+    public Withdraw {
+      Objects.requireNonNull(request, "request");
+      Objects.requireNonNull(note, "note");
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.STRICT_ENTRIES;
+    }
+  }
+
   /// Takes a place in the [PublicationQueue], unless the cut is stale. A ticket that has a place
   /// keeps it unchanged.
   ///

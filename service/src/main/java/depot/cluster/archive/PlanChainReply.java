@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.catalog.LeaderTime;
 import depot.plan.Coverage;
@@ -17,6 +18,8 @@ import tools.jackson.databind.annotation.JsonSerialize;
 /// @param latestId for a search for the latest plan, its id even if it is gone; otherwise 0
 /// @param ticket for a command with a ticket, its state afterwards
 /// @param raised for a reservation, the partitions that it has at newer versions than were pinned
+/// @param closed for a command about a request, whether that is closed to plans. Absent in the
+///   reply of an earlier release
 public record PlanChainReply(
     long newestId,
     LeaderTime time,
@@ -27,7 +30,8 @@ public record PlanChainReply(
     @JsonSerialize(converter = PackedCut.Packer.class)
         @JsonDeserialize(converter = PackedCut.Unpacker.class)
         Coverage raised,
-    @Nullable String note) {
+    @Nullable String note,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean closed) {
   /// Whether a ticket has a place in the publication queue.
   public enum TicketState {
     /// It never had one, or has been published, refused, released or evicted.
@@ -38,6 +42,11 @@ public record PlanChainReply(
     /// It may get one if it asks again.
     @JsonProperty("queue-full")
     QUEUE_FULL
+  }
+
+  PlanChainReply withClosed(boolean isClosed) {
+    return new PlanChainReply(
+        newestId, time, scheduleNames, latestId, listings, ticket, raised, note, isClosed);
   }
 
   public Optional<PlanListing> first() {

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 /// The [PlanChain]'s notes on requests, and which requests are closed to plans.
 ///
 /// Only so many closed requests are kept. Once one has been forgotten, any request that had begun
-/// when it was closed may be that one, and gets no plan.
+/// when it was closed may be that one, and gets no plan. From format level 3 the schedule's
+/// requests, one a day, are exempt: their final notes are never forgotten, so no flood of others
+/// can cost a night its plan.
 ///
 /// Times are on the chain's own clock, which stands still between two leaders. That can only make a
 /// request seem to have begun earlier.
@@ -46,6 +48,7 @@ final class RequestNotes {
   private final SequencedMap<String, FinalNote> closed = new LinkedHashMap<>();
   private long closedChars;
   private @Nullable Long forgottenAtNanos;
+  private boolean scheduledApart;
 
   RequestNotes() {}
 
@@ -58,6 +61,18 @@ final class RequestNotes {
 
   Stored stored() {
     return new Stored(open, closed, forgottenAtNanos);
+  }
+
+  void keepScheduledApart() {
+    scheduledApart = true;
+  }
+
+  private boolean isNeverForgotten(String request) {
+    return scheduledApart && request.startsWith(Requester.SCHEDULED_ID_PREFIX);
+  }
+
+  boolean isClosed(String request) {
+    return closed.containsKey(request);
   }
 
   @Nullable String get(String request) {
@@ -85,12 +100,25 @@ final class RequestNotes {
     if (closed.putIfAbsent(request, note) == null) {
       open.remove(request);
       closedChars += chars(request, note);
-      while (closedChars > MAX_CLOSED_CHARS && closed.size() > 1) {
-        Map.Entry<String, FinalNote> oldest = closed.pollFirstEntry();
-        closedChars -= chars(oldest.getKey(), oldest.getValue());
-        forgottenAtNanos = oldest.getValue().closedAtNanos();
+      for (var all = closed.entrySet().iterator();
+          closedChars > MAX_CLOSED_CHARS && all.hasNext(); ) {
+        Map.Entry<String, FinalNote> oldest = all.next();
+        if (!oldest.getKey().equals(request) && !isNeverForgotten(oldest.getKey())) {
+          closedChars -= chars(oldest.getKey(), oldest.getValue());
+          forgottenAtNanos = oldest.getValue().closedAtNanos();
+          all.remove();
+        }
       }
     }
+  }
+
+  /// Closes a request with this note, whether or not it was closed before.
+  void replace(String request, String text, long nowNanos) {
+    FinalNote earlier = closed.remove(request);
+    if (earlier != null) {
+      closedChars -= chars(request, earlier);
+    }
+    close(request, text, nowNanos);
   }
 
   /// Has no effect unless the request was closed with that note.
@@ -106,7 +134,9 @@ final class RequestNotes {
   /// Whether a request that began at that time is closed, or may have been closed and forgotten.
   boolean mayBeClosed(String request, long beganAtNanos) {
     return closed.containsKey(request)
-        || (forgottenAtNanos != null && beganAtNanos - AGE_MARGIN.toNanos() <= forgottenAtNanos);
+        || (forgottenAtNanos != null
+            && !isNeverForgotten(request)
+            && beganAtNanos - AGE_MARGIN.toNanos() <= forgottenAtNanos);
   }
 
   private static long chars(String request, FinalNote note) {

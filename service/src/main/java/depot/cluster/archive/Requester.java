@@ -12,6 +12,9 @@ public enum Requester {
   @JsonProperty("schedule")
   SCHEDULE;
 
+  /// The schedule's requests have this and their date as their id. A client's has a UUID.
+  public static final String SCHEDULED_ID_PREFIX = "nightly-";
+
   public boolean outranks(Requester other) {
     return compareTo(other) > 0;
   }

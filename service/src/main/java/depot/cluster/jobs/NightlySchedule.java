@@ -38,7 +38,10 @@ public record NightlySchedule(LocalTime time, ZoneId zone, Question question) {
 
   /// The last day whose time has come.
   LocalDate lastDue(Instant now) {
-    LocalDate today = LocalDate.ofInstant(now, zone);
-    return dueOn(today).isAfter(now) ? today.minusDays(1) : today;
+    LocalDate day = LocalDate.ofInstant(now, zone);
+    while (dueOn(day).isAfter(now)) {
+      day = day.minusDays(1);
+    }
+    return day;
   }
 }

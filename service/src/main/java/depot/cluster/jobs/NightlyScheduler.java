@@ -2,11 +2,13 @@ package depot.cluster.jobs;
 
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanListing;
+import depot.cluster.archive.Requester;
 import depot.plan.Question;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +57,17 @@ public final class NightlyScheduler {
     this.calendar = calendar;
   }
 
+  /// The date of the schedule's request with this id, if it is one.
+  static Optional<LocalDate> dateOf(String request) {
+    try {
+      return Optional.of(request)
+          .filter(id -> id.startsWith(Requester.SCHEDULED_ID_PREFIX))
+          .map(id -> LocalDate.parse(id.substring(Requester.SCHEDULED_ID_PREFIX.length())));
+    } catch (DateTimeParseException _) {
+      return Optional.empty();
+    }
+  }
+
   /// Makes an attempt if one is due, and waits for its end.
   public void runIfDue() throws InterruptedException {
     Instant now = calendar.instant();
@@ -73,13 +86,14 @@ public final class NightlyScheduler {
     if (awaitedSince == null) {
       awaitedSince = schedule.dueOn(day);
     }
-    String request = "nightly-" + day;
+    String request = Requester.SCHEDULED_ID_PREFIX + day;
     RequestState end = attempt(request);
     if (end instanceof RequestState.Published(PlanListing plan, _)) {
       log.info("{} is plan {}", request, plan.id());
       endDay();
     } else if (end instanceof RequestState.Withdrawn) {
-      log.warn("{} was cancelled by an administrator, so this date has no scheduled plan", request);
+      log.warn(
+          "{} was cancelled, or its plan was deleted, so this date has no scheduled plan", request);
       endDay();
     } else {
       long pauseSeconds = Math.min(MAX_PAUSE_SECONDS, 1L << Math.min(attempts++, 30));

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +24,21 @@ import org.slf4j.LoggerFactory;
 final class PlanJobClient {
   private static final Logger log = LoggerFactory.getLogger(PlanJobClient.class);
 
+  /// A question may be what ends its planners, so it is given up once this many of them are down.
+  /// Only a large one can take much more memory than its k suggests.
+  private static final int MAX_LOST_PLANNERS = 3;
+
+  private static final int MAX_LOST_PLANNERS_IF_LARGE = 2;
+
   private final String id = UUID.randomUUID().toString();
   private final PlannerClient planners;
   private final String request;
   private final PlanJob question;
   private final Deadline deadline;
   private final @Nullable BooleanSupplier clientDisconnected;
+
+  /// The planners that had the request, and stopped answering.
+  private final SortedSet<String> lost = new TreeSet<>();
 
   private boolean joined;
   private String knownJob = "";
@@ -58,6 +69,11 @@ final class PlanJobClient {
   /// Whether the planner that answered last had the request from another client.
   boolean joined() {
     return joined;
+  }
+
+  /// Whether a planner that this client has given up may yet publish a plan.
+  boolean mayHaveStrayPlanner() {
+    return !lost.isEmpty() && !RefusalDeadline.of(deadline, question.seconds()).passed();
   }
 
   Deadline replyLimit() {
@@ -137,6 +153,14 @@ final class PlanJobClient {
             "Planner {} does not answer for request {}; moving it to another",
             working.planner(),
             request);
+        lost.add(working.planner());
+        if (hasLostTooManyPlanners(working.planner())) {
+          return new RequestState.Unavailable(
+              ("planners %s each stopped answering while they had this question, so it is given to no"
+                      + " other. See 'depot status' and their logs before you ask again")
+                  .formatted(lost),
+              List.of());
+        }
       }
       state =
           polled.isPresent() ? polled.get() : place(planners.selectSuccessorOf(working.planner()));
@@ -145,6 +169,21 @@ final class PlanJobClient {
       }
     }
     return state;
+  }
+
+  /// One that answers again was only paused or cut off, or has been restarted.
+  private boolean hasLostTooManyPlanners(String justLost) {
+    int limit = question.largeBytes() > 0 ? MAX_LOST_PLANNERS_IF_LARGE : MAX_LOST_PLANNERS;
+    return lost.size() >= limit
+        && lost.stream().filter(it -> it.equals(justLost) || !planners.answers(it)).count()
+            >= limit;
+  }
+
+  /// Lets the planner begin a request that this client has placed, and will not follow.
+  void confirm(RequestState placed) {
+    if (placed instanceof RequestState.Working working) {
+      poll(working.planner(), PlanJobServer.Action.START, question.withoutLargeQuestion());
+    }
   }
 
   /// Tells a planner that this client no longer waits. One that does not know the request ignores
@@ -185,6 +224,6 @@ final class PlanJobClient {
   private PlanJobServer.Poll message(PlanJobServer.Action action, PlanJob job) {
     boolean detached = clientDisconnected == null;
     return new PlanJobServer.Poll(
-        request, job, deadline.secondsElapsed(), action, id, detached, detached ? null : knownJob);
+        request, job, deadline.secondsElapsed(), action, id, detached, knownJob);
   }
 }

@@ -7,6 +7,7 @@ import depot.cluster.archive.Requester;
 import depot.cluster.tree.AggregationTree;
 import depot.cut.NetCache;
 import depot.cut.RefusalDeadline;
+import depot.formats.PlanSize;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
@@ -15,11 +16,17 @@ import depot.planner.DraftHandover;
 import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
 import depot.planner.Planner;
+import depot.query.DropSource;
+import depot.runtime.PeriodicTask;
+import depot.runtime.Threads;
+import depot.runtime.Timing;
 import depot.search.Deadline;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -35,6 +42,8 @@ public final class PlanJobRunner implements PlanJobServer.Work {
   private static final double DRY_RUN_EPSILON = 100;
 
   private static final long DRY_RUN_HEAP_BYTES = 128 << 20;
+
+  private static final double MAX_PARTIAL_WAIT_SECONDS = 5;
 
   private final NetCache nets = new NetCache();
   private final AtomicInteger planning = new AtomicInteger();
@@ -89,23 +98,51 @@ public final class PlanJobRunner implements PlanJobServer.Work {
       long heapBytes,
       Consumer<PlanProgress> progress,
       DraftHandover handover) {
-    Plan earlier = question.startsWarm() ? archive.earlier(question).orElse(null) : null;
+    // A node of an earlier release has not checked this.
+    Optional<String> tooLarge = PlanSize.objection(question);
+    if (tooLarge.isPresent()) {
+      return new RequestState.Unanswerable(tooLarge.get());
+    }
     ArchivePublisher publication =
         archive.publisherFor(
             request, requester, RefusalDeadline.of(deadline, question.seconds()).deadline());
-    AggregationTree.Priority priority =
-        requester == Requester.USER
-            ? AggregationTree.Priority.NORMAL
-            : AggregationTree.Priority.SCHEDULED;
-    var planner =
-        new Planner(
-            tree.drops(priority), publication, nets, heapBytes, calendar, request.hashCode());
+    Deadline open =
+        deadline.orWhen(() -> publication.isClosed() || publication.neverPublishable().isPresent());
+    var start = new WarmStart(archive, question, publication);
+    DropSource drops =
+        tree.drops(
+            requester == Requester.USER
+                ? AggregationTree.Priority.NORMAL
+                : AggregationTree.Priority.SCHEDULED);
+    var planner = new Planner(drops, start, nets, heapBytes, calendar, request.hashCode());
     PlanOutcome outcome;
     planning.incrementAndGet();
-    try {
-      outcome = planner.answer(question, deadline, earlier, progress, handover);
+    // A planner that was down or cut off has not heard of a withdrawal.
+    Duration delay = Timing.Planning.CLOSURE_CHECK_DELAY;
+    try (var _ =
+        PeriodicTask.withFixedDelay(
+            Threads.virtual("closure-check"), delay, delay, publication::checkIfClosed)) {
+      do {
+        outcome =
+            start.find(waitForEarlierPlan(question, open)) || !limitsMoves(question)
+                ? planner.answer(
+                    question, open.orWhen(start::mustRestart), start.earlier(), progress, handover)
+                : new PlanOutcome.Unavailable(start.failure(), List.of());
+      } while (start.mustRestart());
     } finally {
       planning.decrementAndGet();
+    }
+    if (publication.neverPublishable().isPresent()) {
+      outcome = new PlanOutcome.Unanswerable(publication.neverPublishable().get());
+    } else if (publication.isClosed() && !(outcome instanceof PlanOutcome.Issued)) {
+      log.info("Stopped work on request {}, which the catalog has closed", request);
+      return archive
+          .tryTrace(request, Timing.CLIENT_READ)
+          .flatMap(PlanRequests::stateIn)
+          .filter(RequestState.Refusal.class::isInstance)
+          .orElse(
+              new RequestState.Unavailable(
+                  "the request was cancelled or refused meanwhile. Ask again", List.of()));
     }
     if (outcome instanceof PlanOutcome.Issued(Plan plan)) {
       log.info("Published plan {} for {}, with factor {}", plan.id(), question, plan.factor());
@@ -115,7 +152,8 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     } else if (deadline.cancelled().getAsBoolean()) {
       log.info("Stopped work on request {}", request);
     } else {
-      log.warn("Refused {}: {}", question, outcome);
+      log.warn(
+          "Refused {}: {}", question, RequestState.Unanswerable.withoutDrop(outcome.toString()));
     }
     return switch (outcome) {
       case PlanOutcome.Issued _ ->
@@ -125,5 +163,20 @@ public final class PlanJobRunner implements PlanJobServer.Work {
           new RequestState.Unavailable(reason, missing);
       case PlanOutcome.Unanswerable(String reason) -> new RequestState.Unanswerable(reason);
     };
+  }
+
+  private static boolean limitsMoves(Question question) {
+    return question.maxMoved() < question.k();
+  }
+
+  /// A limit on moves means nothing without the earlier plan. Any other search begins without it
+  /// after half its seconds, or sooner if the plan may be partial.
+  private static Deadline waitForEarlierPlan(Question question, Deadline deadline) {
+    if (limitsMoves(question)) {
+      return RefusalDeadline.of(deadline, question.seconds()).deadline();
+    }
+    double seconds = deadline.secondsLeft() / 2;
+    return deadline.fromNow(
+        question.allowPartial() ? Math.min(seconds, MAX_PARTIAL_WAIT_SECONDS) : seconds);
   }
 }

@@ -96,7 +96,7 @@ public final class PlanJobServer {
   /// @param client the caller's unique id
   /// @param detached the request goes on whether or not the caller calls again
   /// @param knownJob from the caller's last reply, or empty if it has had none. Absent if the
-  ///   request need not be [confirmed][Job#confirm], or the caller is of an earlier release
+  ///   caller is of an earlier release, which does not [confirm][Job#confirm]
   record Poll(
       String request,
       PlanJob question,
@@ -150,7 +150,7 @@ public final class PlanJobServer {
       largeBytes = first.question().largeBytes();
       Deadline asked = askedBy(first);
       leases = new Leases(asked);
-      leases.renew(first.client(), first.detached());
+      leases.renew(first.client(), detaches(first));
       deadline = untilClosedOrOverdue(asked);
       confirm(first);
     }
@@ -168,8 +168,6 @@ public final class PlanJobServer {
     /// Lets the work begin, once the time of the refusal is known. A poll may have lain unread for
     /// any time, but one that names this job was sent after the job was created. So counting its
     /// seconds back from then can only make the refusal early.
-    ///
-    /// A detached request needs none of this, since the catalog closes it before it is refused.
     void confirm(Poll poll) {
       if (confirmed.getCount() > 0 && id.equals(poll.knownJob())) {
         Deadline asked = askedBy(poll);
@@ -181,6 +179,12 @@ public final class PlanJobServer {
       } else if (poll.knownJob() == null) {
         confirmed.countDown();
       }
+    }
+
+    /// A job outlives its clients only once it is confirmed. Until then, its client may have been
+    /// refused long ago.
+    boolean detaches(Poll poll) {
+      return poll.detached() && (poll.knownJob() == null || id.equals(poll.knownJob()));
     }
 
     /// Returns early if the job is no longer open.
@@ -307,7 +311,7 @@ public final class PlanJobServer {
   /// following the request: one that is placing it makes a new attempt.
   private static boolean join(Poll poll, Job job) {
     return switch (job.status.read()) {
-      case RequestState.Working _ -> job.leases.renew(poll.client(), poll.detached());
+      case RequestState.Working _ -> job.leases.renew(poll.client(), job.detaches(poll));
       case RequestState.Published _, RequestState.Withdrawn _ -> true;
       case RequestState.Refusal _ -> poll.action() != Action.START_IF_IDLE;
     };

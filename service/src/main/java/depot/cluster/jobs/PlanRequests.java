@@ -1,9 +1,11 @@
 package depot.cluster.jobs;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanChainReply;
 import depot.cluster.archive.Requester;
+import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.Timeouts;
@@ -14,12 +16,15 @@ import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +33,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
@@ -44,11 +50,16 @@ import tools.jackson.databind.json.JsonMapper;
 /// goes on. So a refusal is reported only once the catalog has closed the request to plans.
 ///
 /// A question has one deadline, its seconds plus ten. This node keeps it on its own timer, whatever
-/// hangs. Planners learn it from every call, and the catalog takes no plan after it.
+/// hangs. Planners learn it from every call, and the catalog takes no plan after it. For an
+/// asynchronous request, the note has the moment of asking on the monotonic clock of the catalog's
+/// leader, and every node that follows it counts from there.
 public final class PlanRequests {
   /// A million packed candidates in four dimensions fit, and the limit on a call between nodes is a
   /// third more.
   public static final int MAX_QUESTION_BYTES = 46 << 20;
+
+  /// The most that a question may have in the form in which it is sent to a planner.
+  public static final int MAX_FORWARDED_BYTES = 60 << 20;
 
   /// The most bytes of large questions that a node follows, or a planner works on, at once.
   static final int MAX_LARGE_QUESTIONS_BYTES = 128 << 20;
@@ -68,13 +79,29 @@ public final class PlanRequests {
   /// The last of the promised time is for writing the reply.
   private static final double REPLY_SECONDS = 0.08;
 
+  private static final RequestState AGE_UNKNOWN =
+      new RequestState.Unavailable(
+          "the request lost its planner and the catalog's leader, and this node cannot tell how much"
+              + " time it has left. Ask again",
+          List.of());
+
   /// An asynchronous request that this node follows.
   private record Followed(JobStatus status, Deadline replyLimit) {}
 
   /// What another node needs in order to follow a request.
   ///
-  /// @param askedAtMillis by a clock that may be wrong, which costs time and nothing else
-  record Note(PlanJob question, long askedAtMillis, RequestState state) {}
+  /// @param askedAtMillis by a clock that may be wrong. It serves only earlier releases, and their
+  ///   notes
+  /// @param askedAt absent from a final note, and from that of an earlier release
+  record Note(
+      PlanJob question,
+      long askedAtMillis,
+      RequestState state,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LeaderTime askedAt) {
+    Note(PlanJob question, long askedAtMillis, RequestState state) {
+      this(question, askedAtMillis, state, null);
+    }
+  }
 
   /// A question as it reaches this node.
   ///
@@ -110,6 +137,11 @@ public final class PlanRequests {
           .filter(
               it -> it instanceof RequestState.Published || it instanceof RequestState.Withdrawn)
           .map(end -> new SubmissionResult(end, true));
+    }
+
+    /// Whether other nodes may be following it.
+    boolean isWorking() {
+      return noted.orElse(null) instanceof RequestState.Working;
     }
   }
 
@@ -195,6 +227,13 @@ public final class PlanRequests {
     try {
       RequestState first = client.place(admission.planner());
       RequestState end = client.follow(first, status);
+      // The schedule asks again at once, and tells nobody that it was refused.
+      if (isTriedAfresh(end)
+          && asked.requester() != Requester.SCHEDULE
+          && (client.mayHaveStrayPlanner() || admission.isWorking())) {
+        RequestState last = close(submission.id(), asked, end);
+        end = isTriedAfresh(last) ? end : last;
+      }
       boolean duplicate = end instanceof RequestState.Published published && published.duplicate();
       return new SubmissionResult(
           first instanceof RequestState.Published ? asListedNow(submission.id()) : end,
@@ -202,6 +241,10 @@ public final class PlanRequests {
     } finally {
       capacityBytes.release(chargedBytes(client));
     }
+  }
+
+  private static boolean isTriedAfresh(RequestState state) {
+    return state instanceof RequestState.Refusal && !(state instanceof RequestState.Withdrawn);
   }
 
   /// Warms up the calls that a request makes to the catalog and to a planner, and starts nothing.
@@ -240,15 +283,17 @@ public final class PlanRequests {
     }
     PlanJob asked = PlanJob.of(submission.question(), admission.requester());
     var client = new PlanJobClient(planners, submission.id(), asked, deadline, null);
+    // No planner begins before this client's next call, which comes only once the note is stored.
     RequestState state = client.place(admission.planner());
-    boolean replayed =
-        client.joined() || admission.noted().orElse(null) instanceof RequestState.Working;
-    if (state instanceof RequestState.Working) {
-      var note = new Note(asked.withoutLargeQuestion(), askedAtMillis, state);
+    boolean replayed = client.joined() || admission.isWorking();
+    if (isTriedAfresh(state) && admission.isWorking()) {
+      state = close(submission.id(), asked, state);
+    } else if (state instanceof RequestState.Working) {
+      var note = new Note(asked.withoutLargeQuestion(), askedAtMillis, state, startOf(deadline));
       reopenIfRefused(submission.id(), admission);
       PlanChainReply trace =
           archive.trace(submission.id(), JsonMapper.shared().writeValueAsString(note));
-      if (stateIn(trace).orElseThrow() instanceof RequestState.Refusal end) {
+      if (stateIn(trace).orElse(null) instanceof RequestState.Refusal end) {
         // It was closed meanwhile, or the catalog was too slow to say so before.
         if (end instanceof RequestState.Withdrawn) {
           client.withdraw();
@@ -258,6 +303,20 @@ public final class PlanRequests {
       state = follow(client, note).status().read();
     }
     return new SubmissionResult(state, replayed);
+  }
+
+  /// The moment at which a deadline began, on the clock of the catalog's leader. The time elapsed
+  /// is read after that clock, so the result is early and never late.
+  private LeaderTime startOf(Deadline deadline) throws ArchiveUnavailableException {
+    LeaderTime now =
+        archive
+            .leaderTime(Timing.CLIENT_COMMIT)
+            .orElseThrow(() ->
+                new ArchiveUnavailableException(
+                    "the catalog has no leader that answers. Ask again or ask another node, and see"
+                        + " 'depot status'"));
+    long elapsedNanos = (long) (1e9 * deadline.secondsElapsed());
+    return new LeaderTime(now.term(), now.process(), now.nanos() - elapsedNanos, now.timeOfDay());
   }
 
   /// The state of a request, after a short wait for its end. Empty if it is unknown.
@@ -285,10 +344,14 @@ public final class PlanRequests {
         return noted;
       }
       Note note = noteIn(trace).orElseThrow();
-      return Optional.of(
-          follow(clientFor(request, note, lookupNanos), note)
-              .status()
-              .readAfter(Timeouts.LONG_POLL));
+      Optional<PlanJobClient> client = clientFor(request, note, lookupNanos);
+      if (client.isEmpty()) {
+        return Optional.of(close(request, note.question(), AGE_UNKNOWN));
+      }
+      if (client.get().replyLimit().passed()) {
+        return Optional.of(close(request, note.question(), PlanJobClient.overdue(note.state())));
+      }
+      return Optional.of(follow(client.get(), note).status().readAfter(Timeouts.LONG_POLL));
     }
     RequestState state = known.status().readAfter(Timeouts.LONG_POLL);
     if (state instanceof RequestState.Working && known.replyLimit().passed()) {
@@ -327,18 +390,34 @@ public final class PlanRequests {
     if (trace.first().isPresent()) {
       return true;
     }
-    Note note = noteIn(trace).or(() -> findOpen(request).map(this::noteOn)).orElse(null);
-    if (note == null) {
+    PlanJob job =
+        noteIn(trace)
+            .map(note -> note.question().withoutQuestion())
+            .or(() -> findOpen(request).map(open -> jobOf(open.seconds(), open.requester())))
+            .or(() -> scheduledJob(request, trace))
+            .orElse(null);
+    if (job == null) {
       return false;
     }
-    if (caller == Requester.USER && note.question().requester() != Requester.USER) {
+    if (caller == Requester.USER && job.requester() != Requester.USER) {
       throw new NotPermittedException(
           "request '%s' is under the schedule's name, so only an administrator may cancel it"
               .formatted(request));
     }
-    close(request, note, new RequestState.Withdrawn());
-    clientFor(request, note, nanoClock.getAsLong()).withdraw();
+    if (!(stateIn(trace).orElse(null) instanceof RequestState.Withdrawn)) {
+      archive.closeForGood(request, finalNote(job, new RequestState.Withdrawn()));
+    }
+    new PlanJobClient(planners, request, job, Deadline.after(0, nanoClock), null).withdraw();
     return true;
+  }
+
+  /// Between two attempts, nobody has the schedule's request and the catalog has no note on it. So
+  /// it counts as known if there is a schedule, and its date may have begun in some time zone.
+  private Optional<PlanJob> scheduledJob(String request, PlanChainReply trace) {
+    LocalDate lastBegun = LocalDate.ofInstant(calendar.instant(), ZoneOffset.MAX);
+    return NightlyScheduler.dateOf(request)
+        .filter(date -> !trace.scheduleNames().isEmpty() && !date.isAfter(lastBegun))
+        .map(_ -> jobOf(0, Requester.SCHEDULE));
   }
 
   /// If the catalog does not answer, the request goes ahead: the chain itself refuses a second plan
@@ -392,11 +471,8 @@ public final class PlanRequests {
     return list().requests().stream().filter(open -> open.id().equals(request)).findFirst();
   }
 
-  private Note noteOn(OpenRequest open) {
-    return new Note(
-        new PlanJob(new byte[0], open.seconds(), open.requester()),
-        calendar.millis(),
-        new RequestState.Working(open.planner(), null));
+  private static PlanJob jobOf(double seconds, Requester requester) {
+    return new PlanJob(new byte[0], seconds, requester);
   }
 
   private static Optional<Note> noteIn(PlanChainReply trace) {
@@ -404,16 +480,28 @@ public final class PlanRequests {
         .map(text -> JsonMapper.shared().readValue(text, Note.class));
   }
 
-  private static Optional<RequestState> stateIn(PlanChainReply trace) {
+  /// A request that was reopened keeps the note of its refusal, which then says nothing of it.
+  static Optional<RequestState> stateIn(PlanChainReply trace) {
+    boolean open = Objects.equals(trace.closed(), false);
     return trace
         .first()
         .<RequestState>map(RequestState.Published::new)
-        .or(() -> noteIn(trace).map(Note::state));
+        .or(() ->
+            noteIn(trace)
+                .map(note -> withoutDrop(note.state()))
+                .filter(state -> !(open && state instanceof RequestState.Refusal)));
+  }
+
+  private static RequestState withoutDrop(RequestState state) {
+    return state instanceof RequestState.Unanswerable(String reason)
+        ? new RequestState.Unanswerable(RequestState.Unanswerable.withoutDrop(reason))
+        : state;
   }
 
   private Followed follow(PlanJobClient client, Note note) {
     var own = new Followed(new JobStatus(note.state()), client.replyLimit());
     if (!capacityBytes.tryAcquire(chargedBytes(client))) {
+      client.confirm(note.state());
       return own;
     }
     Followed existing = followed.putIfAbsent(client.request(), own);
@@ -421,21 +509,27 @@ public final class PlanRequests {
       capacityBytes.release(chargedBytes(client));
       return existing;
     }
-    Thread.startVirtualThread(() -> followToTheEnd(client, note, own.status()));
+    Thread.startVirtualThread(() -> followToTheEnd(client, note, own));
     return own;
   }
 
-  private void followToTheEnd(PlanJobClient client, Note note, JobStatus status) {
+  private void followToTheEnd(PlanJobClient client, Note note, Followed own) {
     try {
-      RequestState end = client.follow(note.state(), status);
-      status.post(end instanceof RequestState.Published ? end : close(client.request(), note, end));
+      RequestState end = client.follow(note.state(), own.status());
+      end =
+          end instanceof RequestState.Published
+              ? end
+              : close(client.request(), note.question(), end);
+      // Before anybody sees the end here, or a client that asks again would be shown it again.
+      followed.remove(client.request(), own);
+      own.status().post(end);
     } catch (InterruptedException | ArchiveUnavailableException e) {
       log.info(
           "The final state of request {} could not be recorded in the catalog: {}",
           client.request(),
           e.toString());
     } finally {
-      followed.remove(client.request());
+      followed.remove(client.request(), own);
       capacityBytes.release(chargedBytes(client));
     }
   }
@@ -449,21 +543,41 @@ public final class PlanRequests {
   }
 
   /// Returns the request's actual final state: this refusal, an earlier one, or a plan.
-  private RequestState close(String request, Note note, RequestState refusal)
+  private RequestState close(String request, PlanJob job, RequestState refusal)
       throws ArchiveUnavailableException {
-    var last = new Note(note.question().withoutQuestion(), note.askedAtMillis(), refusal);
-    return stateIn(archive.close(request, JsonMapper.shared().writeValueAsString(last)))
-        .orElseThrow();
+    return stateIn(archive.close(request, finalNote(job, refusal))).orElseThrow();
   }
 
+  /// The time sets it apart from an earlier refusal's, which a delayed command may yet reopen.
+  private String finalNote(PlanJob job, RequestState refusal) {
+    var last = new Note(job.withoutQuestion(), calendar.millis(), withoutDrop(refusal));
+    return JsonMapper.shared().writeValueAsString(last);
+  }
+
+  /// A client with the request's own deadline. Empty if this node cannot learn that.
+  ///
   /// @param lookupNanos from before the note was read. The request is at least that old, which the
   ///   chain must know if this node was paused since
-  private PlanJobClient clientFor(String request, Note note, long lookupNanos) {
+  private Optional<PlanJobClient> clientFor(String request, Note note, long lookupNanos) {
     PlanJob question = note.question();
-    Duration elapsed = Duration.ofMillis(calendar.millis() - note.askedAtMillis());
-    double secondsElapsed = Math.clamp(elapsed.toMillis() / 1e3, 0, question.seconds() + 1);
-    Deadline deadline = Deadline.after(question.seconds(), nanoClock).begunAgo(secondsElapsed);
-    deadline = deadline.begunAgo(Math.max(0, deadline.startNanos() - lookupNanos) / 1e9);
-    return new PlanJobClient(planners, request, question, deadline, null);
+    return secondsSinceAsked(request, note)
+        .map(elapsed -> {
+          Deadline deadline = Deadline.after(question.seconds(), nanoClock).begunAgo(elapsed);
+          return deadline.begunAgo(Math.max(0, deadline.startNanos() - lookupNanos) / 1e9);
+        })
+        .map(deadline -> new PlanJobClient(planners, request, question, deadline, null));
+  }
+
+  /// By the clock of the leader in the note, or else by that of a planner that has the request. The
+  /// time of day is the last resort for the note of an earlier release.
+  private Optional<Double> secondsSinceAsked(String request, Note note) {
+    return Optional.ofNullable(note.askedAt())
+        .flatMap(archive::ageOf)
+        .map(age -> age.toNanos() / 1e9)
+        .or(() -> findOpen(request).map(OpenRequest::secondsElapsed))
+        .or(() ->
+            note.askedAt() == null
+                ? Optional.of(Math.max(0, calendar.millis() - note.askedAtMillis()) / 1e3)
+                : Optional.empty());
   }
 }

@@ -100,6 +100,12 @@ record PlannerClient(Topology topology, Peers peers) {
     return () -> Optional.ofNullable(found.get());
   }
 
+  boolean answers(String planner) {
+    return !peers.detector().isSuspected(planner)
+        && call(planner, PlanJobServer.LIST, new RpcMethod.Empty(), Timeouts.plannerCall(0))
+            .isPresent();
+  }
+
   void tellAll(PlanJobServer.Poll poll) {
     callAll(planner -> poll(planner, poll));
   }

@@ -12,7 +12,9 @@ import depot.cluster.jobs.PlanRequests;
 import depot.cluster.jobs.RequestState;
 import depot.cluster.rpc.Timeouts;
 import depot.files.PolygonValidator;
+import depot.formats.PlanSize;
 import depot.formats.QuestionJson;
+import depot.geometry.Space;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.query.DropSource;
@@ -24,6 +26,7 @@ import depot.server.http.ProblemException;
 import depot.server.http.Router;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
 import tools.jackson.databind.json.JsonMapper;
@@ -141,9 +144,7 @@ public record RequestRoutes(
 
   private Question question(byte[] body) throws InterruptedException {
     try {
-      Question question =
-          PARSING.parse(
-              body, json -> QuestionJson.read(json, drops.space(), new PolygonValidator()));
+      Question question = PARSING.parse(body, json -> parse(json, drops.space()));
       question.requireCompatible(drops.space(), drops.partitions());
       if (question.seconds() > maxSeconds) {
         throw new IllegalArgumentException(
@@ -154,6 +155,19 @@ public record RequestRoutes(
     } catch (IllegalArgumentException e) {
       throw new ProblemException(400, String.valueOf(e.getMessage()));
     }
+  }
+
+  /// @throws IllegalArgumentException also if no planner could read the question, or store its plan
+  static Question parse(byte[] json, Space space) {
+    Question question = QuestionJson.read(json, space, new PolygonValidator());
+    Optional<String> tooLarge = PlanSize.objection(question);
+    if (tooLarge.isPresent()) {
+      throw new IllegalArgumentException(tooLarge.get());
+    }
+    if (json.length > ParseLimiter.MAX_UNLIMITED_BYTES) {
+      QuestionJson.requireReadableWhenWritten(question, PlanRequests.MAX_FORWARDED_BYTES);
+    }
+    return question;
   }
 
   /// The question is part of the id, so a key that is used again cannot fetch the answer to another

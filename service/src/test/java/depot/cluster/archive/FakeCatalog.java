@@ -16,6 +16,7 @@ public final class FakeCatalog implements Catalog {
 
   private PlanChain chain = new PlanChain();
   private long term = 1;
+  private String process = "leader";
   private long nanos;
   private Instant timeOfDay = Instant.parse("2027-01-04T02:00:00Z");
 
@@ -51,7 +52,7 @@ public final class FakeCatalog implements Catalog {
   }
 
   /// A negative time stands for a command that was stamped long before it was appended.
-  synchronized void advance(Duration time) {
+  public synchronized void advance(Duration time) {
     nanos += time.toNanos();
     timeOfDay = timeOfDay.plus(time);
   }
@@ -65,7 +66,14 @@ public final class FakeCatalog implements Catalog {
     term += by;
   }
 
+  /// Another process leads, whose clock is unrelated to the last one's.
+  public synchronized void replaceLeader() {
+    term++;
+    process += "'";
+    nanos -= Duration.ofDays(3).toNanos();
+  }
+
   private LeaderTime now() {
-    return new LeaderTime(term, "leader", nanos, timeOfDay);
+    return new LeaderTime(term, process, nanos, timeOfDay);
   }
 }

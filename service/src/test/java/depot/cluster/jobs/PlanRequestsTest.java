@@ -128,8 +128,8 @@ class PlanRequestsTest {
     archives.get(4).trace("a", JsonMapper.shared().writeValueAsString(note));
     InstantSource pausing =
         () -> {
-          skippedNanos = Duration.ofHours(1).toNanos();
-          return Instant.EPOCH.plus(Duration.ofHours(1));
+          skippedNanos = Duration.ofMinutes(5).toNanos();
+          return Instant.EPOCH;
         };
     var node =
         new PlanRequests(
@@ -141,7 +141,7 @@ class PlanRequestsTest {
 
     assertThat(node.state("a")).isPresent();
 
-    assertThat(job("a on n0").deadline().secondsElapsed()).isGreaterThan(3_590);
+    assertThat(job("a on n0").deadline().secondsElapsed()).isGreaterThan(299);
   }
 
   @Test
@@ -197,7 +197,7 @@ class PlanRequestsTest {
     offer("a on n0", draft(3, 1));
     var again = new PlanJobClient(plannersOf("n4"), "a", PlanJob.of(LONG, USER), after(600), null);
 
-    again.place(Optional.of("n1"));
+    again.confirm(again.place(Optional.of("n1")));
 
     assertThat(job("a on n1").deadline().secondsLeft()).isBetween(500.0, 599.0);
   }
@@ -209,7 +209,8 @@ class PlanRequestsTest {
     offer("a on n0", draft(3, 1));
     PlanJob other = PlanJob.of(Question.of(6, 600), USER);
 
-    new PlanJobClient(plannersOf("n4"), "a", other, after(600), null).place(Optional.of("n1"));
+    var client = new PlanJobClient(plannersOf("n4"), "a", other, after(600), null);
+    client.confirm(client.place(Optional.of("n1")));
 
     assertThat(job("a on n1").handover().inherited()).isEmpty();
   }

@@ -1,0 +1,13 @@
+# A short pause of the catalog renumbered every site (RQ10)
+
+**How it showed.** With the catalog paused for a second, a plan started cold and gave its sites new ids, which later plans inherited. With `maxMoved` the answer was a false 422.
+
+**Cause.** `PlanArchive.earlier` turned every failure into "there is none".
+
+**Fix.** `WarmStart` tries again for half the question's seconds, or to the end with `maxMoved`. A search then begins without it, so that a refusal still names missing partitions.
+But a complete plan is published only once the earlier one is known, and the planner starts again from it.
+
+**Cost.** While no holder of the earlier plan answers, a question gets no complete plan unless it is `fresh`, or that plan is deleted. A partial plan may still have new ids then;
+no later plan inherits them.
+
+**Tests.** `PlanJobRunnerTest.aPauseOfTheCatalogDoesNotLoseTheEarlierPlan`, `PlanJobRunnerTest.norDoesItRefuseALimitOnMoves`.

@@ -1,0 +1,266 @@
+package depot.cluster.jobs;
+
+import static depot.cluster.archive.Requester.USER;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import depot.KnownBug;
+import depot.cluster.FakeNetwork;
+import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cluster.archive.FakeCatalog;
+import depot.cluster.archive.PlanArchive;
+import depot.cluster.archive.PlanListing;
+import depot.cluster.catalog.Member;
+import depot.cluster.partition.PartitionAccess;
+import depot.cluster.tree.AggregationTree;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.planner.DraftHandover;
+import depot.query.PartitionSnapshot;
+import depot.search.Deadline;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
+
+/// A real planner and archive, with a catalog that fails when the test says so.
+@Timeout(120)
+class PlanJobRunnerTest {
+  /// The first draft answers it, with time to spare.
+  private static final Question QUICK = Question.of(3, 600).withFactor(2.05);
+
+  private static final String PLANS = "plans";
+
+  @TempDir Path directory;
+  private final FakeNetwork network = new FakeNetwork(3, 1);
+  private final FakeCatalog catalog = new FakeCatalog();
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final List<PlanArchive> archives = new ArrayList<>();
+  private final List<PlanJobRunner> runners = new ArrayList<>();
+  private final List<Segment> batches = new CopyOnWriteArrayList<>(List.of(batch(1)));
+  private final AtomicLong skippedNanos = new AtomicLong();
+  private volatile Function<byte[], Optional<byte[]>> log = this::commit;
+
+  @BeforeEach
+  void startNodes() {
+    for (Member member : network.members()) {
+      var topology = network.topologyOf(member.id());
+      var peers = network.peersOf(member.id());
+      var archive =
+          new PlanArchive(
+              topology,
+              peers,
+              catalog.withLog((_, command, _) -> log.apply(command)),
+              directory.resolve(member.id()),
+              1 << 30);
+      archives.add(archive);
+      var tree =
+          new AggregationTree(topology, peers, new Batches(), threads, 1, 2, System::nanoTime);
+      runners.add(new PlanJobRunner(tree, archive, InstantSource.system()));
+    }
+  }
+
+  @AfterEach
+  void awaitCopies() {
+    network.members().forEach(member -> network.dead.add(member.id()));
+    await().until(() -> network.underWay.get() == 0);
+    threads.shutdown();
+  }
+
+  @Test
+  void aWithdrawnRequestEndsAtItsFirstReservationAndStoresNothing() throws Exception {
+    withdraw();
+
+    assertThat(answer("a", QUICK)).isEqualTo(new RequestState.Withdrawn());
+    assertThat(network.sent).noneMatch(call -> call.method().equals("archive.put"));
+  }
+
+  @Test
+  void aPlannerThatMissedAWithdrawalStopsThoughItIsFarFromPublishing() throws Exception {
+    withdraw();
+    log = command -> is("reserve", command) ? Optional.empty() : commit(command);
+
+    assertThat(answer("a", Question.of(50, 3_600))).isEqualTo(new RequestState.Withdrawn());
+  }
+
+  @Test
+  void aPlanUnderANameThatWasReservedMeanwhileIsTriedOnce() throws Exception {
+    archives.getFirst().reserveName("nightly");
+
+    assertThat(answer("a", QUICK.withName("nightly")))
+        .isInstanceOf(RequestState.Unanswerable.class);
+  }
+
+  /// With no seconds, the search begins without the earlier plan, and must begin again.
+  @ParameterizedTest
+  @ValueSource(ints = {0, 600})
+  void aPauseOfTheCatalogDoesNotLoseTheEarlierPlan(int seconds) throws Exception {
+    Question question = Question.of(3, seconds).withFactor(2.05);
+    long first = planOf(answer("first", question)).id();
+    failLookUpsOfTheEarlierPlan(2);
+
+    assertThat(planOf(answer("a", question)).movement())
+        .isNotNull()
+        .extracting(Plan.Movement::fromPlan)
+        .isEqualTo(first);
+  }
+
+  @Test
+  void norDoesItRefuseALimitOnMoves() throws Exception {
+    planOf(answer("first", QUICK));
+    failLookUpsOfTheEarlierPlan(2);
+
+    assertThat(answer("a", QUICK.withMaxMoved(1))).isInstanceOf(RequestState.Published.class);
+  }
+
+  @Test
+  void aWaitingClientIsNotHandedAPlanWhoseEntryCommittedLate() throws Exception {
+    var stalled = new AtomicBoolean();
+    log =
+        command -> {
+          Optional<byte[]> reply = commit(command);
+          if (is("publish", command) && !stalled.getAndSet(true)) {
+            catalog.advance(Duration.ofSeconds(30));
+            batches.add(batch(2));
+            return Optional.empty();
+          }
+          return reply;
+        };
+
+    Coverage covered = planOf(answer("a", QUICK)).coverage();
+
+    KnownBug.expectFailure(
+        "RQ12",
+        "the version covered",
+        () ->
+            assertThat(covered.entries().getFirst().version())
+                .as("the version covered")
+                .isEqualTo(2));
+  }
+
+  @Test
+  void aRequestThatWasRefusedWhileItsEntryWasUncommittedGetsNoPlan() throws Exception {
+    var uncommitted = new CopyOnWriteArrayList<byte[]>();
+    log =
+        command -> {
+          if (is("publish", command)) {
+            uncommitted.add(command);
+            skippedNanos.set(Duration.ofSeconds(610).toNanos());
+          }
+          return uncommitted.isEmpty() ? commit(command) : Optional.empty();
+        };
+    assertThat(answer("a", QUICK)).isInstanceOf(RequestState.Unavailable.class);
+
+    log = this::commit;
+    commit(uncommitted.getFirst());
+
+    Optional<PlanListing> listed = archives.getFirst().trace("a", null).first();
+    KnownBug.expectFailure(
+        "KL15", "the late plan", () -> assertThat(listed).as("the late plan").isEmpty());
+  }
+
+  @Test
+  void aPlanThatIsDeletedBeforeItsPlannerHearsOfItIsNotMadeAgain() throws Exception {
+    var deleted = new AtomicBoolean();
+    log =
+        command -> {
+          Optional<byte[]> reply = commit(command);
+          if (is("publish", command) && !deleted.getAndSet(true)) {
+            commit("{\"command\":\"delete-plan\",\"id\":1}".getBytes(UTF_8));
+            return Optional.empty();
+          }
+          return reply;
+        };
+
+    answer("a", QUICK);
+
+    long newestId = archives.getFirst().latest(null).newestId();
+    KnownBug.expectFailure(
+        "KL15", "plans made", () -> assertThat(newestId).as("plans made").isOne());
+  }
+
+  private void withdraw() throws ArchiveUnavailableException {
+    var note = new PlanRequests.Note(PlanJob.of(QUICK, USER), 0, new RequestState.Withdrawn());
+    archives.getLast().close("a", JsonMapper.shared().writeValueAsString(note));
+  }
+
+  private void failLookUpsOfTheEarlierPlan(int times) {
+    var left = new AtomicInteger(times);
+    log =
+        command ->
+            is("earlier", command) && left.getAndDecrement() > 0
+                ? Optional.empty()
+                : commit(command);
+  }
+
+  private Optional<byte[]> commit(byte[] command) {
+    return catalog.submit(PLANS, command, Duration.ZERO);
+  }
+
+  private static boolean is(String kind, byte[] command) {
+    return new String(command, UTF_8).startsWith("{\"command\":\"" + kind + '"');
+  }
+
+  /// Its clock runs at a tenth of the speed, so that a slow machine refuses nothing.
+  private RequestState answer(String request, Question question) {
+    Deadline deadline =
+        Deadline.after(question.seconds(), () -> System.nanoTime() / 10 + skippedNanos.get());
+    return runners
+        .getFirst()
+        .answer(
+            request,
+            USER,
+            question.withThreads(1),
+            deadline,
+            128 << 20,
+            _ -> {},
+            DraftHandover.NONE);
+  }
+
+  private Plan planOf(RequestState state) throws ArchiveUnavailableException {
+    assertThat(state).isInstanceOf(RequestState.Published.class);
+    return archives.getFirst().read(((RequestState.Published) state).plan(), Duration.ofMinutes(1));
+  }
+
+  private static Segment batch(long seed) {
+    return Segment.of(Points.of(Space.EUCLIDEAN_2, new Random(seed).doubles(1_000).toArray()));
+  }
+
+  /// One partition, whose version is the number of its batches.
+  private final class Batches implements PartitionAccess {
+    @Override
+    public Optional<Coverage> pin(int partition, Duration timeout) {
+      return read(partition, batches.size(), snapshot -> Coverage.of(snapshot.entry()));
+    }
+
+    @Override
+    public <R> Optional<R> read(
+        int partition, long version, Function<PartitionSnapshot, R> reader) {
+      List<Segment> covered = List.copyOf(batches).subList(0, (int) version);
+      return Optional.of(reader.apply(PartitionSnapshot.of(partition, version, covered)));
+    }
+  }
+}
