@@ -21,7 +21,7 @@ public final class PlanSize {
   private static final int SITE_BYTES = 150;
 
   /// A double in all its digits, and a comma.
-  private static final int COORDINATE_BYTES = 20;
+  private static final long COORDINATE_BYTES = 20;
 
   /// The quotes, colon and comma around a name and its value.
   private static final int MEMBER_BYTES = 6;
@@ -49,7 +49,7 @@ public final class PlanSize {
             .mapToInt(points -> points == null ? 2 : points.space().axes())
             .max()
             .orElseThrow();
-    long pointBytes = 2L + COORDINATE_BYTES * axes;
+    long pointBytes = 2 + COORDINATE_BYTES * axes;
     long depots = fixed == null ? 0 : fixed.size();
     long vertices =
         Stream.concat(question.scope().within().stream(), question.scope().exclude().stream())
