@@ -1,6 +1,6 @@
 # A small question with a huge plan ended every planner (SE3, RQ2, RQ8, SE10)
 
-**How it showed.** A score with one long column name ended each planner in turn with `OutOfMemoryError`. Five values of k with 100,000 depots were planned again and again until the
+**How it showed.** A score with one long column name ended each planner in turn for lack of memory. Five values of k with 100,000 depots were planned again and again until the
 deadline. A sparse table of columns got a 500.
 
 **Cause.** Nothing bounded a plan, which repeats a column's name for each site and the depots for each k, and must fit one message. A lost planner's question went to the next

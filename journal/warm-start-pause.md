@@ -7,7 +7,7 @@
 **Fix.** `WarmStart` tries again for half the question's seconds, or to the end with `maxMoved`. A search then begins without it, so that a refusal still names missing partitions.
 But a complete plan is published only once the earlier one is known, and the planner starts again from it.
 
-**Cost.** While no holder of the earlier plan answers, a question gets no complete plan unless it is `fresh`, or that plan is deleted. A partial plan may still have new ids then;
+**Cost.** An earlier plan that is known to be lost for good is not waited for. But while none of its holders answers, a question gets no complete plan unless it is `fresh`, or that plan is deleted. A partial plan may still have new ids then;
 no later plan inherits them.
 
 **Tests.** `PlanJobRunnerTest.aPauseOfTheCatalogDoesNotLoseTheEarlierPlan`, `PlanJobRunnerTest.norDoesItRefuseALimitOnMoves`.

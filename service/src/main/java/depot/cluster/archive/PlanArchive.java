@@ -280,11 +280,33 @@ public final class PlanArchive {
         .published(listing.id(), listing.publishedAt());
   }
 
-  /// The plan from which a question warm-starts, and takes the ids of its sites, if there is one.
+  /// The plan from which a question warm-starts, and takes the ids of its sites, if there is one
+  /// and it is not lost for good.
   public Optional<Plan> earlier(Question question) throws ArchiveUnavailableException {
     var earlier = new PlanChainCommand.Earlier(PlanHeader.subjectOf(question), question.name());
     List<PlanListing> found = chain.submit(earlier, Timing.Archive.WARM_START_TIMEOUT).listings();
-    return found.isEmpty() ? Optional.empty() : Optional.of(read(found.getFirst()));
+    try {
+      return found.isEmpty() ? Optional.empty() : Optional.of(read(found.getFirst()));
+    } catch (ArchiveUnavailableException e) {
+      if (isLost(found.getFirst())) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  /// Whether it is certain that no holder has the body, so that waiting for it is of no use.
+  private boolean isLost(PlanListing plan) {
+    try {
+      return Threads.awaitAtMost(
+              Timing.Archive.WARM_START_TIMEOUT,
+              RuntimeException.class,
+              () -> bodies.locate(plan.holders()).lost(plan))
+          .orElse(false);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
   }
 
   /// Counts every published plan's copies on the disks of those of these nodes that hold it.

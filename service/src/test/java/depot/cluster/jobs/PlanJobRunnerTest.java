@@ -23,6 +23,7 @@ import depot.plan.Question;
 import depot.planner.DraftHandover;
 import depot.query.PartitionSnapshot;
 import depot.search.Deadline;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -134,6 +135,24 @@ class PlanJobRunnerTest {
     failLookUpsOfTheEarlierPlan(2);
 
     assertThat(answer("a", QUICK.withMaxMoved(1))).isInstanceOf(RequestState.Published.class);
+  }
+
+  @Test
+  void anEarlierPlanThatIsLostForGoodIsNotWaitedFor() throws Exception {
+    String body = ((RequestState.Published) answer("first", QUICK)).plan().header().body();
+    for (Member member : network.members()) {
+      Path file = directory.resolve(member.id()).resolve(body);
+      await().until(() -> Files.exists(file));
+    }
+    await().until(() -> network.underWay.get() == 0);
+    for (Member member : network.members()) {
+      Files.delete(directory.resolve(member.id()).resolve(body));
+    }
+    for (PlanArchive archive : archives) {
+      archive.maintainIfDue();
+    }
+
+    assertThat(planOf(answer("a", QUICK)).movement()).isNull();
   }
 
   @Test
