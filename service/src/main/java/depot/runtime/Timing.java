@@ -260,8 +260,13 @@ public final class Timing {
     /// row must be late before it is evicted.
     public static final Duration RENEWAL_PERIOD = Duration.ofMillis(150);
 
-    /// One try to find the plan from which a question starts.
-    public static final Duration WARM_START_TIMEOUT = Duration.ofSeconds(1);
+    /// One try to find the plan from which a question starts, and one to read it. No complete plan
+    /// is published without it, so a try must outlast an election, or a commit on a starved
+    /// machine.
+    public static final Duration WARM_START_TIMEOUT = Duration.ofSeconds(3);
+
+    /// Asking the holders of a plan that could not be read whether it is lost.
+    public static final Duration LOSS_CHECK_TIMEOUT = Duration.ofSeconds(1);
 
     /// Between two such tries.
     public static final Duration WARM_START_PAUSE = Duration.ofMillis(100);

@@ -286,7 +286,9 @@ public final class PlanArchive {
     var earlier = new PlanChainCommand.Earlier(PlanHeader.subjectOf(question), question.name());
     List<PlanListing> found = chain.submit(earlier, Timing.Archive.WARM_START_TIMEOUT).listings();
     try {
-      return found.isEmpty() ? Optional.empty() : Optional.of(read(found.getFirst()));
+      return found.isEmpty()
+          ? Optional.empty()
+          : Optional.of(read(found.getFirst(), Timing.Archive.WARM_START_TIMEOUT));
     } catch (ArchiveUnavailableException e) {
       if (isLost(found.getFirst())) {
         return Optional.empty();
@@ -299,7 +301,7 @@ public final class PlanArchive {
   private boolean isLost(PlanListing plan) {
     try {
       return Threads.awaitAtMost(
-              Timing.Archive.WARM_START_TIMEOUT,
+              Timing.Archive.LOSS_CHECK_TIMEOUT,
               RuntimeException.class,
               () -> bodies.locate(plan.holders()).lost(plan))
           .orElse(false);
