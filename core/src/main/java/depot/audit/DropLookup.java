@@ -14,21 +14,30 @@ import java.util.stream.IntStream;
 public final class DropLookup {
   private final Points points;
   private final int axes;
-  private final BitSet present = new BitSet();
+  private final long[] counts;
 
   private DropLookup(Points points) {
     this.points = points;
     this.axes = points.space().axes();
+    this.counts = new long[points.size()];
   }
 
   public static BitSet of(Points points, List<Segment> segments) {
+    long[] counts = counts(points, segments);
+    var present = new BitSet();
+    IntStream.range(0, counts.length).filter(point -> counts[point] > 0).forEach(present::set);
+    return present;
+  }
+
+  /// How many drops are at each of the points.
+  public static long[] counts(Points points, List<Segment> segments) {
     var lookup = new DropLookup(points);
     int[] all = IntStream.range(0, points.size()).toArray();
     for (Segment segment : segments) {
       SegmentReader reader = segment.reader();
       reader.root().ifPresent(root -> lookup.visit(reader, root, all));
     }
-    return lookup.present;
+    return lookup.counts;
   }
 
   private void visit(SegmentReader reader, SegmentNode node, int[] candidates) {
@@ -43,14 +52,28 @@ public final class DropLookup {
     }
     SegmentLeaf leaf = reader.places(node);
     for (int point : inside) {
-      for (int place = 0; place < leaf.size(); place++) {
-        if (NestedGrid.compare(
-                points.coordinates(), points.offset(point), leaf.coordinates(), place * axes, axes)
-            == 0) {
-          present.set(point);
-        }
+      counts[point] += countAt(point, leaf);
+    }
+  }
+
+  /// A binary search, since a leaf's places are in Z-order.
+  private long countAt(int point, SegmentLeaf leaf) {
+    int low = 0;
+    int high = leaf.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int order =
+          NestedGrid.compare(
+              points.coordinates(), points.offset(point), leaf.coordinates(), middle * axes, axes);
+      if (order == 0) {
+        return leaf.count(middle);
+      } else if (order < 0) {
+        high = middle;
+      } else {
+        low = middle + 1;
       }
     }
+    return 0;
   }
 
   private boolean isInBox(int point, SegmentNode node) {

@@ -3,9 +3,12 @@ package depot.spatial;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// The points that lie in one of some polygons, if any are given, and in none of some others. The
 /// polygons bound longitude and latitude, or x and y. Safe to share between threads.
@@ -21,18 +24,45 @@ public final class Area {
   private final List<Polygon> within;
   private final List<Polygon> exclude;
   private final PolygonEdgeIndex withinEdges;
-  private final PolygonEdgeIndex excludeEdges;
+  private final PolygonEdgeIndex[] excludeEdges;
   private final int xAxis;
   private final int yAxis;
 
   public Area(Space space, List<Polygon> within, List<Polygon> exclude) {
+    this(space, within, exclude, new PolygonEdgeIndex(within), new PolygonEdgeIndex(exclude));
+  }
+
+  /// The points in some polygons, with a measure of the work that it takes to find them.
+  ///
+  /// @param onEdgeTests is told of each test of a point against an edge, and may throw
+  public static Area metered(Space space, List<Polygon> within, IntConsumer onEdgeTests) {
+    return new Area(space, within, List.of(), new PolygonEdgeIndex(within, onEdgeTests));
+  }
+
+  private Area(
+      Space space,
+      List<Polygon> within,
+      List<Polygon> exclude,
+      PolygonEdgeIndex withinEdges,
+      PolygonEdgeIndex... excludeEdges) {
     this.space = space;
     this.within = List.copyOf(within);
     this.exclude = List.copyOf(exclude);
-    this.withinEdges = new PolygonEdgeIndex(within);
-    this.excludeEdges = new PolygonEdgeIndex(exclude);
+    this.withinEdges = withinEdges;
+    this.excludeEdges = excludeEdges;
     this.xAxis = space == Space.GEO ? 1 : 0;
     this.yAxis = 1 - xAxis;
+  }
+
+  /// This area less some more polygons. The two share the index of the edges that both have.
+  public Area without(List<Polygon> more) {
+    if (more.isEmpty()) {
+      return this;
+    }
+    PolygonEdgeIndex[] edges = Arrays.copyOf(excludeEdges, excludeEdges.length + 1);
+    edges[excludeEdges.length] = new PolygonEdgeIndex(more);
+    return new Area(
+        space, within, Stream.concat(exclude.stream(), more.stream()).toList(), withinEdges, edges);
   }
 
   public Space space() {
@@ -50,7 +80,11 @@ public final class Area {
   public boolean contains(double[] coordinates, int offset) {
     double x = coordinates[offset + xAxis];
     double y = coordinates[offset + yAxis];
-    return (within.isEmpty() || withinEdges.contains(x, y)) && !excludeEdges.contains(x, y);
+    boolean inside = within.isEmpty() || withinEdges.contains(x, y);
+    for (int i = 0; inside && i < excludeEdges.length; i++) {
+      inside = !excludeEdges[i].contains(x, y);
+    }
+    return inside;
   }
 
   /// The index of the first of some points that is not in the area.
@@ -63,11 +97,15 @@ public final class Area {
   /// @param box the least coordinate on each axis, then the greatest
   public Overlap overlapWith(double[] box) {
     Overlap in = within.isEmpty() ? Overlap.ALL : overlapWith(box, withinEdges);
-    Overlap out = overlapWith(box, excludeEdges);
-    if (in == Overlap.NONE || out == Overlap.ALL) {
-      return Overlap.NONE;
+    for (int i = 0; in != Overlap.NONE && i < excludeEdges.length; i++) {
+      in =
+          switch (overlapWith(box, excludeEdges[i])) {
+            case NONE -> in;
+            case SOME -> Overlap.SOME;
+            case ALL -> Overlap.NONE;
+          };
     }
-    return out == Overlap.NONE ? in : Overlap.SOME;
+    return in;
   }
 
   private Overlap overlapWith(double[] box, PolygonEdgeIndex edges) {

@@ -5,12 +5,16 @@ import depot.geometry.Polygon;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /// The edges of some polygons, which may overlap, under a tree of boxes. Every test is exact.
 ///
 /// Edges that follow each other in a ring lie near each other, so the tree needs no sorting, and a
 /// node can afford to build it for every query.
 final class PolygonEdgeIndex {
+  /// How many tests in doubles take as long as one in exact arithmetic.
+  private static final int EXACT_TEST_COST = 100;
+
   /// For each edge, x and y of one end and then of the other.
   private final double[] ends;
 
@@ -20,8 +24,14 @@ final class PolygonEdgeIndex {
   private final double[] boxes;
 
   private final int leaves;
+  private final IntConsumer onEdgeTests;
 
   PolygonEdgeIndex(List<Polygon> polygons) {
+    this(polygons, _ -> {});
+  }
+
+  PolygonEdgeIndex(List<Polygon> polygons, IntConsumer onEdgeTests) {
+    this.onEdgeTests = onEdgeTests;
     int edges = polygons.stream().mapToInt(one -> one.vertices() - one.rings().size()).sum();
     ends = new double[4 * edges];
     polygonOfEdge = new int[edges];
@@ -75,8 +85,10 @@ final class PolygonEdgeIndex {
     double first = (ends[at + 2] - ends[at]) * (y - ends[at + 1]);
     double second = (ends[at + 3] - ends[at + 1]) * (x - ends[at]);
     if (Math.abs(first - second) > 1e-15 * (Math.abs(first) + Math.abs(second))) {
+      onEdgeTests.accept(1);
       return first > second ? 1 : -1;
     }
+    onEdgeTests.accept(EXACT_TEST_COST);
     return minus(ends[at + 2], ends[at])
         .multiply(minus(y, ends[at + 1]))
         .compareTo(minus(ends[at + 3], ends[at + 1]).multiply(minus(x, ends[at])));
