@@ -2,7 +2,7 @@
 import ssl
 
 DUTIES = ("ingest", "read", "plan", "admin")
-COMMAND_DUTIES = {"ingest": "ingest", "restore": "ingest", "admin": "admin"}
+COMMAND_DUTIES = {"ingest": "ingest", "restore": "admin", "admin": "admin"}
 
 
 def duty_of(path):

@@ -117,6 +117,22 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 
 | Entry | Ids |
 |---|---|
+| [One flipped bit in a backup's manifest lost drops](backup-manifest-unchecked.md) | ST1 |
+| [A backup's directory was unsynced and open to all](backup-directory.md) | ST16, SE13 |
+| [A restore took any receipts, from the ingest token, for ever](forged-receipts.md) | SE2, ST6, KN2 |
+| [A misspelt dry run erased for good](misspelt-dry-run.md) | ST12 |
+| [A purge misjudged which sites show a removed drop](purge-and-sites.md) | ST3, ST10 |
+| [The polygons of erasures filled the heap](erased-polygons.md) | ST2 |
+| [One erasure held a partition up for minutes](slow-erasure.md) | ST13 |
+| [A purge exited 0 and left removed drops on disks](purge-passed-over.md) | ST9, KL12 |
+| [A purge did not end while plans and removals went on](endless-purge.md) | PC7 |
+| [A half-retracted load could not be closed, and a restore forgot it](half-retracted-load.md) | ST8, PC4 |
+| [The allowed area gave false answers about saved batches](allowed-area-answers.md) | ST11 |
+| [The ingest token could fill the heap with loads](endless-loads.md) | SE8, ST14 |
+| [The ingest token could read small batches back](receipts-permission.md) | ST15, SE7 |
+| [A backup from before format levels was refused as damaged](backup-before-levels.md) | ST17 |
+| [One pin under a wrong clock kept all later ones from expiring](pins-and-clocks.md) | TR6 |
+| [What is still open in the store](store-still-open.md) | ST7 |
 
 ### Requests and the archive
 

@@ -9,6 +9,7 @@ import depot.load.LoadManifest;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,9 @@ import tools.jackson.databind.json.JsonMapper;
 /// may send the same load at once. Safe for any number of threads.
 public final class LoadClient {
   private static final String JSON = "application/json";
+
+  /// The partition reads all its receipts before a restore ends.
+  private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(2);
 
   private final ClusterConnection connection;
   private final PartitionClient partitions;
@@ -49,7 +53,12 @@ public final class LoadClient {
 
   /// The rows of a load that were first saved by this object, whatever replies were lost.
   public long rowsSavedByThisClient(int partition, String id) throws IOException {
-    return find(partition, id).map(load -> load.rowsBySender().getOrDefault(sender, 0L)).orElse(0L);
+    return find(partition, id).map(this::rowsSavedByThisClient).orElse(0L);
+  }
+
+  /// The same, for a load as it was just listed.
+  public long rowsSavedByThisClient(Load load) {
+    return load.rowsBySender().getOrDefault(sender, 0L);
   }
 
   /// Ends an open load as it stands. Its saved rows stay, and its batches are refused from now on.
@@ -60,7 +69,8 @@ public final class LoadClient {
   /// Ends a restore whose drops, receipts and loads have all been sent.
   public Load finishRestore(int partition, String id) throws IOException {
     return load(
-        ApiRequest.of("POST", path(partition, id) + "/close?restored=true", JSON, new byte[0]));
+        ApiRequest.of("POST", path(partition, id) + "/close?restored=true", JSON, new byte[0])
+            .withTimeout(FINISH_TIMEOUT));
   }
 
   public Optional<Load> find(int partition, String id) throws IOException {

@@ -20,6 +20,9 @@ public final class LoadJson {
     json.put("rows", manifest.rows()).put("savedRows", load.savedRows());
     json.put("batchRows", manifest.batchRows()).put("sha256", manifest.sha256());
     json.put("restore", manifest.restore());
+    if (load.state() == Load.State.RETRACTED_IN_PART) {
+      json.put("closed", true);
+    }
     load.rowsBySender().forEach(json.putObject("rowsBySender")::put);
     return json;
   }
@@ -28,10 +31,12 @@ public final class LoadJson {
   public static Load read(JsonNode json) {
     var senders = new LinkedHashMap<String, Long>();
     json.path("rowsBySender").forEachEntry((sender, rows) -> senders.put(sender, rows.asLong(0)));
+    Load.State state = Load.State.named(json.path("state").asString(""));
+    boolean inPart = state == Load.State.RETRACTED && json.path("closed").asBoolean(false);
     return new Load(
         json.path("partition").asInt(0),
         readManifest(json.path("id").asString(""), json),
-        Load.State.named(json.path("state").asString("")),
+        inPart ? Load.State.RETRACTED_IN_PART : state,
         json.path("savedRows").asLong(0),
         senders);
   }

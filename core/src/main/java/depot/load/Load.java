@@ -22,7 +22,10 @@ public record Load(
     /// All its rows are saved, or it was closed as it stood.
     COMPLETE,
     /// It takes no more batches. Its saved rows fall to 0 as its batches are taken back.
-    RETRACTED;
+    RETRACTED,
+    /// Its retraction was closed as it stood, and the rest of its rows stay. To clients it is
+    /// `retracted` too.
+    RETRACTED_IN_PART;
 
     /// @throws IllegalArgumentException if there is no such state
     public static State named(String word) {
@@ -38,7 +41,7 @@ public record Load(
 
     @Override
     public String toString() {
-      return name().toLowerCase(Locale.ROOT);
+      return this == RETRACTED_IN_PART ? "retracted" : name().toLowerCase(Locale.ROOT);
     }
   }
 
@@ -59,12 +62,12 @@ public record Load(
   }
 
   public boolean isRetracted() {
-    return state == State.RETRACTED;
+    return state == State.RETRACTED || state == State.RETRACTED_IN_PART;
   }
 
   /// Whether it is open, or its retraction has begun and not ended.
   public boolean isUnfinished() {
-    return isOpen() || (isRetracted() && savedRows > 0);
+    return isOpen() || (state == State.RETRACTED && savedRows > 0);
   }
 
   public boolean hasAllRows() {

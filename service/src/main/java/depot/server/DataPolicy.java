@@ -1,6 +1,9 @@
 package depot.server;
 
 import depot.geometry.Polygon;
+import depot.query.PolygonCodec;
+import depot.store.Digest;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -11,4 +14,10 @@ import java.util.Optional;
 /// @param planRetention after this long a named plan is deleted; empty to keep it for ever
 public record DataPolicy(List<Polygon> allowedArea, Optional<Duration> planRetention) {
   public static final DataPolicy NONE = new DataPolicy(List.of(), Optional.empty());
+
+  String allowedAreaDigest() {
+    var encoded = new byte[PolygonCodec.size(allowedArea)];
+    PolygonCodec.put(ByteBuffer.wrap(encoded), allowedArea);
+    return Digest.of(List.of(encoded)).toString();
+  }
 }

@@ -40,7 +40,7 @@ final class NodeDirectory implements AutoCloseable {
   static final String FOREIGN = "foreign";
   private static final String IDENTITY = "identity";
   private static final String MAP = "map";
-  private static final String GROUPS = "groups";
+  static final String GROUPS = "groups";
 
   /// The identity is last, so that a crash while these are set aside leaves the rest foreign.
   private static final List<String> STATE = List.of(GROUPS, "partitions", "plans", MAP, IDENTITY);

@@ -25,6 +25,7 @@ import depot.server.api.RemovalRoutes;
 import depot.server.http.Router;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
@@ -47,6 +48,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final RemovalRoutes removalRoutes;
   private final PlanningServices planning;
   private final JitWarmUp warmUp;
+  private final String allowedAreaDigest;
 
   NodeServices(
       Topology topology,
@@ -56,8 +58,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
       Path directory,
       DataPolicy policy)
       throws IOException {
-    partitions =
-        new PartitionHost(topology, peers, directory.resolve("partitions"), InstantSource.system());
+    partitions = new PartitionHost(topology, peers, directory.resolve("partitions"), steadyClock());
     partitionRoutes =
         new PartitionRoutes(
             topology,
@@ -65,6 +66,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             new DropExporter(topology, peers, partitions),
             urls,
             policy.allowedArea());
+    allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes = new LoadRoutes(topology, partitions, partitionRoutes);
     planning =
         new PlanningServices(
@@ -76,9 +78,17 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             partitions,
             planning.archive(),
             planning::drops,
+            directory.resolve(NodeDirectory.GROUPS),
             directory.resolve(NodeDirectory.FOREIGN));
     removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes, purge);
     warmUp = new JitWarmUp(topology, partitions, planning);
+  }
+
+  /// Stores only measure intervals, and delete old versions by them, so their clock must not jump.
+  private static InstantSource steadyClock() {
+    Instant start = Instant.now();
+    long startNanos = System.nanoTime();
+    return () -> start.plusNanos(System.nanoTime() - startNanos);
   }
 
   void addTo(Router router, int maxSeconds) {
@@ -98,6 +108,11 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   Optional<NightlyScheduler> startSchedule(Optional<NightlySchedule> schedule) {
     planning.reserveName(schedule);
     return schedule.map(planning::startSchedule);
+  }
+
+  @Override
+  public String allowedAreaDigest() {
+    return allowedAreaDigest;
   }
 
   @Override

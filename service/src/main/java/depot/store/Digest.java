@@ -33,6 +33,11 @@ public record Digest(long high, long low) implements Comparable<Digest> {
     bytes.putLong(high).putLong(low);
   }
 
+  /// The greatest digest below this one.
+  public Digest previous() {
+    return new Digest(low == Long.MIN_VALUE ? high - 1 : high, low - 1);
+  }
+
   @Override
   public int compareTo(Digest other) {
     return high != other.high ? Long.compare(high, other.high) : Long.compare(low, other.low);

@@ -16,7 +16,7 @@ import java.util.List;
 /// ```
 /// loads    = count:4 (partition:4 manifest state:1 savedRows:8 count:1 (sender:text rows:8)*)*
 /// manifest = id:text rows:8 batchRows:4 sha256:32 restore:1
-/// state    = 'O' (open) | 'C' (complete) | 'R' (retracted)
+/// state    = 'O' (open) | 'C' (complete) | 'R' (retracted) | 'P' (retracted in part)
 /// text     = length:2 UTF-8
 /// ```
 ///
@@ -37,6 +37,7 @@ public final class LoadFormat {
             case OPEN -> (byte) 'O';
             case COMPLETE -> (byte) 'C';
             case RETRACTED -> (byte) 'R';
+            case RETRACTED_IN_PART -> (byte) 'P';
           });
       bytes.putLong(load.savedRows()).put((byte) load.rowsBySender().size());
       load.rowsBySender().forEach((sender, rows) -> bytes.put(encode(sender)).putLong(rows));
@@ -54,6 +55,7 @@ public final class LoadFormat {
             case 'O' -> Load.State.OPEN;
             case 'C' -> Load.State.COMPLETE;
             case 'R' -> Load.State.RETRACTED;
+            case 'P' -> Load.State.RETRACTED_IN_PART;
             default -> throw new IllegalArgumentException("a load in an unknown state");
           };
       long savedRows = bytes.getLong();

@@ -29,6 +29,8 @@ public record LoadQuery(String state, String id, String sha256, String afterId) 
   }
 
   private static boolean hasState(Load load, Load.State wanted) {
-    return wanted == Load.State.OPEN ? load.isUnfinished() : load.state() == wanted;
+    return wanted == Load.State.OPEN
+        ? load.isUnfinished()
+        : load.state().toString().equals(wanted.toString());
   }
 }

@@ -20,6 +20,9 @@ final class LoadTable {
 
   private static final int MAX_SENDERS = 32;
 
+  /// Loads are on the heap for ever. A load and each of its senders count as one record.
+  static final int MAX_RECORDS = 1 << 17;
+
   private final int partition;
   private final NavigableMap<String, Load> all = new TreeMap<>();
 
@@ -27,6 +30,9 @@ final class LoadTable {
   private final NavigableMap<String, Load> open = new TreeMap<>();
 
   private Optional<String> openRestore = Optional.empty();
+  private boolean anyRestore;
+  private boolean anyRetracted;
+  private volatile long records;
 
   LoadTable(int partition, List<Load> loads) {
     this.partition = partition;
@@ -35,6 +41,20 @@ final class LoadTable {
 
   Collection<Load> all() {
     return all.values();
+  }
+
+  /// Whether a restore was ever begun here.
+  boolean anyRestore() {
+    return anyRestore;
+  }
+
+  boolean anyRetracted() {
+    return anyRetracted;
+  }
+
+  /// For any thread.
+  long records() {
+    return records;
   }
 
   List<Load> openLoads() {
@@ -55,7 +75,7 @@ final class LoadTable {
   /// Begins a load, or resumes the one with this id.
   ///
   /// @param version the partition's
-  Load open(LoadManifest manifest, long version) {
+  Load open(LoadManifest manifest, long version, EntryRules rules) {
     Load known = all.get(manifest.id());
     requireNotRetracted(manifest.id());
     if (known != null && !known.manifest().hasSameRowsAs(manifest)) {
@@ -79,14 +99,27 @@ final class LoadTable {
           "partition %s has %s open loads; finish or close some first"
               .formatted(partition, open.size()));
     }
+    if (rules == EntryRules.STRICT && records >= MAX_RECORDS) {
+      throw new RefusedException(
+          "partition %s has reached its limit of %s loads and senders of loads; send plain batches, or use another partition"
+              .formatted(partition, MAX_RECORDS));
+    }
     return put(
         known == null
             ? new Load(partition, manifest, State.OPEN, 0, new LinkedHashMap<>())
             : inState(known, State.OPEN));
   }
 
-  Load close(String id) {
+  Load close(String id, EntryRules rules) {
     Load load = require(id);
+    if (rules == EntryRules.STRICT && load.isUnfinished()) {
+      if (load.manifest().restore()) {
+        throw new RefusedException(
+            "load '%s' is a restore; run 'depot restore --resume'".formatted(id));
+      } else if (load.isRetracted()) {
+        return put(inState(load, State.RETRACTED_IN_PART));
+      }
+    }
     return load.isRetracted() ? load : put(inState(load, State.COMPLETE));
   }
 
@@ -104,13 +137,10 @@ final class LoadTable {
   /// @param rows those of the batch that has just been taken back, if one has
   void retract(String id, int rows) {
     Load load = require(id);
-    put(
-        new Load(
-            partition,
-            load.manifest(),
-            State.RETRACTED,
-            load.savedRows() - rows,
-            load.rowsBySender()));
+    // A restored receipt may be of a batch that its load never counted.
+    long left = Math.max(0, load.savedRows() - rows);
+    State state = load.isRetracted() && rows == 0 ? load.state() : State.RETRACTED;
+    put(new Load(partition, load.manifest(), state, left, load.rowsBySender()));
   }
 
   /// Checks a batch that the partition does not have yet.
@@ -154,13 +184,14 @@ final class LoadTable {
   }
 
   /// A backup's receipts and loads may be restored only once all of its drops are here.
-  void requireDropsRestored(String restoreId) {
+  Load requireDropsRestored(String restoreId) {
     Load load = require(restoreId);
     if (!load.manifest().restore() || !load.hasAllRows()) {
       throw new RefusedException(
           "load '%s' of partition %s is not a restore that has saved all of its drops"
               .formatted(restoreId, partition));
     }
+    return load;
   }
 
   /// Restores a load of a backup, unless its id is known.
@@ -168,11 +199,15 @@ final class LoadTable {
   /// @param savedRows by the backup's receipts. The list of loads is read after them, and may be
   ///   ahead
   /// @param anyRetracted whether the receipts show that one of its batches was taken back
-  void restore(Load load, long savedRows, boolean anyRetracted) {
+  void restore(Load load, long savedRows, boolean anyRetracted, EntryRules rules) {
     boolean complete =
         savedRows == load.manifest().rows() || (!load.isOpen() && savedRows == load.savedRows());
     boolean retracted = anyRetracted || (load.isRetracted() && savedRows == 0);
     State state = retracted ? State.RETRACTED : complete ? State.COMPLETE : State.OPEN;
+    // Retracting a batch that was never saved leaves no receipt, so only the list can tell of it.
+    if (rules == EntryRules.STRICT && load.isRetracted()) {
+      state = savedRows == load.savedRows() ? load.state() : State.RETRACTED;
+    }
     if (!all.containsKey(load.id())) {
       put(new Load(partition, load.manifest(), state, savedRows, new LinkedHashMap<>()));
     }
@@ -197,7 +232,11 @@ final class LoadTable {
   }
 
   private Load put(Load load) {
-    all.put(load.id(), load);
+    Load before = all.put(load.id(), load);
+    records =
+        records + load.rowsBySender().size() - (before == null ? -1 : before.rowsBySender().size());
+    anyRestore |= load.manifest().restore();
+    anyRetracted |= load.isRetracted();
     if (load.isUnfinished()) {
       open.put(load.id(), load);
     } else {

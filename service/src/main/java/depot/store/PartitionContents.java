@@ -6,6 +6,7 @@ import depot.index.DamagedSegmentException;
 import depot.index.Segment;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.spatial.Area;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,19 +39,27 @@ final class PartitionContents {
 
   /// Links the files that a manifest names from a checkpoint into an empty directory.
   PartitionContents(
-      Space space, Path directory, StoreSettings settings, StoreManifest manifest, Path checkpoint)
+      Space space,
+      Path directory,
+      StoreSettings settings,
+      StoreManifest manifest,
+      Path checkpoint,
+      long nowMillis)
       throws IOException {
     this.partition = manifest.partition();
     this.space = space;
     this.directory = directory;
     this.settings = settings;
-    this.pins = new PinnedVersions(settings.maxPins(), manifest.pins());
+    this.pins = new PinnedVersions(settings.maxPins(), manifest.pins(), nowMillis);
     this.loads = new LoadTable(partition, manifest.loads());
     this.removals = new RemovalTable(manifest.removals());
     this.memtable = new Memtable(space, manifest.version());
     this.digest = manifest.digest();
     try {
       openCheckpoint(manifest, checkpoint);
+      if (loads.anyRestore()) {
+        limitPendingRetractions();
+      }
     } catch (IOException | RuntimeException | InternalError failure) {
       files().forEach(SortedRun::release);
       throw failure;
@@ -148,7 +157,7 @@ final class PartitionContents {
   }
 
   /// Restores a load whose receipts have been restored.
-  void restoreLoad(Load load) {
+  void restoreLoad(Load load, EntryRules rules) {
     LoadManifest manifest = load.manifest();
     long savedRows = 0;
     boolean anyRetracted = false;
@@ -160,7 +169,7 @@ final class PartitionContents {
         savedRows += manifest.rowsOfBatch(index);
       }
     }
-    loads.restore(load, savedRows, anyRetracted);
+    loads.restore(load, savedRows, anyRetracted, rules);
   }
 
   /// Keeps a part, and returns all the parts of its batch once they have come.
@@ -215,7 +224,7 @@ final class PartitionContents {
             pendingParts.parts(),
             pins.usedAtMillis(),
             List.copyOf(loads.all()),
-            removals.all());
+            removals.pruned(runs.all()));
     Files.write(checkpoint.resolve(StoreManifest.FILE_NAME), manifest.encode());
   }
 
@@ -312,6 +321,47 @@ final class PartitionContents {
                   space,
                   manifest.version()));
     }
+  }
+
+  /// Before format level 3, the retraction of a restored batch could be recorded for drops that
+  /// were not there, and no merge could then apply it. This gives such a checkpoint the state that
+  /// its log now gives: the retraction takes only the drops that are there.
+  private void limitPendingRetractions() throws IOException {
+    boolean changed = false;
+    for (int index = 0; index < runs.live().size(); index++) {
+      SortedRun run = runs.live().get(index);
+      List<SortedRun> older = runs.live().subList(0, index);
+      Optional<Removal> pending = removals.pendingIn(run);
+      if (pending.isEmpty()) {
+        continue;
+      }
+      if (pending.get().erased().isEmpty()) {
+        changed |= limitRetraction(pending.get(), run, older);
+      } else if (changed) {
+        var area = new Area(space, pending.get().erased(), List.of());
+        removals.erasureOf(area, older).ifPresent(removals::add);
+      }
+    }
+  }
+
+  /// Says whether it took more than there was.
+  private boolean limitRetraction(Removal retraction, SortedRun run, List<SortedRun> older)
+      throws IOException {
+    Segment present = removals.presentIn(run.segment(), older, Segment.of(Points.of(space)));
+    if (present.drops() == retraction.drops()) {
+      return false;
+    }
+    try (RunWriter writer = writer(run.range() + ".limited")) {
+      Segment.merge(space, List.of(present), writer);
+      run.receipts().stream().forEach(writer::add);
+      runs.replace(writer.finish(run.range()));
+    }
+    removals.forgetRetraction(retraction.version());
+    if (present.drops() > 0) {
+      removals.add(
+          new Removal(retraction.version(), retraction.since(), present.drops(), List.of()));
+    }
+    return true;
   }
 
   private SortedRun linkAndOpen(Path file) throws IOException {

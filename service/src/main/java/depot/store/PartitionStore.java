@@ -11,12 +11,15 @@ import depot.load.LoadManifest;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
 import depot.query.PartitionSnapshot;
+import depot.spatial.Area;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -25,6 +28,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// One partition on disk: a multiset of drops, whose version counts its batches and removals.
@@ -50,6 +55,13 @@ public final class PartitionStore implements AutoCloseable {
 
   /// The drops of a range of versions that no run holds by itself, sorted for a reader.
   private record CachedSegment(VersionRange range, Segment segment) {}
+
+  /// What [#beginPurge] returns if only the log can hold removed drops. No removal has this
+  /// version.
+  public static final long REMOVED_IN_LOG_ONLY = 1;
+
+  /// A few seconds of work.
+  private static final long MAX_ERASURE_EDGE_TESTS = 200_000_000;
 
   private final int partition;
   private final Path directory;
@@ -83,7 +95,8 @@ public final class PartitionStore implements AutoCloseable {
     this.clock = clock;
     this.directory = Files.createTempDirectory(Files.createDirectories(scratch), partition + "-");
     try {
-      this.contents = new PartitionContents(space, directory, settings, manifest, checkpoint);
+      this.contents =
+          new PartitionContents(space, directory, settings, manifest, checkpoint, clock.millis());
     } catch (IOException | RuntimeException | InternalError failure) {
       DurableFiles.deleteTree(directory);
       throw failure;
@@ -111,18 +124,78 @@ public final class PartitionStore implements AutoCloseable {
   ///
   /// @throws RefusedException if there is no such load, or the batch cannot be retracted
   public synchronized RemovalResult retract(
-      BatchPart part, Optional<LoadBatch> inLoad, Points drops, boolean dryRun) throws IOException {
+      BatchPart part, Optional<LoadBatch> inLoad, Points drops, boolean dryRun, EntryRules rules)
+      throws IOException {
     requireOpen();
-    return noted(remover.retract(part, inLoad, drops, dryRun));
+    return noted(remover.retract(part, inLoad, drops, dryRun, rules));
+  }
+
+  RemovalResult retract(BatchPart part, Optional<LoadBatch> inLoad, Points drops, boolean dryRun)
+      throws IOException {
+    return retract(part, inLoad, drops, dryRun, EntryRules.STRICT);
   }
 
   /// Removes the drops that are now in some polygons, unless the id was used before.
   ///
-  /// @throws RefusedException if a restore is under way
-  public synchronized RemovalResult erase(Digest id, List<Polygon> polygons, boolean dryRun)
-      throws IOException {
+  /// @throws RefusedException if a restore is under way, or there is no room for the polygons
+  public synchronized RemovalResult erase(
+      Digest id, List<Polygon> polygons, boolean dryRun, EntryRules rules) throws IOException {
     requireOpen();
-    return noted(remover.erase(id, polygons, dryRun));
+    return noted(remover.erase(id, polygons, dryRun, rules));
+  }
+
+  RemovalResult erase(Digest id, List<Polygon> polygons, boolean dryRun) throws IOException {
+    return erase(id, polygons, dryRun, EntryRules.STRICT);
+  }
+
+  /// Counts what an erasure would take from the current version, without holding batches up.
+  ///
+  /// @throws RefusedException as [#erase] does, and if counting is too much work for a log entry
+  public RemovalResult countErasure(Digest id, List<Polygon> polygons, EntryRules rules)
+      throws IOException {
+    List<SortedRun> live;
+    RemovalTable pending;
+    Supplier<Points> newest;
+    long version;
+    synchronized (this) {
+      requireOpen();
+      Optional<RemovalResult> repeated = remover.repeatOfErasure(id, polygons, true);
+      if (repeated.isPresent()) {
+        return repeated.get();
+      }
+      version = contents.version();
+      live = contents.runs.live();
+      pending = new RemovalTable(contents.removals.pendingAmong(live));
+      newest = contents.memtableUpTo(version);
+      live.forEach(SortedRun::retain);
+    }
+    try {
+      Points unflushed = newest.get();
+      Area area = Area.metered(unflushed.space(), polygons, edgeTestLimit());
+      long drops =
+          Segment.of(unflushed).clippedTo(area).drops()
+              + pending.erasureOf(area, live).map(Removal::drops).orElse(0L);
+      if (rules == EntryRules.STRICT && drops > 0) {
+        synchronized (this) {
+          contents.removals.requireRoomFor(polygons);
+        }
+      }
+      return new RemovalResult.Removed(version, drops, false);
+    } finally {
+      live.forEach(SortedRun::release);
+    }
+  }
+
+  private IntConsumer edgeTestLimit() {
+    var done = new long[1];
+    return tests -> {
+      done[0] += tests;
+      if (done[0] > MAX_ERASURE_EDGE_TESTS) {
+        throw new RefusedException(
+            "an erasure may test drops against edges %s times in a partition, and these polygons need more in partition %s; nothing was erased there. Simplify them, or erase a few at a time"
+                .formatted(MAX_ERASURE_EDGE_TESTS, partition));
+      }
+    };
   }
 
   private RemovalResult noted(RemovalResult result) {
@@ -169,21 +242,26 @@ public final class PartitionStore implements AutoCloseable {
   }
 
   /// Deletes the parts of unfinished batches and retractions, whose senders must start again.
-  /// Returns the version of the latest removal, or 0 if there has been none and nothing was done.
-  public synchronized long beginPurge() throws IOException {
+  /// Returns the version of the latest removal, [#REMOVED_IN_LOG_ONLY], or 0 if there is nothing to
+  /// purge.
+  public synchronized long beginPurge(EntryRules rules) throws IOException {
     requireOpen();
     long removal = contents.removals.latestUpTo(contents.version());
-    if (removal > 0) {
+    // A retraction carries its rows even if none was saved. After a restore, so does a batch that
+    // is
+    // sent again, though its drops were removed before the backup.
+    boolean inLog = contents.loads.anyRetracted() || contents.loads.anyRestore();
+    if (removal > 0 || (inLog && rules == EntryRules.STRICT)) {
       contents.forgetPendingParts();
     }
-    return removal;
+    return removal == 0 && inLog ? REMOVED_IN_LOG_ONLY : removal;
   }
 
   /// Gives up every version before a removal, and says whether its drops are now in no working
   /// file. Once they are not, no later checkpoint has them.
   public synchronized boolean purge(long removal) throws IOException {
     if (!closed
-        && contents.version() >= removal
+        && Math.max(contents.version(), REMOVED_IN_LOG_ONLY) >= removal
         && contents.purge(removal)
         && !compaction.isMerging()) {
       purgedRemoval = Math.max(purgedRemoval, removal);
@@ -210,16 +288,25 @@ public final class PartitionStore implements AutoCloseable {
 
   /// Begins a load, or resumes the one with its id. This makes no new version.
   ///
-  /// @throws RefusedException if the id belongs to other rows
-  public synchronized Load openLoad(LoadManifest manifest) {
-    return contents.loads.open(manifest, contents.version());
+  /// @throws RefusedException if the id belongs to other rows, or there are too many loads
+  public synchronized Load openLoad(LoadManifest manifest, EntryRules rules) {
+    return contents.loads.open(manifest, contents.version(), rules);
   }
 
-  /// Ends a load as it stands. This makes no new version.
+  Load openLoad(LoadManifest manifest) {
+    return openLoad(manifest, EntryRules.STRICT);
+  }
+
+  /// Ends a load, or its retraction, as it stands. This makes no new version.
   ///
-  /// @throws RefusedException if there is no such load
-  public synchronized Load closeLoad(String id) {
-    return contents.loads.close(id);
+  /// @throws RefusedException if there is no such load, or it is an unfinished restore
+  public synchronized Load closeLoad(String id, EntryRules rules) {
+    return contents.loads.close(id, rules);
+  }
+
+  /// How many loads and senders of loads it keeps on the heap. Does not wait for a batch.
+  public long loadRecords() {
+    return contents.loads.records();
   }
 
   /// One page, in order of id.
@@ -239,16 +326,80 @@ public final class PartitionStore implements AutoCloseable {
         : Optional.of(contents.receipts(version, after));
   }
 
-  /// Restores receipts and then loads from a backup. Those with known ids are skipped.
+  /// Restores receipts and then loads from a backup. Those with known ids are skipped, and so are
+  /// all once the restore has ended, since every step of it may be repeated.
   ///
   /// @throws RefusedException unless the load `restoreId` has saved all of the backup's drops
-  public synchronized void restore(String restoreId, List<BackupReceipt> receipts, List<Load> loads)
+  public synchronized void restore(
+      String restoreId, List<BackupReceipt> receipts, List<Load> loads, EntryRules rules)
       throws IOException {
     requireOpen();
     notifyAll();
-    contents.loads.requireDropsRestored(restoreId);
-    contents.restoreReceipts(receipts);
-    loads.forEach(contents::restoreLoad);
+    if (contents.loads.requireDropsRestored(restoreId).isOpen() || rules == EntryRules.ORIGINAL) {
+      contents.restoreReceipts(receipts);
+      loads.forEach(load -> contents.restoreLoad(load, rules));
+    }
+  }
+
+  void restore(String restoreId, List<BackupReceipt> receipts, List<Load> loads)
+      throws IOException {
+    restore(restoreId, receipts, loads, EntryRules.STRICT);
+  }
+
+  /// Checks that a version has exactly the drops and the receipts that an open restore has declared
+  /// in its [RestoreId]. It reads every receipt, so it comes before [#finishRestore] is logged.
+  ///
+  /// @throws RefusedException if it has not
+  public void requireRestored(String restoreId, long version) {
+    Load load;
+    synchronized (this) {
+      if (version != contents.version()) {
+        throw restoreHasMoved();
+      }
+      load = contents.loads.require(restoreId);
+      // One with another id was opened before format level 3, and has declared no receipts.
+      if (!load.isOpen() || !RestoreId.matches(restoreId)) {
+        return;
+      }
+      var _ = contents.loads.requireDropsRestored(restoreId);
+    }
+    Set<Digest> own =
+        IntStream.range(0, load.manifest().batches())
+            .mapToObj(index -> LoadBatch.batchId(restoreId, index))
+            .collect(Collectors.toSet());
+    MessageDigest sha256 = Digest.sha256();
+    Optional<Digest> after = Optional.empty();
+    do {
+      List<BackupReceipt> page = receipts(version, after).orElseThrow(this::restoreHasMoved);
+      sha256.update(
+          BackupReceipt.encode(
+              page.stream().filter(it -> !own.contains(it.batch().id())).toList()));
+      after = page.isEmpty() ? Optional.empty() : Optional.of(page.getLast().batch().id());
+    } while (after.isPresent());
+    String receiptsSha256 = HexFormat.of().formatHex(sha256.digest());
+    if (!restoreId.equals(RestoreId.of(load.manifest().sha256(), receiptsSha256))) {
+      throw new RefusedException(
+          "partition %s does not have exactly the batch ids of the backup, so its restore cannot end. Run 'depot restore --resume'; if that fails too, restore into a new cluster"
+              .formatted(partition));
+    }
+  }
+
+  /// Ends a restore. This makes no new version.
+  ///
+  /// @param version the one that passed [#requireRestored]
+  /// @throws RefusedException if it is no restore, or the partition has changed since
+  public synchronized Load finishRestore(String restoreId, long version) {
+    Load load = contents.loads.require(restoreId);
+    if (!load.manifest().restore()) {
+      throw new RefusedException("load '%s' is not a restore".formatted(restoreId));
+    } else if (load.isOpen() && version != contents.version()) {
+      throw restoreHasMoved();
+    }
+    return contents.loads.close(restoreId, EntryRules.ORIGINAL);
+  }
+
+  private RefusedException restoreHasMoved() {
+    return new RefusedException("it changed while its restore was being checked", true);
   }
 
   public synchronized long version() {

@@ -15,10 +15,13 @@ final class PinnedVersions {
   private final int maxPins;
   private long latestMillis;
 
-  PinnedVersions(int maxPins, SortedMap<Long, Long> usedAtMillis) {
+  /// The times are moved so that the latest is now, since the clock that gave them, on this machine
+  /// or another, may have been wrong.
+  PinnedVersions(int maxPins, SortedMap<Long, Long> usedAtMillis, long nowMillis) {
+    long latest = usedAtMillis.values().stream().reduce(Long.MIN_VALUE, Math::max);
+    usedAtMillis.forEach((pin, usedAt) -> this.usedAtMillis.put(pin, usedAt - latest + nowMillis));
     this.maxPins = maxPins;
-    this.usedAtMillis.putAll(usedAtMillis);
-    this.latestMillis = usedAtMillis.values().stream().reduce(0L, Math::max);
+    this.latestMillis = nowMillis;
   }
 
   /// Pins a version, or renews its pin.

@@ -2,8 +2,11 @@ package depot.store;
 
 import depot.geometry.Polygon;
 import depot.query.PolygonCodec;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
 
 /// A version that took drops away: the *retraction* of a batch, or the *erasure* of an area.
 ///
@@ -12,15 +15,32 @@ import java.util.List;
 ///
 /// @param since it takes no drop of the versions up to this one
 /// @param drops how many it took
-/// @param erased the polygons of an erasure; none for a retraction
+/// @param erased the polygons of an erasure; none for a retraction. Once it is applied, those that
+///   a later erasure repeats may be left out
 record Removal(long version, long since, long drops, List<Polygon> erased) {
+  /// An erasure goes to every partition, and may be repeated every night. Equal polygons are
+  /// therefore one object in a process.
+  private static final Map<Polygon, WeakReference<Polygon>> INTERNED = new WeakHashMap<>();
+
   Removal {
     if (since < 0 || version <= since + 1 || drops < 1) {
       throw new IllegalArgumentException(
           "version %s cannot remove %s drops saved after version %s"
               .formatted(version, drops, since));
     }
-    erased = List.copyOf(erased);
+    erased = erased.stream().map(Removal::intern).toList();
+  }
+
+  private static Polygon intern(Polygon polygon) {
+    synchronized (INTERNED) {
+      WeakReference<Polygon> reference = INTERNED.get(polygon);
+      Polygon known = reference == null ? null : reference.get();
+      if (known != null) {
+        return known;
+      }
+      INTERNED.put(polygon, new WeakReference<>(polygon));
+      return polygon;
+    }
   }
 
   static Removal read(ByteBuffer bytes) {

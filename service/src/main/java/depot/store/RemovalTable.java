@@ -1,30 +1,87 @@
 package depot.store;
 
+import static java.util.stream.Collectors.toSet;
+
+import depot.audit.DropLookup;
+import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import depot.index.PlaceCursor;
+import depot.index.Segment;
 import depot.spatial.Area;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /// Every [Removal] of one partition, for ever: a retraction must pass over the drops that any
 /// erasure has taken since their batch was saved. Not thread-safe; [PartitionStore] guards it.
 final class RemovalTable {
+  /// In all the distinct polygons of a partition's erasures. Each takes 16 bytes of the heap and of
+  /// every checkpoint, and about 130 while its erasure is merged.
+  static final int MAX_VERTICES = 1_000_000;
+
+  /// A retraction indexes about this many vertices at a time.
+  private static final int VERTICES_AT_ONCE = 50_000;
+
   private final NavigableMap<Long, Removal> byVersion = new TreeMap<>();
+
+  /// The version of the latest erasure of each polygon.
+  private final Map<Polygon, Long> lastErased = new LinkedHashMap<>();
 
   RemovalTable(List<Removal> removals) {
     removals.forEach(this::add);
   }
 
+  /// Replaces any of the same version.
   void add(Removal removal) {
     byVersion.put(removal.version(), removal);
+    removal.erased().forEach(polygon -> lastErased.merge(polygon, removal.version(), Math::max));
   }
 
-  List<Removal> all() {
+  void forgetRetraction(long version) {
+    byVersion.remove(version);
+  }
+
+  /// Every removal, less the polygons that are no longer needed: those that a later erasure has
+  /// repeated, unless they are pending in one of these runs.
+  List<Removal> pruned(List<SortedRun> runs) {
+    Set<Long> pending = pendingAmong(runs).stream().map(Removal::version).collect(toSet());
+    byVersion.replaceAll((version, removal) ->
+        pending.contains(version)
+            ? removal
+            : new Removal(
+                version,
+                removal.since(),
+                removal.drops(),
+                removal.erased().stream()
+                    .filter(polygon -> version.equals(lastErased.get(polygon)))
+                    .toList()));
     return List.copyOf(byVersion.values());
+  }
+
+  /// @throws RefusedException if these polygons would take the table past [#MAX_VERTICES]
+  void requireRoomFor(List<Polygon> polygons) {
+    long more = verticesOf(polygons.stream().distinct().filter(it -> !lastErased.containsKey(it)));
+    long kept = verticesOf(lastErased.keySet().stream());
+    if (more > 0 && kept + more > MAX_VERTICES) {
+      throw new RefusedException(
+          "a partition keeps the polygons of its erasures, up to %s vertices, and has %s; nothing was erased. Use simpler polygons or earlier ones, or restore a backup into a new cluster"
+              .formatted(MAX_VERTICES, kept));
+    }
+  }
+
+  private static long verticesOf(Stream<Polygon> polygons) {
+    return polygons.mapToLong(Polygon::vertices).sum();
   }
 
   Optional<Removal> at(long version) {
@@ -36,10 +93,84 @@ final class RemovalTable {
     return Objects.requireNonNullElse(byVersion.floorKey(version), 0L);
   }
 
-  List<Polygon> erasedAfter(long version) {
-    return byVersion.tailMap(version, false).values().stream()
-        .flatMap(removal -> removal.erased().stream())
-        .toList();
+  /// The drops that no erasure since a version has covered, on the heap.
+  Segment notErasedAfter(long version, Segment drops) {
+    Segment left = drops;
+    var group = new ArrayList<Polygon>();
+    int vertices = 0;
+    for (Map.Entry<Polygon, Long> erased : lastErased.entrySet()) {
+      if (erased.getValue() > version) {
+        group.add(erased.getKey());
+        vertices += erased.getKey().vertices();
+      }
+      if (vertices >= VERTICES_AT_ONCE) {
+        left = outside(group, left);
+        group.clear();
+        vertices = 0;
+      }
+    }
+    return group.isEmpty() ? left : outside(group, left);
+  }
+
+  private static Segment outside(List<Polygon> polygons, Segment drops) {
+    return Segment.of(
+        drops.space(), List.of(drops.clippedTo(new Area(drops.space(), List.of(), polygons))));
+  }
+
+  /// For each of some consecutive runs, its drops in an area, less those that a pending erasure in
+  /// a later one covers. Each distinct polygon is indexed once.
+  List<Segment> clipped(List<SortedRun> runs, Area area) {
+    var clipped = new ArrayList<Segment>();
+    var excluded = new HashSet<Polygon>();
+    Area left = area;
+    for (SortedRun run : runs.reversed()) {
+      clipped.add(run.segment().clippedTo(left));
+      left = left.without(erasedBy(run).stream().filter(excluded::add).toList());
+    }
+    return clipped.reversed();
+  }
+
+  private List<Polygon> erasedBy(SortedRun run) {
+    return pendingIn(run).map(Removal::erased).orElse(List.of());
+  }
+
+  /// As many of some drops as runs that lie end to end from version 0 have, on the heap.
+  ///
+  /// @param newer the drops that came after the runs
+  Segment presentIn(Segment drops, List<SortedRun> runs, Segment newer) {
+    Space space = drops.space();
+    var builder = new Points.Builder(space);
+    for (PlaceCursor cursor = drops.places(); cursor.next(); ) {
+      int at = cursor.offset();
+      builder.addAll(
+          new Points(space, Arrays.copyOfRange(cursor.coordinates(), at, at + space.axes())));
+    }
+    Points places = builder.build();
+    long[] present = DropLookup.counts(places, List.of(newer));
+    var erased = new BitSet();
+    for (SortedRun run : runs.reversed()) {
+      int sign = pendingIn(run).isPresent() ? -1 : 1;
+      long[] counts = DropLookup.counts(places, List.of(run.segment()));
+      var notErased = new Area(space, List.of(), erasedBy(run));
+      for (int place = 0; place < present.length; place++) {
+        if (!erased.get(place)) {
+          present[place] += sign * counts[place];
+          erased.set(place, !notErased.contains(places.coordinates(), places.offset(place)));
+        }
+      }
+    }
+    long[] wanted = DropLookup.counts(places, List.of(drops));
+    var found = new Points.Builder(space);
+    for (int place = 0; place < present.length; place++) {
+      for (long left = Math.min(wanted[place], present[place]); left > 0; left--) {
+        found.add(places, place);
+      }
+    }
+    return found.size() == drops.drops() ? drops : Segment.of(found.build());
+  }
+
+  List<Removal> pendingAmong(List<SortedRun> runs) {
+    return runs.stream().flatMap(run -> pendingIn(run).stream()).toList();
   }
 
   /// The removal whose own run this is. A merged run has at least two versions.
@@ -75,28 +206,22 @@ final class RemovalTable {
       since = Math.min(since, pendingIn(runs.get(--first)).map(Removal::since).orElse(since));
     } while (runs.get(first).range().from() > since);
     List<SortedRun> inputs = List.copyOf(runs.subList(first, end));
-    return Optional.of(
-        new RunMerge(inputs, inputs.stream().flatMap(run -> pendingIn(run).stream()).toList()));
+    return Optional.of(new RunMerge(inputs, pendingAmong(inputs)));
   }
 
   /// What an erasure would take from the live runs, if anything. It reads only the leaves that an
   /// edge of a polygon passes through.
-  Optional<Removal> erasureOf(List<Polygon> polygons, List<SortedRun> live, Space space) {
-    var erasedLater = new ArrayList<Polygon>();
-    var area = new Area(space, polygons, erasedLater);
+  Optional<Removal> erasureOf(Area area, List<SortedRun> live) {
+    List<Segment> inArea = clipped(live, area);
     long drops = 0;
     long since = 0;
-    for (SortedRun run : live.reversed()) {
-      Optional<Removal> pending = pendingIn(run);
-      long inArea = run.segment().clippedTo(area).drops();
-      drops += pending.isPresent() ? -inArea : inArea;
-      since = inArea > 0 ? run.range().from() : since;
-      if (erasedLater.addAll(pending.map(Removal::erased).orElse(List.of()))) {
-        area = new Area(space, polygons, erasedLater);
-      }
+    for (int run = live.size() - 1; run >= 0; run--) {
+      long count = inArea.get(run).drops();
+      drops += pendingIn(live.get(run)).isPresent() ? -count : count;
+      since = count > 0 ? live.get(run).range().from() : since;
     }
     return drops == 0
         ? Optional.empty()
-        : Optional.of(new Removal(live.getLast().range().to() + 1, since, drops, polygons));
+        : Optional.of(new Removal(live.getLast().range().to() + 1, since, drops, area.within()));
   }
 }

@@ -43,7 +43,8 @@ final class Remover {
   }
 
   /// Any batch of a load, saved or not, ends that load. So a batch that is found unsaved stays so.
-  RemovalResult retract(BatchPart part, Optional<LoadBatch> inLoad, Points drops, boolean dryRun)
+  RemovalResult retract(
+      BatchPart part, Optional<LoadBatch> inLoad, Points drops, boolean dryRun, EntryRules rules)
       throws IOException {
     contents.loads.requireNoRestore();
     inLoad.ifPresent(batch -> requireRetractable(contents.loads.require(batch.loadId())));
@@ -54,7 +55,7 @@ final class Remover {
     RemovalResult result =
         saved.isEmpty()
             ? new RemovalResult.NoSuchBatch()
-            : retractSaved(saved.get(), part, drops, dryRun);
+            : retractSaved(saved.get(), part, drops, dryRun, rules);
     if (inLoad.isPresent() && !dryRun) {
       boolean taken = result instanceof RemovalResult.Removed removed && !removed.repeated();
       contents.loads.retract(inLoad.get().loadId(), taken ? saved.orElseThrow().drops() : 0);
@@ -62,26 +63,41 @@ final class Remover {
     return result;
   }
 
-  RemovalResult erase(Digest id, List<Polygon> polygons, boolean dryRun) throws IOException {
-    contents.loads.requireNoRestore();
-    var encoded = new byte[PolygonCodec.size(polygons)];
-    PolygonCodec.put(ByteBuffer.wrap(encoded), polygons);
-    var key = new BatchKey(derive(ERASURE_PREFIX, id), Digest.of(List.of(ERASURE_PREFIX, encoded)));
-    Optional<BatchReceipt> earlier = contents.find(key.id());
-    if (earlier.isPresent()) {
-      return repeat(earlier.get(), key, dryRun);
+  RemovalResult erase(Digest id, List<Polygon> polygons, boolean dryRun, EntryRules rules)
+      throws IOException {
+    Optional<RemovalResult> repeated = repeatOfErasure(id, polygons, dryRun);
+    if (repeated.isPresent()) {
+      return repeated.get();
     }
     contents.flush();
-    Optional<Removal> erasure = contents.removals.erasureOf(polygons, contents.runs.live(), space);
+    Optional<Removal> erasure =
+        contents.removals.erasureOf(new Area(space, polygons, List.of()), contents.runs.live());
+    if (rules == EntryRules.STRICT && erasure.isPresent()) {
+      contents.removals.requireRoomFor(polygons);
+    }
     return dryRun
         ? new RemovalResult.Removed(contents.version(), dropsOf(erasure), false)
-        : append(key, erasure, List.of());
+        : append(erasureKey(id, polygons), erasure, List.of());
+  }
+
+  /// The answer to an erasure whose id was used before.
+  Optional<RemovalResult> repeatOfErasure(Digest id, List<Polygon> polygons, boolean dryRun) {
+    contents.loads.requireNoRestore();
+    BatchKey key = erasureKey(id, polygons);
+    return contents.find(key.id()).map(earlier -> repeat(earlier, key, dryRun));
+  }
+
+  private static BatchKey erasureKey(Digest id, List<Polygon> polygons) {
+    var encoded = new byte[PolygonCodec.size(polygons)];
+    PolygonCodec.put(ByteBuffer.wrap(encoded), polygons);
+    return new BatchKey(derive(ERASURE_PREFIX, id), Digest.of(List.of(ERASURE_PREFIX, encoded)));
   }
 
   /// A drop of the batch is still here unless an erasure since then has covered its place. Whatever
   /// is at such a place now came later, and is another batch's.
   private RemovalResult retractSaved(
-      BatchReceipt saved, BatchPart part, Points drops, boolean dryRun) throws IOException {
+      BatchReceipt saved, BatchPart part, Points drops, boolean dryRun, EntryRules rules)
+      throws IOException {
     var key =
         new BatchKey(retractionId(saved.id()), derive(RETRACTION_PREFIX, saved.batch().content()));
     Optional<BatchReceipt> earlier = contents.find(key.id());
@@ -96,9 +112,10 @@ final class Remover {
     if (parts.isEmpty()) {
       return new RemovalResult.Incomplete();
     }
-    var notErased = new Area(space, List.of(), contents.removals.erasedAfter(saved.version()));
-    List<Segment> left = parts.get().stream().map(it -> it.clippedTo(notErased)).toList();
-    long count = left.stream().mapToLong(Segment::drops).sum();
+    Segment notErased =
+        contents.removals.notErasedAfter(saved.version(), Segment.of(space, parts.get()));
+    Segment left = contents.loads.anyRestore() ? present(notErased, rules) : notErased;
+    long count = left.drops();
     if (dryRun) {
       return new RemovalResult.Removed(contents.version(), count, false);
     }
@@ -108,7 +125,20 @@ final class Remover {
         count == 0
             ? Optional.empty()
             : Optional.of(new Removal(contents.version() + 1, since, count, List.of()));
-    return append(key, removal, left);
+    return append(key, removal, List.of(left));
+  }
+
+  /// Only its sender vouches for a restored receipt, and a merge cannot subtract drops that are not
+  /// there. So after a restore, a retraction's drops are looked up.
+  private Segment present(Segment drops, EntryRules rules) {
+    Segment newest = Segment.of(contents.memtableUpTo(contents.version()).get());
+    Segment present = contents.removals.presentIn(drops, contents.runs.live(), newest);
+    if (rules == EntryRules.STRICT && present.drops() < drops.drops()) {
+      throw new RefusedException(
+          "the partition lacks %s of this batch's drops, since the backup or its restore was incomplete. A retraction might take another load's drops; use 'depot erase' instead"
+              .formatted(drops.drops() - present.drops()));
+    }
+    return present;
   }
 
   /// @param removal empty if it takes nothing; it is a version all the same

@@ -87,9 +87,9 @@ record RunMerge(List<SortedRun> inputs, List<Removal> removals) {
     var table = new RemovalTable(removals);
     var added = new ArrayList<Segment>();
     var retracted = new ArrayList<Segment>();
-    for (SortedRun run : inputs) {
-      var left = new Area(space, List.of(), table.erasedAfter(run.range().to()));
-      (table.pendingIn(run).isPresent() ? retracted : added).add(run.segment().clippedTo(left));
+    List<Segment> left = table.clipped(inputs, new Area(space, List.of(), List.of()));
+    for (int run = 0; run < inputs.size(); run++) {
+      (table.pendingIn(inputs.get(run)).isPresent() ? retracted : added).add(left.get(run));
     }
     Segment.difference(space, added, retracted, writer);
     return table.netDrops(inputs);

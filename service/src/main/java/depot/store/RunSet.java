@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 
@@ -34,6 +35,13 @@ final class RunSet {
       throw new IllegalArgumentException("an empty or second run of versions " + run.range());
     }
     live = List.copyOf(cover(Long.MAX_VALUE).whole());
+  }
+
+  /// Puts a run in the place of the one with the same versions, which is deleted.
+  void replace(SortedRun run) throws IOException {
+    SortedRun old = Objects.requireNonNull(byRange.remove(run.range()));
+    add(run);
+    old.delete();
   }
 
   List<SortedRun> all() {

@@ -36,9 +36,12 @@ class TokensIT {
       PUT /v1/partitions/0/loads/l ingest
       PUT /v1/partitions/0/loads/l/batches/0 ingest
       POST /v1/partitions/0/loads/l/close ingest
-      POST /v1/partitions/0/loads/l/receipts ingest
-      POST /v1/partitions/0/loads/l/manifests ingest
-      GET /v1/partitions/0/receipts ingest,export
+      POST /v1/partitions/0/loads/l/receipts admin
+      POST /v1/partitions/0/loads/l/manifests admin
+      PUT /v1/partitions/0/loads/restore-00000000000000000000000000000000 admin
+      PUT /v1/partitions/0/loads/%72estore-00000000000000000000000000000000/batches/0 admin
+      POST /v1/partitions/0/loads/restore-00000000000000000000000000000000/close admin
+      GET /v1/partitions/0/receipts export
       GET /v1/loads ingest,read,plan,export,admin
       GET /v1/partitions/0/drops export
       POST /v1/plans plan,admin
@@ -51,7 +54,7 @@ class TokensIT {
       GET /v1/plans/1/sites.csv read,plan,export,admin
       GET /v1/plans/1/sites.geojson read,plan,export,admin
       DELETE /v1/plans/1 admin
-      GET /v1/partitions/0/versions/0 ingest,export
+      GET /v1/partitions/0/versions/0 export
       GET /v1/requests read,plan,export,admin
       GET /v1/requests/r read,plan,export,admin
       DELETE /v1/requests/r plan,admin
@@ -103,6 +106,9 @@ class TokensIT {
         }
       }
       assertThat(status(port, "stranger", "GET", "/")).isEqualTo(200);
+      String restore =
+          "{\"rows\": 0, \"sha256\": \"%s\", \"restore\": true}".formatted("0".repeat(64));
+      assertThat(status(port, "ingest", "PUT", "/v1/partitions/0/loads/r", restore)).isEqualTo(403);
       assertOnlyTheAdministratorAsksUnderTheSchedulesName(port);
       assertThat(node.info().commandLine().orElseThrow()).doesNotContain(token(""));
       assertThat(Files.readString(log)).contains("serves").doesNotContain(token(""));

@@ -63,7 +63,7 @@ class LoadsInStoreTest {
               RefusedException.class, refusal -> assertThat(refusal.isTemporary()).isTrue());
       fresh.store.restore("r", receipts, List.of());
       fresh.store.restore("r", receipts, List.of());
-      fresh.store.closeLoad("r");
+      fresh.store.finishRestore("r", fresh.store.version());
 
       assertThat(fresh.offer("batch", ROW)).isEqualTo(new SaveResult.Saved(2, 1));
       assertThat(fresh.offer("later", ROW)).isEqualTo(new SaveResult.Saved(3, 1));
@@ -91,7 +91,7 @@ class LoadsInStoreTest {
       save(fresh, RESTORE, 0);
       fresh.store.restore(
           "r", old.store.receipts(1, Optional.empty()).orElseThrow(), old.store.loads(ALL));
-      fresh.store.closeLoad("r");
+      fresh.store.finishRestore("r", fresh.store.version());
 
       assertThat(fresh.store.openLoads()).singleElement().returns(1L, Load::savedRows);
     }
@@ -114,7 +114,7 @@ class LoadsInStoreTest {
           rig.compactFully();
         }
       }
-      rig.store.closeLoad("r");
+      rig.store.finishRestore("r", rig.store.version());
       rig.offer("in the tail", ROW);
       expected.add(new BackupReceipt(StoreFixture.key("in the tail", ROW), 1));
       long version = rig.store.version();

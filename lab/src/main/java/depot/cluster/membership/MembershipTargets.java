@@ -63,6 +63,7 @@ public final class MembershipTargets {
     calls.add(
         new NodeReport(
             "m0",
+            Optional.of("area"),
             Optional.of("full"),
             1,
             2,

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLDecoder;
 import java.net.http.HttpRequest;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -28,6 +29,14 @@ public final class RouterCalls {
           .filter(parameter -> parameter.startsWith(name + "="))
           .map(parameter -> URLDecoder.decode(parameter.substring(name.length() + 1), UTF_8))
           .findFirst();
+    }
+
+    @Override
+    public List<String> queryNames() {
+      return Stream.ofNullable(request.uri().getRawQuery())
+          .flatMap(query -> Arrays.stream(query.split("&", -1)))
+          .map(parameter -> parameter.split("=", 2)[0])
+          .toList();
     }
 
     @Override

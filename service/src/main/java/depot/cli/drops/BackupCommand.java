@@ -14,6 +14,7 @@ import depot.index.Segment;
 import depot.load.Load;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -21,6 +22,7 @@ import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
@@ -55,7 +57,8 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (Stream<Path> files = Files.list(Files.createDirectories(directory))) {
+    createPrivately(directory.toAbsolutePath());
+    try (Stream<Path> files = Files.list(directory)) {
       if (files.findAny().isPresent()) {
         throw new IllegalArgumentException(directory + " is not empty; a backup replaces nothing");
       }
@@ -78,6 +81,20 @@ public final class BackupCommand implements Callable<Integer> {
       terminal.result("Backed up %,d drops to %s".formatted(backup.drops(), directory));
     }
     return ExitCode.DONE;
+  }
+
+  /// Makes the directory, if there is none, for its owner alone and so that it survives a power
+  /// cut.
+  static void createPrivately(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent == null || Files.isDirectory(directory)) {
+      return;
+    }
+    DurableFiles.createDirectories(parent);
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    DurableFiles.sync(parent);
   }
 
   private BackupManifest.Part copy(

@@ -3,8 +3,11 @@ package depot.cli.drops;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import depot.geometry.Space;
+import depot.load.LoadManifest;
 import depot.store.Digest;
 import depot.store.DurableFiles;
+import depot.store.RestoreId;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -18,34 +21,58 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /// `backup.json`, which describes the files beside it: `17.csv` has partition 17's drops, one to a
 /// row; `17.receipts` its batch ids; and `17.loads` its loads, as a line of JSON each. It is
 /// written last, so a directory that has it is complete.
-record BackupManifest(String space, List<Part> partitions) {
+///
+/// @param sha256 of the rest of the manifest; null in a backup from before format level 3
+record BackupManifest(String space, List<Part> partitions, @Nullable String sha256) {
   static final String NAME = "backup.json";
+
+  private static final String EMPTY_SHA256 = HexFormat.of().formatHex(Digest.sha256().digest());
 
   /// @param version in the cluster that it came from
   /// @param sha256 of the file of drops
+  /// @param receiptsSha256 null, as `loadsSha256` is, in a backup from before format level 1, which
+  ///   has only drops
   record Part(
       int partition,
       long version,
       long drops,
       String sha256,
-      String receiptsSha256,
-      String loadsSha256) {
+      @Nullable String receiptsSha256,
+      @Nullable String loadsSha256) {
     Part {
       Objects.requireNonNull(sha256, "sha256");
-      Objects.requireNonNull(receiptsSha256, "receiptsSha256");
-      Objects.requireNonNull(loadsSha256, "loadsSha256");
+      if ((receiptsSha256 == null) != (loadsSha256 == null)) {
+        throw new IllegalArgumentException("it has only one of receiptsSha256 and loadsSha256");
+      }
     }
 
-    /// A partition whose drops were all removed still has batch ids to restore.
-    boolean hasHistory() {
-      return version > 0;
+    boolean hasIds() {
+      return receiptsSha256 != null;
     }
+
+    /// A partition with no drop may still have batch ids or loads to restore.
+    boolean hasHistory() {
+      return drops > 0
+          || !Objects.requireNonNullElse(receiptsSha256, EMPTY_SHA256).equals(EMPTY_SHA256)
+          || !Objects.requireNonNullElse(loadsSha256, EMPTY_SHA256).equals(EMPTY_SHA256);
+    }
+
+    /// The id covers the receipts too: two backups may hold the same drops under other batch ids.
+    LoadManifest load() {
+      String id = RestoreId.of(sha256, Objects.requireNonNullElse(receiptsSha256, EMPTY_SHA256));
+      return new LoadManifest(id, drops, LoadManifest.MAX_BATCH_ROWS, sha256, true);
+    }
+  }
+
+  BackupManifest(String space, List<Part> partitions) {
+    this(space, partitions, checksum(space, partitions));
   }
 
   BackupManifest {
@@ -54,6 +81,53 @@ record BackupManifest(String space, List<Part> partitions) {
     List<Integer> numbers = partitions.stream().map(Part::partition).toList();
     if (!numbers.equals(IntStream.range(0, numbers.size()).boxed().toList())) {
       throw new IllegalArgumentException("a backup has every partition once, not " + numbers);
+    }
+    if (sha256 != null && !sha256.equals(checksum(space, partitions))) {
+      throw new IllegalArgumentException("it fails its checksum");
+    }
+  }
+
+  /// Of a line with the space, and a line for each partition with its fields, separated by spaces.
+  private static String checksum(String space, List<Part> partitions) {
+    var text = new StringBuilder(space).append('\n');
+    for (Part part :
+        partitions.stream().sorted(Comparator.comparingInt(Part::partition)).toList()) {
+      text.append(
+          "%s %s %s %s %s %s\n"
+              .formatted(
+                  part.partition(),
+                  part.version(),
+                  part.drops(),
+                  part.sha256(),
+                  part.receiptsSha256(),
+                  part.loadsSha256()));
+    }
+    return HexFormat.of().formatHex(Digest.sha256().digest(text.toString().getBytes(US_ASCII)));
+  }
+
+  /// Checks a partition's files against their hashes, and the manifest against the files.
+  ///
+  /// @throws IllegalArgumentException if they disagree
+  void requireIntact(Path directory, Part part) throws IOException {
+    Path drops = fileOf(directory, part.partition());
+    requireHash(drops, part.sha256());
+    requireHash(receiptsOf(directory, part.partition()), part.receiptsSha256());
+    requireHash(loadsOf(directory, part.partition()), part.loadsSha256());
+    try (BufferedReader lines = Files.newBufferedReader(drops)) {
+      String header = lines.readLine();
+      long rows = lines.lines().count();
+      if (rows != part.drops()
+          || !String.join(",", Space.named(space).axisNames()).equals(header)) {
+        throw new IllegalArgumentException(
+            "%s is damaged: it gives %s drops in %s, but %s has %s rows of '%s'; nothing was sent"
+                .formatted(directory.resolve(NAME), part.drops(), space, drops, rows, header));
+      }
+    }
+  }
+
+  private static void requireHash(Path file, @Nullable String sha256) throws IOException {
+    if (sha256 == null ? Files.exists(file) : !sha256(file).equals(sha256)) {
+      throw new IllegalArgumentException(file + " has changed since the backup; nothing was sent");
     }
   }
 

@@ -180,9 +180,24 @@ final class Ingestion {
         batchesInFlight);
     var newRows = new LongAdder();
     ParallelTasks.forEach(
-        List.copyOf(loads.values()),
+        List.copyOf(loads.entrySet()),
         CALLS_AT_ONCE,
-        load -> newRows.add(client.rowsSavedByThisClient(load.partition(), load.id())));
+        sent -> {
+          Load load = client.find(sent.getValue().partition(), sent.getValue().id()).orElseThrow();
+          newRows.add(client.rowsSavedByThisClient(load));
+          if (!load.hasAllRows()) {
+            DropFile file = sent.getKey().file();
+            refusals.putIfAbsent(
+                file,
+                "%s: every batch was acknowledged, but load '%s' of partition %s is %s with %s saved; see 'depot loads --all'"
+                    .formatted(
+                        file,
+                        load.id(),
+                        load.partition(),
+                        load.state(),
+                        PlanSummaryText.progress(load.asOpenLoad())));
+          }
+        });
     return newRows.sum();
   }
 }

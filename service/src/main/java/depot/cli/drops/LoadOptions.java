@@ -4,12 +4,14 @@ import depot.cli.common.FileOptions;
 import depot.cli.common.PipeSpool;
 import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
+import depot.client.LoadClient;
 import depot.client.PartitionClient;
 import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.formats.BadInputException;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.spatial.Area;
 import java.io.IOException;
@@ -22,6 +24,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -75,7 +78,7 @@ final class LoadOptions {
 
   /// Reads every file once.
   ///
-  /// @param allowed where all their drops must be
+  /// @param allowed where their drops must be, but for those of loads that are complete already
   FileLoads scan(
       DropFiles given,
       Optional<Area> allowed,
@@ -88,8 +91,41 @@ final class LoadOptions {
       given.byPartition().values().forEach(file -> requireKnown(file, partitionOf(file), shape));
     }
     DropFiles files = spool.withoutPipes(new DropFiles(given.byPartition(), given.columns(), true));
-    return new FileLoads(
-        files, reading, chunk -> route(files, chunk, shape, allowed), givenId(), terminal);
+    var strays = new ConcurrentHashMap<DropFile, BadInputException>();
+    var loads =
+        new FileLoads(
+            files,
+            reading,
+            chunk -> {
+              SortedMap<Integer, Points> byPartition = route(files, chunk, shape);
+              allowed.ifPresent(
+                  area -> strays.computeIfAbsent(chunk.file(), _ -> stray(chunk, area)));
+              return byPartition;
+            },
+            givenId(),
+            terminal);
+    var client = new LoadClient(connection);
+    for (FileLoads.FilePart part : loads.distinct()) {
+      BadInputException refusal = strays.get(part.file());
+      if (refusal != null
+          && client
+              .find(part.partition(), loads.manifestOf(part).id())
+              .filter(Load::hasAllRows)
+              .isEmpty()) {
+        throw refusal;
+      }
+    }
+    return loads;
+  }
+
+  private static @Nullable BadInputException stray(DropFiles.Chunk chunk, Area allowed) {
+    OptionalInt outside = allowed.firstOutside(chunk.drops());
+    return outside.isEmpty()
+        ? null
+        : new BadInputException(
+            chunk.file().toString(),
+            "the drop %s is outside the cluster's allowed area; are its columns swapped? See --columns"
+                .formatted(Arrays.toString(chunk.drops().at(outside.getAsInt()))));
   }
 
   int batchesInFlight() {
@@ -105,7 +141,7 @@ final class LoadOptions {
   }
 
   private SortedMap<Integer, Points> route(
-      DropFiles files, DropFiles.Chunk chunk, PartitionClient.Shape shape, Optional<Area> allowed) {
+      DropFiles files, DropFiles.Chunk chunk, PartitionClient.Shape shape) {
     if (chunk.drops().space() != shape.space()) {
       throw new BadInputException(
           chunk.file().toString(),
@@ -116,14 +152,6 @@ final class LoadOptions {
                   shape.space() == Space.GEO
                       ? "; if x,y are longitude and latitude, give --columns lon=x,lat=y"
                       : ""));
-    }
-    OptionalInt outside =
-        allowed.map(area -> area.firstOutside(chunk.drops())).orElse(OptionalInt.empty());
-    if (outside.isPresent()) {
-      throw new BadInputException(
-          chunk.file().toString(),
-          "the drop %s is outside the cluster's allowed area; are its columns swapped? See --columns"
-              .formatted(Arrays.toString(chunk.drops().at(outside.getAsInt()))));
     }
     SortedMap<Integer, Points> byPartition =
         files.columns().partition().isPresent()

@@ -71,7 +71,7 @@ public final class LoadsCommand implements Callable<Integer> {
               .formatted(id));
     }
     for (Load load : loads) {
-      terminal.result(describe(load.isOpen() ? client.close(load.partition(), id) : load));
+      terminal.result(describe(load.isUnfinished() ? client.close(load.partition(), id) : load));
     }
   }
 
@@ -81,9 +81,11 @@ public final class LoadsCommand implements Callable<Integer> {
           .formatted(
               load.partition(),
               load.id(),
-              load.isUnfinished()
-                  ? ", but %s are left; run 'depot retract' again"
-                      .formatted(PlanSummaryText.progress(load.asOpenLoad()))
+              load.savedRows() > 0
+                  ? ", but %s are left; %s"
+                      .formatted(
+                          PlanSummaryText.progress(load.asOpenLoad()),
+                          load.isUnfinished() ? "run 'depot retract' again" : "closed as it stood")
                   : "");
     }
     return "partition %s, load '%s': %s, %s saved"

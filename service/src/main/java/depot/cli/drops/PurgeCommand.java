@@ -20,6 +20,7 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -123,27 +124,47 @@ public final class PurgeCommand implements Callable<Integer> {
         JsonMapper.shared()
             .writeValueAsBytes(
                 new NodePurge.Request(UUID.randomUUID().toString(), points, deleteForeign));
-    var reports = new ConcurrentSkipListMap<String, NodePurge.Report>();
-    List<String> nodes =
-        ClusterStatus.fetch(connection).nodes().stream().map(ClusterStatus.Node::id).toList();
+    return untilPurged(
+        () -> {
+          var reports = new ConcurrentSkipListMap<String, NodePurge.Report>();
+          ParallelTasks.forEach(
+              ClusterStatus.fetch(connection).nodes().stream().map(ClusterStatus.Node::id).toList(),
+              CALLS_AT_ONCE,
+              node ->
+                  reports.put(
+                      node,
+                      post(
+                          connection,
+                          "nodes/" + URLEncoder.encode(node, UTF_8),
+                          request,
+                          NodePurge.Report.class)));
+          List<String> remaining = remaining(reports);
+          if (!remaining.isEmpty() && !deadline.passed()) {
+            terminal.progress("Waiting for " + remaining.getFirst());
+            Thread.sleep(POLL);
+          }
+          return reports;
+        },
+        deadline);
+  }
+
+  /// Asks every node that is a member now.
+  interface Sweep {
+    SortedMap<String, NodePurge.Report> run() throws IOException, InterruptedException;
+  }
+
+  /// A node that joins, or is given a replica, may copy removed drops from one that is not yet
+  /// done. So one sweep that finds nothing is not enough: the next must agree, over the same nodes.
+  static SortedMap<String, NodePurge.Report> untilPurged(Sweep sweep, Deadline deadline)
+      throws IOException, InterruptedException {
+    Set<String> confirmed = Set.of();
     while (true) {
-      ParallelTasks.forEach(
-          nodes,
-          CALLS_AT_ONCE,
-          node ->
-              reports.put(
-                  node,
-                  post(
-                      connection,
-                      "nodes/" + URLEncoder.encode(node, UTF_8),
-                      request,
-                      NodePurge.Report.class)));
-      List<String> remaining = remaining(reports);
-      if (remaining.isEmpty() || deadline.passed()) {
+      SortedMap<String, NodePurge.Report> reports = sweep.run();
+      boolean clean = remaining(reports).isEmpty();
+      if (clean ? confirmed.containsAll(reports.keySet()) : deadline.passed()) {
         return reports;
       }
-      terminal.progress("Waiting for " + remaining.getFirst());
-      Thread.sleep(POLL);
+      confirmed = clean ? reports.keySet() : Set.of();
     }
   }
 

@@ -1,7 +1,5 @@
 package depot.cli.drops;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
 import depot.cli.common.ParallelTasks;
@@ -16,7 +14,6 @@ import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.store.BackupReceipt;
-import depot.store.Digest;
 import depot.store.LoadQuery;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -45,7 +42,7 @@ import tools.jackson.databind.json.JsonMapper;
 @Command(
     name = "restore",
     description = {
-      "Brings a backup's drops, loads and batch ids into a new cluster.",
+      "Brings a backup's drops, loads and batch ids into a new cluster. It needs an administrator's token.",
       "Whatever is sent again afterwards counts once. Versions and plans are not carried over."
     },
     mixinStandardHelpOptions = true)
@@ -69,7 +66,12 @@ public final class RestoreCommand implements Callable<Integer> {
       var client = new LoadClient(connection);
       PartitionClient.Shape shape = new PartitionClient(connection).shape();
       requireCompatible(shape, backup);
-      ParallelTasks.forEach(backup.partitions(), PARTITIONS_AT_ONCE, this::requireIntact);
+      ParallelTasks.forEach(
+          backup.partitions(), PARTITIONS_AT_ONCE, part -> backup.requireIntact(directory, part));
+      if (!backup.partitions().stream().allMatch(BackupManifest.Part::hasIds)) {
+        terminal.warn(
+            "this backup is from a version that kept no batch ids, so a batch that it holds counts twice if it is sent again");
+      }
       ParallelTasks.forEach(
           ClusterStatus.fetch(connection).partitions(),
           PARTITIONS_AT_ONCE,
@@ -82,12 +84,13 @@ public final class RestoreCommand implements Callable<Integer> {
       ParallelTasks.forEach(
           parts,
           PARTITIONS_AT_ONCE,
-          part -> loads.put(part, client.open(part.partition(), manifestOf(part))));
+          part -> loads.put(part, client.open(part.partition(), part.load())));
       LongConsumer meter = terminal.meter("Restoring", backup.drops(), "drops");
       ParallelTasks.forEach(
           parts,
           PARTITIONS_AT_ONCE,
-          part -> restore(client, shape.space(), Objects.requireNonNull(loads.get(part)), meter));
+          part ->
+              restore(client, shape.space(), part, Objects.requireNonNull(loads.get(part)), meter));
       terminal.result("Restored %,d drops from %s".formatted(backup.drops(), directory));
     }
     return ExitCode.DONE;
@@ -99,18 +102,6 @@ public final class RestoreCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "the backup has %s partitions in %s, but the cluster has %s in %s"
               .formatted(partitions, backup.space(), shape.partitions(), shape.space()));
-    }
-  }
-
-  private void requireIntact(BackupManifest.Part part) throws IOException {
-    requireIntact(BackupManifest.fileOf(directory, part.partition()), part.sha256());
-    requireIntact(BackupManifest.receiptsOf(directory, part.partition()), part.receiptsSha256());
-    requireIntact(BackupManifest.loadsOf(directory, part.partition()), part.loadsSha256());
-  }
-
-  private static void requireIntact(Path file, String sha256) throws IOException {
-    if (!BackupManifest.sha256(file).equals(sha256)) {
-      throw new IllegalArgumentException(file + " has changed since the backup; nothing was sent");
     }
   }
 
@@ -139,7 +130,7 @@ public final class RestoreCommand implements Callable<Integer> {
           "partition %s has drops already; restore into a new cluster, or --resume an interrupted restore"
               .formatted(partition));
     }
-    if (part.isPresent() && client.find(partition, manifestOf(part.get()).id()).isEmpty()) {
+    if (part.isPresent() && client.find(partition, part.get().load().id()).isEmpty()) {
       throw new IllegalArgumentException(
           "partition %s has drops that no restore of this backup put there, so there is nothing to resume; nothing was sent"
               .formatted(partition));
@@ -148,30 +139,32 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private static void requireNoOtherLoad(LoadClient client, BackupManifest.Part part)
       throws IOException {
-    for (Load load : client.listAll(OptionalInt.of(part.partition()))) {
-      if (!load.id().equals(manifestOf(part).id())) {
-        throw new IllegalArgumentException(
-            "partition %s has the load '%s' already, so nothing was sent; restore into a new cluster"
-                .formatted(part.partition(), load.id()));
-      }
+    List<Load> loads = client.listAll(OptionalInt.of(part.partition()));
+    // Nothing can come before a restore, so beside it the others are the backup's, or later.
+    if (!loads.isEmpty() && loads.stream().noneMatch(load -> load.id().equals(part.load().id()))) {
+      throw new IllegalArgumentException(
+          "partition %s has the load '%s' already, so nothing was sent; restore into a new cluster"
+              .formatted(part.partition(), loads.getFirst().id()));
     }
   }
 
-  /// The id covers the receipts too: two backups may hold the same drops under other batch ids.
-  private static LoadManifest manifestOf(BackupManifest.Part part) {
-    String id =
-        "restore-" + Digest.of(List.of((part.sha256() + part.receiptsSha256()).getBytes(US_ASCII)));
-    return new LoadManifest(id, part.drops(), LoadManifest.MAX_BATCH_ROWS, part.sha256(), true);
-  }
-
   /// Every step is safe to repeat.
-  private void restore(LoadClient client, Space space, Load load, LongConsumer meter)
+  private void restore(
+      LoadClient client, Space space, BackupManifest.Part part, Load load, LongConsumer meter)
       throws IOException {
     if (load.hasAllRows()) {
       meter.accept(load.savedRows());
     } else {
       sendDrops(client, space, load, meter);
     }
+    if (part.hasIds()) {
+      sendReceipts(client, load);
+      sendLoads(client, load);
+    }
+    client.finishRestore(load.partition(), load.id());
+  }
+
+  private void sendReceipts(LoadClient client, Load load) throws IOException {
     try (InputStream in =
         Files.newInputStream(BackupManifest.receiptsOf(directory, load.partition()))) {
       int pageBytes = BackupReceipt.MAX_PER_PAGE * BackupReceipt.BYTES;
@@ -181,8 +174,6 @@ public final class RestoreCommand implements Callable<Integer> {
         client.restoreReceipts(load.partition(), load.id(), page);
       }
     }
-    sendLoads(client, load);
-    client.finishRestore(load.partition(), load.id());
   }
 
   private void sendDrops(LoadClient client, Space space, Load load, LongConsumer meter)

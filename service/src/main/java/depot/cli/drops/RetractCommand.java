@@ -58,7 +58,7 @@ public final class RetractCommand implements Callable<Integer> {
         var spool = new PipeSpool()) {
       FileLoads files = loads.scan(given, Optional.empty(), connection, spool, terminal);
       Map<FilePart, Load> found = find(files, new LoadClient(connection));
-      found.values().removeIf(load -> load.isRetracted() && !load.isUnfinished());
+      found.values().removeIf(load -> load.isRetracted() && load.savedRows() == 0);
       if (found.isEmpty()) {
         terminal.result("Nothing to do: 0 drops are left to retract");
         return ExitCode.DONE;

@@ -19,6 +19,7 @@ import depot.raft.ReplicaStatus.Phase;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -178,7 +179,9 @@ public record ClusterStatus(
             .filter(record -> record.standing().member())
             .map(record -> node(record, copies.report(record.member().id()), urls))
             .toList();
-    List<String> problems = problems(map, nodes, groups, plans);
+    List<String> problems =
+        Stream.concat(differingAreas(nodes, copies), problems(map, nodes, groups, plans).stream())
+            .toList();
     return new ClusterStatus(
         state(map, groups, problems),
         problems,
@@ -197,6 +200,23 @@ public record ClusterStatus(
         groups.getFirst(),
         groups.subList(1, groups.size()),
         plans);
+  }
+
+  /// Whether a batch is refused would then depend on the node that it is sent to.
+  private static Stream<String> differingAreas(List<Node> nodes, ReplicaCopies copies) {
+    var firstWithArea = new LinkedHashMap<String, String>();
+    for (Node node : nodes) {
+      copies
+          .report(node.id())
+          .flatMap(NodeReport::allowedArea)
+          .ifPresent(area -> firstWithArea.putIfAbsent(area, node.id()));
+    }
+    return firstWithArea.size() < 2
+        ? Stream.empty()
+        : Stream.of(
+            "the nodes differ in --allowed-area, such as %s: restart them with the same one"
+                .formatted(
+                    String.join(" and ", firstWithArea.values().stream().limit(2).toList())));
   }
 
   private static List<String> problems(

@@ -1,5 +1,6 @@
 package depot.cluster.membership;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.raft.ReplicaStatus;
 import java.util.List;
 import java.util.Optional;
@@ -7,10 +8,12 @@ import java.util.Optional;
 /// A node's report on its own state.
 ///
 /// @param machine where it actually runs, which may differ from the map
+/// @param allowedArea see [PartitionLifecycle#allowedAreaDigest]. Earlier versions do not send it
 /// @param problem why it is not ready
 /// @param version of depot
 public record NodeReport(
     String machine,
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> allowedArea,
     Optional<String> problem,
     long diskFreeBytes,
     long diskTotalBytes,

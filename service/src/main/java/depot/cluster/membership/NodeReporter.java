@@ -63,6 +63,7 @@ public final class NodeReporter {
             .toList();
     return new NodeReport(
         cache.self().machine(),
+        Optional.of(partitions.allowedAreaDigest()),
         problem(),
         directory.toFile().getUsableSpace(),
         directory.toFile().getTotalSpace(),

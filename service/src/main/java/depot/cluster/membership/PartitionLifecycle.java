@@ -27,6 +27,9 @@ public interface PartitionLifecycle {
   /// What this node's replica of a partition holds. Never blocks.
   Optional<Contents> contents(int partition);
 
+  /// A hash of the area in which this node takes drops, which all nodes should share.
+  String allowedAreaDigest();
+
   /// How much room is left for replicas.
   DiskLevel diskLevel();
 

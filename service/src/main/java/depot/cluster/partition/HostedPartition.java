@@ -1,6 +1,7 @@
 package depot.cluster.partition;
 
 import depot.cluster.partition.PartitionReply.Kind;
+import depot.load.LoadManifest;
 import depot.query.PartitionSnapshot;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
@@ -9,6 +10,7 @@ import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Phase;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
+import depot.store.LoadQuery;
 import depot.store.SnapshotHandle;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,14 +18,21 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// This node's replica of one partition.
+///
+/// @param hasRoomForLoads whether the loads of all this node's replicas leave room for more
 record HostedPartition(
-    PartitionStateMachine machine, Replica replica, LongSupplier freeBytes, WriteQueue writeQueue) {
+    PartitionStateMachine machine,
+    Replica replica,
+    LongSupplier freeBytes,
+    WriteQueue writeQueue,
+    BooleanSupplier hasRoomForLoads) {
   private static final Logger log = LoggerFactory.getLogger(HostedPartition.class);
 
   /// How long a read waits for its version: a follower hears of a commit a little after the leader
@@ -48,20 +57,54 @@ record HostedPartition(
     } catch (IllegalArgumentException malformed) {
       return PartitionReply.of(Kind.REFUSED, "a malformed command: " + malformed.getMessage());
     }
-    if (command instanceof PartitionCommand.Save || command instanceof PartitionCommand.Restore) {
+    PartitionCommand entry = command.unwrapped();
+    if (entry instanceof PartitionCommand.Save || entry instanceof PartitionCommand.Restore) {
       return write(encoded, 0, MAX_RUNS, timeout);
     }
-    if (command instanceof PartitionCommand.Retract || command instanceof PartitionCommand.Erase) {
+    if (isDryRun(entry)) {
+      // Once a pin has been applied here, so has everything that was acknowledged before it.
+      PartitionReply pinned = commit(new PartitionCommand.Pin(entry.partition()).encode(), timeout);
+      return pinned.kind() == Kind.DONE ? machine.rehearse(command) : pinned;
+    }
+    if (entry instanceof PartitionCommand.Erase
+        || entry instanceof PartitionCommand.FinishRestore) {
+      PartitionReply rehearsal = machine.rehearse(command);
+      if (rehearsal.kind() != Kind.DONE) {
+        return rehearsal;
+      }
+    }
+    if (entry instanceof PartitionCommand.OpenLoad open && lacksRoomFor(open.manifest())) {
+      return PartitionReply.of(
+          Kind.REJECTED,
+          "the leader of partition %s keeps as many loads as its heap allows; give the nodes more memory, or send plain batches"
+              .formatted(entry.partition()));
+    }
+    if (entry instanceof PartitionCommand.Retract || entry instanceof PartitionCommand.Erase) {
       // The partition may have to be rewritten. Batches keep half of the runs for themselves.
       long liveBytes = machine.store().map(store -> store.statistics().liveBytes()).orElse(0L);
       return write(encoded, liveBytes, MAX_RUNS / 2, timeout);
     }
-    if (command instanceof PartitionCommand.Purge) {
+    if (entry instanceof PartitionCommand.Purge) {
       return withAppliedIndex(write(encoded, 0, MAX_RUNS, timeout));
     }
     PartitionReply answer = commit(encoded, timeout);
     replica.announceCommits();
     return answer;
+  }
+
+  private static boolean isDryRun(PartitionCommand entry) {
+    return (entry instanceof PartitionCommand.Erase erase && erase.dryRun())
+        || (entry instanceof PartitionCommand.Retract retract && retract.dryRun());
+  }
+
+  /// A load that is open or has all its rows keeps its answer.
+  private boolean lacksRoomFor(LoadManifest manifest) {
+    var query = new LoadQuery("", manifest.id(), "", "");
+    return !manifest.restore()
+        && !hasRoomForLoads.getAsBoolean()
+        && machine.store().stream()
+            .flatMap(store -> store.loads(query).stream())
+            .noneMatch(load -> load.isOpen() || load.hasAllRows());
   }
 
   private PartitionReply withAppliedIndex(PartitionReply answer) {

@@ -8,11 +8,13 @@ import depot.query.PolygonCodec;
 import depot.store.BackupReceipt;
 import depot.store.BatchPart;
 import depot.store.Digest;
+import depot.store.EntryRules;
 import depot.store.LoadBatch;
 import depot.store.LoadFormat;
 import depot.store.LoadQuery;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -21,7 +23,7 @@ import java.util.stream.Stream;
 ///
 /// ```
 /// command = format:1 partition:4 (pin | retain | save | open | close | list | restore
-///                                 | retract | erase | purge)
+///                                 | retract | erase | purge | strict | finish)
 /// pin     = 'P'
 /// retain  = 'K' version:8
 /// save    = 'S' part request:8 (0 | 1 load:text sender:text index:4 rows:4) block
@@ -32,6 +34,8 @@ import java.util.stream.Stream;
 /// retract = 'T' dryRun:1 (the fields of a save)
 /// erase   = 'E' dryRun:1 id:16 polygons
 /// purge   = 'U' length:4 padding
+/// strict  = 'X' (open | close | restore | retract | erase | purge)
+/// finish  = 'F' load:text version:8
 /// ```
 ///
 /// See `DropBinary` for a block, [BackupReceipt] for a receipt, [PolygonCodec] for polygons, and
@@ -48,6 +52,15 @@ sealed interface PartitionCommand {
   /// The [format level][FormatLevels] that introduced it. It is not appended below that level.
   default int formatLevel() {
     return FormatLevels.FIRST;
+  }
+
+  /// The entry itself, or the one that a [Strict] holds.
+  default PartitionCommand unwrapped() {
+    return this;
+  }
+
+  default EntryRules rules() {
+    return EntryRules.ORIGINAL;
   }
 
   /// Changes no drop. Its answer is the version at its place in the log, and the loads of which
@@ -247,6 +260,61 @@ sealed interface PartitionCommand {
     }
   }
 
+  /// Another entry, applied by the [strict rules][EntryRules#STRICT].
+  record Strict(PartitionCommand entry) implements PartitionCommand {
+    @Override
+    public int partition() {
+      return entry.partition();
+    }
+
+    @Override
+    public byte[] encode() {
+      byte[] inner = entry.encode();
+      return command(partition(), 'X', Arrays.copyOfRange(inner, HEADER_BYTES - 1, inner.length));
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.STRICT_ENTRIES;
+    }
+
+    @Override
+    public PartitionCommand unwrapped() {
+      return entry;
+    }
+
+    @Override
+    public EntryRules rules() {
+      return EntryRules.STRICT;
+    }
+
+    private static Strict read(int partition, ByteBuffer bytes) {
+      byte kind = bytes.get();
+      if ("OCRTEU".indexOf(kind) < 0) {
+        throw new IllegalArgumentException("a strict command of kind " + kind);
+      }
+      return new Strict(decodeBody(partition, kind, bytes));
+    }
+  }
+
+  /// Ends a restore, which is its answer, unless the partition has changed since the version that
+  /// its leader found complete.
+  record FinishRestore(int partition, String restoreId, long version) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return command(
+          partition,
+          'F',
+          LoadFormat.encode(restoreId),
+          ByteBuffer.allocate(Long.BYTES).putLong(version).array());
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.STRICT_ENTRIES;
+    }
+  }
+
   /// Reads a command without copying its drops.
   ///
   /// @throws IllegalArgumentException if the bytes are not one
@@ -261,7 +329,8 @@ sealed interface PartitionCommand {
             "a command of format %s and kind %s".formatted(format, kind));
       }
       PartitionCommand decoded = decodeBody(partition, kind, bytes);
-      if (!(decoded instanceof Save || decoded instanceof Retract) && bytes.hasRemaining()) {
+      if (!(decoded instanceof Save || decoded.unwrapped() instanceof Retract)
+          && bytes.hasRemaining()) {
         throw new IllegalArgumentException(
             "%s unknown bytes after a command of kind %s".formatted(bytes.remaining(), kind));
       }
@@ -280,6 +349,8 @@ sealed interface PartitionCommand {
       case 'E' ->
           new Erase(partition, readFlag(bytes), Digest.read(bytes), PolygonCodec.read(bytes));
       case 'U' -> Purge.read(partition, bytes);
+      case 'X' -> Strict.read(partition, bytes);
+      case 'F' -> new FinishRestore(partition, LoadFormat.readText(bytes), bytes.getLong());
       case 'O' -> new OpenLoad(partition, LoadFormat.readManifest(bytes));
       case 'C' -> new CloseLoad(partition, LoadFormat.readText(bytes));
       case 'L' ->

@@ -3,6 +3,7 @@ package depot.cluster.partition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cluster.catalog.DiskLevel;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.rpc.Peers;
@@ -50,6 +51,10 @@ import java.util.stream.IntStream;
 public final class PartitionHost implements PartitionAccess, AutoCloseable {
   private static final Duration BUSY_PAUSE = Duration.ofMillis(10);
   private static final int PURGE_PADDING_BYTES = 1 << 20;
+
+  /// A record takes up to about 500 bytes, so the loads get a quarter of the heap.
+  private static final long MAX_LOAD_RECORDS = Runtime.getRuntime().maxMemory() / 2000;
+
   private static final PartitionReply NO_ROOM =
       PartitionReply.of(Kind.BUSY, "this node has too many batches in flight");
 
@@ -100,8 +105,26 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
               var _ = replica.thenAccept(damaged -> damaged.reportDamage(reason));
             });
     replica.complete(replicate.apply(machine));
-    hosted.put(partition, new HostedPartition(machine, replica.join(), disk, new WriteQueue()));
+    hosted.put(
+        partition,
+        new HostedPartition(
+            machine, replica.join(), disk, new WriteQueue(), this::hasRoomForLoads));
     return replica.join();
+  }
+
+  private boolean hasRoomForLoads() {
+    return hosted.values().stream()
+            .flatMap(here -> here.machine().store().stream())
+            .mapToLong(PartitionStore::loadRecords)
+            .sum()
+        < MAX_LOAD_RECORDS;
+  }
+
+  /// The command under the strictest rules that every member knows.
+  private PartitionCommand strictest(PartitionCommand command) {
+    return topology.map().formatLevel() >= FormatLevels.STRICT_ENTRIES
+        ? new PartitionCommand.Strict(command)
+        : command;
   }
 
   /// Frees what a replica held, once its group has been discarded.
@@ -178,7 +201,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       throws InterruptedException {
     List<PartitionCommand> parts =
         parts(partition, inLoad.map(batch::in).orElse(batch), inLoad).stream()
-            .<PartitionCommand>map(part -> new PartitionCommand.Retract(dryRun, part))
+            .map(part -> strictest(new PartitionCommand.Retract(dryRun, part)))
             .toList();
     return dryRun ? sumOf(parts, timeout) : submitParts(parts, timeout);
   }
@@ -189,21 +212,24 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       throws InterruptedException {
     Digest digest = Digest.of(List.of(id.getBytes(UTF_8)));
     return forwarder.submit(
-        new PartitionCommand.Erase(partition, dryRun, digest, polygons), Timeouts.after(timeout));
+        strictest(new PartitionCommand.Erase(partition, dryRun, digest, polygons)),
+        Timeouts.after(timeout));
   }
 
   /// Begins to purge a partition, from any node. Empty if it has no leader that takes the entries.
   public Optional<PurgePoint> beginPurge(int partition, Duration timeout)
       throws InterruptedException {
     PartitionReply begun =
-        submitDespiteBusy(new PartitionCommand.Purge(partition, 0), Timeouts.after(timeout));
+        submitDespiteBusy(
+            strictest(new PartitionCommand.Purge(partition, 0)), Timeouts.after(timeout));
     PartitionReply last = begun;
     for (long padded = 0;
         begun.version() > 0 && last.kind() == Kind.DONE && padded <= Replica.MAX_LOG_FILE_BYTES;
         padded += PURGE_PADDING_BYTES) {
       last =
           submitDespiteBusy(
-              new PartitionCommand.Purge(partition, PURGE_PADDING_BYTES), Timeouts.after(timeout));
+              strictest(new PartitionCommand.Purge(partition, PURGE_PADDING_BYTES)),
+              Timeouts.after(timeout));
     }
     return last.kind() == Kind.DONE
         ? Optional.of(new PurgePoint(partition, begun.version(), begun.drops()))
@@ -284,13 +310,14 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   public PartitionReply openLoad(int partition, LoadManifest manifest, Duration timeout)
       throws InterruptedException {
     return forwarder.submit(
-        new PartitionCommand.OpenLoad(partition, manifest), Timeouts.after(timeout));
+        strictest(new PartitionCommand.OpenLoad(partition, manifest)), Timeouts.after(timeout));
   }
 
   /// Ends a load as it stands. The answer holds the load.
   public PartitionReply closeLoad(int partition, String id, Duration timeout)
       throws InterruptedException {
-    return forwarder.submit(new PartitionCommand.CloseLoad(partition, id), Timeouts.after(timeout));
+    return forwarder.submit(
+        strictest(new PartitionCommand.CloseLoad(partition, id)), Timeouts.after(timeout));
   }
 
   /// The answer holds a page of loads, read through the log and so never stale.
@@ -309,8 +336,21 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       Duration timeout)
       throws InterruptedException {
     return forwarder.submit(
-        new PartitionCommand.Restore(partition, restoreId, loads, receipts),
+        new PartitionCommand.Strict(
+            new PartitionCommand.Restore(partition, restoreId, loads, receipts)),
         Timeouts.after(timeout));
+  }
+
+  /// Ends a restore, if exactly its backup's drops and receipts are in. The answer holds the load.
+  public PartitionReply finishRestore(int partition, String restoreId, Duration timeout)
+      throws InterruptedException {
+    PartitionReply pinned =
+        forwarder.submit(new PartitionCommand.Pin(partition), Timeouts.after(timeout));
+    return pinned.kind() == Kind.DONE
+        ? forwarder.submit(
+            new PartitionCommand.FinishRestore(partition, restoreId, pinned.version()),
+            Timeouts.after(timeout))
+        : pinned;
   }
 
   @Override

@@ -9,6 +9,7 @@ import depot.load.Load;
 import depot.plan.Coverage;
 import depot.raft.StateMachine;
 import depot.store.DurableFiles;
+import depot.store.EntryRules;
 import depot.store.PartitionStore;
 import depot.store.RefusedException;
 import depot.store.RemovalResult;
@@ -115,9 +116,39 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
     try {
       return use(step).orElseThrow(this::unusable).encode();
     } catch (RefusedException refusal) {
-      Kind kind = refusal.isTemporary() ? Kind.REFUSED : Kind.REJECTED;
-      return PartitionReply.of(kind, String.valueOf(refusal.getMessage())).encode();
+      return refused(refusal).encode();
     }
+  }
+
+  /// Does outside the log what is too slow for it, or need not be in it: counts a dry run, and
+  /// checks an erasure or the end of a restore. Changes nothing. Unless the answer is [Kind#DONE],
+  /// the command must not be logged.
+  PartitionReply rehearse(PartitionCommand command) {
+    try {
+      return use(current -> Optional.of(rehearse(current, command))).orElseThrow(this::unusable);
+    } catch (RefusedException refusal) {
+      return refused(refusal);
+    } catch (IOException failure) {
+      return PartitionReply.of(Kind.UNKNOWN, String.valueOf(failure.getMessage()));
+    }
+  }
+
+  private PartitionReply rehearse(PartitionStore current, PartitionCommand command)
+      throws IOException {
+    PartitionCommand entry = command.unwrapped();
+    if (entry instanceof PartitionCommand.Erase erase) {
+      return answer(current.countErasure(erase.id(), erase.polygons(), command.rules()));
+    } else if (entry instanceof PartitionCommand.Retract(boolean dryRun, var batch) && dryRun) {
+      return retract(current, batch, dropsOf(batch), true, command.rules());
+    } else if (entry instanceof PartitionCommand.FinishRestore(int _, String id, long version)) {
+      current.requireRestored(id, version);
+    }
+    return PartitionReply.of(List.of());
+  }
+
+  private static PartitionReply refused(RefusedException refusal) {
+    Kind kind = refusal.isTemporary() ? Kind.REFUSED : Kind.REJECTED;
+    return PartitionReply.of(kind, String.valueOf(refusal.getMessage()));
   }
 
   @Override
@@ -196,7 +227,14 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       throw new IllegalArgumentException(
           "it is for partition %s, not %s".formatted(command.partition(), partition));
     }
+    return step(command, EntryRules.ORIGINAL);
+  }
+
+  private StoreAction<PartitionReply> step(PartitionCommand command, EntryRules rules) {
     return switch (command) {
+      case PartitionCommand.Strict(var entry) -> step(entry, EntryRules.STRICT);
+      case PartitionCommand.FinishRestore(int _, String id, long version) ->
+          current -> Optional.of(PartitionReply.of(List.of(current.finishRestore(id, version))));
       case PartitionCommand.Pin _ -> current -> Optional.of(pin(current));
       case PartitionCommand.Retain(int _, long version) ->
           current -> {
@@ -209,24 +247,24 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       }
       case PartitionCommand.Retract(boolean dryRun, var batch) -> {
         Points drops = dropsOf(batch);
-        yield current -> Optional.of(retract(current, batch, drops, dryRun));
+        yield current -> Optional.of(retract(current, batch, drops, dryRun, rules));
       }
       case PartitionCommand.Erase(int _, boolean dryRun, var id, var polygons) ->
-          current -> Optional.of(answer(current.erase(id, polygons, dryRun)));
+          current -> Optional.of(answer(current.erase(id, polygons, dryRun, rules)));
       case PartitionCommand.Purge _ ->
           current -> {
             purgedInCheckpoint = 0;
-            return Optional.of(new PartitionReply(Kind.DONE, current.beginPurge(), 0, 0, ""));
+            return Optional.of(new PartitionReply(Kind.DONE, current.beginPurge(rules), 0, 0, ""));
           };
       case PartitionCommand.OpenLoad(int _, var manifest) ->
-          current -> Optional.of(PartitionReply.of(List.of(current.openLoad(manifest))));
+          current -> Optional.of(PartitionReply.of(List.of(current.openLoad(manifest, rules))));
       case PartitionCommand.CloseLoad(int _, String id) ->
-          current -> Optional.of(PartitionReply.of(List.of(current.closeLoad(id))));
+          current -> Optional.of(PartitionReply.of(List.of(current.closeLoad(id, rules))));
       case PartitionCommand.ListLoads(int _, var query) ->
           current -> Optional.of(PartitionReply.of(current.loads(query)));
       case PartitionCommand.Restore(int _, String restoreId, var loads, var receipts) ->
           current -> {
-            current.restore(restoreId, receipts, loads);
+            current.restore(restoreId, receipts, loads, rules);
             return Optional.of(PartitionReply.of(List.of()));
           };
     };
@@ -268,9 +306,13 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   }
 
   private PartitionReply retract(
-      PartitionStore current, PartitionCommand.Save batch, Points block, boolean dryRun)
+      PartitionStore current,
+      PartitionCommand.Save batch,
+      Points block,
+      boolean dryRun,
+      EntryRules rules)
       throws IOException {
-    RemovalResult result = current.retract(batch.part(), batch.inLoad(), block, dryRun);
+    RemovalResult result = current.retract(batch.part(), batch.inLoad(), block, dryRun, rules);
     if (!dryRun
         && result instanceof RemovalResult.Removed(long version, long drops, boolean repeated)) {
       boolean replayed = isReplay(version, !repeated, batch.request());

@@ -1,6 +1,8 @@
 package depot.cluster.purge;
 
+import depot.audit.AuditResult;
 import depot.cluster.archive.PlanArchive;
+import depot.cluster.membership.LocalReplicas;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PurgePoint;
 import depot.cluster.rpc.Peers;
@@ -8,26 +10,33 @@ import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
 import depot.cut.Cut;
 import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Siting;
 import depot.query.DropLookupQuery;
 import depot.query.DropSource;
+import depot.query.NearestDropsQuery;
+import depot.raft.Replication;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
 import depot.search.Deadline;
 import depot.store.DurableFiles;
+import depot.store.PartitionStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +51,15 @@ public final class NodePurge {
   private static final int MAX_ROUNDS = 4;
   private static final int MAX_REPORTED = 10;
   private static final double QUERY_TIMEOUT_SECONDS = 60;
+
+  /// A site this near to a drop shows it: a millimetre on the Earth, and otherwise the same part of
+  /// its largest coordinate.
+  private static final double ON_A_DROP = 1.6e-10;
+
+  /// In the same unit: a micrometre, a thousand times the rounding error of a distance.
+  private static final double ROUNDING = 1.6e-13;
+
+  private static final double EARTH_RADIUS_METRES = 6.4e6;
 
   /// @param round any text. The node examines its plans once for each
   /// @param deleteForeign whether the files of other clusters that it has set aside go too
@@ -63,20 +81,24 @@ public final class NodePurge {
   private final PartitionHost partitions;
   private final PlanArchive archive;
   private final Supplier<DropSource> drops;
+  private final Path groups;
   private final Path foreign;
   private final SequencedMap<String, Future<PlanArchive.Withdrawal>> rounds = new LinkedHashMap<>();
 
+  /// @param groups where this node keeps its replicas
   /// @param foreign where this node sets the files of other clusters aside
   public NodePurge(
       Peers peers,
       PartitionHost partitions,
       PlanArchive archive,
       Supplier<DropSource> drops,
+      Path groups,
       Path foreign) {
     this.peers = peers;
     this.partitions = partitions;
     this.archive = archive;
     this.drops = drops;
+    this.groups = groups;
     this.foreign = foreign;
     peers.serve(STEP, (request, _) -> step(request));
   }
@@ -93,10 +115,14 @@ public final class NodePurge {
     List<String> aside = List.of();
     try {
       for (PurgePoint point : request.points()) {
-        partitions
-            .purge(point)
-            .ifPresent(
-                what -> remaining.add("partition %s: %s".formatted(point.partition(), what)));
+        Optional<String> left = partitions.purge(point);
+        if (left.isEmpty() && partitions.statistics(point.partition()).isEmpty()) {
+          left =
+              Replication.filesOnDisk(groups, LocalReplicas.name(point.partition()))
+                  .map(path -> "a replica that does not run, in " + path);
+        }
+        left.ifPresent(
+            what -> remaining.add("partition %s: %s".formatted(point.partition(), what)));
       }
       if (request.deleteForeign()) {
         DurableFiles.deleteTree(foreign);
@@ -105,14 +131,16 @@ public final class NodePurge {
     } catch (IOException failure) {
       remaining.add("its disk has failed: " + failure.getMessage());
     }
-    PlanArchive.Withdrawal done = withdrawal(request.round(), remaining);
+    PlanArchive.Withdrawal done = withdrawal(request, remaining);
     return new Report(
         remaining.stream().limit(MAX_REPORTED).toList(), done.plans(), done.bodies(), aside);
   }
 
   /// The plans are examined in the background. After a failure, the next call begins again.
-  private synchronized PlanArchive.Withdrawal withdrawal(String round, List<String> remaining) {
-    Future<PlanArchive.Withdrawal> work = rounds.computeIfAbsent(round, _ -> startWithdrawal());
+  private synchronized PlanArchive.Withdrawal withdrawal(Request request, List<String> remaining) {
+    String round = request.round();
+    Future<PlanArchive.Withdrawal> work =
+        rounds.computeIfAbsent(round, _ -> startWithdrawal(request.points()));
     if (rounds.size() > MAX_ROUNDS) {
       rounds.pollFirstEntry();
     }
@@ -129,10 +157,11 @@ public final class NodePurge {
     return new PlanArchive.Withdrawal(List.of(), 0);
   }
 
-  private Future<PlanArchive.Withdrawal> startWithdrawal() {
+  private Future<PlanArchive.Withdrawal> startWithdrawal(List<PurgePoint> points) {
     var work =
         new FutureTask<>(() -> {
-          PlanArchive.Withdrawal done = archive.withdraw(this::removedDropsTest);
+          PlanArchive.Withdrawal done =
+              archive.withdraw(() -> removedDropsTest(drops.get(), points));
           if (done.bodies() > 0) {
             log.info(
                 "A purge deleted {} files of plans, and withdrew plans {}",
@@ -147,8 +176,7 @@ public final class NodePurge {
 
   /// The cut is pinned after the plans were stored, so each of their drops is in it unless it was
   /// removed.
-  private Predicate<Plan> removedDropsTest() {
-    DropSource source = drops.get();
+  static Predicate<Plan> removedDropsTest(DropSource source, List<PurgePoint> points) {
     Coverage pinned = source.pin(Timeouts.after(Timing.CLIENT_COMMIT));
     if (!pinned.partitions().equals(source.partitions())) {
       throw new IllegalStateException("some partitions are unavailable");
@@ -160,28 +188,85 @@ public final class NodePurge {
               pinned,
               Deadline.after(QUERY_TIMEOUT_SECONDS, System::nanoTime),
               QUERY_TIMEOUT_SECONDS);
-      return !cut.descendsFrom(plan.coverage())
-          && plan.forEachK().stream()
-              .map(NodePurge::dropsShownBy)
-              .anyMatch(shown -> cut.ask(new DropLookupQuery(shown)).cardinality() < shown.size());
+      return points.stream().anyMatch(point -> precedes(plan, point))
+          && !cut.descendsFrom(plan.coverage())
+          && plan.forEachK().stream().anyMatch(one -> showsRemovedDrop(one, cut));
     };
   }
 
-  /// The certificate's rows, the farthest drop, and the sites that stand on drops.
-  private static Points dropsShownBy(Plan plan) {
+  /// Otherwise the plan shows no drop of that partition that was removed before the purge began.
+  /// Examining it all the same would keep a purge going for as long as plans and removals do.
+  private static boolean precedes(Plan plan, PurgePoint point) {
+    return point.removal() > PartitionStore.REMOVED_IN_LOG_ONLY
+        && plan.coverage()
+            .entryOf(point.partition())
+            .filter(entry -> entry.version() < point.removal())
+            .isPresent();
+  }
+
+  /// A plan shows its certificate's rows, its farthest drop, and the drops under its sites.
+  private static boolean showsRemovedDrop(Plan plan, Cut cut) {
     Plan.SiteStatistics statistics = plan.statistics();
-    Points shown = plan.certificate().rows();
-    if (statistics == null) {
-      return shown.concat(plan.newSites());
+    Points exact = plan.certificate().rows();
+    if (statistics != null) {
+      exact = exact.concat(Points.of(plan.space(), statistics.farthestDrop()));
     }
-    boolean atDrops = plan.question().siting() instanceof Siting.AtDrops;
-    int[] sites =
-        IntStream.range(plan.fixedSites(), plan.sites().size())
-            .filter(
-                site -> atDrops || (statistics.drops()[site] > 0 && statistics.radii()[site] == 0))
+    return cut.ask(new DropLookupQuery(exact)).cardinality() < exact.size()
+        || hasSiteOnRemovedDrop(plan, cut);
+  }
+
+  /// A search rounds a site that it puts on a drop, and a pole has many coordinates. So this asks
+  /// whether some drop is still as near to the site as the plan says.
+  private static boolean hasSiteOnRemovedDrop(Plan plan, Cut cut) {
+    Points sites = plan.sites();
+    int[] onDrops =
+        IntStream.range(plan.fixedSites(), sites.size())
+            .filter(site -> distanceToDrop(plan, site) <= ON_A_DROP * scale(sites, site))
             .toArray();
-    return shown
-        .concat(plan.sites().select(sites))
-        .concat(Points.of(plan.space(), statistics.farthestDrop()));
+    BitSet exact = cut.ask(new DropLookupQuery(sites.select(onDrops)));
+    int[] others =
+        IntStream.range(0, onDrops.length)
+            .filter(i -> !exact.get(i))
+            .map(i -> onDrops[i])
+            .toArray();
+    if (others.length == 0) {
+      return false;
+    }
+    double[] limits =
+        IntStream.of(others)
+            .mapToDouble(site -> distanceToDrop(plan, site) + ROUNDING * scale(sites, site))
+            .toArray();
+    Points asked = sites.select(others);
+    double within = 2 * DoubleStream.of(limits).max().orElseThrow();
+    long stillNear =
+        cut.ask(new NearestDropsQuery(asked, within)).findings().stream()
+            .filter(found ->
+                asked.distance(found.site(), Points.of(plan.space(), found.drop()), 0)
+                    <= limits[found.site()])
+            .map(AuditResult.Finding::site)
+            .distinct()
+            .count();
+    return stillNear < others.length;
+  }
+
+  /// From a site to its nearest drop, as far as the plan tells.
+  private static double distanceToDrop(Plan plan, int site) {
+    Plan.SiteStatistics statistics = plan.statistics();
+    Siting siting = plan.question().siting();
+    if (siting instanceof Siting.AtDrops) {
+      return 0;
+    } else if (statistics == null) {
+      return siting instanceof Siting.Among ? Double.POSITIVE_INFINITY : 0;
+    } else if (statistics.drops()[site] == 0) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return Objects.requireNonNullElse(statistics.nearest(), statistics.radii())[site];
+  }
+
+  /// The length to which the rounding errors at a site are proportional.
+  private static double scale(Points sites, int site) {
+    return sites.space() == Space.GEO
+        ? EARTH_RADIUS_METRES
+        : DoubleStream.of(sites.at(site)).map(Math::abs).max().orElseThrow();
   }
 }

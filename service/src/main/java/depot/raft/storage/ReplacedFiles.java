@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /// it. Nothing reads such a file again. It is kept for an operator until every member has caught
 /// up.
 public final class ReplacedFiles {
-  private static final String PREFIX = "replaced-";
+  static final String PREFIX = "replaced-";
 
   private ReplacedFiles() {}
 

@@ -73,6 +73,19 @@ public record ReplicaDirectory(UUID cluster, String group, Path directory) {
     return found;
   }
 
+  /// See [Replication#filesOnDisk].
+  public static Optional<Path> withFiles(Path root, String group) throws IOException {
+    for (Path directory : List.of(root.resolve(group), root.resolve(group + TRASH))) {
+      if (DurableFiles.list(directory).stream()
+          .anyMatch(entry ->
+              Files.isDirectory(entry)
+                  || DurableFiles.name(entry).startsWith(ReplacedFiles.PREFIX))) {
+        return Optional.of(directory);
+      }
+    }
+    return Optional.empty();
+  }
+
   /// The ids that a replica's log and checkpoints bear.
   private static List<UUID> groupIds(Path directory) throws IOException {
     var ids = new ArrayList<UUID>();

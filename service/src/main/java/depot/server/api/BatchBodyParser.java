@@ -30,12 +30,17 @@ final class BatchBodyParser {
 
   /// @throws ProblemException 400, 413 or 415
   static Batch parse(Space space, String id, String contentType, byte[] body) {
-    return parse(space, id, contentType, body, Optional.empty());
+    return parse(space, id, contentType, body, Optional.empty(), _ -> {});
   }
 
-  /// The same, but every drop must be in the allowed area.
+  /// The same, but `onOutside` is first given a refusal if a drop is outside the allowed area.
   static Batch parse(
-      Space space, String id, String contentType, byte[] body, Optional<Area> allowed) {
+      Space space,
+      String id,
+      String contentType,
+      byte[] body,
+      Optional<Area> allowed,
+      Consumer<ProblemException> onOutside) {
     var batch = new Batch.Builder(space);
     Consumer<Points> sink =
         drops -> {
@@ -46,10 +51,11 @@ final class BatchBodyParser {
               allowed.map(area -> area.firstOutside(drops)).orElse(OptionalInt.empty());
           if (outside.isPresent()) {
             long row = batch.drops() + outside.getAsInt() + 1L;
-            throw refusal(
-                    "row %s, %s, is outside the cluster's allowed area"
-                        .formatted(row, Arrays.toString(drops.at(outside.getAsInt()))))
-                .with("row", row);
+            onOutside.accept(
+                refusal(
+                        "row %s, %s, is outside the cluster's allowed area"
+                            .formatted(row, Arrays.toString(drops.at(outside.getAsInt()))))
+                    .with("row", row));
           }
           batch.add(drops);
         };

@@ -35,6 +35,7 @@ public final class ClusterRoutes {
   }
 
   private HttpReply setState(HttpCall call, NodeState standing) {
+    call.requireOnlyParameters("acceptRisk");
     String id = call.path("id");
     Member node =
         topology

@@ -2,6 +2,7 @@ package depot.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Batch;
 import depot.cluster.partition.PartitionHost;
@@ -17,6 +18,7 @@ import depot.server.http.Router;
 import depot.store.BackupReceipt;
 import depot.store.LoadBatch;
 import depot.store.LoadQuery;
+import depot.store.RestoreId;
 import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -67,6 +69,17 @@ public final class LoadRoutes {
     int partition = batches.partition(call);
     LoadManifest manifest =
         parse(() -> LoadJson.readManifest(id(call), json(call, MAX_MANIFEST_BYTES)));
+    if (manifest.restore()) {
+      requireAdministrator(call);
+    }
+    if (manifest.restore() != RestoreId.matches(manifest.id())) {
+      throw new ProblemException(
+          400,
+          "ids such as 'restore-' with 32 hexadecimal digits are for restores, and a restore has no other; see 'depot restore'");
+    }
+    if (manifest.restore()) {
+      requireFormatLevel();
+    }
     PartitionReply answer = host.openLoad(partition, manifest, Timing.CLIENT_COMMIT);
     return HttpReply.json(200, LoadJson.write(loads(partition, answer).getFirst()));
   }
@@ -74,8 +87,14 @@ public final class LoadRoutes {
   private HttpReply save(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
     String id = id(call);
-    Batch batch = batches.batch(call, partition, id);
+    var outside = new ArrayList<ProblemException>();
+    // A backup's drops were saved before, so the allowed area does not apply to them.
+    Batch batch =
+        RestoreId.matches(id)
+            ? batches.batch(call, partition, id)
+            : batches.batch(call, partition, id, outside::add);
     LoadBatch place = position(call, batch);
+    batches.requireAllowed(partition, place.batchId(), outside);
     return batches.replyToBatch(
         partition,
         "batch %s of load '%s'".formatted(place.index(), id),
@@ -90,18 +109,49 @@ public final class LoadRoutes {
 
   private HttpReply close(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
-    if (!call.query("restored").equals(Optional.of("true"))
-        && page(partition, new LoadQuery(Load.State.OPEN.toString(), id(call), "", "")).stream()
-            .anyMatch(load -> load.manifest().restore())) {
-      throw new ProblemException(
-          409,
-          "this load is a restore, and until it is finished a batch that is sent again would count twice. Run 'depot restore --resume'");
+    call.requireOnlyParameters("restored");
+    if (page(partition, new LoadQuery(Load.State.OPEN.toString(), id(call), "", "")).stream()
+        .anyMatch(load -> load.manifest().restore())) {
+      return finishRestore(call, partition);
     }
     PartitionReply answer = host.closeLoad(partition, id(call), Timing.CLIENT_COMMIT);
     if (answer.kind() == PartitionReply.Kind.REJECTED) {
       throw new ProblemException(404, answer.text());
     }
+    Load load = loads(partition, answer).getFirst();
+    if (load.isUnfinished()) {
+      throw new ProblemException(
+          409,
+          "the retraction of this load is unfinished. Closing that needs every node at format level %s"
+              .formatted(FormatLevels.STRICT_ENTRIES));
+    }
+    return HttpReply.json(200, LoadJson.write(load));
+  }
+
+  private HttpReply finishRestore(HttpCall call, int partition) throws InterruptedException {
+    if (!call.query("restored").equals(Optional.of("true"))) {
+      throw new ProblemException(
+          409,
+          "this load is a restore, and until it is finished a batch that is sent again would count twice. Run 'depot restore --resume'");
+    }
+    requireAdministrator(call);
+    requireFormatLevel();
+    PartitionReply answer = host.finishRestore(partition, id(call), Timing.CLIENT_COMMIT);
     return HttpReply.json(200, LoadJson.write(loads(partition, answer).getFirst()));
+  }
+
+  private static void requireAdministrator(HttpCall call) {
+    if (!call.isAdministrator()) {
+      throw new ProblemException(403, "a restore needs the admin token");
+    }
+  }
+
+  private void requireFormatLevel() {
+    int level = topology.map().formatLevel();
+    if (level < FormatLevels.STRICT_ENTRIES) {
+      topology.doubt();
+      throw new ProblemException(409, FormatLevels.notReached(FormatLevels.STRICT_ENTRIES, level));
+    }
   }
 
   private HttpReply restoreReceipts(HttpCall call) throws InterruptedException {
@@ -128,6 +178,7 @@ public final class LoadRoutes {
   private HttpReply restore(HttpCall call, List<BackupReceipt> receipts, List<Load> loads)
       throws InterruptedException {
     int partition = batches.partition(call);
+    requireFormatLevel();
     var _ =
         loads(partition, host.restore(partition, id(call), receipts, loads, Timing.CLIENT_COMMIT));
     return HttpReply.json(200, Map.of("partition", partition));

@@ -19,6 +19,7 @@ import depot.server.http.Router;
 import depot.spatial.Area;
 import depot.store.Digest;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -82,7 +84,10 @@ public final class PartitionRoutes {
   private HttpReply save(HttpCall call) throws InterruptedException {
     int partition = partition(call);
     String id = id(call);
-    PartitionReply outcome = host.save(partition, batch(call, partition, id), Timing.CLIENT_COMMIT);
+    var outside = new ArrayList<ProblemException>();
+    Batch batch = batch(call, partition, id, outside::add);
+    requireAllowed(partition, batch.key().id(), outside);
+    PartitionReply outcome = host.save(partition, batch, Timing.CLIENT_COMMIT);
     return replyToBatch(partition, "batch '%s'".formatted(id), outcome);
   }
 
@@ -96,13 +101,43 @@ public final class PartitionRoutes {
     return id;
   }
 
-  /// @throws ProblemException 429, before the body is read, if the node has no room for the batch
-  Batch batch(HttpCall call, int partition, String id) {
-    return batch(call, partition, id, allowedArea);
+  /// Refuses a batch with a drop outside the allowed area, unless its id was used before the area
+  /// was set: that id keeps its answer for ever.
+  ///
+  /// @param outside what [#batch] reported
+  void requireAllowed(int partition, Digest id, List<ProblemException> outside) {
+    if (outside.isEmpty()) {
+      return;
+    }
+    byte[] page =
+        exporter
+            .receipts(partition, pin(partition), Optional.of(id.previous()))
+            .orElseThrow(() ->
+                new ProblemException(
+                    503, "no replica of partition %s answers".formatted(partition)));
+    if (page.length == 0 || !Digest.read(ByteBuffer.wrap(page)).equals(id)) {
+      throw outside.getFirst();
+    }
   }
 
-  /// The same, for drops that must be in another area, or in none.
-  Batch batch(HttpCall call, int partition, String id, Optional<Area> area) {
+  /// Wherever its drops are.
+  ///
+  /// @throws ProblemException 429, before the body is read, if the node has no room for the batch
+  Batch batch(HttpCall call, int partition, String id) {
+    return batch(call, partition, id, Optional.empty(), _ -> {});
+  }
+
+  /// @param onOutside is given a refusal for each piece of it that leaves the allowed area
+  Batch batch(HttpCall call, int partition, String id, Consumer<ProblemException> onOutside) {
+    return batch(call, partition, id, allowedArea, onOutside);
+  }
+
+  private Batch batch(
+      HttpCall call,
+      int partition,
+      String id,
+      Optional<Area> area,
+      Consumer<ProblemException> onOutside) {
     Optional<PartitionReply> refusal = host.earlyRefusal(partition);
     if (refusal.isPresent()) {
       throw tryAgain(429, partition, refusal.get());
@@ -112,7 +147,8 @@ public final class PartitionRoutes {
         id,
         call.header("Content-Type").orElse(""),
         call.body(BatchBodyParser.MAX_BYTES),
-        area);
+        area,
+        onOutside);
   }
 
   /// @param name what to call the batch in an error

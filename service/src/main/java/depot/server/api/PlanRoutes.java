@@ -145,6 +145,7 @@ public final class PlanRoutes {
   }
 
   private HttpReply delete(HttpCall call) throws ArchiveUnavailableException {
+    call.requireOnlyParameters();
     archive.delete(find(call).id());
     return HttpReply.of(204, "text/plain", new byte[0]);
   }

@@ -20,6 +20,7 @@ import depot.store.LoadBatch;
 import java.util.List;
 import java.util.Optional;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /// Retractions of batches and erasures of areas, in one partition at a time; and the steps of a
@@ -56,7 +57,7 @@ public final class RemovalRoutes {
   private HttpReply retractBatch(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
     String id = PartitionRoutes.id(call);
-    Batch batch = batches.batch(call, partition, id, Optional.empty());
+    Batch batch = batches.batch(call, partition, id);
     PartitionReply outcome =
         host.retract(partition, batch, Optional.empty(), admit(call), Timing.CLIENT_COMMIT);
     if (outcome.kind() == PartitionReply.Kind.DONE && outcome.version() == 0) {
@@ -70,7 +71,7 @@ public final class RemovalRoutes {
 
   private HttpReply retractBatchOfLoad(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
-    Batch batch = batches.batch(call, partition, call.path("id"), Optional.empty());
+    Batch batch = batches.batch(call, partition, call.path("id"));
     LoadBatch place = LoadRoutes.position(call, batch);
     return reply(
         partition,
@@ -89,6 +90,7 @@ public final class RemovalRoutes {
   }
 
   private HttpReply beginPurge(HttpCall call) throws InterruptedException {
+    call.requireOnlyParameters();
     int partition = batches.partition(call);
     requireFormatLevel();
     return HttpReply.json(
@@ -102,6 +104,7 @@ public final class RemovalRoutes {
   }
 
   private HttpReply purgeNode(HttpCall call) {
+    call.requireOnlyParameters();
     String node = call.path("id");
     if (topology.map().member(node).isEmpty()) {
       throw new ProblemException(404, "there is no node '%s'".formatted(node));
@@ -109,7 +112,11 @@ public final class RemovalRoutes {
     requireFormatLevel();
     NodePurge.Request request;
     try {
-      request = JsonMapper.shared().readValue(call.body(MAX_BODY_BYTES), NodePurge.Request.class);
+      request =
+          JsonMapper.shared()
+              .readerFor(NodePurge.Request.class)
+              .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+              .readValue(call.body(MAX_BODY_BYTES));
     } catch (JacksonException bad) {
       throw new ProblemException(400, "the body is not a purge: " + bad.getOriginalMessage());
     }
@@ -147,6 +154,7 @@ public final class RemovalRoutes {
 
   /// Refuses a removal that the cluster cannot yet make, and says whether this one is a dry run.
   private boolean admit(HttpCall call) {
+    call.requireOnlyParameters("dryRun");
     requireFormatLevel();
     return switch (call.query("dryRun").orElse("false")) {
       case "true" -> true;

@@ -122,6 +122,7 @@ public record RequestRoutes(
   }
 
   private HttpReply withdraw(HttpCall call) throws ArchiveUnavailableException {
+    call.requireOnlyParameters();
     if (!requests.withdraw(call.path("id"), callerOf(call))) {
       throw unknown(call.path("id"));
     }

@@ -139,7 +139,7 @@ final class Dispatcher extends Handler.Abstract {
     if (!PROBES.contains(match.pattern())) {
       hosts.check(request.getHeaders());
     }
-    credentials.authorize(caller, request.getMethod(), match.pattern());
+    credentials.authorize(caller, request.getMethod(), Permission.patternOf(match));
   }
 
   static HttpReply route(Router.Match match, HttpCall call) {

@@ -1,5 +1,7 @@
 package depot.server.http;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /// One HTTP request, already authenticated.
@@ -8,6 +10,28 @@ public interface HttpCall {
   String path(String name);
 
   Optional<String> query(String name);
+
+  /// The name of each parameter of the query, as often as it is given.
+  List<String> queryNames();
+
+  /// For a route that destroys something: a misspelt `dryRun` must not go unnoticed.
+  ///
+  /// @throws ProblemException 400 if the query has any other parameter, or one of these twice
+  default void requireOnlyParameters(String... known) {
+    var unused = new ArrayList<>(List.of(known));
+    for (String name : queryNames()) {
+      if (!unused.remove(name)) {
+        throw new ProblemException(
+            400,
+            "the query has '%s', and this route takes %s; nothing was changed"
+                .formatted(
+                    name,
+                    known.length == 0
+                        ? "no parameter"
+                        : "only %s, once".formatted(String.join(" and ", known))));
+      }
+    }
+  }
 
   Optional<String> header(String name);
 

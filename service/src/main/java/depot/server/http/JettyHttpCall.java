@@ -6,6 +6,8 @@ import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +20,7 @@ import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.BufferUtil;
+import org.eclipse.jetty.util.Fields;
 import org.jspecify.annotations.Nullable;
 
 /// A request from Jetty, whose body is read in bounded time and memory.
@@ -62,8 +65,20 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
 
   @Override
   public Optional<String> query(String name) {
+    return Optional.ofNullable(parameters().getValue(name));
+  }
+
+  @Override
+  public List<String> queryNames() {
+    return parameters().stream()
+        .flatMap(field ->
+            Collections.nCopies(Math.max(1, field.getValues().size()), field.getName()).stream())
+        .toList();
+  }
+
+  private Fields parameters() {
     try {
-      return Optional.ofNullable(Request.extractQueryParameters(request).getValue(name));
+      return Request.extractQueryParameters(request);
     } catch (IllegalArgumentException | IllegalStateException | HttpException.RuntimeException e) {
       throw new ProblemException(400, "the query is malformed: " + e.getMessage());
     }

@@ -1,5 +1,6 @@
 package depot.server.http;
 
+import depot.store.RestoreId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -14,11 +15,14 @@ public enum Permission {
   PLAN,
   /// To read the drops themselves, and the plans that they verify.
   EXPORT,
-  /// To drain, remove, activate and declare nodes lost, to take drops back, and to ask for plans
-  /// under any name.
+  /// To drain, remove, activate and declare nodes lost, to take drops back, to restore a backup,
+  /// and to ask for plans under any name.
   ADMIN;
 
   static final String DROPS_PATTERN = "/v1/partitions/{p}/drops";
+
+  /// Stands for the routes of a load whose id is a [RestoreId].
+  private static final String RESTORE_PATTERN = "/v1/partitions/{p}/loads/{restore}";
 
   /// These describe the cluster, and show neither a drop nor a site.
   private static final Set<String> COMMON =
@@ -31,7 +35,7 @@ public enum Permission {
     if (pattern.startsWith("/wire/")) {
       return List.of();
     }
-    if (pattern.startsWith("/v1/admin/") || removesDrops(pattern)) {
+    if (pattern.startsWith("/v1/admin/") || removesDrops(pattern) || restores(pattern)) {
       return List.of(ADMIN);
     }
     if (pattern.equals(Router.NO_PATTERN) || (reads && COMMON.contains(pattern))) {
@@ -40,14 +44,29 @@ public enum Permission {
     if (pattern.equals(DROPS_PATTERN)) {
       return List.of(reads ? EXPORT : ADMIN);
     }
+    // A small batch can be guessed from its receipt, or from the digests before and after it.
     if (pattern.startsWith("/v1/partitions/{p}/")) {
-      return reads ? List.of(INGEST, EXPORT) : List.of(INGEST);
+      return List.of(reads ? EXPORT : INGEST);
     }
     if (reads) {
       return List.of(READ, PLAN, EXPORT, ADMIN);
     }
     boolean asks = pattern.equals("/v1/plans") || pattern.startsWith("/v1/requests/");
     return asks ? List.of(PLAN, ADMIN) : List.of(ADMIN);
+  }
+
+  /// The pattern by which a request is authorized.
+  static String patternOf(Router.Match match) {
+    boolean ofRestore =
+        match.pattern().startsWith("/v1/partitions/{p}/loads/{id}")
+            && RestoreId.matches(match.values().getOrDefault("id", ""));
+    return ofRestore ? RESTORE_PATTERN : match.pattern();
+  }
+
+  private static boolean restores(String pattern) {
+    return pattern.equals(RESTORE_PATTERN)
+        || pattern.equals("/v1/partitions/{p}/loads/{id}/receipts")
+        || pattern.equals("/v1/partitions/{p}/loads/{id}/manifests");
   }
 
   static boolean removesDrops(String pattern) {

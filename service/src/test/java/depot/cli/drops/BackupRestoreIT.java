@@ -16,9 +16,11 @@ import depot.geometry.Space;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
+import depot.store.RestoreId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
@@ -49,6 +51,8 @@ class BackupRestoreIT {
       client.save(2, "once", REPEATED);
       client.save(2, "twice", REPEATED);
       CommandRun.depot("backup", "--url", old.url(), "--out", backup).exits(0);
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(backup)))
+          .isEqualTo("rwx------");
       CommandRun.depot("ingest", BackupManifest.fileOf(backup, 2), "--url", old.url())
           .complains("depot restore");
       CommandRun.depot("backup", "--url", old.url(), "--out", backup).complains("not empty");
@@ -151,11 +155,56 @@ class BackupRestoreIT {
           .complains("load 'day'", "nothing was sent");
       assertThat(loads.listAll(OptionalInt.of(0))).isEmpty();
 
-      loads.open(0, new LoadManifest("interrupted", 2, 2, sha256, true));
-      loads.save(0, "interrupted", 0, REPEATED);
-      CommandRun.depot("loads", "--close=interrupted", "--url", fresh.url()).complains("--resume");
-      assertThatThrownBy(() -> loads.close(0, "interrupted")).hasMessageContaining("--resume");
+      String interrupted = RestoreId.of(sha256, sha256);
+      loads.open(0, new LoadManifest(interrupted, 2, 2, sha256, true));
+      loads.save(0, interrupted, 0, REPEATED);
+      CommandRun.depot("loads", "--close", interrupted, "--url", fresh.url()).complains("--resume");
+      assertThatThrownBy(() -> loads.close(0, interrupted)).hasMessageContaining("--resume");
+      assertThatThrownBy(() -> loads.finishRestore(0, interrupted))
+          .hasMessageContainingAll("409", "exactly the batch ids");
       assertThat(loads.listOpen(OptionalInt.of(0))).hasSize(1);
+    }
+  }
+
+  @Test
+  void aBackupFromBeforeFormatLevelsIsRestoredWithAWarning() throws IOException {
+    Path backup = Files.createDirectory(directory.resolve("backup"));
+    Path drops = Files.writeString(BackupManifest.fileOf(backup, 0), "lat,lon\n1.0,2.0\n3.0,4.0\n");
+    Files.writeString(
+        backup.resolve(BackupManifest.NAME),
+        """
+        {"space": "geo", "partitions": [{"partition": 0, "version": 1, "drops": 2, "sha256": "%s"}]}
+        """
+            .formatted(BackupManifest.sha256(drops)));
+    try (var fresh = TestCluster.up(directory.resolve("new"), 1, 1, "--single-copy")) {
+      assertThat(CommandRun.depot("restore", backup, "--url", fresh.url()).exits(0).err())
+          .contains("counts twice");
+      assertThat(plan(fresh)).returns(2L, Coverage::drops).returns(List.of(), Coverage::openLoads);
+    }
+  }
+
+  /// Its batches are then "saved before", and the load never counts them.
+  @Test
+  void anIngestionFailsIfItsLoadStaysOpenAfterItsLastBatch() throws IOException {
+    Path file = Files.write(directory.resolve("0.csv"), DropCsv.write(REPEATED));
+    Path backup = directory.resolve("backup");
+    try (var old = TestCluster.up(directory.resolve("old"), 1, 1, "--single-copy")) {
+      CommandRun.depot("ingest", file, "--url", old.url()).exits(0);
+      CommandRun.depot("backup", "--url", old.url(), "--out", backup).exits(0);
+    }
+    BackupManifest.Part part = BackupManifest.read(backup).partitions().getFirst();
+    String noLoads =
+        BackupManifest.sha256(Files.write(BackupManifest.loadsOf(backup, 0), new byte[0]));
+    new BackupManifest(
+            "geo",
+            List.of(
+                new BackupManifest.Part(0, 1, 2, part.sha256(), part.receiptsSha256(), noLoads)))
+        .write(backup);
+
+    try (var fresh = TestCluster.up(directory.resolve("new"), 1, 1, "--single-copy")) {
+      CommandRun.depot("restore", backup, "--url", fresh.url()).exits(0);
+      assertThat(CommandRun.depot("ingest", file, "--url", fresh.url()).exits(1).err())
+          .contains("is open with 0 of 2 rows");
     }
   }
 

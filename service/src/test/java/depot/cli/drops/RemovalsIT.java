@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.cli.CommandRun;
+import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
@@ -211,6 +212,150 @@ class RemovalsIT {
       }
       assertThatThrownBy(() -> plans.get(named)).hasMessageContaining("410");
       assertThat(plans.get(unnamed).id()).isEqualTo(unnamed);
+    }
+  }
+
+  @Test
+  void noRouteThatDestroysAnythingIgnoresAParameter() throws IOException {
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 1, 1, "--single-copy");
+        ClusterConnection connection = cluster.connect()) {
+      new PartitionClient(connection).save(0, "a", STRAYS);
+      run(cluster, "ingest", file("0.csv", STRAYS), "--load=l");
+      long plan = new PlanClient(connection).ask(Question.of(1, 0)).await(_ -> {}).id();
+      String node = "/v1/admin/nodes/" + cluster.status().nodes().getFirst().id();
+      for (String route :
+          List.of(
+              "PUT /v1/partitions/0/erasures/e",
+              "POST /v1/partitions/0/batches/a/retract",
+              "POST /v1/partitions/0/loads/l/batches/0/retract",
+              "POST /v1/partitions/0/loads/l/close",
+              "POST /v1/admin/partitions/0/purge",
+              "POST " + node + "/purge",
+              "POST " + node + "/drain",
+              "POST " + node + "/remove",
+              "POST " + node + "/lost",
+              "DELETE /v1/requests/r",
+              "DELETE /v1/plans/" + plan)) {
+        String[] words = route.split(" ", -1);
+        byte[] body =
+            words[0].equals("PUT") ? ANTARCTICA.getBytes(ISO_8859_1) : DropCsv.write(STRAYS);
+        for (String query : List.of("?dry-run=true", "?dryrun", "?dryRun=false&dryRun=true")) {
+          var request = ApiRequest.of(words[0], words[1] + query, "text/csv", body);
+          assertThatThrownBy(() -> connection.send(request), route + query)
+              .hasMessageContainingAll("400", "the query has 'dry");
+        }
+      }
+      assertThat(drops(connection)).isEqualTo(8);
+    }
+  }
+
+  @Test
+  void aRetractionWhoseFileIsGoneIsClosedAsItStands() throws IOException {
+    var hasher = new RowHasher();
+    hasher.add(STRAYS);
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 1, 1, "--single-copy");
+        ClusterConnection connection = cluster.connect()) {
+      var loads = new LoadClient(connection);
+      Load load = loads.open(0, new LoadManifest("half", 4, 1, hasher.finish(), false));
+      loads.save(0, "half", 1, STRAYS.select(1));
+      new RemovalClient(connection, false).retract(load, 0, STRAYS.select(0));
+
+      assertThat(run(cluster, "loads", "--close=half"))
+          .contains("1 of 4 rows", "closed as it stood");
+
+      assertThat(loads.listOpen(OptionalInt.empty())).isEmpty();
+      assertThat(run(cluster, "retract", file("0.csv", STRAYS), "--load=half"))
+          .contains("Retracted 1 drop");
+    }
+  }
+
+  @Test
+  void whatWasSavedOutsideTheAllowedAreaIsRestoredAndKeepsItsAnswer() throws IOException {
+    Path area = Files.writeString(directory.resolve("area.json"), ANTARCTICA);
+    Path strays = file("0.csv", STRAYS);
+    Path backup = directory.resolve("backup");
+    try (var old = TestCluster.up(directory.resolve("old"), 1, 1, "--single-copy");
+        ClusterConnection connection = old.connect()) {
+      new PartitionClient(connection).save(0, "a", STRAYS);
+      run(old, "ingest", strays);
+      run(old, "backup", "--out", backup);
+    }
+    try (var fresh =
+            TestCluster.up(
+                directory.resolve("new"), 1, 1, "--single-copy", "--", "--allowed-area=" + area);
+        ClusterConnection connection = fresh.connect()) {
+      run(fresh, "restore", backup);
+      var client = new PartitionClient(connection);
+      assertThat(client.save(0, "a", STRAYS).drops()).isEqualTo(4);
+      assertThat(run(fresh, "ingest", strays)).contains("No row was new");
+      assertThatThrownBy(() -> client.save(0, "b", STRAYS)).hasMessageContainingAll("400", "row 3");
+      assertThat(drops(connection)).isEqualTo(8);
+    }
+  }
+
+  @Test
+  void nodesThatDifferInTheirAllowedAreaAreAProblem() throws IOException {
+    Path area = Files.writeString(directory.resolve("area.json"), ANTARCTICA);
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 3, 1)) {
+      String last = cluster.nodes().getLast();
+      var command = new ArrayList<>(cluster.node(last).command());
+      command.add("--allowed-area=" + area);
+      cluster.kill(last);
+      Process node =
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(directory.resolve("log").toFile())
+              .start();
+      try {
+        cluster.awaitStatus(status ->
+            assertThat(status.problems()).anyMatch(it -> it.contains("differ in --allowed-area")));
+      } finally {
+        node.destroyForcibly().onExit().join();
+      }
+    }
+  }
+
+  @Test
+  void aPurgeTrimsALogThatHoldsTheRetractionOfALoadThatSavedNothing() throws IOException {
+    double secret = -80.123456789012;
+    Path home = directory.resolve("cluster");
+    try (var cluster = TestCluster.up(home, 1, 1, "--single-copy");
+        ClusterConnection connection = cluster.connect()) {
+      Load load =
+          new LoadClient(connection).open(0, new LoadManifest("l", 1, 1, "0".repeat(64), false));
+      new RemovalClient(connection, false).retract(load, 0, Points.of(Space.GEO, secret, 40));
+      assertThat(filesWith(secret, home)).isNotEmpty();
+
+      run(cluster, "purge");
+
+      assertThat(filesWith(secret, home)).isEmpty();
+    }
+  }
+
+  /// As on a node that has changed machines, while the map has moved its replica elsewhere.
+  @Test
+  void aPurgeReportsAReplicaThatIsOnTheDiskAndDoesNotRun() throws IOException {
+    Path home = directory.resolve("cluster");
+    try (var cluster = TestCluster.up(home, 2, 1, "--single-copy");
+        ClusterConnection connection = cluster.connect()) {
+      var reports = new ArrayList<String>();
+      for (var node : cluster.status().nodes()) {
+        Path replica = home.resolve(node.id()).resolve("groups/partition-0");
+        if (!Files.exists(replica)) {
+          Files.write(
+              Files.createDirectories(replica.resolve("incoming")).resolve("run"), new byte[1]);
+          byte[] step =
+              """
+              {"round": "r", "points": [{"partition": 0, "removal": 2, "logIndex": 5}], "deleteForeign": false}
+              """
+                  .getBytes(ISO_8859_1);
+          String path = "/v1/admin/nodes/%s/purge".formatted(node.id());
+          byte[] reply =
+              connection.send(ApiRequest.of("POST", path, "application/json", step)).body();
+          reports.add(new String(reply, ISO_8859_1));
+        }
+      }
+      assertThat(reports).singleElement().asString().contains("a replica that does not run");
     }
   }
 

@@ -12,9 +12,11 @@ import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.load.LoadManifest;
 import depot.plan.Coverage;
 import depot.query.PartitionSnapshot;
 import depot.raft.RaftReply;
+import depot.raft.Replica;
 import depot.store.BatchPart;
 import depot.store.StoreSettings;
 import depot.store.UnknownFormatException;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -280,6 +283,58 @@ class PartitionHostTest {
     network.dead.add("n1");
     assertThat(exporters.get(3).page(0, 1, new double[0]))
         .isEqualTo(new DropExporter.Outcome.Unavailable());
+  }
+
+  @Test
+  void dryRunsAreCountedOutsideTheLog() throws Exception {
+    save("a", 5);
+    var all = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 0, 0, 2, 0, 0, 2, 0, 0)));
+
+    assertThat(outsider().erase(0, "e", List.of(all), true, TIMEOUT).drops()).isEqualTo(5);
+    assertThat(outsider().retract(0, batch("a", 5), Optional.empty(), true, TIMEOUT).drops())
+        .isEqualTo(5);
+
+    assertThat(group.applied.stream().skip(1)).containsOnly(new PartitionCommand.Pin(0));
+  }
+
+  @Test
+  void aLeaderWhoseHeapIsFullOfLoadsOpensNoNewOne() throws Exception {
+    try (var machine =
+        new PartitionStateMachine(
+            0,
+            Space.EUCLIDEAN_2,
+            root.resolve("full"),
+            StoreSettings.DEFAULT,
+            InstantSource.system(),
+            _ -> {})) {
+      group.leader = "full";
+      Replica replica = group.join("full", machine, root.resolve("empty"));
+      var hasRoom = new AtomicBoolean(true);
+      var leader =
+          new HostedPartition(machine, replica, freeBytes::get, new WriteQueue(), hasRoom::get);
+      var known =
+          new PartitionCommand.OpenLoad(0, new LoadManifest("a", 1, 1, "0".repeat(64), false));
+      var other =
+          new PartitionCommand.OpenLoad(0, new LoadManifest("b", 1, 1, "0".repeat(64), false));
+      assertThat(leader.submit(known, known.encode(), TIMEOUT).kind()).isEqualTo(Kind.DONE);
+      hasRoom.set(false);
+
+      assertThat(leader.submit(other, other.encode(), TIMEOUT).kind()).isEqualTo(Kind.REJECTED);
+      assertThat(leader.submit(known, known.encode(), TIMEOUT).kind()).isEqualTo(Kind.DONE);
+    }
+  }
+
+  @Test
+  void strictEntriesWaitForTheirFormatLevel() throws Exception {
+    network.setFormatLevel(FormatLevels.REMOVALS);
+    outsider().closeLoad(0, "a", TIMEOUT);
+    assertThat(outsider().restore(0, "a", List.of(), List.of(), TIMEOUT).text())
+        .contains("format level 3");
+    network.setFormatLevel(FormatLevels.STRICT_ENTRIES);
+    outsider().closeLoad(0, "a", TIMEOUT);
+
+    var close = new PartitionCommand.CloseLoad(0, "a");
+    assertThat(group.applied).containsExactly(close, new PartitionCommand.Strict(close));
   }
 
   private PartitionHost outsider() {

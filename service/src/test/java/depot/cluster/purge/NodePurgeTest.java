@@ -1,0 +1,93 @@
+package depot.cluster.purge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cluster.partition.PurgePoint;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.Certificate;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.query.LocalDropSource;
+import depot.query.PartitionSnapshot;
+import java.time.Instant;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.ForkJoinPool;
+import org.junit.jupiter.api.Test;
+
+/// Which plans a purge withdraws. Each is of version 3, and the latest removal is version 5.
+class NodePurgeTest {
+  private static final Points FAR = Points.of(Space.GEO, 10, 10);
+  private static final Points HOME = Points.of(Space.GEO, 39.967686, -101.584318);
+  private static final Points BESIDE_HOME = Points.of(Space.GEO, 39.967686, -101.58431800000001);
+
+  @Test
+  void aSiteThatRoundingHasMovedOffARemovedDropShowsIt() {
+    Plan plan = plan(BESIDE_HOME, HOME, 1);
+
+    assertThat(isWithdrawn(plan, FAR, 5)).isTrue();
+    assertThat(isWithdrawn(plan, FAR.concat(HOME), 5)).isFalse();
+  }
+
+  @Test
+  void aSiteOnARemovedDropShowsItThoughItServesOthers() {
+    Points neighbour = Points.of(Space.GEO, 39.9676861, -101.584318);
+
+    assertThat(isWithdrawn(plan(HOME, HOME, 2), FAR.concat(neighbour), 5)).isTrue();
+    assertThat(isWithdrawn(plan(neighbour, HOME, 2), FAR, 5)).as("a centimetre away").isFalse();
+  }
+
+  @Test
+  void aSiteAtAPoleShowsNothingWhileItsDropIsThereUnderOtherCoordinates() {
+    Points drop = Points.of(Space.GEO, -90, 139.27);
+    Points site = Points.of(Space.GEO, -90, 180);
+    Plan plan = plan(site, site, 1);
+
+    assertThat(isWithdrawn(plan, FAR.concat(drop), 5)).isFalse();
+    assertThat(isWithdrawn(plan, FAR, 5)).isTrue();
+  }
+
+  /// Or the purge would not end for as long as plans and removals go on.
+  @Test
+  void aRemovalAfterThePurgeBeganWithdrawsNoLaterPlan() {
+    assertThat(isWithdrawn(plan(HOME, HOME, 1), FAR, 3)).isFalse();
+  }
+
+  private static boolean isWithdrawn(Plan plan, Points left, long purgedRemoval) {
+    var layer = new PartitionSnapshot.Layer(Segment.of(left), 5);
+    var now = new PartitionSnapshot(0, 5, List.of(layer), _ -> 0, 5);
+    var source = new LocalDropSource(Space.GEO, List.of(now), ForkJoinPool.commonPool());
+    return NodePurge.removedDropsTest(source, List.of(new PurgePoint(0, purgedRemoval, 9)))
+        .test(plan);
+  }
+
+  /// With one more site, which serves the farthest drop.
+  private static Plan plan(Points site, Points nearestDrop, long served) {
+    double nearest = site.distance(0, nearestDrop, 0);
+    var statistics =
+        new Plan.SiteStatistics(
+            FAR.at(0),
+            0,
+            new long[] {served, 1},
+            new double[] {served == 1 ? nearest : 500, 1000},
+            new double[] {nearest, 1000},
+            null);
+    return new Plan(
+        1,
+        Instant.EPOCH,
+        Question.of(2, 0),
+        Coverage.of(new Coverage.Entry(0, 3, served + 1)),
+        List.of(),
+        site.concat(Points.of(Space.GEO, 10.009, 10)),
+        1000,
+        Certificate.none(Space.GEO),
+        statistics,
+        null,
+        List.of(),
+        new TreeMap<>(),
+        0);
+  }
+}

@@ -1,0 +1,178 @@
+package depot.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.management.ThreadMXBean;
+import depot.geometry.Points;
+import depot.geometry.Polygon;
+import depot.geometry.Space;
+import depot.load.LoadManifest;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// What a partition keeps for ever, or needs to apply one entry, is the same on every replica. So a
+/// heap that it overflows stops them all.
+class StoreLimitsTest {
+  private static final Space SPACE = Space.EUCLIDEAN_2;
+  private static final Points ORIGIN = Points.of(SPACE, 0, 0);
+
+  /// What the index of one of the largest erasures takes, with a margin.
+  private static final long INDEX_BYTES = 8 << 20;
+
+  @Test
+  void aPolygonThatIsErasedEveryNightIsKeptAndIndexedOnce() throws IOException {
+    try (var rig = new StoreFixture(SPACE, StoreFixture.TINY)) {
+      Points first = Points.of(SPACE, 100, 100, 0, 0);
+      rig.offer("first", first);
+      for (int night = 0; night < 25; night++) {
+        erase(rig, night, circle(1));
+        rig.compactFully();
+      }
+      assertThat(Files.size(rig.checkpoint().resolve(StoreManifest.FILE_NAME))).isLessThan(1 << 20);
+      rig.restore(rig.checkpoint());
+      long before = allocatedBytes();
+
+      var batch = new BatchPart(StoreFixture.key("first", first), 0, 1);
+      RemovalResult result = rig.store.retract(batch, Optional.empty(), first, false);
+
+      assertThat(allocatedBytes() - before).isLessThan(2 * INDEX_BYTES);
+      assertThat(result).isEqualTo(new RemovalResult.Removed(52, 1, false));
+    }
+  }
+
+  @Test
+  void aMergeIndexesEachPendingErasureOnce() throws IOException {
+    try (var rig = new StoreFixture(SPACE, StoreFixture.TINY)) {
+      rig.offer("rings", Points.of(SPACE, 0, 0, 1.5, 0, 2.5, 0, 3.5, 0, 4.5, 0, 5.5, 0, 99, 0));
+      for (int radius = 1; radius <= 6; radius++) {
+        erase(rig, radius, circle(radius));
+      }
+      long before = allocatedBytes();
+
+      rig.compactFully();
+
+      assertThat(allocatedBytes() - before).isLessThan(8 * INDEX_BYTES);
+      assertThat(rig.read(rig.store.version()).orElseThrow())
+          .containsOnlyKeys(List.of(List.of(99.0, 0.0)));
+    }
+  }
+
+  @Test
+  void erasuresWithNewPolygonsAreRefusedBeyondALimit() throws IOException {
+    try (var rig = new StoreFixture(SPACE, StoreFixture.TINY)) {
+      for (int radius = 1; radius <= RemovalTable.MAX_VERTICES / 50_000; radius++) {
+        erase(rig, radius, circle(radius));
+        rig.compactFully();
+      }
+      rig.restore(rig.checkpoint());
+
+      assertThatThrownBy(() -> erase(rig, 100, circle(100)))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContaining("1000000 vertices");
+      erase(rig, 101, circle(1));
+      assertThat(rig.store.statistics().drops()).isZero();
+    }
+  }
+
+  @Test
+  void anErasureThatWouldHoldTheLogUpIsRefusedWhenItIsCounted() throws IOException {
+    int teeth = 12_000;
+    var ring = new Points.Builder(SPACE);
+    for (int tooth = 0; tooth < teeth; tooth++) {
+      double left = (double) tooth / teeth;
+      double right = (tooth + 0.5) / teeth;
+      ring.addAll(Points.of(SPACE, left, 0, left, 1, right, 1, right, 0));
+    }
+    ring.addAll(Points.of(SPACE, 1, -1, 0, -1, 0, 0));
+    List<Polygon> comb = List.of(new Polygon(List.of(ring.build())));
+    try (var rig = new StoreFixture(SPACE, StoreSettings.DEFAULT)) {
+      rig.add(new Points(SPACE, new SplittableRandom(1).doubles(2 * 50_000).toArray()));
+
+      assertThatThrownBy(
+              () -> rig.store.countErasure(StoreFixture.digest("e"), comb, EntryRules.STRICT))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContaining("Simplify");
+      assertThat(
+              rig.store.countErasure(
+                  StoreFixture.digest("e"), List.of(circle(2)), EntryRules.STRICT))
+          .isEqualTo(new RemovalResult.Removed(1, 50_000, false));
+    }
+  }
+
+  @Test
+  void newLoadsAreRefusedBeyondALimitAndKnownOnesKeepTheirAnswer() throws IOException {
+    try (var rig = new StoreFixture(SPACE, StoreFixture.TINY)) {
+      rig.store.openLoad(load("open"));
+      for (int id = 1; id < LoadTable.MAX_RECORDS; id++) {
+        rig.store.openLoad(load("" + id));
+        rig.store.closeLoad("" + id, EntryRules.STRICT);
+      }
+
+      assertThatThrownBy(() -> rig.store.openLoad(load("one more")))
+          .hasMessageContaining("131072 loads");
+      assertThat(rig.store.openLoad(load("open")).isOpen()).isTrue();
+      assertThat(rig.store.openLoad(load("of an old log"), EntryRules.ORIGINAL).isOpen()).isTrue();
+    }
+  }
+
+  /// One pin is taken while the clock is wrong. The clock is then put right, the node restarts, and
+  /// sixty nights follow, each with a load and a plan.
+  @ParameterizedTest
+  @ValueSource(ints = {-365, 0, 365})
+  void oldVersionsAreGivenUpWhateverTheClockOnceSaid(int daysAhead) throws IOException {
+    var random = new SplittableRandom(1);
+    try (var rig = new StoreFixture(SPACE, StoreSettings.DEFAULT)) {
+      rig.pass(Duration.ofDays(daysAhead));
+      rig.store.pin();
+      rig.pass(Duration.ofDays(-daysAhead));
+      rig.restore(rig.checkpoint());
+
+      for (int night = 0; night < 60; night++) {
+        rig.add(new Points(SPACE, random.doubles(2 * 20_000).toArray()));
+        rig.store.pin();
+        rig.compactFully();
+        rig.pass(Duration.ofDays(1));
+        rig.compactFully();
+      }
+
+      PartitionStore.Statistics now = rig.store.statistics();
+      assertThat(now.retainedBytes())
+          .isLessThanOrEqualTo(
+              Math.max(StoreSettings.DEFAULT.allowedRetainedBytes(), now.liveBytes() / 8));
+    }
+  }
+
+  private static LoadManifest load(String id) {
+    return new LoadManifest(id, 1, 1, "a".repeat(64), false);
+  }
+
+  private static void erase(StoreFixture rig, int night, Polygon polygon) throws IOException {
+    rig.offer("bad geocode " + night, ORIGIN);
+    rig.store.erase(StoreFixture.digest("night " + night), List.of(polygon), false);
+  }
+
+  private static long allocatedBytes() {
+    return ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getCurrentThreadAllocatedBytes();
+  }
+
+  /// Of as many vertices as an erasure may have.
+  private static Polygon circle(double radius) {
+    int vertices = 50_000;
+    var ring = new double[2 * vertices];
+    for (int vertex = 0; vertex < vertices; vertex++) {
+      double angle = 1 + 2 * Math.PI * (vertex % (vertices - 1)) / (vertices - 1);
+      ring[2 * vertex] = radius * Math.cos(angle);
+      ring[2 * vertex + 1] = radius * Math.sin(angle);
+    }
+    return new Polygon(List.of(new Points(SPACE, ring)));
+  }
+}
