@@ -57,6 +57,9 @@ class ClusterTest(unittest.TestCase):
         self.assertTrue(all(draft.radius > 0 for draft in drafts))
         score = self.cluster.plan(score=plan.to_frame(), only=[1], allow_partial=False)
         self.assertAlmostEqual(score.radius / plan.radius, 1, places=5)
+        renumbered = plan.to_frame().assign(id=range(70, 75))
+        kept = self.cluster.plan(5, seconds=0, only=[1], from_=renumbered, max_moved=0)
+        self.assertCountEqual(kept.to_frame()["id"], range(70, 75))
 
     def test_a_load_is_the_same_as_a_file_of_its_rows(self):
         drops = np.vstack([random_drops(10, seed=2), [[-0.0, 5]]])

@@ -7,8 +7,11 @@ import os
 import re
 import threading
 import uuid
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote, urlencode
+
+import numpy as np
 
 from depot import _points
 from depot._http import Connection, DepotError
@@ -20,6 +23,8 @@ _LOAD_ID_HEX_DIGITS = 32
 _BULK_TIMEOUT_SECONDS = 60.0
 # A node answers a poll within a quarter of a second, unless it is paused.
 _POLL_TIMEOUT_SECONDS = 3.0
+# What a cluster takes of the sites' ids and names, in all.
+_MAX_COLUMN_VALUES = 300_000
 _FIELDS_OF_POINTS = {"fixed", "from", "score", "sites"}
 
 
@@ -43,7 +48,7 @@ class Cluster:
     @functools.cached_property
     def space(self):
         """`geo`, or `euclidean:2` to `euclidean:4`."""
-        return self._connection.json("GET", "/v1/partitions")["space"]
+        return self._connection.json("GET", "/v1/partitions", expect={"space": str})["space"]
 
     def status(self):
         return self._connection.json("GET", "/v1/status")
@@ -60,7 +65,8 @@ class Cluster:
         load = sha256[:_LOAD_ID_HEX_DIGITS] if load is None else load
         path = f"/v1/partitions/{partition:d}/loads/{quote(load, safe='')}"
         manifest = {"rows": len(array), "batchRows": _BATCH_ROWS, "sha256": sha256}
-        opened = self._connection.json("PUT", path, manifest)
+        own = {"partition": partition, "id": load, "rows": len(array), "savedRows": int}
+        opened = self._connection.json("PUT", path, manifest, expect=own)
         if opened["savedRows"] == len(array):
             return 0
         batch_rows = opened["batchRows"]
@@ -74,6 +80,7 @@ class Cluster:
                 _points.encode(rows),
                 {"Content-Type": _points.MEDIA_TYPE},
                 _BULK_TIMEOUT_SECONDS,
+                expect={"partition": partition, "version": int, "drops": len(rows)},
             )
             return start + len(rows)
 
@@ -84,20 +91,24 @@ class Cluster:
                     progress(saved, len(array))
         finally:
             pool.shutdown(cancel_futures=True)
-        return self._connection.json("PUT", path, manifest)["rowsBySender"].get(sender, 0)
+        saved = self._connection.json("PUT", path, manifest, expect=own)
+        return saved["rowsBySender"].get(sender, 0)
 
     def plan(self, k=None, progress=None, **question):
         """Asks for a plan, and waits for it. Retries make no second plan.
 
         The other arguments are the fields of `POST /v1/plans`, in Python's spelling: `seconds`,
         `radius`, `allow_partial`, `from_` and so on. `fixed`, `sites`, `score` and `from_` take
-        arrays, data frames or plans. `progress` gets a `Progress` a few times a second. An
-        interrupt cancels the request.
+        arrays, data frames or plans, whose sites keep their `id` and `name`. `progress` gets a
+        `Progress` a few times a second. An interrupt cancels the request.
         """
         fields = {_field_name(name): value for name, value in {"k": k, **question}.items()}
         body = {name: self._to_json(name, it) for name, it in fields.items() if it is not None}
+        columns = {**_columns_of_sites(fields), **body.get("columns", {})}
+        if columns:
+            body["columns"] = columns
         headers = {"Prefer": "respond-async", "Idempotency-Key": str(uuid.uuid4())}
-        accepted = self._connection.json("POST", "/v1/plans", body, headers)
+        accepted = self._connection.json("POST", "/v1/plans", body, headers, expect={"request": str})
         path = "/v1/requests/" + quote(accepted["request"], safe="")
         try:
             return self.get(self._wait(path, progress))
@@ -113,7 +124,9 @@ class Cluster:
 
     def _wait(self, path, progress):
         while True:
-            state = self._connection.json("GET", path, timeout=_POLL_TIMEOUT_SECONDS)
+            state = self._connection.json(
+                "GET", path, timeout=_POLL_TIMEOUT_SECONDS, expect={"state": str}
+            )
             if "plan" in state:
                 return state["plan"]
             if progress and "radius" in state:
@@ -142,6 +155,44 @@ class Cluster:
         with self._lock:
             self._newest_seen = max(self._newest_seen, plan.id)
         return plan
+
+
+def _columns_of_sites(fields):
+    """The ids and names of the given sites, as the question's `columns`."""
+    columns = {}
+    room = _MAX_COLUMN_VALUES
+    for field in ("from", "score", "fixed", "sites"):
+        wanted = ["id"] if field == "from" else ["id", "name"]
+        table = _labels(fields.get(field), wanted)
+        size = sum(map(len, table.values()))
+        if size > room:
+            warnings.warn(f"the ids and names in {field} are too many to send", stacklevel=3)
+        elif table:
+            room -= size
+            columns["fixed" if field == "score" else field] = table
+    return columns
+
+
+def _labels(sites, wanted):
+    if isinstance(sites, Plan):
+        table = {name: [site.get(name) for site in sites.json["sites"]] for name in wanted}
+    else:
+        # As in a file, `ID` counts as `id` unless there are both.
+        names = sorted(getattr(sites, "columns", []), key=lambda name: name in wanted)
+        table = {
+            str(name).lower(): np.asarray(sites[name], dtype=object).tolist()
+            for name in names
+            if str(name).lower() in wanted
+        }
+    texts = {name: [_label(value) for value in values] for name, values in table.items()}
+    return {name: values for name, values in texts.items() if any(values)}
+
+
+def _label(value):
+    # A data frame has several marks for a gap, and keeps whole numbers beside one as floats.
+    if isinstance(value, float):
+        return "" if np.isnan(value) else str(int(value) if value.is_integer() else value)
+    return "" if value is None or type(value).__name__ == "NAType" else str(value)
 
 
 def _field_name(argument):

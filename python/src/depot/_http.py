@@ -1,5 +1,7 @@
 """Requests to any of a cluster's nodes, repeated until one answers."""
 
+import base64
+import hashlib
 import http.client
 import json
 import random
@@ -51,19 +53,27 @@ class Connection:
         tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca_file))
         self._opener = urllib.request.build_opener(tls, _NoRedirects)
 
-    def json(self, method, path, body=None, headers=None, timeout=10.0):
-        """The reply's JSON. A body that is not bytes is sent as JSON."""
+    def json(self, method, path, body=None, headers=None, timeout=10.0, expect=None):
+        """The reply's JSON. A body that is not bytes is sent as JSON.
+
+        A proxy may answer 200 too. So `expect` gives members that a node's reply has, each with its
+        value or its type.
+        """
         headers = {**self._headers, **(headers or {})}
         if body is not None and not isinstance(body, bytes):
             body = json.dumps(body, allow_nan=False).encode()
             headers["Content-Type"] = "application/json"
+        if body:
+            digest = base64.b64encode(hashlib.sha256(body).digest()).decode()
+            headers["Content-Digest"] = f"sha-256=:{digest}:"
+            headers["Depot-Path"] = path.partition("?")[0]
         deadline = time.monotonic() + self._retry_seconds
         pause = _FIRST_PAUSE_SECONDS
         while True:
             node = self._current
             request = urllib.request.Request(self._urls[node] + path, body, headers, method=method)
             try:
-                return json.loads(self._send(request, timeout) or b"{}")
+                return _parse(request, self._send(request, timeout), expect or {})
             except DepotError as error:
                 if not error.is_transient or time.monotonic() + pause > deadline:
                     raise
@@ -81,10 +91,31 @@ class Connection:
                     status, body = reply.code, reply.read()
         except (OSError, http.client.HTTPException) as error:
             raise DepotError(f"{request.host} did not answer: {error}") from error
-        if status < 400:
+        # A node's only redirect leads from a request to its plan.
+        if status == 303 and request.method == "GET" and "/v1/requests/" in request.selector:
             return body
+        if status < 400:
+            message = f"{request.full_url} redirects, so nothing was done; give the URL of a node"
+            raise DepotError(message, status)
         try:
             problem = dict(json.loads(body))
         except (ValueError, TypeError):  # A proxy's own page.
             problem = {}
         raise DepotError(problem.get("detail", f"HTTP status {status}"), status, problem)
+
+
+def _parse(request, body, expect):
+    try:
+        reply = json.loads(body) if body or request.method != "DELETE" else {}
+    except ValueError:
+        reply = None
+    if not isinstance(reply, dict) or not all(
+        type(reply.get(name)) is wanted if isinstance(wanted, type) else reply.get(name) == wanted
+        for name, wanted in expect.items()
+    ):
+        raise DepotError(
+            f"{request.full_url} answered {body[:80]!r}, which is not a node's answer to that"
+            " request, so nothing is confirmed. Check the URL and any proxy, and try again",
+            200,
+        )
+    return reply

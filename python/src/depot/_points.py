@@ -6,6 +6,8 @@ import numpy as np
 
 _SPELLINGS = {"latitude": "lat", "longitude": "lon", "long": "lon", "lng": "lon"}
 _MAX_DEGREES = (90, 180)
+_MIN_MAGNITUDE = 1e-100
+_MAX_MAGNITUDE = 1e18
 
 MEDIA_TYPE = "application/vnd.depot.drops"
 
@@ -22,18 +24,36 @@ def to_array(points, space, columns=None):
     axes = axis_names(space)
     if hasattr(points, "columns"):
         names = columns or [_column_for(axis, points.columns) for axis in axes]
-        points = np.column_stack([np.asarray(points[name], dtype=float) for name in names])
+        if not columns and space != "geo":
+            _refuse_further_axis(space, points.columns)
+        points = np.column_stack([_floats(points[name]) for name in names])
     elif columns:
         raise ValueError("only a data frame has named columns")
     # Adding zero turns -0.0 into 0.0, as the hash of a load requires.
-    array = np.asarray(points, dtype=float) + 0.0
+    array = _floats(points) + 0.0
     if array.ndim != 2 or array.shape[1] != len(axes) or len(array) == 0:
         raise ValueError(f"expected rows of {','.join(axes)}, not the shape {array.shape}")
-    allowed = np.abs(array) <= _MAX_DEGREES if space == "geo" else np.isfinite(array)
+    size = np.abs(array)
+    allowed = size <= (_MAX_DEGREES if space == "geo" else _MAX_MAGNITUDE)
+    allowed &= (size == 0) | (size >= _MIN_MAGNITUDE)
     if not allowed.all():
         row = int(np.argmin(allowed.all(axis=1)))
         raise ValueError(f"row {row}, {array[row].tolist()}, is not a point of the space {space}")
     return array
+
+
+def _floats(values):
+    """A masked value becomes NaN, and so is refused. What lies under the mask is no coordinate."""
+    masked = isinstance(values, (list, tuple)) and any(map(np.ma.isMaskedArray, values))
+    if masked or np.ma.isMaskedArray(values):
+        return np.ma.array(values, dtype=float).filled(np.nan)
+    return np.asarray(values, dtype=float)
+
+
+def _refuse_further_axis(space, names):
+    further = "xyzw"[len(axis_names(space)) :][:1]
+    if further and further in (str(name).lower() for name in names):
+        raise ValueError(f"the space {space} has no axis {further}; to ignore it, give columns=")
 
 
 def _column_for(axis, names):

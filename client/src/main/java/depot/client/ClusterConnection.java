@@ -1,8 +1,11 @@
 package depot.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import depot.client.tls.TlsErrorMessages;
+import depot.formats.BadInputException;
+import depot.formats.RequestIntegrity;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
@@ -13,6 +16,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -21,6 +25,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -108,7 +113,7 @@ public final class ClusterConnection implements AutoCloseable {
       try {
         HttpResponse<byte[]> response = attempt(node, request, timeout);
         everReached = true;
-        if (response.statusCode() < 400) {
+        if (isSuccess(response)) {
           hedges.noteSuccess();
           return response;
         }
@@ -138,7 +143,38 @@ public final class ClusterConnection implements AutoCloseable {
   }
 
   public JsonNode getJson(String path) throws IOException {
-    return JsonMapper.shared().readTree(send(ApiRequest.get(path)).body());
+    return json(send(ApiRequest.get(path)));
+  }
+
+  /// The JSON of a node's reply. A proxy may answer 200 too, with a page of its own.
+  ///
+  /// @throws IOException unless it is an object or an array, and has all these members
+  public static JsonNode json(HttpResponse<byte[]> reply, String... members) throws IOException {
+    JsonNode json;
+    try {
+      json = JsonMapper.shared().readTree(reply.body());
+    } catch (JacksonException notJson) {
+      throw notFromNode(reply);
+    }
+    if (!json.isContainer() || !Arrays.stream(members).allMatch(json::hasNonNull)) {
+      throw notFromNode(reply);
+    }
+    return json;
+  }
+
+  static IOException notFromNode(HttpResponse<byte[]> reply) {
+    String start = new String(reply.body(), 0, Math.min(reply.body().length, 200), UTF_8);
+    return new IOException(
+        "%s answered %s, which is not a node's answer to that request, so nothing is confirmed. Check the URL and any proxy, and try again"
+            .formatted(reply.uri(), BadInputException.quote(start)));
+  }
+
+  /// A node's only redirect leads from a request to its plan.
+  private static boolean isSuccess(HttpResponse<?> reply) {
+    return reply.statusCode() / 100 == 2
+        || (reply.statusCode() == 303
+            && reply.request().method().equals("GET")
+            && reply.uri().getRawPath().contains("/v1/requests/"));
   }
 
   @Override
@@ -209,7 +245,7 @@ public final class ClusterConnection implements AutoCloseable {
     CompletableFuture<HttpResponse<byte[]>> reply = start(other.get(), request);
     var _ =
         reply.thenAccept(response -> {
-          if (response.statusCode() < 400 && !outcome.isDone()) {
+          if (isSuccess(response) && !outcome.isDone()) {
             if (!nodes.hasAnsweredWithin(silent, delay.orElseThrow())) {
               hedges.noteHedgeWon();
               nodes.markFailed(silent, false);
@@ -225,6 +261,10 @@ public final class ClusterConnection implements AutoCloseable {
         HttpRequest.newBuilder(URI.create(withoutFinalSlash(node) + request.path()))
             .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()));
     request.headers().forEach(builder::header);
+    if (request.body().length > 0) {
+      builder.header(RequestIntegrity.DIGEST_HEADER, RequestIntegrity.digest(request.body()));
+      builder.header(RequestIntegrity.PATH_HEADER, request.path().split("\\?", 2)[0]);
+    }
     token.ifPresent(secret -> builder.header("Authorization", "Bearer " + secret));
     return http.sendAsync(
         builder.build(),

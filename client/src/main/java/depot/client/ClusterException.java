@@ -1,5 +1,6 @@
 package depot.client;
 
+import depot.formats.BadInputException;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -23,6 +24,15 @@ public final class ClusterException extends IOException {
   }
 
   static ClusterException of(HttpResponse<byte[]> response) {
+    if (response.statusCode() < 400) {
+      String detail =
+          "%s redirects to %s, so nothing was done; give the URL of a node"
+              .formatted(
+                  response.uri(),
+                  BadInputException.quote(response.headers().firstValue("Location").orElse("")));
+      return new ClusterException(
+          response.statusCode(), JsonMapper.shared().createObjectNode().put("detail", detail));
+    }
     byte[] body = response.body();
     JsonNode problem;
     try {

@@ -97,23 +97,30 @@ public final class LoadClient {
   /// @param after the last cursor of the page before, in hexadecimal; empty for the first page
   public byte[] receipts(int partition, long version, String after) throws IOException {
     String path = "/v1/partitions/%s/receipts?version=%s".formatted(partition, version);
-    return connection
-        .send(ApiRequest.get(after.isEmpty() ? path : path + "&after=" + after))
-        .body();
+    HttpResponse<byte[]> page =
+        connection.send(ApiRequest.get(after.isEmpty() ? path : path + "&after=" + after));
+    if (!page.headers().firstValue("Content-Type").orElse("").equals("application/octet-stream")) {
+      throw ClusterConnection.notFromNode(page);
+    }
+    return page.body();
   }
 
   /// Gives a partition a page of a backup's [#receipts], once the load `restoreId` has saved all of
   /// the backup's drops.
   public void restoreReceipts(int partition, String restoreId, byte[] page) throws IOException {
     String path = path(partition, restoreId) + "/receipts";
-    connection.send(ApiRequest.of("POST", path, "application/octet-stream", page));
+    requireConfirmed(ApiRequest.of("POST", path, "application/octet-stream", page));
   }
 
   /// Gives a partition up to 500 of a backup's loads, after all of its receipts.
   public void restoreLoads(int partition, String restoreId, List<Load> loads) throws IOException {
     byte[] body =
         JsonMapper.shared().writeValueAsBytes(loads.stream().map(LoadJson::write).toList());
-    connection.send(ApiRequest.of("POST", path(partition, restoreId) + "/manifests", JSON, body));
+    requireConfirmed(ApiRequest.of("POST", path(partition, restoreId) + "/manifests", JSON, body));
+  }
+
+  private void requireConfirmed(ApiRequest request) throws IOException {
+    ClusterConnection.json(connection.send(request), "partition");
   }
 
   private List<Load> list(OptionalInt partition, String filter) throws IOException {
@@ -122,7 +129,7 @@ public final class LoadClient {
     var next = Optional.of("/v1/loads" + query.replaceFirst("&", "?"));
     while (next.isPresent()) {
       HttpResponse<byte[]> page = connection.send(ApiRequest.get(next.get()));
-      for (JsonNode load : JsonMapper.shared().readTree(page.body()).path("loads")) {
+      for (JsonNode load : ClusterConnection.json(page, "loads").path("loads")) {
         loads.add(LoadJson.read(load));
       }
       next = PartitionClient.nextPage(page);
@@ -131,7 +138,8 @@ public final class LoadClient {
   }
 
   private Load load(ApiRequest request) throws IOException {
-    return LoadJson.read(JsonMapper.shared().readTree(connection.send(request).body()));
+    return LoadJson.read(
+        ClusterConnection.json(connection.send(request), "partition", "id", "state", "savedRows"));
   }
 
   static String path(int partition, String id) {

@@ -57,19 +57,24 @@ public final class PartitionClient {
   }
 
   public Shape shape() throws IOException {
-    JsonNode shape = connection.getJson("/v1/partitions");
+    JsonNode shape = shapeJson();
     return new Shape(Space.named(shape.path("space").asString()), shape.path("partitions").asInt());
   }
 
   /// Where a drop must be for its batch to be saved, if the cluster has such a limit.
   public Optional<Area> allowedArea() throws IOException {
-    JsonNode shape = connection.getJson("/v1/partitions");
+    JsonNode shape = shapeJson();
     return shape
         .optional("allowedArea")
         .map(json ->
             GeoJsonPolygons.read("the allowed area", json.toString().getBytes(UTF_8), _ -> {}))
         .map(
             polygons -> new Area(Space.named(shape.path("space").asString()), polygons, List.of()));
+  }
+
+  private JsonNode shapeJson() throws IOException {
+    return ClusterConnection.json(
+        connection.send(ApiRequest.get("/v1/partitions")), "space", "partitions");
   }
 
   /// Saves a batch exactly once, however often it has to be sent, now or by a later call.
@@ -92,13 +97,23 @@ public final class PartitionClient {
     URI leader = leaders.get(partition);
     HttpResponse<byte[]> reply =
         connection.send(leader == null ? request : request.preferring(leader));
+    JsonNode saved = ClusterConnection.json(reply);
+    long version = wholeNumber(saved, "version");
+    if (version < 1
+        || wholeNumber(saved, "partition") != partition
+        || wholeNumber(saved, "drops") != drops.size()) {
+      throw ClusterConnection.notFromNode(reply);
+    }
     reply
         .headers()
         .firstValue(LEADER_HEADER)
         .ifPresent(url -> leaders.put(partition, URI.create(url)));
-    JsonNode saved = JsonMapper.shared().readTree(reply.body());
-    return new BatchAcknowledgment(
-        partition, saved.path("version").asLong(), saved.path("drops").asLong());
+    return new BatchAcknowledgment(partition, version, drops.size());
+  }
+
+  /// Negative if the member is absent, or of another type.
+  static long wholeNumber(JsonNode reply, String member) {
+    return reply.path(member).isIntegralNumber() ? reply.path(member).asLong(-1) : -1;
   }
 
   static String pathSegment(String text) {

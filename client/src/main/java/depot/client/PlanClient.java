@@ -17,7 +17,6 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /// Asks a cluster for plans, and reads them with their certificates. Safe for any number of
 /// threads.
@@ -61,7 +60,7 @@ public final class PlanClient {
       ApiRequest poll =
           hedgedGet(path).withTimeout(POLL_TIMEOUT).retryingOnly(PlanClient::isRetryable);
       while (true) {
-        JsonNode status = json(connection.send(poll));
+        JsonNode status = ClusterConnection.json(connection.send(poll), "state");
         if (status.has("plan")) {
           return get(status.get("plan").asLong());
         }
@@ -97,7 +96,8 @@ public final class PlanClient {
             .withHeader("Prefer", "respond-async")
             .withHeader("Idempotency-Key", UUID.randomUUID().toString())
             .retryingOnly(problem -> isRetryable(problem) || problem.status() == 429);
-    return new Pending("/v1/requests/" + json(connection.send(request)).get("request").asString());
+    JsonNode taken = ClusterConnection.json(connection.send(request), "request");
+    return new Pending("/v1/requests/" + taken.get("request").asString());
   }
 
   /// The newest complete plan that leaves no drop out, or that the schedule made; empty if there is
@@ -169,7 +169,7 @@ public final class PlanClient {
     return problem.isTransient() && !problem.problem().has("state");
   }
 
-  private static JsonNode json(HttpResponse<byte[]> response) {
-    return JsonMapper.shared().readTree(response.body());
+  private static JsonNode json(HttpResponse<byte[]> response) throws IOException {
+    return ClusterConnection.json(response);
   }
 }

@@ -6,9 +6,9 @@ import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.load.Load;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /// Takes drops back, with an administrator's token. Every call is safe to repeat, and then gets the
 /// same answer. Safe for any number of threads.
@@ -23,7 +23,8 @@ public record RemovalClient(ClusterConnection connection, boolean dryRun) {
       throws IOException {
     String path =
         "/v1/partitions/%s/batches/%s".formatted(partition, PartitionClient.pathSegment(batchId));
-    return send("POST", path + "/retract", DropBinary.MEDIA_TYPE, DropBinary.encode(drops));
+    return send(
+        partition, "POST", path + "/retract", DropBinary.MEDIA_TYPE, DropBinary.encode(drops));
   }
 
   /// The same for a batch of a load, which need not have been saved. The load takes no more
@@ -31,7 +32,7 @@ public record RemovalClient(ClusterConnection connection, boolean dryRun) {
   public RemovalAcknowledgment retract(Load load, int index, Points drops) throws IOException {
     String path =
         "%s/batches/%s/retract".formatted(LoadClient.path(load.partition(), load.id()), index);
-    return send("POST", path, DropBinary.MEDIA_TYPE, DropBinary.encode(drops));
+    return send(load.partition(), "POST", path, DropBinary.MEDIA_TYPE, DropBinary.encode(drops));
   }
 
   /// Removes the drops that a partition now has in some polygons, or on their edges.
@@ -41,16 +42,19 @@ public record RemovalClient(ClusterConnection connection, boolean dryRun) {
       throws IOException {
     String path =
         "/v1/partitions/%s/erasures/%s".formatted(partition, PartitionClient.pathSegment(id));
-    return send("PUT", path, "application/geo+json", GeoJsonPolygons.write(polygons));
+    return send(partition, "PUT", path, "application/geo+json", GeoJsonPolygons.write(polygons));
   }
 
-  private RemovalAcknowledgment send(String method, String path, String type, byte[] body)
-      throws IOException {
+  private RemovalAcknowledgment send(
+      int partition, String method, String path, String type, byte[] body) throws IOException {
     ApiRequest request = ApiRequest.of(method, dryRun ? path + "?dryRun=true" : path, type, body);
-    JsonNode reply = JsonMapper.shared().readTree(connection.send(request).body());
-    return new RemovalAcknowledgment(
-        reply.path("partition").asInt(),
-        reply.path("version").asLong(),
-        reply.path("removed").asLong());
+    HttpResponse<byte[]> reply = connection.send(request);
+    JsonNode json = ClusterConnection.json(reply);
+    long version = PartitionClient.wholeNumber(json, "version");
+    long removed = PartitionClient.wholeNumber(json, "removed");
+    if (version < 0 || removed < 0 || PartitionClient.wholeNumber(json, "partition") != partition) {
+      throw ClusterConnection.notFromNode(reply);
+    }
+    return new RemovalAcknowledgment(partition, version, removed);
   }
 }

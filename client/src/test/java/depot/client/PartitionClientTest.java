@@ -187,8 +187,11 @@ class PartitionClientTest {
   private static void reply(HttpExchange exchange, int status, String body) throws IOException {
     try (exchange) {
       exchange.getRequestBody().readAllBytes();
-      exchange.sendResponseHeaders(status, body.length());
-      exchange.getResponseBody().write(body.getBytes(UTF_8));
+      // A node names the partition that it was asked about.
+      boolean second = exchange.getRequestURI().getPath().startsWith("/v1/partitions/1/");
+      String own = second ? body.replace("\"partition\": 0", "\"partition\": 1") : body;
+      exchange.sendResponseHeaders(status, own.length());
+      exchange.getResponseBody().write(own.getBytes(UTF_8));
     }
   }
 }

@@ -19,7 +19,6 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tools.jackson.databind.json.JsonMapper;
 
 /// `depot admin`.
 @Command(
@@ -102,9 +101,8 @@ public final class AdminCommand implements Callable<Integer> {
     String path =
         "/v1/admin/nodes/%s/%s"
             .formatted(URLEncoder.encode(node, StandardCharsets.UTF_8), pathSuffix);
-    byte[] reply =
-        connection.send(ApiRequest.of("POST", path, "application/json", new byte[0])).body();
-    String standing = JsonMapper.shared().readTree(reply).path("standing").asString();
+    var reply = connection.send(ApiRequest.of("POST", path, "application/json", new byte[0]));
+    String standing = ClusterConnection.json(reply, "standing").path("standing").asString();
     spec.commandLine().getOut().printf("%s is %s%n", node, standing).flush();
   }
 

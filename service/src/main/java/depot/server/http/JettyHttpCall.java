@@ -1,6 +1,7 @@
 package depot.server.http;
 
 import depot.files.StrictGzipInputStream;
+import depot.formats.RequestIntegrity;
 import depot.runtime.Timing;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
@@ -106,12 +107,27 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
           });
       allowProbes(true);
       byte[] sent = buffer.finish(System.nanoTime() - startNanos);
+      requireUndamaged(sent);
       return encoding.equals("identity") ? sent : gunzip(sent, buffer, limitBytes);
     } catch (IOException e) {
       throw new ProblemException(503, "this node cannot keep the body in a temporary file: " + e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new ProblemException(503, "this node is stopping");
+    }
+  }
+
+  /// A 408, as for a body that was cut off: clients send it again, which they don't after a 400.
+  private void requireUndamaged(byte[] sent) {
+    String path = request.getHttpURI().getPath();
+    String digests =
+        String.join(",", request.getHeaders().getValuesList(RequestIntegrity.DIGEST_HEADER));
+    if (!RequestIntegrity.matchesDigest(digests, sent)
+        || !RequestIntegrity.matchesPath(header(RequestIntegrity.PATH_HEADER).orElse(path), path)) {
+      throw new ProblemException(
+          408,
+          "the request does not match its %s or %s, so it was damaged on its way. Nothing was done: send it again"
+              .formatted(RequestIntegrity.DIGEST_HEADER, RequestIntegrity.PATH_HEADER));
     }
   }
 

@@ -1,0 +1,54 @@
+package depot.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/// Headers by which a node notices that a request was damaged on its way. Both are optional.
+public final class RequestIntegrity {
+  /// As in RFC 9530: the SHA-256 of the body as it is sent, so after any compression.
+  public static final String DIGEST_HEADER = "Content-Digest";
+
+  /// A second copy of the path, which names a batch and its partition.
+  public static final String PATH_HEADER = "Depot-Path";
+
+  private static final Pattern SHA_256 = Pattern.compile("(?:^|[,\\s])sha-256=(:[^:]*:)?");
+
+  private RequestIntegrity() {}
+
+  public static String digest(byte[] body) {
+    try {
+      byte[] hash = MessageDigest.getInstance("SHA-256").digest(body);
+      return "sha-256=:" + Base64.getEncoder().encodeToString(hash) + ":";
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every Java platform has SHA-256", e);
+    }
+  }
+
+  /// Digests by other algorithms are ignored, as the RFC allows. Base64's padding is optional.
+  public static boolean matchesDigest(String header, byte[] body) {
+    Matcher stated = SHA_256.matcher(header);
+    return !stated.find()
+        || ("sha-256=" + stated.group(1))
+            .replace("=:", ":")
+            .equals(digest(body).replace("=:", ":"));
+  }
+
+  /// A proxy may escape a path otherwise than the client did.
+  public static boolean matchesPath(String header, String rawPath) {
+    try {
+      return decoded(header).equals(decoded(rawPath));
+    } catch (IllegalArgumentException malformed) {
+      return false;
+    }
+  }
+
+  private static String decoded(String path) {
+    return URLDecoder.decode(path.replace("+", "%2B"), UTF_8);
+  }
+}

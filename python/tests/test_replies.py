@@ -1,0 +1,75 @@
+"""Needs no cluster: a stub plays a proxy, or a node that records what it is sent."""
+
+import base64
+import hashlib
+import http.server
+import json
+import threading
+import unittest
+
+import numpy as np
+import pandas
+
+import depot
+
+LOAD = {"partition": 0, "id": "a", "rows": 1, "savedRows": 0, "batchRows": 9, "rowsBySender": {}}
+PLAN = {"id": 1, "radius": 0, "drops": 1, "complete": True, "missing": [], "space": "geo"}
+
+
+class RepliesTest(unittest.TestCase):
+    def cluster(self, status=200, batch=b"", space="geo"):
+        self.heard = heard = []
+        replies = {
+            "/v1/partitions": {"space": space},
+            "/v1/partitions/0/loads/a": LOAD,
+            "/v1/plans": {"request": "r"},
+            "/v1/requests/r": {"state": "published", "plan": 1},
+            "/v1/plans/1": PLAN,
+        }
+
+        class Stub(http.server.BaseHTTPRequestHandler):
+            def answer(self):
+                heard.append((self.headers, self.rfile.read(int(self.headers["Content-Length"] or 0))))
+                known = self.path in replies
+                self.send_response(200 if known else status)
+                self.end_headers()
+                self.wfile.write(json.dumps(replies[self.path]).encode() if known else batch)
+
+            do_GET = do_PUT = do_POST = answer
+
+            def log_message(self, *_):
+                pass
+
+        server = http.server.HTTPServer(("127.0.0.1", 0), Stub)
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return depot.Cluster(f"http://127.0.0.1:{server.server_port}", retry_seconds=0)
+
+    def test_only_a_nodes_reply_acknowledges_a_batch(self):
+        other = b'{"partition": 0, "version": 1, "drops": 2}'
+        for status, body in [(302, b""), (303, b""), (204, b""), (200, b"{}"), (200, b"<p>"), (200, other)]:
+            with self.subTest(status=status, body=body), self.assertRaises(depot.DepotError):
+                self.cluster(status, body).ingest([[1, 2]], 0, load="a")
+
+    def test_a_batch_carries_its_digest(self):
+        self.cluster(200, b'{"partition": 0, "version": 1, "drops": 1}').ingest([[1, 2]], 0, load="a")
+        headers, body = self.heard[2]
+        digest = base64.b64encode(hashlib.sha256(body).digest()).decode()
+        self.assertEqual(headers["Content-Digest"], f"sha-256=:{digest}:")
+
+    def test_given_sites_keep_their_ids_and_names(self):
+        yesterday = depot.Plan({**PLAN, "sites": [{"at": [1, 2], "id": 8}, {"at": [3, 4], "id": 10}]})
+        depots = pandas.DataFrame({"lat": [5, 6], "lon": [7, 8], "ID": [3, None], "name": ["Reno", None]})
+        self.cluster().plan(2, from_=yesterday, fixed=depots)
+        self.assertEqual(
+            json.loads(self.heard[1][1]).get("columns"),
+            {"from": {"id": ["8", "10"]}, "fixed": {"id": ["3", ""], "name": ["Reno", ""]}},
+        )
+
+    def test_what_is_no_point_is_refused_before_anything_is_sent(self):
+        masked = np.ma.masked_equal([[0.0, 0.0], [40.0, -100.0]], 0)
+        solid = pandas.DataFrame({"x": [1], "y": [2], "z": [3]})
+        for rows in [masked, list(masked), solid, [[1e19, 0]], [[1e-101, 0]]]:
+            with self.subTest(rows=rows), self.assertRaises(ValueError):
+                self.cluster(space="euclidean:2").ingest(rows, 0, load="a")
