@@ -7,6 +7,7 @@ import depot.index.Segment;
 import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /// The sites of an audit, and whether it finds the drops beyond a distance or counts all drops.
@@ -93,6 +94,26 @@ public final class AuditRequest {
     var traversal = new AuditTraversal(this, farthest, survey);
     segments.forEach(traversal::visit);
     return farthest.result(partition, survey);
+  }
+
+  /// The site for which a counting audit counts a drop.
+  public int siteOf(Points drops, int drop) {
+    Space space = sites.space();
+    var vector = new double[space.components()];
+    space.embed(drops.coordinates(), drops.offset(drop), vector, 0);
+    int nearest = neighbours().nearest(vector);
+    if (!space.isTooShortForChords(vectors.squaredChord(nearest, vector, 0))) {
+      return nearest;
+    }
+    IntToDoubleFunction accurateSquare =
+        site ->
+            space.accurateSquaredChord(
+                vectors.squaredChord(site, vector, 0),
+                drops.coordinates(),
+                drops.offset(drop),
+                sites.coordinates(),
+                sites.offset(site));
+    return neighbours().least(vector, nearest, 4 * space.embeddingError(), accurateSquare);
   }
 
   /// No less than the squared chord from a site to a place, without the cost of its vector.

@@ -88,6 +88,27 @@ class AuditTest {
     assertThat(counts).containsOnly(0);
   }
 
+  @Property(seed = "6", tries = 200)
+  void aDropThatTiesCountsForTheSameSiteHoweverItIsFound(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    Space space = Shapes.anySpace(random);
+    double step = random.nextBoolean() ? 1 : 1e-6;
+    var drops =
+        new Points(
+            space,
+            random.ints(3_000L * space.axes(), -12, 13).mapToDouble(it -> it * step).toArray());
+    Points sites = drops.select(random.ints(random.nextInt(2, 400), 0, drops.size()).toArray());
+    var audit = AuditRequest.counting(sites);
+
+    var counts = new long[sites.size()];
+    for (int drop = 0; drop < drops.size(); drop++) {
+      counts[audit.siteOf(drops, drop)]++;
+    }
+    run(audit, drops, random).findings().forEach(found -> counts[found.site()] -= found.drops());
+
+    assertThat(counts).containsOnly(0);
+  }
+
   /// With more sites than drops, these are found among neighbours and not filtered.
   @Property(seed = "4", tries = 20)
   void findsTheRadiusAmongManySites(@ForAll long seed) {
