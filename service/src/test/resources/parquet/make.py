@@ -48,3 +48,8 @@ places.to_crs("EPSG:5070").to_parquet("geo-projected.parquet")
 places.set_crs(None, allow_override=True).to_parquet("geo-unknown.parquet")
 shapes = [shapely.Point(1, 2, 3), shapely.LineString([(0, 0), (1, 1)]), shapely.Point(), None]
 geopandas.GeoDataFrame(geometry=shapes, crs="OGC:CRS84").to_parquet("geo-dirty.parquet")
+
+# A few hundred bytes, whose one page for each column holds 40 million values.
+same = pa.DictionaryArray.from_arrays(pa.repeat(pa.scalar(0, pa.int8()), 40_000_000), [1.5])
+pq.write_table(pa.table({"lat": same, "lon": same}), "huge-page.parquet", row_group_size=1 << 26,
+               data_page_size=1 << 30, max_rows_per_page=1 << 26, store_schema=False)

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.NumberInput;
@@ -29,6 +28,7 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   private final CsvBlock block;
   private final int extraColumn;
   private final Consumer<String> extras;
+  private final AmbiguityCheck ambiguity;
   private final ParsedRows parsed;
   private final double[] slots;
   private final Set<String> coordinateNames;
@@ -46,12 +46,22 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   /// The line breaks inside the fields of this row, which only quoted ones can have.
   private int lineBreaks;
 
+  /// The lines of this row, from 0, on which its first and its last number stand; or -1.
+  private int firstSlotLine;
+
+  private int lastSlotLine;
+  private boolean sawPoint;
+  private boolean sawComma;
+  private boolean sawSwallowedRow;
+
   private CsvRowParser(
       ColumnHeader header,
       CsvBlock block,
       boolean keepRejects,
       int extraColumn,
-      Consumer<String> extras) {
+      Consumer<String> extras,
+      AmbiguityCheck ambiguity) {
+    this.ambiguity = ambiguity;
     this.header = header;
     this.block = block;
     this.extraColumn = extraColumn;
@@ -64,13 +74,16 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
 
   /// @throws BadInputException at the first row that is not a point of the header's space, unless
   ///   `keepRejects` is set; and always at broken quotes, which hide where rows end
-  public static ParsedRows parse(ColumnHeader header, CsvBlock block, boolean keepRejects) {
-    return parse(new CsvRowParser(header, block, keepRejects, -1, _ -> {}), block);
+  public static ParsedRows parse(
+      ColumnHeader header, CsvBlock block, boolean keepRejects, AmbiguityCheck ambiguity) {
+    return parse(new CsvRowParser(header, block, keepRejects, -1, _ -> {}, ambiguity), block);
   }
 
   /// The same, keeping every field of the good rows.
-  public static ParsedRows parseWithText(ColumnHeader header, CsvBlock block, boolean keepRejects) {
-    var parser = new CsvRowParser(header, block, keepRejects, -1, _ -> {});
+  public static ParsedRows parseWithText(
+      ColumnHeader header, CsvBlock block, boolean keepRejects, AmbiguityCheck ambiguity) {
+    block.requireUtf8(header.source());
+    var parser = new CsvRowParser(header, block, keepRejects, -1, _ -> {}, ambiguity);
     parser.values = new ArrayList<>();
     return parse(parser, block);
   }
@@ -79,7 +92,8 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   ///   [NumberFormatException] to say what is wrong with it
   static Points parse(
       ColumnHeader header, CsvBlock block, int extraColumn, Consumer<String> extras) {
-    return parse(new CsvRowParser(header, block, false, extraColumn, extras), block).drops();
+    var parser = new CsvRowParser(header, block, false, extraColumn, extras, new AmbiguityCheck());
+    return parse(parser, block).drops();
   }
 
   private static ParsedRows parse(CsvRowParser rows, CsvBlock block) {
@@ -108,6 +122,8 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     line = block.firstLine() + lineInBlock - 1;
     fields = 0;
     lineBreaks = 0;
+    firstSlotLine = -1;
+    lastSlotLine = -1;
     error = null;
     if (values != null) {
       values.clear();
@@ -128,7 +144,9 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     }
     int slot = header.slotByColumn()[column];
     if (slot >= 0) {
-      slots[slot] = parseSlot(slot, text, offset, length);
+      slots[slot] = parseSlot(slot, text, offset, length, true);
+      firstSlotLine = firstSlotLine < 0 ? lineBreaks : firstSlotLine;
+      lastSlotLine = lineBreaks;
       if (!header.allows(slot, slots[slot]) && error == null) {
         error = header.describeError(slot, slots[slot], new String(text, offset, length));
       }
@@ -141,6 +159,9 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   protected CsvRowParser buildRecord() {
     if (fields == 0) {
       return this;
+    }
+    if (lineBreaks > 0 && !sawSwallowedRow) {
+      checkForStrayQuote();
     }
     if (error != null) {
       parsed.reject(line, error, text());
@@ -157,7 +178,6 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
       if (values != null) {
         parsed.addText(new RowText(header.names(), List.copyOf(values), coordinateNames));
       }
-      warnOfStrayQuote();
     }
     inHeader = false;
     return this;
@@ -183,36 +203,54 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
 
   /// A stray quote, closed by an inch mark further down, makes one legal field of all the rows
   /// between.
-  private void warnOfStrayQuote() {
-    if (lineBreaks >= SUSPICIOUS_LINE_BREAKS
-        || (lineBreaks > 0 && text().lines().filter(this::looksLikeRow).count() > 1)) {
-      parsed.warn(
-          "%s:%s: a quoted field runs on to line %s, so these %s lines count as one row; if they are rows, remove the stray quote"
-              .formatted(header.source(), line, line + lineBreaks, lineBreaks + 1));
+  private void checkForStrayQuote() {
+    List<String> own = linesOfRow();
+    // The line that has the row's own numbers is not swallowed. If they are on two, one of them is.
+    sawSwallowedRow =
+        IntStream.range(0, own.size())
+            .filter(i -> i != firstSlotLine && looksLikeRow(own.get(i)))
+            .anyMatch(i -> i != lastSlotLine || looksLikeRow(own.get(firstSlotLine)));
+    if (sawSwallowedRow || lineBreaks >= SUSPICIOUS_LINE_BREAKS) {
+      String finding =
+          "a quoted field runs on to line %s, so these %s lines count as one row; if they are rows, remove the stray quote"
+              .formatted(line + lineBreaks, lineBreaks + 1);
+      if (sawSwallowedRow) {
+        ambiguity.noteSwallowedRow(
+            errorAtLine(finding + ", and otherwise put the field on one line"));
+      } else {
+        parsed.warn("%s:%s: %s".formatted(header.source(), line, finding));
+      }
     }
   }
 
   private boolean looksLikeRow(String text) {
-    String[] values = text.split(Pattern.quote(String.valueOf(header.separator())), -1);
     int[] slotByColumn = header.slotByColumn();
+    if (text.chars().filter(next -> next == header.separator()).count() < slotByColumn.length - 1) {
+      return false;
+    }
+    String[] values = text.split("\\" + header.separator(), slotByColumn.length + 1);
     return values.length == slotByColumn.length
         && IntStream.range(0, values.length)
             .filter(column -> slotByColumn[column] >= 0)
-            .allMatch(column ->
-                !Double.isNaN(
-                    parseSlot(
-                        slotByColumn[column],
-                        values[column].toCharArray(),
-                        0,
-                        values[column].length())));
+            .allMatch(column -> looksLikeNumber(slotByColumn[column], values[column]));
+  }
+
+  private boolean looksLikeNumber(int slot, String field) {
+    int quotes = field.length() > 1 && field.startsWith("\"") && field.endsWith("\"") ? 1 : 0;
+    return header.allows(
+        slot, parseSlot(slot, field.toCharArray(), quotes, field.length() - 2 * quotes, false));
   }
 
   private String text() {
+    return String.join("\n", linesOfRow());
+  }
+
+  private List<String> linesOfRow() {
     if (lines == null) {
       lines = block.lines();
     }
     int first = (int) Math.min(line - block.firstLine(), lines.size());
-    return String.join("\n", lines.subList(first, Math.min(first + lineBreaks + 1, lines.size())));
+    return lines.subList(first, Math.min(first + lineBreaks + 1, lines.size()));
   }
 
   private static int lineBreaks(char[] text, int offset, int length) {
@@ -225,16 +263,46 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     return breaks;
   }
 
-  private double parseSlot(int slot, char[] text, int offset, int length) {
-    if (header.mayGroupThousands(slot) && length > 4 && text[offset + length - 4] == '.') {
+  /// @param noteMark whether the number's decimal mark counts as one of the document's
+  private double parseSlot(int slot, char[] text, int offset, int length, boolean noteMark) {
+    if (header.mayGroupThousands(slot) && endsWithGroup(text, offset, length)) {
       return Double.NaN;
     }
     double value = parseDecimal(text, offset, length);
-    if (!Double.isNaN(value) || !header.allowsDecimalComma(slot)) {
+    if (!Double.isNaN(value)) {
+      if (noteMark && !sawPoint && hasPoint(text, offset, length)) {
+        sawPoint = true;
+        ambiguity.notePoint(new AmbiguityCheck.Sample(line, new String(text, offset, length)));
+      }
       return value;
     }
-    char[] withPoint = new String(text, offset, length).replace(',', '.').toCharArray();
-    return parseDecimal(withPoint, 0, length);
+    if (!header.allowsDecimalComma(slot)) {
+      return value;
+    }
+    String written = new String(text, offset, length);
+    value = parseDecimal(written.replace(',', '.').toCharArray(), 0, length);
+    if (noteMark && !sawComma && !Double.isNaN(value)) {
+      sawComma = true;
+      ambiguity.noteComma(new AmbiguityCheck.Sample(line, written));
+    }
+    return value;
+  }
+
+  private static boolean endsWithGroup(char[] text, int offset, int length) {
+    int end = offset + length;
+    while (end > offset && text[end - 1] <= ' ') {
+      end--;
+    }
+    return end - offset > 4 && text[end - 4] == '.';
+  }
+
+  private static boolean hasPoint(char[] text, int offset, int length) {
+    for (int i = offset; i < offset + length; i++) {
+      if (text[i] == '.') {
+        return true;
+      }
+    }
+    return false;
   }
 
   /// NaN unless the text is a number. Java's parser would also take "12f" and "0x1p3". A comma is

@@ -6,6 +6,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
@@ -17,28 +18,31 @@ import java.util.function.ObjIntConsumer;
 public final class DropCsv {
   private DropCsv() {}
 
-  /// The drops of a whole document, in the space that its header names.
+  /// The drops of a whole document that depot wrote, in the space that its header names.
   ///
   /// @param source what to call the document in an error
   /// @throws BadInputException naming the line and the value of the first bad row
   public static Points read(String source, byte[] csv) {
     CsvBlock block = CsvBlock.whole(csv);
-    return CsvRowParser.parse(
-            ColumnHeader.parse(source, block.bytes(), ColumnMapping.DEFAULT), block, false)
-        .drops();
+    ColumnHeader header = ColumnHeader.parse(source, block.bytes(), ColumnMapping.DEFAULT);
+    return CsvRowParser.parse(header, block, false, new AmbiguityCheck()).drops();
   }
 
   /// Hands over the drops in order, a few megabytes at a time, however short the rows are.
   ///
+  /// @return why the drops may not be those that were meant: see [AmbiguityCheck]
   /// @throws BadInputException also if the header is not of the cluster's space
-  public static void read(String source, byte[] csv, Space space, Consumer<Points> sink) {
+  public static Optional<BadInputException> read(
+      String source, byte[] csv, Space space, Consumer<Points> sink) {
     try (var blocks =
         new CsvBlockReader(source, new ByteArrayInputStream(csv), ColumnMapping.DEFAULT)) {
       ColumnHeader header = blocks.header().requireSpace(space, "the cluster");
       var buffer = new byte[Math.min(csv.length + 1, CsvBlockReader.BLOCK_BYTES)];
+      var ambiguity = new AmbiguityCheck();
       for (var block = blocks.next(buffer); block.isPresent(); block = blocks.next(buffer)) {
-        sink.accept(CsvRowParser.parse(header, block.get(), false).drops());
+        sink.accept(CsvRowParser.parse(header, block.get(), false, ambiguity).drops());
       }
+      return ambiguity.fault(source);
     } catch (IOException e) {
       throw BadInputException.unreadable(source, e);
     }

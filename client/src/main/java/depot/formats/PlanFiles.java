@@ -26,11 +26,22 @@ public final class PlanFiles {
   public static final String CANDIDATES = "candidate-sites.csv";
   public static final String SITES = "sites.csv";
   public static final String GEOJSON = "sites.geojson";
+  public static final String MAP = "map.html";
+  public static final String COLUMNS = "columns.json";
+  public static final String CURVE = "curve.csv";
+  public static final String CURVE_PLOT = "curve.svg";
 
-  /// Every file that writing a plan may replace or delete.
-  public static final List<String> NAMES = List.of(PLAN, CERTIFICATE, CANDIDATES, SITES, GEOJSON);
+  /// Every file that writing a plan may replace or delete. `plan.json` is the first.
+  public static final List<String> NAMES =
+      List.of(PLAN, CERTIFICATE, DISCS, KERNELS, CANDIDATES, SITES, GEOJSON, MAP, COLUMNS);
 
   private PlanFiles() {}
+
+  /// Whether the files there that have one of the [#NAMES] are a plan's.
+  public static boolean holdsPlan(Path directory) {
+    return Files.isRegularFile(directory.resolve(PLAN))
+        && Files.isRegularFile(directory.resolve(CERTIFICATE));
+  }
 
   /// Replaces any plan in the directory. `plan.json` goes away before the other files change and
   /// comes back last, so wherever it is found, the files beside it are whole and are its own.
@@ -89,7 +100,11 @@ public final class PlanFiles {
     var mismatched = new ArrayList<String>();
     for (Map.Entry<String, byte[]> file : siteFiles(plan).entrySet()) {
       Path path = directory.resolve(file.getKey());
-      if (Files.exists(path) && !Arrays.equals(Files.readAllBytes(path), file.getValue())) {
+      byte[] found = Files.exists(path) ? Files.readAllBytes(path) : file.getValue();
+      // It may have come over HTTP.
+      if (!Arrays.equals(found, file.getValue())
+          && !(file.getKey().equals(SITES)
+              && Arrays.equals(found, SiteFormats.csvWithoutFormulas(plan)))) {
         mismatched.add(file.getKey());
       }
     }

@@ -1,6 +1,7 @@
 package depot.formats;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,10 +14,11 @@ public record RowText(List<String> names, List<String> values, Set<String> coord
   /// A header's names, with a number added to each that repeats an earlier one.
   public static List<String> distinctNames(List<String> written) {
     var names = new LinkedHashSet<String>();
+    var copies = new HashMap<String, Integer>();
     for (String name : written) {
-      int copy = 1;
-      while (!names.add(copy == 1 ? name : name + "_" + copy)) {
-        copy++;
+      String free = name;
+      while (!names.add(free)) {
+        free = name + "_" + (copies.merge(name, 1, Integer::sum) + 1);
       }
     }
     return new ArrayList<>(names);

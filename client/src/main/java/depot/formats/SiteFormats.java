@@ -11,10 +11,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -22,21 +26,41 @@ import tools.jackson.databind.node.ObjectNode;
 /// A plan's sites for spreadsheets and maps, in the order of `plan.json`, with each one's drops and
 /// radius if the plan is exact.
 public final class SiteFormats {
+  public static final String CURVE_HEADER = "k,radius,lowerBound,factor";
+
   private static final List<String> OWN_COLUMNS =
       List.of(
           "drops", "radius", "fixed", "id", "name", "nearestDrop", "town", "townDistance", "unit");
+
+  private static final Pattern FORMULA_START = Pattern.compile("[\t\r]|\\s*[=+@-]");
 
   private SiteFormats() {}
 
   /// `sites.csv`, which can itself be read as drops.
   public static byte[] csv(Plan plan) {
+    return csv(plan, text -> text);
+  }
+
+  /// The same for someone other than the question's author: a text that a spreadsheet would run as
+  /// a formula gets an apostrophe in front.
+  public static byte[] csvWithoutFormulas(Plan plan) {
+    return csv(plan, text -> isFormula(text) ? "'" + text : text);
+  }
+
+  private static boolean isFormula(String text) {
+    return FORMULA_START.matcher(text).lookingAt()
+        && Double.isNaN(CsvRowParser.parseDecimal(text.toCharArray(), 0, text.length()));
+  }
+
+  private static byte[] csv(Plan plan, UnaryOperator<String> escape) {
     List<ObjectNode> rows = properties(plan);
     var names = new LinkedHashSet<>(OWN_COLUMNS);
     names.removeIf(name -> rows.stream().noneMatch(row -> row.has(name)));
     rows.forEach(row -> names.addAll(row.propertyNames()));
     var bytes = new ByteArrayOutputStream();
     try (CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(bytes)) {
-      csv.writeRecord(Stream.concat(plan.space().axisNames().stream(), names.stream()).toList());
+      csv.writeRecord(
+          Stream.concat(plan.space().axisNames().stream(), names.stream()).map(escape).toList());
       for (int site = 0; site < rows.size(); site++) {
         ObjectNode row = rows.get(site);
         csv.writeRecord(
@@ -44,6 +68,7 @@ public final class SiteFormats {
                     Arrays.stream(plan.sites().at(site)).mapToObj(Double::toString),
                     names.stream()
                         .map(name -> row.path(name).asString(name.equals("fixed") ? "false" : "")))
+                .map(escape)
                 .toList());
       }
     } catch (IOException e) {
@@ -55,9 +80,14 @@ public final class SiteFormats {
   /// Each site's fields but its coordinates, and the user's columns beside them. A column whose
   /// name is taken gets a prefix.
   private static List<ObjectNode> properties(Plan plan) {
+    List<PlanDocument.SiteEntry> entries =
+        IntStream.range(0, plan.sites().size())
+            .mapToObj(site -> PlanDocument.SiteEntry.of(plan, site))
+            .toList();
+    var given = new HashSet<String>();
+    entries.forEach(entry -> given.addAll(entry.columns().orElse(Map.of()).keySet()));
     var rows = new ArrayList<ObjectNode>();
-    for (int site = 0; site < plan.sites().size(); site++) {
-      PlanDocument.SiteEntry entry = PlanDocument.SiteEntry.of(plan, site);
+    for (PlanDocument.SiteEntry entry : entries) {
       ObjectNode row = JsonValue.JSON.valueToTree(entry);
       row.remove(List.of("at", "columns"));
       if (plan.space() == Space.GEO) {
@@ -66,18 +96,22 @@ public final class SiteFormats {
       entry
           .columns()
           .orElse(Map.of())
-          .forEach((name, value) -> row.put(freeName(name, plan.space()), value));
+          .forEach((name, value) -> row.put(freeName(name, plan.space(), given), value));
       rows.add(row);
     }
     return rows;
   }
 
-  private static String freeName(String name, Space space) {
+  private static String freeName(String name, Space space, Set<String> given) {
     // Any axis of any space would change what a table of a Euclidean space is read as.
     List<String> axes =
         space == Space.GEO ? space.axisNames() : List.of("x", "y", "z", "w", "lat", "lon");
     boolean taken = OWN_COLUMNS.contains(name) || axes.contains(ColumnHeader.canonicalName(name));
-    return taken ? "input_" + name : name;
+    String free = taken ? "input_" + name : name;
+    while (taken && given.contains(free)) {
+      free = "input_" + free;
+    }
+    return free;
   }
 
   /// Of a table that is a plan's own `sites.csv`, the columns that the next plan computes anew.
@@ -89,7 +123,7 @@ public final class SiteFormats {
 
   /// `curve.csv`: a row for each k.
   public static byte[] curve(Plan plan) {
-    var text = new StringBuilder("k,radius,lowerBound,factor\n");
+    var text = new StringBuilder(CURVE_HEADER + "\n");
     for (Plan one : plan.forEachK()) {
       text.append("%s,%s,%s,%s\n".formatted(one.k(), one.radius(), one.lowerBound(), one.factor()));
     }

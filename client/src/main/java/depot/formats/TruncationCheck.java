@@ -12,28 +12,36 @@ import java.util.regex.Pattern;
 /// Most truncations leave too few columns or half a number, which no parser accepts. But
 /// `-74.0060152` cut to `-7` is still a number, and so far from the rest that it would get a site
 /// of its own. RFC 4180 makes the last line break optional, so its absence alone proves nothing.
-/// The file is refused if its last coordinate also has fewer decimals than that of every row just
-/// before it; otherwise it is read, with a warning.
+/// The file is refused if its last row is bad, or if it ends with a number that is read, unless all
+/// the rows just before have as many decimals there. Otherwise it is read, with a warning.
 public final class TruncationCheck {
   static final int MIN_LAST_BLOCK_BYTES = 8 << 10;
 
   private static final int COMPARED_ROWS = 100;
-  private static final Pattern LAST_DECIMALS = Pattern.compile("[.,](\\d*)[^,.]*$");
+  private static final Pattern FRACTION = Pattern.compile("[.,]\\d[^,.]*$");
 
   private TruncationCheck() {}
 
-  public static void check(ColumnHeader header, CsvBlock last, Consumer<String> warnings) {
+  /// @param rejects those of the block
+  public static void check(
+      ColumnHeader header, CsvBlock last, List<RejectedRow> rejects, Consumer<String> warnings) {
     if (last.endsWithLineBreak()) {
       return;
     }
     List<String> lines = last.lines();
     long line = last.firstLine() + lines.size() - 1;
-    if (header.slotByColumn()[header.slotByColumn().length - 1] >= 0
-        && lastRowHasFewerDecimals(lines, header.separator())) {
+    boolean endsWithBadRow =
+        !rejects.isEmpty()
+            && rejects.getLast().line() + rejects.getLast().row().lines().count() > line;
+    boolean endsWithNumber =
+        line > 1
+            && header.slotByColumn()[header.slotByColumn().length - 1] >= 0
+            && !lines.getLast().endsWith("\"");
+    if (endsWithBadRow || (endsWithNumber && !hasFixedDecimals(lines, header.separator()))) {
       throw new BadInputException(
           header.source(),
           line,
-          "the file seems cut off at %s, which has fewer decimals than the rows before it; if it is whole, end it with a line break"
+          "the file seems cut off at %s, as no line break follows; if it is whole, end it with one"
               .formatted(quote(lines.getLast())));
     }
     warnings.accept(
@@ -42,24 +50,19 @@ public final class TruncationCheck {
   }
 
   /// The first line is left out, as it may be the header.
-  private static boolean lastRowHasFewerDecimals(List<String> lines, char separator) {
-    int last = lines.size() - 1;
-    return last > 1
-        && lines.subList(Math.max(1, last - COMPARED_ROWS), last).stream()
-                .filter(line -> !line.isEmpty())
-                .mapToInt(line -> decimals(line, separator))
-                .min()
-                .orElse(0)
-            > decimals(lines.getLast(), separator);
+  private static boolean hasFixedDecimals(List<String> lines, char separator) {
+    List<String> fractions =
+        lines.subList(Math.max(1, lines.size() - 1 - COMPARED_ROWS), lines.size()).stream()
+            .filter(line -> !line.isEmpty())
+            .map(line -> lastFraction(line, separator))
+            .toList();
+    return fractions.size() > 1
+        && fractions.stream().allMatch(it -> !it.isEmpty() && it.equals(fractions.getLast()));
   }
 
-  private static int decimals(String line, char separator) {
-    // A quoted number may have a decimal comma that is also the separator.
-    int start =
-        line.endsWith("\"")
-            ? line.lastIndexOf('"', line.length() - 2)
-            : line.lastIndexOf(separator);
-    Matcher matcher = LAST_DECIMALS.matcher(line.substring(start + 1));
-    return matcher.find() ? matcher.group(1).length() : 0;
+  /// The last field from its decimal mark on, with zeros for digits and signs; or empty.
+  private static String lastFraction(String line, char separator) {
+    Matcher fraction = FRACTION.matcher(line.substring(line.lastIndexOf(separator) + 1));
+    return fraction.find() ? fraction.group().replaceAll("[\\d+-]", "0") : "";
   }
 }

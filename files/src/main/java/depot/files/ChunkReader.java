@@ -56,6 +56,11 @@ sealed interface ChunkReader extends AutoCloseable
 
   ColumnHeader header();
 
+  /// The reference system that the file has declared so far, if any.
+  default Optional<String> referenceSystem() {
+    return Optional.empty();
+  }
+
   /// Empty once there are no more rows, or after [#close].
   ///
   /// @param buffer of [CsvBlockReader#BLOCK_BYTES], which the chunk may use until it is parsed

@@ -1,5 +1,7 @@
 package depot.files;
 
+import depot.formats.AmbiguityCheck;
+import depot.formats.BadInputException;
 import depot.formats.ColumnHeader;
 import depot.formats.CsvBlock;
 import depot.formats.CsvBlockReader;
@@ -14,6 +16,7 @@ final class CsvChunkReader implements ChunkReader {
   private final TextInput text;
   private final CsvBlockReader blocks;
   private final Options options;
+  private final AmbiguityCheck ambiguity = new AmbiguityCheck();
   private long nextChunkNumber;
 
   CsvChunkReader(String source, TextInput text, Options options) throws IOException {
@@ -42,10 +45,14 @@ final class CsvChunkReader implements ChunkReader {
   private ParsedRows parse(CsvBlock block) {
     ParsedRows rows =
         options.keepText()
-            ? CsvRowParser.parseWithText(header(), block, options.keepRejects())
-            : CsvRowParser.parse(header(), block, options.keepRejects());
+            ? CsvRowParser.parseWithText(header(), block, options.keepRejects(), ambiguity)
+            : CsvRowParser.parse(header(), block, options.keepRejects(), ambiguity);
+    Optional<BadInputException> fault = ambiguity.fault(header().source());
+    if (fault.isPresent()) {
+      throw fault.get();
+    }
     rows.warnings().forEach(options.warnings());
-    TruncationCheck.check(header(), block, options.warnings());
+    TruncationCheck.check(header(), block, rows.rejects(), options.warnings());
     return rows;
   }
 }

@@ -1,5 +1,7 @@
 package depot.files;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -16,6 +18,7 @@ import java.util.stream.StreamSupport;
 /// @param content where its bytes are: the same, unless it is a pipe that was copied
 public record DropFile(Path path, Path content) {
   private static final Path STANDARD_INPUT = Path.of("-");
+  private static final int MAX_FIRST_LINE_BYTES = 16 << 10;
   private static final String EXTENSION =
       "\\.(?i:(?:[ct]sv|geojson[ls]?)(?:\\.gz)?|(?:geo)?parquet)";
   private static final Pattern SUPPORTED_NAME = Pattern.compile("(.*)" + EXTENSION);
@@ -65,6 +68,19 @@ public record DropFile(Path path, Path content) {
     return Optional.of(SUPPORTED_NAME.matcher(String.valueOf(path.getFileName())))
         .filter(Matcher::matches)
         .map(name -> name.group(1));
+  }
+
+  /// The first line, or its start, as Latin-1. Empty if it cannot be read, or only once.
+  public String firstLine() throws IOException {
+    if (!Files.isRegularFile(content) || !Files.isReadable(content)) {
+      return "";
+    }
+    try (InputStream in = open()) {
+      return new String(in.readNBytes(MAX_FIRST_LINE_BYTES), ISO_8859_1)
+          .lines()
+          .findFirst()
+          .orElse("");
+    }
   }
 
   InputStream open() throws IOException {

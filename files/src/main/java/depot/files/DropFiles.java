@@ -2,7 +2,7 @@ package depot.files;
 
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
-import depot.formats.PlanFiles;
+import depot.formats.CsvBlockReader;
 import depot.formats.RejectedRow;
 import depot.formats.RowText;
 import depot.geometry.Points;
@@ -10,20 +10,24 @@ import depot.geometry.Space;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /// Files of drops: CSV as in [DropCsv], GeoJSON, either of them gzipped, Parquet or GeoParquet.
 /// Each is a partition, unless a column says otherwise.
 ///
+/// @param byPartition each file under its partition. A further file that is named for the same
+///   partition is under a number that no other has, so see [#partitions]
 /// @param inOrder whether a reader gets each file's chunks one at a time, in the file's order
 /// @param keepText whether chunks have all the fields of their rows
 public record DropFiles(
@@ -39,6 +43,7 @@ public record DropFiles(
   /// @param bytes how much of the file they took
   /// @param texts a row for each drop, if text is kept; otherwise empty
   /// @param partitions the same for the drops' partitions
+  /// @param referenceSystem of the coordinates, if the file declares one
   public record Chunk(
       DropFile file,
       long number,
@@ -46,7 +51,8 @@ public record DropFiles(
       SortedMap<Integer, Points> byPartition,
       long bytes,
       List<RowText> texts,
-      int[] partitions) {}
+      int[] partitions,
+      Optional<String> referenceSystem) {}
 
   public DropFiles(SortedMap<Integer, DropFile> byPartition, ColumnMapping columns) {
     this(byPartition, columns, false);
@@ -68,20 +74,61 @@ public record DropFiles(
     return of(paths, ColumnMapping.DEFAULT);
   }
 
-  /// `17.csv` is partition 17, and any other file takes its position in the list, from 0. If that
-  /// gives two files one number, all go by position. A directory stands for its files of drops, and
-  /// `-` for the standard input.
+  /// Every `17.csv` is partition 17. Any other file takes its position in the list, from 0, or if
+  /// that is another file's number, the next that is free. A directory stands for its files of
+  /// drops, and `-` for the standard input.
   ///
   /// @throws BadInputException if a file is absent, or is given twice and so would count twice
   public static DropFiles of(List<Path> paths, ColumnMapping columns) {
     List<DropFile> files = expand(paths);
-    var byName = new TreeMap<Integer, DropFile>();
-    var byPosition = new TreeMap<Integer, DropFile>();
-    for (DropFile file : files) {
-      byName.put(file.partitionInName().orElse(byPosition.size()), file);
-      byPosition.put(byPosition.size(), file);
+    var byNumber = new TreeMap<Integer, DropFile>();
+    files.forEach(file -> file.partitionInName().ifPresent(it -> byNumber.putIfAbsent(it, file)));
+    int free = 0;
+    for (int position = 0; position < files.size(); position++) {
+      DropFile file = files.get(position);
+      if (!file.equals(byNumber.get(file.partitionInName().orElse(-1)))) {
+        free = Math.max(free, position);
+        while (byNumber.containsKey(free)) {
+          free++;
+        }
+        byNumber.put(free, file);
+      }
     }
-    return new DropFiles(byName.size() == files.size() ? byName : byPosition, columns);
+    return new DropFiles(byNumber, columns);
+  }
+
+  /// The files' partitions, if no column says otherwise.
+  public SortedSet<Integer> partitions() {
+    var partitions = new TreeSet<Integer>();
+    byPartition.forEach((number, file) -> partitions.add(file.partitionInName().orElse(number)));
+    return partitions;
+  }
+
+  /// The files of some partitions, of which one must be among the [#partitions].
+  public DropFiles only(Set<Integer> partitions) {
+    var wanted = new TreeMap<>(byPartition);
+    wanted
+        .entrySet()
+        .removeIf(it -> !partitions.contains(it.getValue().partitionInName().orElse(it.getKey())));
+    return new DropFiles(wanted, columns, inOrder, keepText);
+  }
+
+  /// Whether any of the files, which must not be pipes, has all of these columns.
+  public boolean anyHas(ColumnMapping wanted) {
+    for (DropFile file : byPartition.values()) {
+      boolean inPath = wanted.partition().flatMap(file::partitionInPath).isPresent();
+      var options =
+          new ChunkReader.Options(
+              inPath ? wanted.withoutPartition() : wanted, true, _ -> {}, false);
+      try (ChunkReader reader = ChunkReader.open(file, options)) {
+        // GeoJSON has no header.
+        var _ = reader.next(new byte[CsvBlockReader.BLOCK_BYTES]);
+        return true;
+      } catch (BadInputException | IOException _) {
+        // If the file is bad, reading it will say so.
+      }
+    }
+    return false;
   }
 
   /// The same files read as tables: in order, with every field, and each row once whatever its
@@ -128,13 +175,16 @@ public record DropFiles(
 
   private static List<DropFile> expand(List<Path> paths) {
     var files = new ArrayList<DropFile>();
-    var seen = new HashSet<Path>();
+    var seen = new HashMap<Object, DropFile>();
     for (Path path : paths) {
       try {
-        for (DropFile file : Files.isDirectory(path) ? filesIn(path) : List.of(DropFile.of(path))) {
-          // A pipe has no real path.
-          if (!seen.add(file.isPipe() ? file.path() : file.path().toRealPath())) {
-            throw new BadInputException(file.toString(), "it is given twice");
+        for (DropFile file :
+            Files.isDirectory(path) ? DropDirectory.files(path) : List.of(DropFile.of(path))) {
+          DropFile earlier = seen.put(identity(file), file);
+          if (earlier != null) {
+            throw new BadInputException(
+                file.toString(),
+                "it is given twice" + (earlier.equals(file) ? "" : ", also as " + earlier));
           }
           files.add(file);
         }
@@ -145,58 +195,12 @@ public record DropFiles(
     return files;
   }
 
-  private static List<DropFile> filesIn(Path directory) throws IOException {
-    List<DropFile> files = filesBelow(directory);
-    if (files.isEmpty()) {
-      throw new BadInputException(
-          directory.toString(), "there is no CSV, Parquet or GeoJSON file in it");
+  /// The same by any name or link.
+  private static Object identity(DropFile file) throws IOException {
+    if (file.isPipe()) {
+      return file.path();
     }
-    return files;
-  }
-
-  /// Other things are often kept beside tables of drops: an area in GeoJSON, or a directory of
-  /// results. So those are read only where there is no table. Directories such as `year=2026` are
-  /// always part of the table.
-  private static List<DropFile> filesBelow(Path directory) throws IOException {
-    if (Files.isDirectory(directory.resolve("_delta_log"))) {
-      throw new BadInputException(
-          directory.toString(),
-          "it is a Delta table, whose files include deleted rows; export it as plain Parquet");
-    }
-    List<Path> entries;
-    try (Stream<Path> listed = Files.list(directory)) {
-      entries = listed.sorted().toList();
-    }
-    List<DropFile> named =
-        entries.stream()
-            .filter(entry -> !Files.isDirectory(entry))
-            .map(DropFile::of)
-            .filter(file -> file.stem().isPresent())
-            .toList();
-    List<DropFile> tables = named.stream().filter(file -> !file.isGeoJson()).toList();
-    var files = new ArrayList<>(withoutTwins(tables));
-    for (Path entry : entries) {
-      String name = String.valueOf(entry.getFileName());
-      if (Files.isDirectory(entry)
-          && !name.matches("(?s)[._].*")
-          && !Files.exists(entry.resolve(PlanFiles.PLAN))
-          && (tables.isEmpty() || name.contains("=") || DropFile.of(entry).stem().isPresent())) {
-        files.addAll(filesBelow(entry));
-      }
-    }
-    return files.isEmpty() ? withoutTwins(named) : files;
-  }
-
-  private static List<DropFile> withoutTwins(List<DropFile> files) {
-    var byStem = new HashMap<String, DropFile>();
-    for (DropFile file : files) {
-      DropFile twin = byStem.put(file.stem().orElseThrow(), file);
-      if (twin != null) {
-        throw new BadInputException(
-            file.toString(),
-            "it may hold the same drops as %s; name the files that you mean".formatted(twin));
-      }
-    }
-    return files;
+    Object key = Files.readAttributes(file.path(), BasicFileAttributes.class).fileKey();
+    return key != null ? key : file.path().toRealPath();
   }
 }

@@ -9,10 +9,12 @@ import depot.formats.CsvRowParser;
 import depot.formats.JsonValue;
 import depot.formats.ParsedRows;
 import depot.formats.RowText;
+import depot.geometry.Space;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -26,21 +28,31 @@ import tools.jackson.databind.node.ObjectNode;
 /// one feature is in memory at a time.
 ///
 /// A position is a row with the columns `lon,lat`, which can also be named `x,y`. The feature's
-/// properties are its other columns.
+/// properties are its other columns. Coordinates under any other names are read from the
+/// properties, if the first feature has those.
 final class GeoJsonChunkReader implements ChunkReader {
   private static final int CHUNK_FEATURES = 65_536;
+  private static final Set<String> GEOMETRY_COLUMNS = Set.of("lon", "lat", "x", "y");
   private static final JsonMapper JSON =
       JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).build();
 
   private final TextInput text;
   private final Options options;
-  private final ColumnHeader header;
+  private final String source;
   private final List<String> properties;
+
+  /// The coordinates' columns, if they may be properties; otherwise empty.
+  private final List<String> namedAxes;
+
   private final JsonParser json;
 
   /// The members so far of the outermost object that is being read, except for its features.
   private ObjectNode outer = JSON.createObjectNode();
 
+  private volatile ColumnHeader header;
+  private volatile Optional<String> referenceSystem = Optional.empty();
+  private boolean axesAreProperties;
+  private boolean hasSeenFeature;
   private long outerLine;
   private boolean hasFeatures;
   private long nextChunkNumber;
@@ -51,10 +63,27 @@ final class GeoJsonChunkReader implements ChunkReader {
     this.options = options;
     ColumnMapping columns = options.columns();
     properties = Stream.concat(columns.partition().stream(), columns.count().stream()).toList();
-    Stream<String> axes =
-        columns.byAxis().containsValue("x") ? Stream.of("x", "y") : Stream.of("lon", "lat");
-    header = ColumnHeader.of(source, Stream.concat(axes, properties.stream()).toList(), columns);
+    this.source = source;
+    axesAreProperties = !GEOMETRY_COLUMNS.containsAll(columns.byAxis().values());
+    namedAxes =
+        axesAreProperties ? columns.byAxis().values().stream().distinct().toList() : List.of();
+    header = axesAreProperties ? headerOf(namedAxes) : geometryHeader();
     json = JSON.createParser(text.utf8());
+  }
+
+  private ColumnHeader geometryHeader() {
+    boolean plane = options.columns().byAxis().values().stream().anyMatch("x"::equalsIgnoreCase);
+    return headerOf(plane ? List.of("x", "y") : List.of("lon", "lat"));
+  }
+
+  private ColumnHeader headerOf(List<String> axes) {
+    return ColumnHeader.of(
+        source, Stream.concat(axes.stream(), properties.stream()).toList(), options.columns());
+  }
+
+  @Override
+  public Optional<String> referenceSystem() {
+    return referenceSystem;
   }
 
   @Override
@@ -117,11 +146,25 @@ final class GeoJsonChunkReader implements ChunkReader {
     }
     JsonNode value = JSON.readTree(json);
     outer.set(name, value);
-    // GeoJSON from before RFC 7946 may be in any reference system.
-    String system = value.path("properties").path("name").asString("");
-    if (name.equals("crs")
-        && !value.isNull()
-        && !system.matches("(?i).*(CRS:?84|EPSG:.*\\b(4326|4269|4258))")
+    if (name.equals("crs")) {
+      checkSystem(value);
+    }
+  }
+
+  /// GeoJSON from before RFC 7946 may declare any reference system, in any of its objects.
+  private void checkSystem(JsonNode crs) {
+    if (crs.isMissingNode() || crs.isNull()) {
+      return;
+    }
+    String system = crs.path("properties").path("name").asString("");
+    if (referenceSystem.equals(Optional.of(system))) {
+      return;
+    }
+    if (header.space() != Space.GEO && referenceSystem.isPresent()) {
+      ReferenceSystemCheck.requireSame(source, system, "an earlier object", referenceSystem.get());
+    }
+    referenceSystem = Optional.of(system);
+    if (!system.matches("(?i).*(CRS:?84|EPSG:.*\\b(4326|4269|4258))")
         && options.columns().space().isEmpty()) {
       throw refusal(
           "its reference system %s is not known to be in degrees; give --columns lon=x,lat=y or x=x,y=y"
@@ -131,6 +174,12 @@ final class GeoJsonChunkReader implements ChunkReader {
 
   private void add(JsonNode feature, long line, ParsedRows rows) {
     JsonNode geometry = feature.has("geometry") ? feature.path("geometry") : feature;
+    if (readsProperties(feature, line)) {
+      addPosition(feature.path("properties"), feature, line, rows);
+      return;
+    }
+    checkSystem(feature.path("crs"));
+    checkSystem(geometry.path("crs"));
     JsonNode coordinates = geometry.path("coordinates");
     String type = geometry.path("type").asString("null");
     if (type.equals("Point")) {
@@ -143,13 +192,29 @@ final class GeoJsonChunkReader implements ChunkReader {
     }
   }
 
+  private boolean readsProperties(JsonNode feature, long line) {
+    boolean hasAxis =
+        !namedAxes.isEmpty() && namedAxes.stream().anyMatch(feature.path("properties")::has);
+    if (!hasSeenFeature && axesAreProperties && !hasAxis) {
+      axesAreProperties = false;
+      header = geometryHeader();
+    }
+    hasSeenFeature = true;
+    if (hasAxis && !axesAreProperties) {
+      throw refusal(
+          "line %s has the properties %s, but the first feature has not; give them to every feature, or read the geometry with --columns lon=x,lat=y"
+              .formatted(line, quote(String.join(",", namedAxes))));
+    }
+    return axesAreProperties;
+  }
+
   private void addPosition(JsonNode position, JsonNode feature, long line, ParsedRows rows) {
     var slots = new double[header.names().size()];
     for (int column = 0; column < slots.length; column++) {
       JsonNode value =
-          column < 2
+          column < 2 && !axesAreProperties
               ? position.path(column)
-              : feature.path("properties").path(properties.get(column - 2));
+              : feature.path("properties").path(nameOf(column));
       int slot = header.slotByColumn()[column];
       String written = value.isValueNode() ? value.asString("null") : value.toString();
       slots[slot] = CsvRowParser.parseDecimal(written.toCharArray(), 0, written.length());
@@ -164,9 +229,18 @@ final class GeoJsonChunkReader implements ChunkReader {
     }
   }
 
+  private String nameOf(int column) {
+    int axes = header.space().axes();
+    return column < axes ? namedAxes.get(column) : properties.get(column - axes);
+  }
+
   private RowText textOf(JsonNode position, JsonNode feature) {
-    var names = new ArrayList<>(header.names().subList(0, 2));
-    var values = new ArrayList<>(List.of(position.path(0).toString(), position.path(1).toString()));
+    var names = new ArrayList<String>();
+    var values = new ArrayList<String>();
+    if (!axesAreProperties) {
+      names.addAll(header.names().subList(0, 2));
+      values.addAll(List.of(position.path(0).toString(), position.path(1).toString()));
+    }
     if (feature.has("id") && !feature.path("properties").has("id")) {
       names.add("id");
       values.add(JsonValue.asField(feature.get("id")));

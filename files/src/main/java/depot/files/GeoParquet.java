@@ -29,6 +29,43 @@ final class GeoParquet {
         || column.logicalType() instanceof LogicalType.GeographyType;
   }
 
+  /// Whether the column's type, or the file's metadata, calls it a geometry.
+  static boolean isDeclared(ParquetFileReader file, ColumnSchema column) {
+    return isGeometry(column) || !metadataOf(file, column).isMissingNode();
+  }
+
+  /// The id of the system that is declared for a column's geometry, or else its definition.
+  static Optional<String> referenceSystem(ParquetFileReader file, ColumnSchema column) {
+    JsonNode declared = metadataOf(file, column).path("crs");
+    if (declared.isObject()) {
+      return Optional.of(nameOf(declared));
+    }
+    String crs = column.logicalType() instanceof LogicalType.GeometryType type ? type.crs() : null;
+    return Optional.ofNullable(crs)
+        .filter(it -> !it.isEmpty())
+        .map(it -> it.startsWith("{") ? nameOf(JsonValue.parse(it.getBytes(UTF_8)).node()) : it);
+  }
+
+  private static String nameOf(JsonNode crs) {
+    JsonNode id = crs.path("id");
+    return switch (crs.path("type").asString("")) {
+      case "BoundCRS" -> nameOf(crs.required("source_crs"));
+      case "CompoundCRS" -> nameOf(crs.required("components").required(0));
+      default ->
+          id.has("code")
+              ? id.path("authority").asString("") + ":" + id.path("code").asString("")
+              : crs.toString();
+    };
+  }
+
+  private static JsonNode metadataOf(ParquetFileReader file, ColumnSchema column) {
+    String metadata = file.getFileMetaData().keyValueMetadata().getOrDefault("geo", "{}");
+    return JsonValue.parse(metadata.getBytes(UTF_8))
+        .node()
+        .path("columns")
+        .path(column.fieldPath().elements().getFirst());
+  }
+
   /// The [ParquetField] of each axis; none if the file has no geometry.
   ///
   /// @throws BadInputException if nothing says what its coordinates mean

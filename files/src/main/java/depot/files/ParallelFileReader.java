@@ -73,7 +73,7 @@ final class ParallelFileReader {
       Consumer<Chunk> sink,
       Consumer<List<RejectedRow>> rejects) {
     this.inOrder = inOrder;
-    this.sink = sink;
+    this.sink = new ReferenceSystemCheck().andThen(sink);
     this.options = options;
     this.rejects = rejects;
     unopened = files.entrySet().iterator();
@@ -177,7 +177,8 @@ final class ParallelFileReader {
       return;
     }
     rejects.accept(rows.rejects());
-    int partition = partitionInPath(file.file).orElse(file.partition);
+    int partition =
+        partitionInPath(file.file).orElse(file.file.partitionInName().orElse(file.partition));
     var parts = new AtomicLong();
     var dropsBefore = new AtomicLong();
     rows.forEachPart(
@@ -201,7 +202,8 @@ final class ParallelFileReader {
                     byPartition,
                     part == 0 ? chunk.bytes() : 0,
                     rows.texts().subList(from, to),
-                    partitions));
+                    partitions,
+                    file.reader.referenceSystem()));
           }
         });
     // A chunk with no drops must not let the next one pass those before it.

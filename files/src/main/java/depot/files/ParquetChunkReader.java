@@ -8,10 +8,12 @@ import depot.formats.ParsedRows;
 import depot.formats.RowText;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
-import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -44,6 +46,7 @@ final class ParquetChunkReader implements ChunkReader {
   private final ParquetProjection schema;
   private final List<String> textNames;
   private final Set<String> coordinateNames;
+  private final Optional<String> referenceSystem;
   private final long totalRows;
   private @Nullable RowReader rows;
   private long rowsRead;
@@ -60,6 +63,7 @@ final class ParquetChunkReader implements ChunkReader {
     this.textNames =
         RowText.distinctNames(schema.textFields().stream().map(ParquetField::name).toList());
     this.coordinateNames = schema.header().coordinateNames();
+    this.referenceSystem = GeoParquet.referenceSystem(reader, schema.fields().getFirst().column());
     this.totalRows = reader.getFileMetaData().numRows();
   }
 
@@ -76,12 +80,16 @@ final class ParquetChunkReader implements ChunkReader {
       var chunks =
           new ParquetChunkReader(file, options, decoders, ParquetFileReader.open(input, decoders));
       for (var group : chunks.reader.getFileMetaData().rowGroups()) {
-        for (ParquetField field : chunks.schema.allFields()) {
-          ParquetPageCheck.check(
-              input, group.columns().get(field.column().columnIndex()), group.numRows());
+        for (ColumnSchema column : chunks.schema.decodedColumns()) {
+          ColumnChunk chunk = group.columns().get(column.columnIndex());
+          ParquetPageCheck.loadCodec(chunk.metaData().codec());
+          ParquetPageCheck.check(file.toString(), input, column, chunk, group.numRows());
         }
       }
       return chunks;
+    } catch (ParquetPageCheck.CodecUnavailableException failure) {
+      decoders.close();
+      throw new UncheckedIOException(failure);
     } catch (IOException | RuntimeException | StackOverflowError failure) {
       decoders.close();
       throw unreadable(file, failure);
@@ -91,6 +99,11 @@ final class ParquetChunkReader implements ChunkReader {
   @Override
   public ColumnHeader header() {
     return schema.header();
+  }
+
+  @Override
+  public Optional<String> referenceSystem() {
+    return referenceSystem;
   }
 
   @Override
@@ -127,8 +140,7 @@ final class ParquetChunkReader implements ChunkReader {
 
   private ParsedRows readChunk() {
     if (rows == null) {
-      rows =
-          reader.buildRowReader().projection(ColumnProjection.columns(schema.projection())).build();
+      rows = reader.buildRowReader().projection(schema.projection()).build();
     }
     var parsed =
         new ParsedRows(

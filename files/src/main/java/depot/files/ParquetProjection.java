@@ -8,7 +8,11 @@ import depot.formats.ColumnMapping;
 import depot.geometry.Space;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.ColumnSchema;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -17,8 +21,13 @@ import java.util.stream.IntStream;
 ///
 /// @param fields one for each of the header's slots
 /// @param textFields those whose text is kept, if any: all but lists and unused geometries
+/// @param decodedColumns those that the projection makes Hardwood decode
 record ParquetProjection(
-    ColumnHeader header, List<ParquetField> fields, List<ParquetField> textFields) {
+    ColumnHeader header,
+    List<ParquetField> fields,
+    List<ParquetField> textFields,
+    ColumnProjection projection,
+    List<ColumnSchema> decodedColumns) {
   private static final List<CompressionCodec> CODECS =
       List.of(
           CompressionCodec.UNCOMPRESSED,
@@ -49,30 +58,58 @@ record ParquetProjection(
             source, "the column %s is not of a type for numbers".formatted(quote(field.name())));
       }
     }
-    List<ParquetField> textFields =
-        all.stream()
-            .filter(it ->
-                keepText && (it.ordinate() == ParquetField.WHOLE_COLUMN || fields.contains(it)))
-            .toList();
-    var projection = new ParquetProjection(header, fields, textFields);
-    projection.allFields().forEach(field -> requireReadable(source, file, field));
-    return projection;
+    List<ParquetField> textFields = keepText ? textFields(file, all, fields) : List.of();
+    List<ColumnSchema> every = file.getFileSchema().getColumns();
+    List<ColumnSchema> wanted =
+        (keepText ? textFields : fields).stream().map(ParquetField::column).distinct().toList();
+    var paths = new HashSet<String>();
+    for (ColumnSchema column : wanted) {
+      if (!paths.add(ParquetField.pathOf(column))) {
+        throw new BadInputException(
+            source,
+            "two columns are named %s; rename one".formatted(quote(ParquetField.pathOf(column))));
+      }
+    }
+    boolean byName = wanted.stream().allMatch(column -> isFoundByName(column, every));
+    List<ColumnSchema> decoded = byName ? wanted : every;
+    decoded.forEach(column -> requireReadable(source, file, column));
+    ColumnProjection projection =
+        byName
+            ? ColumnProjection.columns(
+                wanted.stream().map(ParquetField::pathOf).toArray(String[]::new))
+            : ColumnProjection.all();
+    return new ParquetProjection(header, fields, textFields, projection, decoded);
   }
 
-  List<ParquetField> allFields() {
-    return textFields.isEmpty() ? fields : textFields;
+  private static List<ParquetField> textFields(
+      ParquetFileReader file, List<ParquetField> all, List<ParquetField> used) {
+    var text = new ArrayList<ParquetField>();
+    for (ParquetField field : all) {
+      ColumnSchema column = field.column();
+      if (field.ordinate() == ParquetField.WHOLE_COLUMN || used.contains(field)) {
+        text.add(field);
+      } else if (field.ordinate() == 0
+          && !GeoParquet.isDeclared(file, column)
+          && used.stream().noneMatch(other -> other.column().equals(column))) {
+        text.add(new ParquetField(ParquetField.pathOf(column), column, ParquetField.WHOLE_COLUMN));
+      }
+    }
+    return text;
   }
 
-  String[] projection() {
-    return allFields().stream()
-        .map(field -> ParquetField.pathOf(field.column()))
-        .distinct()
-        .toArray(String[]::new);
+  /// Hardwood splits a name at its dots, and takes one without any for the first leaf so named,
+  /// even inside a struct. If that would miss a column, they must all be decoded.
+  private static boolean isFoundByName(ColumnSchema column, List<ColumnSchema> every) {
+    List<String> path = column.fieldPath().elements();
+    return path.stream().noneMatch(name -> name.isEmpty() || name.contains("."))
+        && (path.size() > 1
+            || every.subList(0, column.columnIndex()).stream()
+                .noneMatch(earlier -> earlier.name().equals(column.name())));
   }
 
-  private static void requireReadable(String source, ParquetFileReader file, ParquetField field) {
+  private static void requireReadable(String source, ParquetFileReader file, ColumnSchema column) {
     for (var group : file.getFileMetaData().rowGroups()) {
-      CompressionCodec codec = group.columns().get(field.column().columnIndex()).metaData().codec();
+      CompressionCodec codec = group.columns().get(column.columnIndex()).metaData().codec();
       if (!CODECS.contains(codec)) {
         throw new BadInputException(
             source, "it is compressed with %s; write it with one of %s".formatted(codec, CODECS));

@@ -10,13 +10,15 @@ import java.util.List;
 /// Rows that were set aside, as CSV with the columns `file,line,reason,row`. Safe for any number of
 /// threads, whose rows it keeps in the order in which they come.
 public final class RejectsFile implements AutoCloseable {
+  static final String HEADER = "file,line,reason,row";
+
   private final CsvWriter csv;
   private long count;
 
   /// Replaces what is at the path, so that an earlier run's rows are not taken for this one's.
   public RejectsFile(Path path) throws IOException {
     csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(path);
-    csv.writeRecord("file", "line", "reason", "row");
+    csv.writeRecord(HEADER.split(",", -1));
   }
 
   public synchronized void add(List<RejectedRow> rejects) {

@@ -11,9 +11,13 @@ public final class StrictGzipInputStream extends GZIPInputStream {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int TRAILER_BYTES = 8;
 
+  /// The JDK calls `read` again for each empty member, and so takes stack for it.
+  private static final int MAX_EMPTY_MEMBERS_IN_A_ROW = 200;
+
   private final CountingInputStream counted;
   private long readAtLastFill;
   private boolean ended;
+  private int depth;
 
   private StrictGzipInputStream(CountingInputStream counted) throws IOException {
     super(counted, BUFFER_BYTES);
@@ -43,7 +47,18 @@ public final class StrictGzipInputStream extends GZIPInputStream {
 
   @Override
   public int read(byte[] into, int offset, int length) throws IOException {
-    int read = super.read(into, offset, length);
+    if (depth > MAX_EMPTY_MEMBERS_IN_A_ROW) {
+      throw new ZipException(
+          "it has over %s empty parts in a row; compress it anew"
+              .formatted(MAX_EMPTY_MEMBERS_IN_A_ROW));
+    }
+    int read;
+    depth++;
+    try {
+      read = super.read(into, offset, length);
+    } finally {
+      depth--;
+    }
     if (read < 0 && !ended) {
       ended = true;
       long afterLastMember = inf.getRemaining() + counted.bytes() - readAtLastFill - TRAILER_BYTES;

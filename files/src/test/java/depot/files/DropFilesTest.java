@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.junit.jupiter.api.Test;
@@ -32,14 +33,15 @@ class DropFilesTest {
         "\uFEFFLongitude,Latitude\r\n-2,1.5\r\n4,3\r\n",
         "\"LAT\",note,lng\r\"1.5\",\"a,\"\"b\"\"\n9,9\",-2\r3,5\" box,4\r",
         "\n lat (deg), long ,x,y\n +1.5 ,-2e0,,\n\n3.,4,no,no\n\n",
-        "lat,lon\n1.5,-2\n3,4"
+        "lat,lon\n1.5,-2.0\n3,4.0",
+        "lat,lon,note\n1.5,-2,a\n3,4,b"
       })
   void theUsualWaysOfWritingTwoDropsAreUnderstood(String csv) throws IOException {
     Points expected = Points.of(Space.GEO, 1.5, -2, 3, 4);
 
     assertThat(DropCsv.read("body", csv.getBytes(UTF_8))).isEqualTo(expected);
     assertThat(read(write("drops.csv", csv))).isEqualTo(expected);
-    assertThat(warnings).hasSize(csv.endsWith("4") ? 1 : 0);
+    assertThat(warnings).hasSize(csv.matches("(?s).*[\r\n]") ? 0 : 1);
   }
 
   @ParameterizedTest
@@ -78,15 +80,39 @@ class DropFilesTest {
     assertThat(read(write("whole.csv", whole)).size()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"40.71,-74\n34.05,-118.2437", "1,2\n3,123", "1,1.5e-10\n3,2.5e-11"})
+  void everyCutWithinARaggedLastNumberIsRefused(String rows) throws IOException {
+    String whole = "lat,lon\n" + rows;
+
+    for (int length = whole.lastIndexOf('\n') + 2; length < whole.length(); length++) {
+      Path cut = write("cut.csv", whole.substring(0, length));
+      assertThatExceptionOfType(BadInputException.class)
+          .isThrownBy(() -> read(cut))
+          .withMessageStartingWith(cut + ":3: ");
+    }
+    assertThat(read(write("whole.csv", whole + "\n")).size()).isEqualTo(2);
+  }
+
   @Test
-  void filesAreNumberedByNameUnlessTwoWouldShareANumber() throws IOException {
+  void decimalMarksAreComparedAcrossBlocks() throws IOException {
+    String whole = "1;2\n".repeat(CsvBlockReader.BLOCK_BYTES / 2);
+    Path mixed = write("mixed.csv", "x;y\n512.345;1\n" + whole + "0,5;1\n");
+
+    assertThatExceptionOfType(BadInputException.class)
+        .isThrownBy(() -> read(mixed))
+        .withMessageContainingAll("'512.345' on line 2", "'0,5'");
+  }
+
+  @Test
+  void aNumberedFileKeepsItsNumberAndAnotherTakesOneThatIsFree() throws IOException {
     Path seventeen = write("17.csv", "");
     Path north = write("north.csv", "");
     Path one = write("01.csv", "");
 
     assertThat(DropFiles.of(List.of(seventeen, north)).byPartition()).containsOnlyKeys(17, 1);
     assertThat(DropFiles.of(List.of(seventeen, north, one)).byPartition())
-        .containsOnlyKeys(0, 1, 2);
+        .isEqualTo(Map.of(17, DropFile.of(seventeen), 2, DropFile.of(north), 1, DropFile.of(one)));
     assertThat(DropFiles.of(List.of(directory)).byPartition()).containsOnlyKeys(1, 17, 2);
     assertThatExceptionOfType(BadInputException.class)
         .isThrownBy(() -> DropFiles.of(List.of(north, directory)))

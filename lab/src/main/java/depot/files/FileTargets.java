@@ -22,7 +22,7 @@ import java.util.zip.GZIPOutputStream;
 /// Files of drops, read as the commands read them.
 public final class FileTargets {
   private static final String CSV =
-      "id,north,lon,lat,region\r\n\"a\nb\",1,2.25,3,0\n,91,2,x,7\n\n1,2\n,1e1,-2.50,3,1.0";
+      "id,north,lon,lat,region\r\n\"a\nb\",1,2.25,3,0\n,91,2,x,7\n\n1,2\n,1e1,-2.50,3,1.0\n";
   private static final List<ColumnMapping> COLUMNS =
       List.of(
           ColumnMapping.DEFAULT, ColumnMapping.parse("lat=north,lon=lon", Optional.of("region")));

@@ -23,6 +23,7 @@ import depot.cli.plans.PlanCommand;
 import depot.cli.plans.ScoreCommand;
 import depot.cli.plans.VerifyCommand;
 import depot.runtime.Release;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Locale;
 import picocli.CommandLine;
@@ -94,7 +95,12 @@ public final class Main {
       return ErrorHandler.report(new IllegalArgumentException(problem), command);
     }
     try {
-      return command.execute(arguments);
+      int code = command.execute(arguments);
+      if (out.checkError() && (code == ExitCode.DONE || code == ExitCode.PARTIAL)) {
+        return ErrorHandler.report(
+            new IOException("the result could not be written to the standard output"), command);
+      }
+      return code;
     } catch (OutOfMemoryError e) {
       return ErrorHandler.report(e, command);
     }

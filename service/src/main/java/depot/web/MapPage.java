@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import depot.coreset.DensityGrid;
 import depot.formats.Gazetteer;
+import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
 import depot.geometry.Space;
 import depot.plan.Plan;
@@ -27,7 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
 /// replaced by the resource of that name, in base 64 if it is gzipped. A node serves it with no
 /// plan, and it then calls the API; as a file it has its plan embedded.
 public final class MapPage {
-  public static final String FILE_NAME = "map.html";
+  public static final String FILE_NAME = PlanFiles.MAP;
 
   private static final Pattern INCLUDE = Pattern.compile("\\{\\{([\\w./-]+)}}");
 

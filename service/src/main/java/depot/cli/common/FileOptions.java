@@ -2,9 +2,11 @@ package depot.cli.common;
 
 import depot.files.DropFile;
 import depot.files.DropFiles;
+import depot.files.ReferenceSystemCheck;
 import depot.files.RejectsFile;
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
+import depot.formats.PlanFiles;
 import depot.formats.RejectedRow;
 import depot.geometry.Space;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -25,7 +28,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// How to read files of drops, the same for every command that does.
 public final class FileOptions {
-  private static final String COLUMNS_FILE = "columns.json";
+  /// How a plan's `sites.csv` begins, wherever it has been copied.
+  private static final Pattern HEADER_OF_SITES =
+      Pattern.compile("(lat,lon|x,y(,z(,w)?)?),drops,radius,(fixed,)?id(,.*)?");
 
   private record SavedColumns(
       @Nullable List<String> files,
@@ -64,6 +69,8 @@ public final class FileOptions {
   private @Nullable Path rejects;
 
   private final List<RejectedRow> rejectedSites = new ArrayList<>();
+  private final List<String> warningsOfSites = new ArrayList<>();
+  private final ReferenceSystemCheck systems = new ReferenceSystemCheck();
   private boolean hasReadSites;
 
   public DropFiles files(List<Path> paths) throws IOException {
@@ -89,28 +96,44 @@ public final class FileOptions {
   }
 
   /// Reads a table of sites in order: by `--columns` if it has those, and otherwise by the usual
-  /// names. Its bad rows go to `--rejects` too.
+  /// names, as always for a plan's own. Its bad rows go to `--rejects` too.
   public Space readSites(Path file, Consumer<DropFiles.Chunk> sink) {
     hasReadSites = true;
-    try {
-      return readSites(file, ColumnMapping.parse(coordinates, Optional.empty()), sink);
-    } catch (BadInputException bad) {
-      if (bad.fault() != BadInputException.Fault.COLUMNS || coordinates.isEmpty()) {
-        throw withAdvice(bad);
+    try (var spool = new PipeSpool()) {
+      DropFiles given = spool.withoutPipes(DropFiles.of(List.of(file)));
+      if (!coordinates.isEmpty() && !isOfPlan(given.byPartition().firstEntry().getValue())) {
+        try {
+          return readSites(given, ColumnMapping.parse(coordinates, Optional.empty()), sink);
+        } catch (BadInputException bad) {
+          if (bad.fault() != BadInputException.Fault.COLUMNS) {
+            throw bad;
+          }
+        }
       }
-      return readSites(file, ColumnMapping.DEFAULT, sink);
+      return readSites(given, ColumnMapping.DEFAULT, sink);
+    } catch (BadInputException bad) {
+      throw withAdvice(bad);
+    } catch (IOException e) {
+      throw BadInputException.unreadable(file.toString(), e);
     }
   }
 
-  private Space readSites(Path file, ColumnMapping columns, Consumer<DropFiles.Chunk> sink) {
-    DropFiles table = DropFiles.of(List.of(file), columns).asTables();
+  private static boolean isOfPlan(DropFile file) throws IOException {
+    return (PlanFiles.NAMES.contains(String.valueOf(file.path().getFileName()))
+            && PlanFiles.holdsPlan(file.path().resolveSibling("")))
+        || HEADER_OF_SITES.matcher(file.firstLine()).matches();
+  }
+
+  private Space readSites(DropFiles file, ColumnMapping columns, Consumer<DropFiles.Chunk> sink) {
+    DropFiles table = new DropFiles(file.byPartition(), columns).asTables();
     return rejects == null
-        ? table.read(1, sink, _ -> {})
-        : table.read(1, sink, _ -> {}, rejectedSites::addAll);
+        ? table.read(1, systems.andThen(sink), warningsOfSites::add)
+        : table.read(1, systems.andThen(sink), warningsOfSites::add, rejectedSites::addAll);
   }
 
   /// For drops in a cluster, where the options can apply only to tables of sites.
   public void finishWithoutDrops(Terminal terminal) throws IOException {
+    warningsOfSites.forEach(terminal::warn);
     if (hasReadSites && partition == null && count == null) {
       if (rejects != null) {
         InputPaths.requireNotAnInput(command, "--rejects", rejects);
@@ -126,7 +149,7 @@ public final class FileOptions {
 
   /// Notes beside a plan which columns were read, if not the usual ones.
   public void saveColumns(List<Path> paths, Path planDirectory) throws IOException {
-    Path note = planDirectory.resolve(COLUMNS_FILE);
+    Path note = planDirectory.resolve(PlanFiles.COLUMNS);
     Files.deleteIfExists(note);
     if (!columns().equals(ColumnMapping.DEFAULT)) {
       JsonMapper.shared()
@@ -136,21 +159,62 @@ public final class FileOptions {
 
   /// Takes the columns that a plan noted, if none were given and the files have the same names.
   public void restoreColumns(List<Path> paths, Path planDirectory, Terminal terminal) {
-    Path note = planDirectory.resolve(COLUMNS_FILE);
+    Path note = planDirectory.resolve(PlanFiles.COLUMNS);
     if (!Files.exists(note) || !columns().equals(ColumnMapping.DEFAULT)) {
       return;
     }
-    SavedColumns saved;
-    try {
-      saved = JsonMapper.shared().readValue(note, SavedColumns.class);
-    } catch (JacksonException bad) {
-      throw new BadInputException(note.toString(), "it is damaged; delete it, and give --columns");
-    }
-    if (saved != null && namesOf(paths).equals(saved.files())) {
+    SavedColumns saved = readNote(note);
+    if (namesOf(paths).equals(saved.files())) {
       coordinates = Objects.requireNonNullElse(saved.columns(), "");
       partition = saved.partitionColumn();
       count = saved.countColumn();
-      terminal.result("Reading the columns that the plan read, as noted in " + note);
+      announce(note, terminal);
+    }
+  }
+
+  /// For files that need not be the plan's own, and are no pipes: reads them by each of the plan's
+  /// columns that they have, unless an option names another.
+  public DropFiles withColumnsOfPlan(DropFiles files, Path planDirectory, Terminal terminal) {
+    Path note = planDirectory.resolve(PlanFiles.COLUMNS);
+    if (!Files.exists(note) || (!coordinates.isEmpty() && partition != null)) {
+      return files;
+    }
+    SavedColumns saved = readNote(note);
+    String axes = Objects.requireNonNullElse(saved.columns(), "");
+    if (coordinates.isEmpty()
+        && !axes.isEmpty()
+        && files.anyHas(ColumnMapping.parse(axes, Optional.empty()))) {
+      coordinates = axes;
+    }
+    if (partition == null
+        && saved.partitionColumn() != null
+        && files.anyHas(ColumnMapping.parse(coordinates, Optional.of(saved.partitionColumn())))) {
+      partition = saved.partitionColumn();
+    }
+    if (!columns().equals(files.columns())) {
+      announce(note, terminal);
+    }
+    return new DropFiles(files.byPartition(), columns());
+  }
+
+  /// The note comes with the plan, so whoever made that chose these columns.
+  private void announce(Path note, Terminal terminal) {
+    String options =
+        (coordinates.isEmpty() ? "" : " --columns " + BadInputException.quote(coordinates))
+            + (partition == null ? "" : " --partition-column " + BadInputException.quote(partition))
+            + (count == null ? "" : " --count-column " + BadInputException.quote(count));
+    terminal.result(
+        "Reading the columns that the plan read, as noted in %s:%s. If you mean others, give them"
+            .formatted(note, options));
+  }
+
+  private static SavedColumns readNote(Path note) {
+    try {
+      return Objects.requireNonNullElse(
+          JsonMapper.shared().readValue(note, SavedColumns.class),
+          new SavedColumns(null, null, null, null));
+    } catch (JacksonException bad) {
+      throw new BadInputException(note.toString(), "it is damaged; delete it, and give --columns");
     }
   }
 
@@ -162,13 +226,16 @@ public final class FileOptions {
   public Space read(
       DropFiles files, int threads, String work, Terminal terminal, Consumer<DropFiles.Chunk> sink)
       throws IOException {
+    warningsOfSites.forEach(terminal::warn);
     LongConsumer meter = terminal.meter(work, files.bytes(), "bytes");
     var degrees = new LatLonAsPlaneWarning();
     Consumer<DropFiles.Chunk> metered =
-        sink.andThen(chunk -> {
-          degrees.add(chunk.drops());
-          meter.accept(chunk.bytes());
-        });
+        systems
+            .andThen(sink)
+            .andThen(chunk -> {
+              degrees.add(chunk.drops());
+              meter.accept(chunk.bytes());
+            });
     Space space;
     try {
       if (rejects == null) {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import depot.audit.AuditRequest;
 import depot.cli.common.ExitCode;
 import depot.cli.common.FileOptions;
 import depot.cli.common.InputPaths;
@@ -20,7 +21,6 @@ import depot.geometry.Points;
 import depot.plan.Plan;
 import depot.plan.Scope;
 import depot.spatial.Area;
-import depot.spatial.NearestNeighbourIndex;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,8 +80,10 @@ public final class AssignCommand implements Callable<Integer> {
     try (Terminal terminal = Terminal.of(spec);
         var spool = new PipeSpool()) {
       reading.restoreColumns(paths, directory, terminal);
-      DropFiles files = spool.withoutPipes(reading.files(paths).asTables());
-      requireNotAnInput(files);
+      DropFiles given = spool.withoutPipes(reading.files(paths));
+      requireNotAnInput();
+      DropFiles files = reading.withColumnsOfPlan(given, directory, terminal).asTables();
+      requireKnownPartitions(files, plan);
       var assignment = new Assignment(plan, columnsOf(files, plan, terminal));
       Path draft =
           out.resolveSibling(
@@ -104,16 +106,23 @@ public final class AssignCommand implements Callable<Integer> {
     }
   }
 
-  private void requireNotAnInput(DropFiles files) throws IOException {
-    InputPaths.requireNotAnInput(spec, "--out", out);
-    Stream<Path> ofDrops = files.byPartition().values().stream().map(DropFile::path);
-    Stream<Path> ofPlan =
-        Stream.concat(PlanFiles.NAMES.stream(), Stream.of(PlanFiles.DISCS)).map(directory::resolve);
-    for (Path input : Stream.concat(ofDrops, ofPlan).filter(Files::exists).toList()) {
-      if (Files.exists(out) && Files.isSameFile(input, out)) {
-        throw new BadInputException(out.toString(), "it is an input; choose another --out");
+  /// A file's position says nothing of the partition that it was for the plan.
+  private static void requireKnownPartitions(DropFiles files, Plan plan) {
+    if (files.columns().partition().isPresent()
+        || (plan.question().scope().only().isEmpty() && plan.complete())) {
+      return;
+    }
+    for (DropFile file : files.byPartition().values()) {
+      if (file.partitionInName().isEmpty()) {
+        throw new BadInputException(
+            file.toString(),
+            "the plan covers only some partitions, and this file is not named for one, as 17.csv is; rename it, or give --partition-column");
       }
     }
+  }
+
+  private void requireNotAnInput() throws IOException {
+    InputPaths.requireNotAnInput(spec, "--out", out);
     if (Files.exists(out) && !Files.isRegularFile(out)) {
       throw new BadInputException(out.toString(), "--out must be a plain file");
     }
@@ -150,7 +159,7 @@ public final class AssignCommand implements Callable<Integer> {
     private final List<String> columns;
     private final Scope scope;
     private final Area area;
-    private final NearestNeighbourIndex sites;
+    private final AuditRequest audit;
     private final boolean mayLeaveOut;
     private long assigned;
     private long beyondRadius;
@@ -161,7 +170,7 @@ public final class AssignCommand implements Callable<Integer> {
       this.columns = columns;
       this.scope = plan.question().scope();
       this.area = new Area(plan.space(), scope.within(), scope.exclude());
-      this.sites = new NearestNeighbourIndex(plan.sites());
+      this.audit = AuditRequest.counting(plan.sites());
       this.mayLeaveOut = !scope.equals(Scope.EVERYTHING) || !plan.complete();
     }
 
@@ -190,7 +199,7 @@ public final class AssignCommand implements Callable<Integer> {
           leftOut++;
           fields.addAll(List.of("", "", "true"));
         } else {
-          int site = sites.to(drops, drop);
+          int site = audit.siteOf(drops, drop);
           double distance = drops.distance(drop, plan.sites(), site);
           assigned++;
           beyondRadius += distance > plan.radius() ? 1 : 0;

@@ -21,10 +21,10 @@ import depot.search.Deadline;
 import depot.verify.Verifier;
 import depot.web.MapPage;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
@@ -39,13 +39,12 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
     var asked = Set.copyOf(scope.only());
     var accumulators = new ConcurrentSkipListMap<Integer, SegmentAccumulator>();
     if (!hasPartitionColumn()) {
-      scope.requireAmong(files.byPartition().keySet());
+      scope.requireAmong(files.partitions());
       within(scope)
-          .byPartition()
-          .keySet()
+          .partitions()
           .forEach(partition -> accumulators.put(partition, new SegmentAccumulator()));
     }
-    Set<Integer> expected = hasPartitionColumn() ? asked : files.byPartition().keySet();
+    Set<Integer> expected = hasPartitionColumn() ? asked : files.partitions();
     Space space =
         read(
             "Reading",
@@ -67,11 +66,10 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
 
   /// The other files need not be read.
   private DropFiles within(Scope scope) {
-    var wanted = new TreeMap<>(files.byPartition());
-    wanted.keySet().retainAll(Set.copyOf(scope.only()));
-    return wanted.isEmpty() || hasPartitionColumn()
+    var wanted = Set.copyOf(scope.only());
+    return hasPartitionColumn() || Collections.disjoint(files.partitions(), wanted)
         ? files
-        : new DropFiles(wanted, files.columns());
+        : files.only(wanted);
   }
 
   private Answer plan(
@@ -114,7 +112,7 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
             verifier.accept(partition, drops);
           }
         });
-    return hasPartitionColumn() ? seen : files.byPartition().keySet();
+    return hasPartitionColumn() ? seen : files.partitions();
   }
 
   @Override

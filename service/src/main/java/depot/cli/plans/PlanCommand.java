@@ -2,7 +2,6 @@ package depot.cli.plans;
 
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.FileOptions;
-import depot.cli.common.InputPaths;
 import depot.cli.common.Terminal;
 import depot.cli.common.ThreadsOption;
 import depot.cli.plans.QuestionFiles.SiteTable;
@@ -37,7 +36,7 @@ public final class PlanCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = {
         "CSV or Parquet with the columns lat,lon or x,y[,z[,w]]; GeoParquet or GeoJSON points; a directory of such files; or - for stdin.",
-        "Each is a partition: 17.csv is partition 17, and others are numbered by position."
+        "Each is a partition: every 17.csv is partition 17, and others are numbered by position."
       })
   private List<Path> files = List.of();
 
@@ -174,10 +173,7 @@ public final class PlanCommand implements Callable<Integer> {
             .withScope(scope.scope());
     List<Path> directories =
         PlanOutput.directories(out, question.forEachK().stream().map(Question::k).toList());
-    for (Path directory : directories) {
-      PlanOutput.requireWritable(spec, directory);
-    }
-    InputPaths.requireNotAnInput(spec, "--out", out);
+    PlanOutput.requireWritable(spec, out, directories);
     try (Terminal terminal = Terminal.of(spec);
         PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
       int exitCode =

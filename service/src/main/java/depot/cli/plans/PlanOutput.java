@@ -1,9 +1,12 @@
 package depot.cli.plans;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import depot.cli.common.ExitCode;
 import depot.cli.common.InputPaths;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
+import depot.files.DropFile;
 import depot.formats.BadInputException;
 import depot.formats.PlanFiles;
 import depot.formats.SiteFormats;
@@ -41,13 +44,14 @@ public final class PlanOutput {
     if (out != null) {
       List<Plan> plans = plan.forEachK();
       List<Path> directories = directories(out, plans.stream().map(Plan::k).toList());
+      removeEarlier(out, directories);
       for (int i = 0; i < plans.size(); i++) {
         byte[] map = MapPage.standalone(plans.get(i), answer.density());
         PlanFiles.write(plans.get(i), Map.of(MapPage.FILE_NAME, map), directories.get(i));
       }
       if (curve) {
-        Files.write(out.resolve("curve.csv"), SiteFormats.curve(plan));
-        Files.writeString(out.resolve("curve.svg"), CurvePlot.svg(plans));
+        Files.write(out.resolve(PlanFiles.CURVE), SiteFormats.curve(plan));
+        Files.writeString(out.resolve(PlanFiles.CURVE_PLOT), CurvePlot.svg(plans));
       }
       lines.add("Plan %s is in %s".formatted(plan.id(), out));
     }
@@ -60,14 +64,64 @@ public final class PlanOutput {
     return ks.size() == 1 ? List.of(out) : ks.stream().map(k -> out.resolve(k.toString())).toList();
   }
 
-  /// Checks before planning, and without creating the directory, that it can be written and that
-  /// doing so would overwrite none of the command's inputs.
-  public static void requireWritable(CommandSpec command, Path directory) throws IOException {
-    InputPaths.requireNotAnInput(command, "--out", directory);
-    for (String name : PlanFiles.NAMES) {
-      InputPaths.requireNotAnInput(command, "--out", directory.resolve(name));
+  /// Removes what an earlier command wrote there for other values of k, which would pass for a part
+  /// of this result.
+  private static void removeEarlier(Path out, List<Path> kept) throws IOException {
+    for (Path file : earlierFiles(out, kept)) {
+      Files.deleteIfExists(file);
+      Path directory = file.getParent();
+      if (directory != null && !directory.equals(out) && !Files.isSymbolicLink(directory)) {
+        // This removes only an empty directory.
+        var _ = directory.toFile().delete();
+      }
     }
-    InputPaths.requireNotAnInput(command, "--out", directory.resolve(MapPage.FILE_NAME));
+  }
+
+  /// Only `curve.csv` says which subdirectories are a curve's, and not the user's own plans.
+  private static List<Path> earlierFiles(Path out, List<Path> kept) throws IOException {
+    Path curve = out.resolve(PlanFiles.CURVE);
+    boolean hasCurve = DropFile.of(curve).firstLine().equals(SiteFormats.CURVE_HEADER);
+    var directories = new ArrayList<>(List.of(out));
+    if (hasCurve) {
+      Files.readAllLines(curve, ISO_8859_1).stream()
+          .filter(row -> row.matches("\\d+,.*"))
+          .forEach(row -> directories.add(out.resolve(row.substring(0, row.indexOf(',')))));
+    }
+    var files = new ArrayList<Path>();
+    for (Path directory : directories) {
+      if (!kept.contains(directory) && PlanFiles.holdsPlan(directory)) {
+        PlanFiles.NAMES.forEach(name -> files.add(directory.resolve(name)));
+      }
+    }
+    if (hasCurve) {
+      files.addAll(List.of(out.resolve(PlanFiles.CURVE_PLOT), curve));
+    }
+    return files;
+  }
+
+  /// The check below, for one plan.
+  public static void requireWritable(CommandSpec command, Path out) throws IOException {
+    requireWritable(command, out, List.of(out));
+  }
+
+  /// Checks before planning, and without creating the directories, that they can be written and
+  /// that doing so would overwrite or delete none of the command's inputs.
+  static void requireWritable(CommandSpec command, Path out, List<Path> directories)
+      throws IOException {
+    var changed = new ArrayList<>(List.of(out));
+    for (Path directory : directories) {
+      changed.add(directory);
+      PlanFiles.NAMES.forEach(name -> changed.add(directory.resolve(name)));
+    }
+    if (directories.size() > 1) {
+      changed.addAll(List.of(out.resolve(PlanFiles.CURVE), out.resolve(PlanFiles.CURVE_PLOT)));
+    }
+    changed.addAll(earlierFiles(out, directories));
+    InputPaths.requireNotInputs(command, "--out", changed);
+    directories.forEach(PlanOutput::requireWritableAncestor);
+  }
+
+  private static void requireWritableAncestor(Path directory) {
     Path existing = directory.toAbsolutePath();
     while (!Files.exists(existing) && existing.getParent() != null) {
       existing = existing.getParent();

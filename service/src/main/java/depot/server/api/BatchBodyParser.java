@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Turns the body of a request into a batch, or refuses the whole of it.
@@ -30,12 +31,20 @@ final class BatchBodyParser {
 
   /// @throws ProblemException 400, 413 or 415
   static Batch parse(Space space, String id, String contentType, byte[] body) {
-    return parse(space, id, contentType, body, Optional.empty());
+    return parse(space, id, contentType, body, Optional.empty(), _ -> false);
   }
 
   /// The same, but every drop must be in the allowed area.
+  ///
+  /// @param isSaved is asked only about ambiguous CSV, which earlier releases took as it parses
   static Batch parse(
-      Space space, String id, String contentType, byte[] body, Optional<Area> allowed) {
+      Space space,
+      String id,
+      String contentType,
+      byte[] body,
+      Optional<Area> allowed,
+      Predicate<Batch> isSaved) {
+    Optional<BadInputException> ambiguity = Optional.empty();
     var batch = new Batch.Builder(space);
     Consumer<Points> sink =
         drops -> {
@@ -55,7 +64,7 @@ final class BatchBodyParser {
         };
     try {
       switch (mediaType(contentType, body)) {
-        case CSV -> DropCsv.read("batch", body, space, sink);
+        case CSV -> ambiguity = DropCsv.read("batch", body, space, sink);
         case JSON -> DropJson.read(space, body, sink);
         case DropBinary.MEDIA_TYPE -> readBlock(space, body, batch.blockDrops(), sink);
         default ->
@@ -74,7 +83,11 @@ final class BatchBodyParser {
     if (batch.drops() == 0) {
       throw refusal("the batch has no drops");
     }
-    return batch.build(id);
+    Batch built = batch.build(id);
+    if (ambiguity.isPresent() && !isSaved.test(built)) {
+      throw refusalOfCsv(ambiguity.get());
+    }
+    return built;
   }
 
   /// Tools such as curl send no type, or a generic one; the first bytes then decide.

@@ -74,7 +74,7 @@ public final class LoadRoutes {
   private HttpReply save(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
     String id = id(call);
-    Batch batch = batches.batch(call, partition, id);
+    Batch batch = batches.batchToSave(call, partition, id, it -> position(call, it).batchId());
     LoadBatch place = position(call, batch);
     return batches.replyToBatch(
         partition,

@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /// `/v1/partitions`: batches in, and drops out.
@@ -82,7 +83,8 @@ public final class PartitionRoutes {
   private HttpReply save(HttpCall call) throws InterruptedException {
     int partition = partition(call);
     String id = id(call);
-    PartitionReply outcome = host.save(partition, batch(call, partition, id), Timing.CLIENT_COMMIT);
+    Batch batch = batchToSave(call, partition, id, it -> it.key().id());
+    PartitionReply outcome = host.save(partition, batch, Timing.CLIENT_COMMIT);
     return replyToBatch(partition, "batch '%s'".formatted(id), outcome);
   }
 
@@ -96,13 +98,31 @@ public final class PartitionRoutes {
     return id;
   }
 
+  /// @param receiptId under which the partition would remember the batch
   /// @throws ProblemException 429, before the body is read, if the node has no room for the batch
-  Batch batch(HttpCall call, int partition, String id) {
-    return batch(call, partition, id, allowedArea);
+  Batch batchToSave(HttpCall call, int partition, String id, Function<Batch, Digest> receiptId) {
+    return batch(
+        call, partition, id, allowedArea, it -> hasReceipt(partition, receiptId.apply(it)));
   }
 
-  /// The same, for drops that must be in another area, or in none.
+  /// The same, for a batch that is taken back, which only has to match what was saved.
   Batch batch(HttpCall call, int partition, String id, Optional<Area> area) {
+    return batch(call, partition, id, area, _ -> true);
+  }
+
+  /// Sees every batch that was acknowledged before the call.
+  private boolean hasReceipt(int partition, Digest id) {
+    var before = new Digest(id.low() == Long.MIN_VALUE ? id.high() - 1 : id.high(), id.low() - 1);
+    byte[] page =
+        exporter
+            .receipts(partition, pin(partition), Optional.of(before))
+            .orElseThrow(
+                () -> new ProblemException(503, "partition " + partition + " is unavailable"));
+    return page.length > 0 && Digest.read(ByteBuffer.wrap(page)).equals(id);
+  }
+
+  private Batch batch(
+      HttpCall call, int partition, String id, Optional<Area> area, Predicate<Batch> isSaved) {
     Optional<PartitionReply> refusal = host.earlyRefusal(partition);
     if (refusal.isPresent()) {
       throw tryAgain(429, partition, refusal.get());
@@ -112,7 +132,8 @@ public final class PartitionRoutes {
         id,
         call.header("Content-Type").orElse(""),
         call.body(BatchBodyParser.MAX_BYTES),
-        area);
+        area,
+        isSaved);
   }
 
   /// @param name what to call the batch in an error

@@ -210,7 +210,7 @@ public final class PlanRoutes {
   }
 
   private static HttpReply sites(Plan plan) {
-    return HttpReply.of(200, "text/csv", SiteFormats.csv(plan));
+    return HttpReply.of(200, "text/csv", SiteFormats.csvWithoutFormulas(plan));
   }
 
   private static HttpReply geoJson(Plan plan) {

@@ -206,9 +206,9 @@ class InputFormatsTest {
   @ValueSource(
       strings = {
         "Ort;lat;lon\n\"a;b\";1,5;-2\nc, d;3;4,25\n",
-        "name\tLatitude\tLongitude\na,b\t1.5\t-2\n\t3\t4,25\n",
+        "name\tLatitude\tLongitude\na,b\t1,5\t-2\n\t3\t4,25\n",
         "lon|lat\n-2|1.5\n4.25|3\n",
-        "\"lat\";\"lon\"\r\n\"1,5\";\"-2\"\r\n3;4.25\r\n",
+        "\"lat\";\"lon\"\r\n\"1,5\";\"-2\"\r\n3;4,25\r\n",
         "lat,lon\n\"1,5\",-2\n3,\"4,25\"\n",
         """
         {"features": [{"geometry": {"coordinates": [-2, 1.5, 9], "type": "Point"}, "properties": {"n": "\uD83D\uDE9A"}},

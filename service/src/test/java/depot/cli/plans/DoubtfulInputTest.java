@@ -54,19 +54,25 @@ class DoubtfulInputTest {
   @Test
   void aQuotedFieldThatSwallowsRowsIsReported() throws IOException {
     String swallowed = "lat,lon,note\n1,2,a\n3,4,\"Rose Cottage\n%s5,6,pipe 12\"\n";
-    assertThat(warnings(swallowed.formatted("7,8,parcel\n".repeat(889))))
-        .contains("drops.csv:3: a quoted field runs on to line 893", "891 lines count as one row");
-    assertThat(warnings(swallowed.formatted(""))).contains("2 lines count as one row");
+    plan(swallowed.formatted("7,8,parcel\n".repeat(889)))
+        .complains("drops.csv:3: a quoted field runs on to line 893", "891 lines count as one row");
+    plan(swallowed.formatted("")).complains("2 lines count as one row");
+    assertThat(warnings("lat,lon,note\n1,2,\"" + "words\n".repeat(10) + "\"\n"))
+        .contains("11 lines count as one row");
     assertThat(warnings("lat,lon,note\n1,2,\"Flat 2,\n10 High St\nLeeds\"\n3,4,b\n")).isEmpty();
   }
 
   private String warnings(String csv, String... more) throws IOException {
+    List<String> lines = plan(csv, more).exits(0).err().lines().toList();
+    return String.join("\n", lines.stream().filter(line -> line.startsWith("warning")).toList());
+  }
+
+  private CommandRun plan(String csv, String... more) throws IOException {
     Path file = Files.writeString(root.resolve("drops.csv"), csv);
     var arguments =
         new ArrayList<Object>(
             List.of("plan", file, "-k=1", "--seconds=0", "--out", root.resolve("plan")));
     arguments.addAll(List.of(more));
-    List<String> lines = CommandRun.depot(arguments.toArray()).exits(0).err().lines().toList();
-    return String.join("\n", lines.stream().filter(line -> line.startsWith("warning")).toList());
+    return CommandRun.depot(arguments.toArray());
   }
 }

@@ -1,0 +1,175 @@
+package depot.files;
+
+import depot.formats.BadInputException;
+import depot.formats.PlanFiles;
+import depot.formats.SiteFormats;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/// The files of drops that a directory stands for. Each entry is read, or is known to hold no
+/// drops, or else the directory is refused: none is left out on a guess.
+public final class DropDirectory {
+  /// Files such as `_SUCCESS` and `_metadata`.
+  private static final Pattern MARKER = Pattern.compile("_[^.]*");
+
+  /// What Hadoop, Spark and macOS keep beside the data.
+  private static final Set<String> WORKING_DIRECTORIES =
+      Set.of("_temporary", "_logs", "_spark_metadata", "__MACOSX");
+
+  private static final String BACKUP_MANIFEST = "backup.json";
+  private static final Pattern BACKUP_FILE =
+      Pattern.compile("backup\\.json|\\d+\\.(receipts|loads)");
+  private static final Pattern HEADER_OF_ASSIGN = Pattern.compile(".*,site,distance(,leftOut)?");
+
+  private DropDirectory() {}
+
+  /// @throws BadInputException naming an entry that may hold drops and would not be read
+  public static List<DropFile> files(Path directory) throws IOException {
+    // It may be a part of a table, such as `year=2026`, or Iceberg's `data`.
+    for (Path part = directory.toRealPath();
+        part.getParent() != null && nameOf(part).matches("(?s)data|.*=.*");
+        part = part.getParent()) {
+      requirePlainFiles(part.getParent());
+    }
+    List<DropFile> files = filesBelow(directory);
+    if (files.isEmpty()) {
+      throw new BadInputException(
+          directory.toString(),
+          PlanFiles.holdsPlan(directory)
+              ? "it holds a plan, and no drops"
+              : "there is no CSV, Parquet or GeoJSON file in it");
+    }
+    requireNoAssignmentAmong(files);
+    return files;
+  }
+
+  /// Other things are often kept beside tables of drops: an area in GeoJSON, or a directory of old
+  /// copies. So those are read only where there is no table. Directories such as `year=2026` are
+  /// always part of the table.
+  private static List<DropFile> filesBelow(Path directory) throws IOException {
+    requirePlainFiles(directory);
+    var tables = new ArrayList<DropFile>();
+    var geoJson = new ArrayList<DropFile>();
+    var directories = new ArrayList<Path>();
+    for (Path entry : list(directory)) {
+      DropFile file = DropFile.of(entry);
+      String name = nameOf(entry);
+      if (name.startsWith(".")) {
+        continue;
+      }
+      if (!Files.exists(entry)) {
+        throw new BadInputException(
+            entry.toString(), "it is a link that leads nowhere; mend it, or remove it");
+      } else if (Files.isDirectory(entry)) {
+        if (!WORKING_DIRECTORIES.contains(name)) {
+          directories.add(entry);
+        }
+      } else if (!MARKER.matcher(name).matches() && !isDepotsOwn(directory, file)) {
+        if (file.stem().isPresent()) {
+          (file.isGeoJson() ? geoJson : tables).add(file);
+        } else if (file.isPipe() || Files.size(entry) > 0) {
+          throw notRead(entry, "its name is not that of CSV, Parquet or GeoJSON");
+        }
+      }
+    }
+    var files = new ArrayList<>(withoutTwins(tables));
+    for (Path entry : directories) {
+      List<DropFile> below = filesBelow(entry);
+      boolean isPart = nameOf(entry).contains("=") || DropFile.of(entry).stem().isPresent();
+      if (!below.isEmpty() && !isPart && !tables.isEmpty()) {
+        throw notRead(entry, "it is a directory beside files of drops");
+      } else if (!below.isEmpty() && !isPart && nameOf(entry).startsWith("_")) {
+        throw notRead(entry, "its name begins with '_'");
+      }
+      files.addAll(below);
+    }
+    if (!files.isEmpty() && !geoJson.isEmpty()) {
+      throw notRead(geoJson.getFirst().path(), "it is GeoJSON beside other files of drops");
+    }
+    return files.isEmpty() ? withoutTwins(geoJson) : files;
+  }
+
+  private static boolean isDepotsOwn(Path directory, DropFile file) throws IOException {
+    String name = nameOf(file.path());
+    if (name.equals(PlanFiles.CURVE) || name.equals(PlanFiles.CURVE_PLOT)) {
+      String header = DropFile.of(directory.resolve(PlanFiles.CURVE)).firstLine();
+      if (header.equals(SiteFormats.CURVE_HEADER)) {
+        return true;
+      }
+    }
+    return (PlanFiles.NAMES.contains(name) && PlanFiles.holdsPlan(directory))
+        || (BACKUP_FILE.matcher(name).matches() && Files.exists(directory.resolve(BACKUP_MANIFEST)))
+        || file.firstLine().equals(RejectsFile.HEADER);
+  }
+
+  /// What `depot assign` writes repeats the rows of other files, but a user's may look the same.
+  private static void requireNoAssignmentAmong(List<DropFile> files) throws IOException {
+    var assignments = new ArrayList<DropFile>();
+    for (DropFile file : files) {
+      if (HEADER_OF_ASSIGN.matcher(file.firstLine()).matches()) {
+        assignments.add(file);
+      }
+    }
+    if (!assignments.isEmpty() && assignments.size() < files.size()) {
+      throw new BadInputException(
+          assignments.getFirst().toString(),
+          "it has the columns that 'depot assign' adds, so it may repeat the other files' rows; name the files that you mean");
+    }
+  }
+
+  private static void requirePlainFiles(Path directory) throws IOException {
+    Path metadata = directory.resolve("metadata");
+    String kind;
+    if (Files.isDirectory(directory.resolve("_delta_log"))) {
+      kind = "a Delta";
+    } else if (Files.isDirectory(directory.resolve(".hoodie"))) {
+      kind = "a Hudi";
+    } else if (Files.isDirectory(metadata)
+        && list(metadata).stream().anyMatch(file -> nameOf(file).contains(".metadata.json"))) {
+      kind = "an Iceberg";
+    } else {
+      return;
+    }
+    throw new BadInputException(
+        directory.toString(),
+        "it is %s table, whose files include deleted rows; export it as plain Parquet"
+            .formatted(kind));
+  }
+
+  private static BadInputException notRead(Path entry, String reason) {
+    return new BadInputException(
+        entry.toString(),
+        "it may hold drops, but would not be read, as %s; name the files and directories that you mean, or move it away"
+            .formatted(reason));
+  }
+
+  private static List<DropFile> withoutTwins(List<DropFile> files) {
+    var byStem = new HashMap<String, DropFile>();
+    for (DropFile file : files) {
+      DropFile twin = byStem.put(file.stem().orElseThrow(), file);
+      if (twin != null) {
+        throw new BadInputException(
+            file.toString(),
+            "it may hold the same drops as %s; name the files that you mean".formatted(twin));
+      }
+    }
+    return files;
+  }
+
+  private static List<Path> list(Path directory) throws IOException {
+    try (Stream<Path> listed = Files.list(directory)) {
+      return listed.sorted().toList();
+    }
+  }
+
+  private static String nameOf(Path path) {
+    return String.valueOf(path.getFileName());
+  }
+}

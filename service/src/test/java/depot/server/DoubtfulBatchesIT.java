@@ -1,0 +1,105 @@
+package depot.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.KnownBug;
+import depot.cluster.TestCluster;
+import depot.formats.RequestIntegrity;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Batches that parse, but may not hold what their sender meant.
+class DoubtfulBatchesIT {
+  private static final String SWALLOWED = "lat,lon,note\n1,1,\"Big\n2,2,x\n3,3,pipe 5\"\n";
+
+  @TempDir static Path root;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void up() throws IOException {
+    cluster = TestCluster.up(root.resolve("cluster"), 3, 2, "--space", "geo");
+  }
+
+  @AfterAll
+  static void down() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void ambiguousCsvIsRefusedUnlessItsBatchIsSaved() {
+    assertThat(put("batches/new", SWALLOWED).body()).contains("400", "stray quote", "line 2");
+    assertThat(put("batches/new", "lat;lon\n1,5;2.5\n").body()).contains("400", "decimal mark");
+    assertThat(put("batches/new", "lat,lon,note\n5,5,\"two\nlines\"\n").statusCode())
+        .isEqualTo(200);
+
+    String manifest = "{\"rows\": 1, \"sha256\": \"%s\"}".formatted("0".repeat(64));
+    assertThat(put("loads/old", manifest).statusCode()).isEqualTo(200);
+    for (String batch : new String[] {"batches/old", "loads/old/batches/0"}) {
+      assertThat(put(batch, SWALLOWED).statusCode()).isEqualTo(400);
+      // An earlier release took it for this one drop.
+      HttpResponse<String> saved = put(batch, "[[1,1]]");
+      assertThat(saved.statusCode()).isEqualTo(200);
+      assertThat(put(batch, SWALLOWED).body()).isEqualTo(saved.body());
+    }
+    assertThat(send("POST", "/v1/partitions/0/batches/old/retract", SWALLOWED).body())
+        .containsPattern("\"removed\": ?1");
+  }
+
+  @Test
+  void aRequestThatWasDamagedOnItsWaySavesNothing() {
+    String[] headers = {
+      RequestIntegrity.DIGEST_HEADER,
+      RequestIntegrity.digest("[[1,2]]".getBytes(UTF_8)),
+      RequestIntegrity.PATH_HEADER,
+      "/v1/partitions/0/batches/a%2Bb"
+    };
+
+    assertThat(put("batches/a+b", "[[1,3]]", headers).statusCode()).isEqualTo(408);
+    assertThat(put("batches/a+c", "[[1,2]]", headers).statusCode()).isEqualTo(408);
+    assertThat(put("batches/a+b", "[[1,2]]", headers).statusCode()).isEqualTo(200);
+    assertThat(put("batches/a+c", "[[4,4]]").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void theSitesThatAreServedHaveNoFormula() {
+    put("batches/any", "[[7,7]]");
+    String question =
+        "{\"k\": 1, \"seconds\": 0, \"fixed\": [{\"lat\": 1, \"lon\": 2, \"name\": \"=A1\"}]}";
+    assertThat(send("POST", "/v1/plans", question).statusCode()).isEqualTo(201);
+    assertThat(send("GET", "/v1/plans/latest/sites.csv", "").body()).contains(",'=A1");
+  }
+
+  /// The same two files could as well be two deliveries to one place.
+  @Test
+  void aRowOfTwoOverlappingExportsCountsOnce() throws IOException {
+    Path monday = Files.writeString(root.resolve("monday.csv"), "lat,lon\n1,1\n2,2\n");
+    Path tuesday = Files.writeString(root.resolve("tuesday.csv"), "lat,lon\n2,2\n3,3\n");
+    String url = "--url=" + cluster.url();
+    TestCluster.succeed("ingest", monday.toString(), "--partition=1", url);
+    String said = TestCluster.succeed("ingest", tuesday.toString(), "--partition=1", url);
+    KnownBug.expectFailure(
+        "KL5", "Saved 2 new rows", () -> assertThat(said).contains("Saved 1 new row"));
+  }
+
+  private static HttpResponse<String> put(String path, String body, String... headers) {
+    return send("PUT", "/v1/partitions/0/" + path, body, headers);
+  }
+
+  /// Repeats a request for as long as the node says to, as every client must.
+  private static HttpResponse<String> send(
+      String method, String path, String body, String... headers) {
+    return Awaitility.await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () -> cluster.send(cluster.nodes().getFirst(), method, path, body, headers),
+            reply -> reply.statusCode() != 429 && reply.statusCode() != 503);
+  }
+}
