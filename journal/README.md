@@ -127,6 +127,27 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 
 | Entry | Ids |
 |---|---|
+| [Parquet with dictionary indices of 32 bits](wide-dictionary-indices.md) | IN1 |
+| [A redirect passed for an acknowledgment](redirect-as-acknowledgment.md) | IN2 |
+| [Nothing guarded the hop from a client](client-hop.md) | KL6 |
+| [Outputs destroyed inputs, and earlier plans stayed](outputs-over-inputs.md) | IN8, IN9 |
+| [A stray quote swallowed rows](stray-quotes.md) | KL5, IN15 |
+| [CSV that was cut within its last row](cut-csv.md) | KL5, IN11 |
+| [Parts of a directory were left out, or read twice](directories.md) | IN6, IN7, KN7 |
+| [Numbered files were renumbered](file-numbers.md) | IN5 |
+| [Numbers were a thousand times too small](decimal-marks.md) | IN12, KN8 |
+| [The wrong columns were read](wrong-columns.md) | IN13 |
+| [Declared reference systems were ignored](reference-systems.md) | IN14 |
+| [Python lost ids, and saved masked rows](python-sites-and-rows.md) | IN18 |
+| [Exit code 0 for a result that was not written](unwritten-result.md) | IN19 |
+| [Sound Parquet was called damaged](native-codecs.md) | OP13 |
+| [Small bodies took cores or the stack](hostile-batches.md) | SE5, SE10 |
+| [Sites from a pipe hung the command](piped-sites.md) | IN17 |
+| [The served `sites.csv` carried formulas](formulas.md) | SE12 |
+| [Valid Parquet names were called damage](parquet-names.md) | IN20 |
+| [A small Parquet file filled the heap](parquet-page-sizes.md) | KL26 |
+| [`assign` and `sites.csv` changed what they copied](copied-columns.md) | IN21 |
+| [Overlapping and cut exports: open](overlapping-and-cut-exports.md) | KL5 |
 
 ### The planner and the verifier
 
