@@ -5,7 +5,7 @@
 **Cause.** Hardwood decodes a page whole.
 
 **Fix.** A page that would take over half of the heap is refused by name. Several smaller pages can still fill it together, which ends the command
-with its usual message.
+with "out of memory", where the file was called damaged.
 
 **Cost.** A page just over the limit might have fitted.
 

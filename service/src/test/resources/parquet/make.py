@@ -51,5 +51,5 @@ geopandas.GeoDataFrame(geometry=shapes, crs="OGC:CRS84").to_parquet("geo-dirty.p
 
 # A few hundred bytes, whose one page for each column holds 40 million values.
 same = pa.DictionaryArray.from_arrays(pa.repeat(pa.scalar(0, pa.int8()), 40_000_000), [1.5])
-pq.write_table(pa.table({"lat": same, "lon": same}), "huge-page.parquet", row_group_size=1 << 26,
+pq.write_table(pa.table({"x": same, "y": same, "z": same, "w": same}), "huge-page.parquet", row_group_size=1 << 26,
                data_page_size=1 << 30, max_rows_per_page=1 << 26, store_schema=False)

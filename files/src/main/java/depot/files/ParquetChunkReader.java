@@ -192,6 +192,11 @@ final class ParquetChunkReader implements ChunkReader {
     if (failure instanceof BadInputException explained) {
       return explained;
     }
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof OutOfMemoryError notTheFilesFault) {
+        throw notTheFilesFault;
+      }
+    }
     String detail =
         Objects.requireNonNullElse(failure.getMessage(), failure.getClass().getSimpleName());
     return new BadInputException(
