@@ -30,17 +30,27 @@ final class BatchBodyParser {
 
   /// @throws ProblemException 400, 413 or 415
   static Batch parse(Space space, String id, String contentType, byte[] body) {
-    return parse(space, id, contentType, body, Optional.empty(), _ -> {});
+    return parse(
+        space,
+        id,
+        contentType,
+        body,
+        Optional.empty(),
+        objection -> {
+          throw objection;
+        });
   }
 
-  /// The same, but `onOutside` is first given a refusal if a drop is outside the allowed area.
+  /// The same, but `onObjection` is given what refuses only a new batch: a drop outside the allowed
+  /// area, or ambiguous CSV, which earlier releases took as it parses.
   static Batch parse(
       Space space,
       String id,
       String contentType,
       byte[] body,
       Optional<Area> allowed,
-      Consumer<ProblemException> onOutside) {
+      Consumer<ProblemException> onObjection) {
+    Optional<BadInputException> ambiguity = Optional.empty();
     var batch = new Batch.Builder(space);
     Consumer<Points> sink =
         drops -> {
@@ -51,7 +61,7 @@ final class BatchBodyParser {
               allowed.map(area -> area.firstOutside(drops)).orElse(OptionalInt.empty());
           if (outside.isPresent()) {
             long row = batch.drops() + outside.getAsInt() + 1L;
-            onOutside.accept(
+            onObjection.accept(
                 refusal(
                         "row %s, %s, is outside the cluster's allowed area"
                             .formatted(row, Arrays.toString(drops.at(outside.getAsInt()))))
@@ -61,7 +71,7 @@ final class BatchBodyParser {
         };
     try {
       switch (mediaType(contentType, body)) {
-        case CSV -> DropCsv.read("batch", body, space, sink);
+        case CSV -> ambiguity = DropCsv.read("batch", body, space, sink);
         case JSON -> DropJson.read(space, body, sink);
         case DropBinary.MEDIA_TYPE -> readBlock(space, body, batch.blockDrops(), sink);
         default ->
@@ -80,6 +90,7 @@ final class BatchBodyParser {
     if (batch.drops() == 0) {
       throw refusal("the batch has no drops");
     }
+    ambiguity.map(BatchBodyParser::refusalOfCsv).ifPresent(onObjection);
     return batch.build(id);
   }
 

@@ -87,14 +87,14 @@ public final class LoadRoutes {
   private HttpReply save(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
     String id = id(call);
-    var outside = new ArrayList<ProblemException>();
+    var objections = new ArrayList<ProblemException>();
     // A backup's drops were saved before, so the allowed area does not apply to them.
     Batch batch =
         RestoreId.matches(id)
             ? batches.batch(call, partition, id)
-            : batches.batch(call, partition, id, outside::add);
+            : batches.batch(call, partition, id, objections::add);
     LoadBatch place = position(call, batch);
-    batches.requireAllowed(partition, place.batchId(), outside);
+    batches.requireNoObjection(partition, place.batchId(), objections);
     return batches.replyToBatch(
         partition,
         "batch %s of load '%s'".formatted(place.index(), id),

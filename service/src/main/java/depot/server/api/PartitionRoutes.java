@@ -84,9 +84,9 @@ public final class PartitionRoutes {
   private HttpReply save(HttpCall call) throws InterruptedException {
     int partition = partition(call);
     String id = id(call);
-    var outside = new ArrayList<ProblemException>();
-    Batch batch = batch(call, partition, id, outside::add);
-    requireAllowed(partition, batch.key().id(), outside);
+    var objections = new ArrayList<ProblemException>();
+    Batch batch = batch(call, partition, id, objections::add);
+    requireNoObjection(partition, batch.key().id(), objections);
     PartitionReply outcome = host.save(partition, batch, Timing.CLIENT_COMMIT);
     return replyToBatch(partition, "batch '%s'".formatted(id), outcome);
   }
@@ -101,12 +101,12 @@ public final class PartitionRoutes {
     return id;
   }
 
-  /// Refuses a batch with a drop outside the allowed area, unless its id was used before the area
-  /// was set: that id keeps its answer for ever.
+  /// Refuses a batch to which there is an objection, unless its id was used before that rule held:
+  /// that id keeps its answer for ever.
   ///
-  /// @param outside what [#batch] reported
-  void requireAllowed(int partition, Digest id, List<ProblemException> outside) {
-    if (outside.isEmpty()) {
+  /// @param objections what [#batch] reported
+  void requireNoObjection(int partition, Digest id, List<ProblemException> objections) {
+    if (objections.isEmpty()) {
       return;
     }
     byte[] page =
@@ -116,20 +116,20 @@ public final class PartitionRoutes {
                 new ProblemException(
                     503, "no replica of partition %s answers".formatted(partition)));
     if (page.length == 0 || !Digest.read(ByteBuffer.wrap(page)).equals(id)) {
-      throw outside.getFirst();
+      throw objections.getFirst();
     }
   }
 
-  /// Wherever its drops are.
+  /// For a batch that was saved before, here or in a backup's cluster, and so meets no objection.
   ///
   /// @throws ProblemException 429, before the body is read, if the node has no room for the batch
   Batch batch(HttpCall call, int partition, String id) {
     return batch(call, partition, id, Optional.empty(), _ -> {});
   }
 
-  /// @param onOutside is given a refusal for each piece of it that leaves the allowed area
-  Batch batch(HttpCall call, int partition, String id, Consumer<ProblemException> onOutside) {
-    return batch(call, partition, id, allowedArea, onOutside);
+  /// @param onObjection is given each refusal that holds only if the batch is new
+  Batch batch(HttpCall call, int partition, String id, Consumer<ProblemException> onObjection) {
+    return batch(call, partition, id, allowedArea, onObjection);
   }
 
   private Batch batch(
@@ -137,7 +137,7 @@ public final class PartitionRoutes {
       int partition,
       String id,
       Optional<Area> area,
-      Consumer<ProblemException> onOutside) {
+      Consumer<ProblemException> onObjection) {
     Optional<PartitionReply> refusal = host.earlyRefusal(partition);
     if (refusal.isPresent()) {
       throw tryAgain(429, partition, refusal.get());
@@ -148,7 +148,7 @@ public final class PartitionRoutes {
         call.header("Content-Type").orElse(""),
         call.body(BatchBodyParser.MAX_BYTES),
         area,
-        onOutside);
+        onObjection);
   }
 
   /// @param name what to call the batch in an error
