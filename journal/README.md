@@ -107,6 +107,15 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 
 | Entry | Ids |
 |---|---|
+| [A vote between the check of an append and its entries](vote-during-append.md) | RA1 |
+| [Acknowledgments after a failed truncation](failed-truncation.md) | RA5, RB4 |
+| [A leader that counted a copy behind a truncation](slow-truncation.md) | RB3 |
+| [A forgotten change of members](forgotten-members.md) | RB1 |
+| [A leader of a term that it had not won](stalled-election.md) | RB2 |
+| [A failed handover that stopped all writes](failed-handover.md) | RB5 |
+| [A dead newcomer that blocked a busy group](newcomer-dies.md) | RA2 |
+| [A newcomer with a higher term](higher-term-newcomer.md) | RA4 |
+| [A long append to a hung disk](long-append-to-a-hung-disk.md) | no id |
 
 ### Membership and repair
 

@@ -106,7 +106,7 @@ public final class DiskCheck {
   private long checkLogFrom(long wanted, ToLongFunction<LogFile> lastHeld) throws IOException {
     long next = Math.max(wanted, log.getStartIndex());
     long synced = log.getFlushIndex();
-    if (log.getStartIndex() < 0 || next > synced) {
+    if (adapter.isTruncating() || log.getStartIndex() < 0 || next > synced) {
       return Long.MAX_VALUE;
     }
     long held = next - 1;

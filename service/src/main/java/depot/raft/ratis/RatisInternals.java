@@ -8,15 +8,18 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIndex;
+import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.AwaitForSignal;
 import org.apache.ratis.util.JvmPauseMonitor;
 
-/// The private parts of Ratis that we touch. None affects what is committed.
+/// The private parts of Ratis that we touch.
 public final class RatisInternals {
   private static final String PACKAGE = "org.apache.ratis.server.impl.";
   private static final Method RESET_ELECTION_TIMER;
+  private static final Method STEP_DOWN;
 
   /// The kind of call that leaves Ratis's count of unfinished appends alone.
   private static final Object TIMER_UPDATE_TYPE;
@@ -30,6 +33,11 @@ public final class RatisInternals {
       RESET_ELECTION_TIMER =
           Class.forName(PACKAGE + "RaftServerImpl").getDeclaredMethod("updateLastRpcTime", kind);
       RESET_ELECTION_TIMER.setAccessible(true);
+      STEP_DOWN =
+          Class.forName(PACKAGE + "LeaderStateImpl")
+              .getDeclaredMethod(
+                  "submitStepDownEvent", long.class, LeaderState.StepDownReason.class);
+      STEP_DOWN.setAccessible(true);
     } catch (ReflectiveOperationException e) {
       throw incompatibleRatis(e);
     }
@@ -55,6 +63,25 @@ public final class RatisInternals {
     } catch (ReflectiveOperationException e) {
       throw incompatibleRatis(e);
     }
+  }
+
+  /// The term that a leader writes its first entry in. The replica's own may have risen since.
+  static long term(LeaderState leader) {
+    return (Long) read(leader, "currentTerm");
+  }
+
+  /// Makes a leader take a higher term, and follow. Never blocks.
+  static void stepDown(LeaderState leader, long term) {
+    try {
+      STEP_DOWN.invoke(leader, term, LeaderState.StepDownReason.HIGHER_TERM);
+    } catch (ReflectiveOperationException e) {
+      throw incompatibleRatis(e);
+    }
+  }
+
+  /// Sends every write of the term and the vote through a [GuardedStorage].
+  static void guardTermFile(RaftLog log) {
+    write(log, "storage", new GuardedStorage((RaftStorage) read(log, "storage")));
   }
 
   /// Ratis's pause monitor makes every leader here resign after a stall as long as the step-down

@@ -71,6 +71,7 @@ public final class RunningReplica {
     this.adapter = adapter;
     this.division = ratisServer.start(adapter);
     RatisInternals.wakeOnlyForCommits(division);
+    RatisInternals.guardTermFile(division.getRaftLog());
     this.appendHandler =
         new AppendEntriesHandler(division, adapter, ratisServer.peerClient.adaptiveTimeout());
     this.requests = new RatisRequests(ratisServer, division, this::leader);
@@ -120,7 +121,7 @@ public final class RunningReplica {
       // A promise that holds at either end of the reading counts.
       var ignored = new TreeSet<>(ignoredMembers());
       long lastIndex = lastEntry().index();
-      GroupMembers latest = members();
+      GroupMembers latest = appendHandler.members();
       ignored.addAll(ignoredMembers());
       var report =
           new LogReport(
@@ -182,7 +183,7 @@ public final class RunningReplica {
     LogPosition last = lastEntry();
     long applied = adapter.getLastAppliedTermIndex().getIndex();
     GroupMembers committed = adapter.members();
-    GroupMembers latest = members();
+    GroupMembers latest = appendHandler.members();
     var changes = new ArrayList<GroupMembers>();
     long lastCommand = -1;
     if (latest.index() > committed.index()) {

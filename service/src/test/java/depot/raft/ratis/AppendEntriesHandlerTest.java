@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import depot.raft.LineListMachine;
 import depot.raft.RaftMember;
 import depot.raft.Replication;
+import depot.raft.Stalls;
 import depot.raft.TestGroup;
 import depot.raft.recovery.RecoveryTarget;
 import depot.raft.storage.GroupMembers;
@@ -19,16 +20,25 @@ import depot.raft.transport.ReplicationClient;
 import depot.runtime.Timing;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.ProtoUtils;
@@ -168,5 +178,96 @@ class AppendEntriesHandlerTest {
     accept(LogPosition.GENESIS, entry(2, 1, THREE));
     accept(LogPosition.GENESIS, entry(3, 1, FOUR));
     assertThat(replica.members().current()).isEqualTo(FOUR);
+  }
+
+  /// The append's thread stalls between the check of its term and the log.
+  @Test
+  void noVoteComesBetweenTheCheckOfAnAppendAndItsEntries() throws Exception {
+    diskMayWrite.complete(true);
+    TestGroup.eventually(() -> takes(append(LogPosition.GENESIS, entry(2, 1, THREE))));
+    var previous = new LogPosition(2, 1);
+    AppendEntriesRequestProto request = append(previous, entry(2, 2, FOUR));
+    var vote =
+        new FutureTask<>(() ->
+            replica.vote(
+                RequestVoteRequestProto.newBuilder()
+                    .setServerRequest(
+                        request.getServerRequest().toBuilder()
+                            .setRequestorId(ByteString.copyFromUtf8("y")))
+                    .setCandidateTerm(3)
+                    .setCandidateLastEntry(previous.toRatis().toProto())
+                    .build()));
+    var voter = new Thread(vote);
+    var stalled = new AtomicBoolean();
+    Stalls.beforeEntriesJoinLog(
+        replica,
+        () -> {
+          if (!stalled.getAndSet(true)) {
+            voter.start();
+            TestGroup.eventually(() -> vote.isDone() || voter.getState() == Thread.State.BLOCKED);
+          }
+        });
+    // The replica has no peers here, so on a slow machine it may stand for election in between.
+    TestGroup.eventually(() -> takes(request));
+
+    assertThat(replica.log().contains(new LogPosition(2, 2).toRatis())).isTrue();
+    assertThat(vote.get().getServerReply().getSuccess())
+        .as("a vote for a log without the entry")
+        .isFalse();
+  }
+
+  private boolean takes(AppendEntriesRequestProto request) throws IOException {
+    try {
+      return replica.appendHandler().append(request).getResult() == AppendResult.SUCCESS;
+    } catch (PeerRefusedException standing) {
+      return false;
+    }
+  }
+
+  /// Ratis would wait for room in its queue with no timeout, and with the log locked.
+  @Test
+  void aLongAppendToAHungDiskHoldsNoLock() throws Exception {
+    AppendEntriesRequestProto request =
+        append(LogPosition.GENESIS, entry(2, 1, THREE)).toBuilder()
+            .addAllEntries(LongStream.rangeClosed(2, 5000).mapToObj(it -> command(2, it)).toList())
+            .build();
+    var appended =
+        new FutureTask<>(() -> {
+          TestGroup.eventually(() -> takes(request));
+          return true;
+        });
+    Thread.startVirtualThread(appended);
+
+    TestGroup.eventually(() -> replica.lastEntry().index() > 0);
+    assertThat(appended).isNotDone();
+    diskMayWrite.complete(true);
+    appended.get();
+    assertThat(replica.log().getFlushIndex()).isEqualTo(5000);
+  }
+
+  private static LogEntryProto command(long term, long index) {
+    return LogEntryProto.newBuilder()
+        .setTerm(term)
+        .setIndex(index)
+        .setStateMachineLogEntry(
+            StateMachineLogEntryProto.newBuilder()
+                .setClientId(ClientId.randomId().toByteString())
+                .setCallId(index))
+        .build();
+  }
+
+  /// These are the writes of an election's thread that has stalled while the replica voted.
+  @Test
+  void aLateWriteNeitherLowersTheStoredTermNorChangesItsVote() throws IOException {
+    replica.log().persistMetadata(RaftStorageMetadata.valueOf(9, RaftPeerId.valueOf("x")));
+    RaftPeerId self = RaftPeerId.valueOf(SELF.id());
+
+    replica.log().persistMetadata(RaftStorageMetadata.valueOf(8, self));
+
+    Path file = replica.adapter().replicaDir().termFile();
+    assertThat(Files.readAllLines(file)).contains("term=9", "votedFor=x");
+    assertThatThrownBy(() -> replica.log().persistMetadata(RaftStorageMetadata.valueOf(9, self)))
+        .hasMessageContaining("second vote");
+    assertThat(Files.readAllLines(file)).contains("term=9", "votedFor=x");
   }
 }

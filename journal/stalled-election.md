@@ -1,0 +1,15 @@
+# A leader of a term that it had not won (RB2)
+
+**How it showed.** One thread of an election stalled for seconds. Its replica then wrote entries in a term that another member had won, so two logs held different entries under
+one term and index, and seemed to agree.
+
+**Cause.** Ratis's election locks an object of its own, and not the group. When it wakes, it makes whichever candidate it finds the leader, or raises a leader's term.
+For the same reason it can write `raft-meta` beside a vote, through the same temporary file, and leave the older term there.
+
+**Fix.** `RatisTransport.requestVote` notes each vote that is granted. Before a leader's first entry and before each command, `RatisStateMachineAdapter.requireElected` demands
+a majority for that entry's term, and otherwise restarts the replica. `GuardedStorage` takes the writes of `raft-meta` one at a time, drops one of a lower term, and
+refuses a second vote in one term.
+
+**Cost.** Such a stall restarts the replica. We use two more private fields of Ratis.
+
+**Test.** `StalledElectionTest`, and `AppendEntriesHandlerTest.aLateWriteNeitherLowersTheStoredTermNorChangesItsVote`.

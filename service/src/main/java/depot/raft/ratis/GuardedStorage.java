@@ -1,0 +1,66 @@
+package depot.raft.ratis;
+
+import java.io.IOException;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.apache.ratis.server.storage.RaftStorageMetadataFile;
+
+/// Ratis's storage, with a stored term that never falls, and one vote in each term.
+///
+/// The thread of an election stores its term without the group's lock. It may do so beside a vote
+/// for another candidate, through the same temporary file, or long after it.
+final class GuardedStorage implements RaftStorage, RaftStorageMetadataFile {
+  private final RaftStorage storage;
+
+  GuardedStorage(RaftStorage storage) {
+    this.storage = storage;
+  }
+
+  /// @throws IOException if the term's vote is spent, so that the second one is never sent
+  @Override
+  public synchronized void persist(RaftStorageMetadata next) throws IOException {
+    RaftStorageMetadata stored = getMetadata();
+    if (next.getTerm() > stored.getTerm()
+        || (next.getTerm() == stored.getTerm() && !hasVote(stored))) {
+      storage.getMetadataFile().persist(next);
+    } else if (next.getTerm() == stored.getTerm() && hasVote(next) && !next.equals(stored)) {
+      throw new IOException("%s is a second vote, after %s".formatted(next, stored));
+    }
+  }
+
+  private static boolean hasVote(RaftStorageMetadata metadata) {
+    return !metadata.getVotedFor().toString().isEmpty();
+  }
+
+  @Override
+  public RaftStorageMetadata getMetadata() throws IOException {
+    return storage.getMetadataFile().getMetadata();
+  }
+
+  @Override
+  public RaftStorageMetadataFile getMetadataFile() {
+    return this;
+  }
+
+  @Override
+  public void initialize() throws IOException {
+    storage.initialize();
+  }
+
+  @Override
+  public RaftStorageDirectory getStorageDir() {
+    return storage.getStorageDir();
+  }
+
+  @Override
+  public CorruptionPolicy getLogCorruptionPolicy() {
+    return storage.getLogCorruptionPolicy();
+  }
+
+  @Override
+  public void close() throws IOException {
+    storage.close();
+  }
+}
