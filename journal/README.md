@@ -116,6 +116,10 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A dead newcomer that blocked a busy group](newcomer-dies.md) | RA2 |
 | [A newcomer with a higher term](higher-term-newcomer.md) | RA4 |
 | [A long append to a hung disk](long-append-to-a-hung-disk.md) | no id |
+| [Replicas that differ in a committed entry](differing-replicas.md) | after RA1 and RB2 |
+| [A foreign log file was believed](foreign-log-file.md) | KL2 |
+| [Damage that the page cache hid](scrub-reads-the-disk.md) | KL6 |
+| [A second faulty disk that shows no damage (open)](second-faulty-disk.md) | KL1 |
 
 ### Membership and repair
 

@@ -2,6 +2,7 @@ package depot.raft;
 
 import depot.cluster.FormatSamples;
 import depot.raft.storage.CheckpointManifest;
+import depot.raft.storage.EntryDigests;
 import depot.raft.storage.PeerState;
 import depot.raft.storage.ReplicationJson;
 import depot.raft.transport.ReplicationMethod;
@@ -55,6 +56,16 @@ class ReplicationFormatTest {
         "entries request",
         ReplicationMethod.EntriesAfter.class,
         bytes -> ReplicationJson.decode(bytes, ReplicationMethod.EntriesAfter.class),
+        ReplicationJson::encode);
+    FormatSamples.check(
+        "digest request",
+        ReplicationMethod.EntryRange.class,
+        bytes -> ReplicationJson.decode(bytes, ReplicationMethod.EntryRange.class),
+        ReplicationJson::encode);
+    FormatSamples.check(
+        "digest of entries",
+        EntryDigests.Sum.class,
+        bytes -> ReplicationJson.decode(bytes, EntryDigests.Sum.class),
         ReplicationJson::encode);
     FormatSamples.check(
         "file request",

@@ -111,6 +111,11 @@ public final class TestGroup implements AutoCloseable {
       return requireNonNull(replica);
     }
 
+    /// Empty while the node is stopped.
+    Optional<Replica> hosted() {
+      return Optional.ofNullable(replica);
+    }
+
     public ReplicaStatus.Phase phase() {
       Replica hosted = replica;
       return hosted == null ? ReplicaStatus.Phase.FAILED : hosted.status().phase();

@@ -4,6 +4,8 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import depot.store.DurableFiles;
+import depot.store.UncachedFile;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -116,9 +118,16 @@ final class PlanBodyStore {
 
   /// Returns only bytes that match the key. A mismatch or a failed read marks the file as damaged.
   Optional<PlanBody> get(String key, PlanBody.Extent extent) {
+    return read(key, extent, false);
+  }
+
+  private Optional<PlanBody> read(String key, PlanBody.Extent extent, boolean uncached) {
     Path file = directory.resolve(PlanBody.requireKey(key));
     String damage = "it fails its checksum";
-    try (InputStream in = Files.newInputStream(file)) {
+    try (InputStream in =
+        uncached
+            ? new ByteArrayInputStream(UncachedFile.readAllBytes(file))
+            : Files.newInputStream(file)) {
       long size = Files.size(file);
       byte[] prefix = in.readNBytes(PlanBody.PREFIX_BYTES);
       int length =
@@ -177,7 +186,7 @@ final class PlanBodyStore {
         Stream.concat(present.tailSet(after).stream(), present.headSet(after).stream()).toList()) {
       if (bytes < SCRUB_BYTES_PER_ROUND && holds(key)) {
         lastScrubbed = key;
-        bytes += get(key, PlanBody.Extent.WHOLE).map(body -> body.bytes().length).orElse(0);
+        bytes += read(key, PlanBody.Extent.WHOLE, true).map(body -> body.bytes().length).orElse(0);
       }
     }
     if (!unknown.isEmpty()) {

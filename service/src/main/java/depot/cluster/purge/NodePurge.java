@@ -124,6 +124,10 @@ public final class NodePurge {
         left.ifPresent(
             what -> remaining.add("partition %s: %s".formatted(point.partition(), what)));
       }
+      for (Path kept : Replication.differingOnDisk(groups)) {
+        remaining.add(
+            "%s, a replica that was set aside; delete it if you do not need it".formatted(kept));
+      }
       if (request.deleteForeign()) {
         DurableFiles.deleteTree(foreign);
       }

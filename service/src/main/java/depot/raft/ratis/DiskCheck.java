@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.ToLongFunction;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 
@@ -50,10 +51,15 @@ public final class DiskCheck {
   /// @param throttle is called with the size of each read, and may block
   public void checkLogContents(IntConsumer throttle) throws IOException, InterruptedException {
     checkLog(file -> {
-      int entries = file.read().entries().size();
+      long entries = file.read().entries().stream().takeWhile(this::isInLog).count();
       throttle.accept((int) file.path().toFile().length());
       return file.first() + entries - 1;
     });
+  }
+
+  /// A file may be whole, and yet hold entries of another term than the log in memory has.
+  private boolean isInLog(LogEntryProto entry) {
+    return log.contains(TermIndex.valueOf(entry)) || entry.getIndex() < log.getStartIndex();
   }
 
   public void checkCheckpointContents(IntConsumer throttle)

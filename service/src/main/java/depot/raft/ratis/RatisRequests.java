@@ -3,6 +3,7 @@ package depot.raft.ratis;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
 import depot.raft.storage.GroupMembers;
+import depot.raft.storage.GroupStamp;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -35,6 +37,7 @@ public final class RatisRequests {
   private final SharedRatisServer ratisServer;
   private final RaftServer.Division division;
   private final Supplier<Optional<RaftMember>> leader;
+  private final ClientId client;
   private final PendingCommandLimit pendingLimit;
   private final Map<Request, CompletableFuture<RaftReply>> pending = new ConcurrentHashMap<>();
 
@@ -48,6 +51,7 @@ public final class RatisRequests {
     this.ratisServer = ratisServer;
     this.division = division;
     this.leader = leader;
+    this.client = GroupStamp.newClient(division.getMemberId().getGroupId().getUuid());
     this.pendingLimit = new PendingCommandLimit(ratisServer.commandBytesLeft);
   }
 
@@ -63,7 +67,7 @@ public final class RatisRequests {
     }
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
-            .setClientId(ratisServer.client)
+            .setClientId(client)
             .setServerId(division.getId())
             .setGroupId(groupId())
             .setCallId(CallId.getAndIncrement())

@@ -20,10 +20,12 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
@@ -131,6 +133,7 @@ public final class CatchUp {
           throw new SourceException("the log of %s now ends at %s".formatted(source, sourceLast));
         }
         if (reply.getEntriesCount() > 0) {
+          requireKeepsCommitted(log, reply.getEntriesList());
           onProgress.run();
           log.merge(reply.getEntriesList());
           at = LogPosition.of(reply.getEntriesList().getLast());
@@ -151,6 +154,18 @@ public final class CatchUp {
       Thread.sleep(FLUSH_WAIT);
     }
     return true;
+  }
+
+  /// The logs are compared before a copy, but the source may not have answered then.
+  private void requireKeepsCommitted(StoredLog log, List<LogEntryProto> entries)
+      throws SourceException {
+    long committed = Math.min(stored.committedIndex(), log.last().index());
+    for (LogEntryProto entry : entries) {
+      if (entry.getIndex() <= committed && !log.contains(LogPosition.of(entry))) {
+        throw new SourceException(
+            "its committed entry %d differs from that of %s".formatted(entry.getIndex(), source));
+      }
+    }
   }
 
   private void copyCheckpoint() throws IOException, InterruptedException {

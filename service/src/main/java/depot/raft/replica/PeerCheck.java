@@ -3,6 +3,7 @@ package depot.raft.replica;
 import depot.raft.ratis.RunningReplica;
 import depot.raft.ratis.SharedRatisServer;
 import depot.raft.storage.Checkpoint;
+import depot.raft.storage.EntryDigests;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.PeerState;
 import depot.raft.storage.ReplacedFiles;
@@ -12,12 +13,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Periodically asks a running replica's peers two things outside Raft: whether one has a more
-/// advanced log while nobody leads, and whether every member has caught up, so that the files that
-/// a repair set aside can be deleted.
+/// Periodically asks a running replica's peers three things outside Raft: whether they have
+/// [committed the same entries][LogComparison], whether one has a more advanced log while nobody
+/// leads, and whether every member has caught up, so that the files that a repair set aside can be
+/// deleted.
 final class PeerCheck {
   private static final Logger LOG = LoggerFactory.getLogger(PeerCheck.class);
 
@@ -28,11 +32,20 @@ final class PeerCheck {
   private final RunningReplica replica;
   private final ReplicaDirectory replicaDir;
   private final Runnable restart;
+  private final Consumer<Optional<String>> showDifference;
   private long dueAtNanos = System.nanoTime() + Timing.Replicas.PEER_CHECK_PERIOD.toNanos();
   private boolean sawLeader;
   private volatile boolean mayHaveFilesAside = true;
 
-  PeerCheck(SharedRatisServer ratisServer, RunningReplica replica, Runnable restart) {
+  /// The last entry that every member has been found to agree on.
+  private volatile long agreedIndex = -1;
+
+  PeerCheck(
+      SharedRatisServer ratisServer,
+      RunningReplica replica,
+      Runnable restart,
+      Consumer<Optional<String>> showDifference) {
+    this.showDifference = showDifference;
     this.ratisServer = ratisServer;
     this.replica = replica;
     this.replicaDir = replica.adapter().replicaDir();
@@ -47,8 +60,36 @@ final class PeerCheck {
       if (leaderless || mayHaveFilesAside) {
         Thread.startVirtualThread(() -> check(leaderless));
       }
+      if (replica.adapter().digests().last() > agreedIndex) {
+        Thread.startVirtualThread(this::compareLogs);
+      }
       dueAtNanos = System.nanoTime() + Timing.Replicas.PEER_CHECK_PERIOD.toNanos();
       sawLeader = false;
+    }
+  }
+
+  /// A replica that is outvoted restarts, and its [ReplicaRecovery] sets its files aside.
+  private void compareLogs() {
+    EntryDigests own = replica.adapter().digests();
+    long last = own.last();
+    try {
+      LogComparison.Result result =
+          new LogComparison(
+                  ratisServer.peerClient,
+                  replicaDir.group(),
+                  own,
+                  replica.members(),
+                  id -> !id.equals(ratisServer.self.id()))
+              .run();
+      showDifference.accept(
+          result.differences().stream().findFirst().map(LogComparison.Difference::describe));
+      if (result.outvoted().isPresent()) {
+        restart.run();
+      } else if (result.complete()) {
+        agreedIndex = last;
+      }
+    } catch (IllegalStateException stopping) {
+      LOG.debug("{}: the comparison will be repeated", replicaDir.group(), stopping);
     }
   }
 

@@ -7,6 +7,7 @@ import depot.raft.ratis.RunningReplica;
 import depot.raft.recovery.CatchUpSource;
 import depot.raft.recovery.FencePromise;
 import depot.raft.storage.CheckpointManifest;
+import depot.raft.storage.EntryDigests;
 import depot.raft.storage.GroupMembers;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.PeerState;
@@ -39,7 +40,10 @@ public final class ReplicaHandle {
   ///
   /// @param inLog whether its log holds an entry
   private record Stopped(
-      PeerState peerState, Predicate<LogPosition> inLog, boolean servesCheckpoint) {}
+      PeerState peerState,
+      Predicate<LogPosition> inLog,
+      EntryDigests digests,
+      boolean servesCheckpoint) {}
 
   private final ReplicaDirectory replicaDir;
   private final String self;
@@ -52,6 +56,9 @@ public final class ReplicaHandle {
 
   /// Absent while the replica runs, and while nobody knows what is on its disk.
   private volatile @Nullable Stopped stopped;
+
+  /// How the running replica's committed entries differ from a peer's.
+  private volatile Optional<String> difference = Optional.empty();
 
   private volatile List<RaftMember> members;
   private volatile ReplicaRecovery.Blocked blocked =
@@ -73,6 +80,7 @@ public final class ReplicaHandle {
   }
 
   void showRunning(RunningReplica replica) {
+    difference = Optional.empty();
     running = replica;
     failuresInARow.set(0);
     blocked = new ReplicaRecovery.Blocked(ReplicaStatus.Phase.WAITING, "starting again");
@@ -95,13 +103,15 @@ public final class ReplicaHandle {
               member ? PeerState.Kind.BLANK : PeerState.Kind.ELSEWHERE, knownMembers);
     }
     members = own.members().everyone();
-    stopped = new Stopped(own, stored.log()::contains, stored.canServeCheckpoint());
+    stopped =
+        new Stopped(
+            own, stored.log()::contains, stored.committedDigests(), stored.canServeCheckpoint());
     return own;
   }
 
   /// Tells peers not to wait for this disk.
   void publishUnreadable() {
-    stopped = new Stopped(PeerState.UNREADABLE, _ -> false, false);
+    stopped = new Stopped(PeerState.UNREADABLE, _ -> false, new EntryDigests(), false);
   }
 
   /// @return false if earlier damage has yet to be examined
@@ -124,6 +134,20 @@ public final class ReplicaHandle {
           .log("{}: {}", replicaDir.group(), now.detail());
     }
     blocked = now;
+  }
+
+  void showDifference(Optional<String> now) {
+    if (now.isPresent() && !now.equals(difference)) {
+      LOG.error("{}: {}", replicaDir.group(), now.get());
+    }
+    difference = now;
+  }
+
+  EntryDigests digests() throws IOException {
+    return running()
+        .map(replica -> replica.adapter().digests())
+        .or(() -> Optional.ofNullable(stopped).map(Stopped::digests))
+        .orElseThrow(() -> new IOException(replicaDir.group() + " is stopping"));
   }
 
   void fail(Throwable cause) {
@@ -217,9 +241,9 @@ public final class ReplicaHandle {
     Optional<RunningReplica> replica = running();
     if (replica.isPresent()) {
       ReplicaStatus status = replica.get().status();
-      return promise
-          .peer()
-          .map(peer -> status.withDetail(describeFence(peer, status)))
+      return difference
+          .or(() -> promise.peer().map(peer -> describeFence(peer, status)))
+          .map(status::withDetail)
           .orElse(status);
     }
     ReplicaRecovery.Blocked now = blocked();

@@ -27,6 +27,7 @@ import depot.runtime.Threads;
 import depot.runtime.Timing;
 import depot.store.UnknownFormatException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -182,6 +183,7 @@ public final class ReplicaLifecycle implements Replica {
 
   private RatisStateMachineAdapter recover(Duration delay)
       throws IOException, InterruptedException {
+    waitWhileSetAside();
     StoredReplica stored = inspect(delay);
     long readAtNanos = System.nanoTime();
     Duration retry = Timing.Replicas.MIN_RETRY_DELAY;
@@ -209,6 +211,13 @@ public final class ReplicaLifecycle implements Replica {
           }
         }
         case ReplicaRecovery.Blocked blocked -> handle.show(blocked);
+        case ReplicaRecovery.Outvoted(String detail) -> {
+          LOG.error("{}: {}", replicaDir.group(), detail);
+          handle.publishUnreadable();
+          replicaDir.setAsideAsDiffering();
+          waitWhileSetAside();
+          stored = inspect(Duration.ZERO);
+        }
       }
       awaitWakeup(retry);
       retry =
@@ -220,6 +229,20 @@ public final class ReplicaLifecycle implements Replica {
         stored = inspect(Duration.ZERO);
         readAtNanos = System.nanoTime();
       }
+    }
+  }
+
+  /// Its peers meanwhile count this as a faulty disk, and do not wait for it.
+  private void waitWhileSetAside() throws InterruptedException {
+    while (Files.exists(replicaDir.differing())) {
+      String detail =
+          ("stopped, since it differs from the other members in a committed entry. Its files are"
+                  + " kept in %s, and may hold the only copy of acknowledged batches. Move that"
+                  + " directory away, and the replica copies from its peers")
+              .formatted(replicaDir.differing());
+      handle.publishUnreadable();
+      handle.show(new ReplicaRecovery.Blocked(ReplicaStatus.Phase.FAILED, detail));
+      awaitWakeup(Timing.Replicas.MAX_RETRY_DELAY);
     }
   }
 
@@ -262,8 +285,11 @@ public final class ReplicaLifecycle implements Replica {
       reportDamage(e.toString());
       throw e;
     }
-    return new RatisStateMachineAdapter(
-        replicaDir, machine, checkpoint, promise::ignores, wakeups::release);
+    var adapter =
+        new RatisStateMachineAdapter(
+            replicaDir, machine, checkpoint, promise::ignores, wakeups::release);
+    stored.addCommittedTo(adapter.digests());
+    return adapter;
   }
 
   private void run(RatisStateMachineAdapter adapter, RecoveryTarget checked)
@@ -280,7 +306,8 @@ public final class ReplicaLifecycle implements Replica {
       handle.showRunning(running);
       RatisWatchdog watchdog = running.newWatchdog();
       var checkpointPolicy = new CheckpointPolicy(adapter, running.log(), handle.catchUpSource());
-      var peerCheck = new PeerCheck(ratisServer, running, this::requestRestart);
+      var peerCheck =
+          new PeerCheck(ratisServer, running, this::requestRestart, handle::showDifference);
       while (running.alive() && adapter.failure().isEmpty() && !mustRestart(running)) {
         watchdog.check();
         peerCheck.startIfDue();

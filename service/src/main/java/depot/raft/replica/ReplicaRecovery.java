@@ -35,6 +35,9 @@ final class ReplicaRecovery {
 
   record Blocked(ReplicaStatus.Phase phase, String detail) implements Outcome {}
 
+  /// A majority has committed another entry than this replica has.
+  record Outvoted(String detail) implements Outcome {}
+
   private record Round(RestartGate gate, List<String> silentWitnesses) {}
 
   private final SharedRatisServer ratisServer;
@@ -121,6 +124,11 @@ final class ReplicaRecovery {
     if (startRecord.isMissing()) {
       return waiting("the catalog, to learn whether a member is fenced");
     }
+    Optional<Outcome> differing =
+        gate.members().includes(self) || inviter.isPresent() ? compareLogs(gate) : Optional.empty();
+    if (differing.isPresent()) {
+      return differing.get();
+    }
     if (isInvitedToRebuild(gate, inviter)) {
       return copyWithoutRunning(gate, "it has a copy, in case the group must be rebuilt");
     }
@@ -144,6 +152,31 @@ final class ReplicaRecovery {
     stored.beginRepair(target);
     long term = Math.max(gate.target().term(), remembered.map(RecoveryTarget::term).orElse(0L));
     return catchUp(gate, new RecoveryTarget(term, target));
+  }
+
+  /// Present if this replica must not go on: it is outvoted, or would copy from one that differs.
+  private Optional<Outcome> compareLogs(RestartGate gate) {
+    LogComparison.Result result =
+        new LogComparison(
+                ratisServer.peerClient,
+                stored.replicaDir().group(),
+                stored.committedDigests(),
+                gate.members(),
+                id -> !id.equals(self) && gate.answers().containsKey(id))
+            .run();
+    List<String> ahead =
+        gate.holders().stream()
+            .filter(holder -> stored.log().last().precedes(holder.getValue().last()))
+            .map(Map.Entry::getKey)
+            .toList();
+    return result
+        .outvoted()
+        .<Outcome>map(it -> new Outvoted(it.describe()))
+        .or(() ->
+            result.differences().stream()
+                .filter(it -> it.peers().stream().anyMatch(ahead::contains))
+                .findFirst()
+                .map(it -> waiting("a majority to show which log is right: " + it.describe())));
   }
 
   /// One round of questions. It ends early if more answers could not change what happens next.

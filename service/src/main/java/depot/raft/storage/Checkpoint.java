@@ -2,6 +2,7 @@ package depot.raft.storage;
 
 import depot.raft.StateMachine;
 import depot.store.DurableFiles;
+import depot.store.UncachedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -100,7 +101,7 @@ public record Checkpoint(Path directory, long serial, LogPosition position) {
 
   public CheckpointManifest manifest() throws IOException {
     CheckpointManifest manifest =
-        CheckpointManifest.decode(Files.readAllBytes(directory.resolve("manifest")));
+        CheckpointManifest.decode(UncachedFile.readAllBytes(directory.resolve("manifest")));
     if (!manifest.position().equals(position)) {
       throw new IOException("%s has the manifest of %s".formatted(directory, manifest.position()));
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import depot.store.Digest;
 import depot.store.DurableFiles;
+import depot.store.UncachedFile;
 import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -52,10 +53,18 @@ public record CheckpointManifest(
       return new Item(DurableFiles.name(file), bytes, HexFormat.of().formatHex(digest.digest()));
     }
 
-    /// @throws IOException unless the file can be read, and has exactly this content
+    /// @throws IOException unless the file can be read from the disk itself, and has exactly this
+    ///   content
     public void verify(Path file, IntConsumer throttle) throws IOException {
       verifySize(file);
-      if (!describe(file, throttle).digest.equals(digest)) {
+      MessageDigest found = Digest.sha256();
+      UncachedFile.read(
+          file,
+          (piece, length) -> {
+            found.update(piece, 0, length);
+            throttle.accept(length);
+          });
+      if (!HexFormat.of().formatHex(found.digest()).equals(digest)) {
         throw new IOException(file + " fails its checksum");
       }
     }

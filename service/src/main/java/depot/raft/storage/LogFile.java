@@ -3,7 +3,7 @@ package depot.raft.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.store.DurableFiles;
-import java.io.FileInputStream;
+import depot.store.UncachedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -88,11 +88,14 @@ public record LogFile(Path path, long first, long last) {
   /// The file's name decides where it ends. When a leader replaces a tail, Ratis truncates the file
   /// and renames it but never syncs it again, so after a power loss the replaced entries may be
   /// back. A closed file with fewer entries than its name says is corrupt, as is one that can't be
-  /// read.
+  /// read, or is another group's.
   public Content read() {
-    // A channel would leave a native buffer of the file's size with every thread that reads one.
-    try (var in = new FileInputStream(path.toFile())) {
-      Content all = parse(in.readAllBytes(), first);
+    try {
+      Content all = parse(UncachedFile.readAllBytes(path), first);
+      if (isForeign(all.entries())) {
+        LOG.debug("{} is of another cluster or group", path);
+        return new Content(List.of(), true);
+      }
       return all.entries().size() <= last - first
           ? new Content(all.entries(), all.corrupt() || !open())
           : new Content(all.entries().subList(0, (int) Math.max(0, last - first + 1)), false);
@@ -100,6 +103,12 @@ public record LogFile(Path path, long first, long last) {
       LOG.debug("{} can't be read", path, unreadable);
       return new Content(List.of(), true);
     }
+  }
+
+  private boolean isForeign(List<LogEntryProto> entries) {
+    return ReplicaDirectory.groupOf(path)
+        .filter(group -> entries.stream().anyMatch(entry -> GroupStamp.isForeign(entry, group)))
+        .isPresent();
   }
 
   static Content parse(byte[] bytes, long first) {

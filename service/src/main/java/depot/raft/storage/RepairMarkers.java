@@ -15,10 +15,12 @@ import java.util.regex.Pattern;
 /// ```
 /// damaged                 a file of the checkpoint failed its check: read them all at the next start
 /// must-reach-TERM-INDEX   a log that ends before this has lost entries, or is still being repaired
+/// UUID/applied-TERM-INDEX this entry was applied, and so is committed
 /// promised                it has promised to ignore a peer: a start must ask the catalog which
 /// ```
 public record RepairMarkers(ReplicaDirectory replicaDir) {
   private static final Pattern MUST_REACH = Pattern.compile("must-reach-(\\d{1,18})-(\\d{1,18})");
+  private static final Pattern APPLIED = Pattern.compile("applied-(\\d{1,18})-(\\d{1,18})");
 
   boolean damaged() {
     return Files.exists(replicaDir.directory().resolve("damaged"));
@@ -30,9 +32,18 @@ public record RepairMarkers(ReplicaDirectory replicaDir) {
 
   /// [LogPosition#NONE] if there is no such marker.
   public LogPosition mustReach() throws IOException {
+    return highest(replicaDir.directory(), MUST_REACH);
+  }
+
+  /// [LogPosition#NONE] if there is no such marker. [#mustReach] may name an uncommitted entry.
+  public LogPosition applied() throws IOException {
+    return highest(replicaDir.ratis(), APPLIED);
+  }
+
+  private static LogPosition highest(Path directory, Pattern marker) throws IOException {
     LogPosition highest = LogPosition.NONE;
-    for (Path path : DurableFiles.list(replicaDir.directory())) {
-      Matcher name = MUST_REACH.matcher(DurableFiles.name(path));
+    for (Path path : DurableFiles.list(directory)) {
+      Matcher name = marker.matcher(DurableFiles.name(path));
       if (name.matches()) {
         highest =
             highest.max(
@@ -56,10 +67,23 @@ public record RepairMarkers(ReplicaDirectory replicaDir) {
   /// Follows the committed entries of a running replica, so that an open log file that is later cut
   /// short or deleted can't pass for a torn write. It is not synced: an older marker is true too.
   public void advanceMustReach(LogPosition from, LogPosition to) throws IOException {
+    advance(mustReach(from), mustReach(to));
+  }
+
+  /// Not synced either.
+  public void advanceApplied(LogPosition from, LogPosition to) throws IOException {
+    advance(applied(from), applied(to));
+  }
+
+  private Path applied(LogPosition position) {
+    return replicaDir.ratis().resolve("applied-" + position.term() + "-" + position.index());
+  }
+
+  private static void advance(Path from, Path to) throws IOException {
     try {
-      Files.move(mustReach(from), mustReach(to), StandardCopyOption.ATOMIC_MOVE);
+      Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
     } catch (NoSuchFileException e) {
-      Files.write(mustReach(to), new byte[0]);
+      Files.write(to, new byte[0]);
     }
   }
 

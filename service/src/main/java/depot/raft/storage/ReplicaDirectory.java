@@ -30,12 +30,14 @@ import org.apache.ratis.protocol.RaftGroupId;
 /// GROUP/replaced-*       see ReplacedFiles; there may be more beside the log
 /// GROUP/damaged          see RepairMarkers, also for `must-reach-*` and `promised`
 /// GROUP/retired          all that is left of a discarded replica: the members to ask instead
+/// GROUP.differs/         all of the above, of a replica that differed in a committed entry
 /// ```
 public record ReplicaDirectory(UUID cluster, String group, Path directory) {
   private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9-]{0,99}");
   private static final Pattern GROUP_ID =
       Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
   private static final String TRASH = ".discarded";
+  private static final String DIFFERS = ".differs";
 
   public static ReplicaDirectory of(Path root, UUID cluster, String group) {
     if (!NAME.matcher(group).matches()) {
@@ -141,6 +143,33 @@ public record ReplicaDirectory(UUID cluster, String group, Path directory) {
     return ReplacedFiles.list(this).isEmpty() && DurableFiles.list(incoming()).isEmpty()
         ? Optional.empty()
         : Optional.of("files that a repair set aside or copied");
+  }
+
+  /// Nothing changes or deletes this directory, not even [#retire].
+  public Path differing() {
+    return directory.resolveSibling(group + DIFFERS);
+  }
+
+  /// See [depot.raft.Replication#differingOnDisk].
+  public static List<Path> allDiffering(Path root) throws IOException {
+    return DurableFiles.list(root).stream()
+        .filter(it -> DurableFiles.name(it).endsWith(DIFFERS))
+        .toList();
+  }
+
+  public void setAsideAsDiffering() throws IOException {
+    Files.move(directory, differing(), StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.sync(directory.resolveSibling(""));
+  }
+
+  /// The id of the group that a file of the [#log] belongs to. Empty for a file elsewhere.
+  static Optional<UUID> groupOf(Path logFile) {
+    return Optional.ofNullable(logFile.getParent())
+        .filter(parent -> parent.endsWith("current"))
+        .map(Path::getParent)
+        .map(DurableFiles::name)
+        .filter(GROUP_ID.asMatchPredicate())
+        .map(UUID::fromString);
   }
 
   private Path tombstone() {

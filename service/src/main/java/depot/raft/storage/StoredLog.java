@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.common.primitives.ImmutableLongArray;
 
 /// A replica's log while Ratis is not running it: the entries that continue its checkpoint without
 /// a gap. Whatever else is in the directory is left over from a crash or from damage.
@@ -20,12 +21,14 @@ public final class StoredLog {
   /// @param intact whether the file is closed and holds exactly these entries
   /// @param changes the memberships among them
   /// @param lastCommand the index of the last command among them, or -1
+  /// @param digests of each entry, in order
   private record ValidFile(
       LogFile file,
       LogPosition last,
       boolean intact,
       List<GroupMembers> changes,
-      long lastCommand) {
+      long lastCommand,
+      ImmutableLongArray digests) {
     static ValidFile of(LogFile file, List<LogEntryProto> entries) {
       LogPosition last = LogPosition.of(entries.getLast());
       return new ValidFile(
@@ -40,7 +43,8 @@ public final class StoredLog {
               .filter(LogEntryProto::hasStateMachineLogEntry)
               .mapToLong(LogEntryProto::getIndex)
               .max()
-              .orElse(-1));
+              .orElse(-1),
+          ImmutableLongArray.copyOf(entries.stream().mapToLong(EntryDigests::of)));
     }
 
     boolean contains(LogPosition position) {
@@ -128,6 +132,15 @@ public final class StoredLog {
         .flatMap(valid -> valid.changes.stream())
         .filter(change -> change.index() > checkpoint.index())
         .toList();
+  }
+
+  void addDigests(long lastIndex, EntryDigests into) {
+    for (ValidFile valid : validFiles) {
+      long first = valid.file.first();
+      for (int i = 0; i < valid.digests.length() && first + i <= lastIndex; i++) {
+        into.add(first + i, valid.digests.get(i));
+      }
+    }
   }
 
   /// The index of the last command, or -1.

@@ -25,6 +25,7 @@ public final class StoredReplica {
   private final ReplicaDirectory replicaDir;
   private final RepairMarkers markers;
   private final OptionalLong term;
+  private final LogPosition applied;
   private final boolean wasBlank;
   private Optional<Checkpoint> checkpoint;
   private Optional<CheckpointManifest> manifest = Optional.empty();
@@ -42,6 +43,7 @@ public final class StoredReplica {
     this.markers = new RepairMarkers(replicaDir);
     suspect = markers.damaged();
     term = readTerm();
+    applied = markers.applied();
     checkpoint = Checkpoint.latest(replicaDir.directory());
     log = new StoredLog(replicaDir.log(), checkpointPosition());
     LogPosition written = log.written();
@@ -118,6 +120,21 @@ public final class StoredReplica {
 
   public LogPosition checkpointPosition() {
     return checkpoint.map(Checkpoint::position).orElse(LogPosition.NONE);
+  }
+
+  /// Up to here, the entries of the log are known to be committed.
+  public long committedIndex() {
+    return Math.max(checkpointPosition().index(), log.contains(applied) ? applied.index() : -1);
+  }
+
+  public void addCommittedTo(EntryDigests digests) {
+    log.addDigests(committedIndex(), digests);
+  }
+
+  public EntryDigests committedDigests() {
+    var digests = new EntryDigests();
+    addCommittedTo(digests);
+    return digests;
   }
 
   /// The files that the checkpoint should have, whether or not it does.

@@ -3,6 +3,7 @@ package depot.raft.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.raft.storage.CheckpointManifest;
+import depot.raft.storage.EntryDigests;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.PeerState;
 import depot.raft.storage.ReplicationJson;
@@ -56,6 +57,8 @@ public record ReplicationMethod<Q, R>(MethodDescriptor<Q, R> method) {
 
   public record EntriesAfter(String group, LogPosition position) {}
 
+  public record EntryRange(String group, long first, long last) {}
+
   public record FileRange(String group, String digest, long offset) {}
 
   public static final ReplicationMethod<AppendEntriesRequestProto, AppendEntriesReplyProto> APPEND =
@@ -107,6 +110,10 @@ public record ReplicationMethod<Q, R>(MethodDescriptor<Q, R> method) {
           "Entries",
           json(EntriesAfter.class),
           proto(AppendEntriesRequestProto.getDefaultInstance()));
+
+  /// The digest of those committed entries of a range that the replica still remembers.
+  public static final ReplicationMethod<EntryRange, EntryDigests.Sum> DIGEST =
+      of("Digest", json(EntryRange.class), json(EntryDigests.Sum.class));
 
   /// The bytes of log between a position and the source's checkpoint.
   public static final ReplicationMethod<EntriesAfter, Long> BACKLOG =

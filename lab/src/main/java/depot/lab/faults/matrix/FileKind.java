@@ -64,12 +64,12 @@ enum FileKind {
   /// Exists while a batch of over a mebibyte arrives. It has a run's format, and is read as one.
   BATCH_PART(".*\\.part", ""),
   /// Empty files whose names say that a repair is under way. The power-loss test covers them.
-  REPAIR_MARKER("GROUP/(damaged|must-reach-[\\d-]+)", ""),
+  REPAIR_MARKER("GROUP/(damaged|(must-reach|UUID/applied)-[\\d-]+)", ""),
   /// An empty file that exists while a peer is fenced. The rounds with an old copy of a holder lose
   /// it.
   PROMISE_MARKER("GROUP/promised", ""),
   /// Kept for an operator, and never read.
-  SET_ASIDE("GROUP/(.*/)?replaced-.*|foreign/.*", ""),
+  SET_ASIDE("GROUP/(.*/)?replaced-.*|GROUP\\.differs/.*|foreign/.*", ""),
   /// What is left of a replica that has moved to another node.
   RETIRED("GROUP/retired|GROUP\\.discarded/.*", "");
 
