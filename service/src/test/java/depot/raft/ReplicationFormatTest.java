@@ -58,7 +58,7 @@ class ReplicationFormatTest {
         bytes -> ReplicationJson.decode(bytes, ReplicationMethod.EntriesAfter.class),
         ReplicationJson::encode);
     FormatSamples.check(
-        "digest request",
+        "range of entries",
         ReplicationMethod.EntryRange.class,
         bytes -> ReplicationJson.decode(bytes, ReplicationMethod.EntryRange.class),
         ReplicationJson::encode);
