@@ -120,6 +120,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A foreign log file was believed](foreign-log-file.md) | KL2 |
 | [Damage that the page cache hid](scrub-reads-the-disk.md) | KL6 |
 | [A second faulty disk that shows no damage (open)](second-faulty-disk.md) | KL1 |
+| [A slow election beside a member that holds its own removal](slow-election-beside-a-leaver.md) | no id |
 
 ### Membership and repair
 

@@ -11,6 +11,7 @@ import depot.raft.storage.ReplicaDirectory;
 import depot.runtime.Timing;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +28,11 @@ final class PeerCheck {
 
   /// With less free space, files that were set aside are deleted at once.
   private static final long MIN_FREE_BYTES = 8 * Checkpoint.MAX_REPLAY_BYTES;
+
+  /// The pause is out of step with the rounds in which replicas restart.
+  private static final Duration REPEAT_DELAY = Duration.ofMillis(330);
+
+  private static final int MAX_REPEATS = 4;
 
   private final SharedRatisServer ratisServer;
   private final RunningReplica replica;
@@ -100,23 +106,33 @@ final class PeerCheck {
       if (!leaderless && setAside.isEmpty()) {
         return;
       }
-      Map<String, PeerState> answers =
-          ratisServer.peerStateCollector.ask(
-              replicaDir.group(), replica.peerState().referrals(), _ -> false);
+      Map<String, PeerState> answers = askPeers();
       PeerState own = replica.peerState();
       if (allMembersCaughtUp(own, answers) || replicaDir.freeBytes() < MIN_FREE_BYTES) {
         ReplacedFiles.delete(setAside);
       }
       // The peer that is ahead refuses to vote for a shorter log, and may be unable to become a
       // candidate itself: it may be the only one that holds its own removal.
-      if (leaderless
-          && replica.leader().isEmpty()
-          && answers.values().stream().anyMatch(peer -> own.last().precedes(peer.last()))) {
-        restart.run();
+      // It then restarts again and again, and does not answer meanwhile.
+      for (int repeats = 0; leaderless && replica.leader().isEmpty(); repeats++) {
+        LogPosition last = replica.peerState().last();
+        if (answers.values().stream().anyMatch(peer -> last.precedes(peer.last()))) {
+          restart.run();
+          return;
+        } else if (repeats == MAX_REPEATS) {
+          return;
+        }
+        Thread.sleep(REPEAT_DELAY);
+        answers = askPeers();
       }
     } catch (IOException | IllegalStateException | InterruptedException e) {
       LOG.debug("{}: the check will be repeated", replicaDir.group(), e);
     }
+  }
+
+  private Map<String, PeerState> askPeers() throws InterruptedException {
+    return ratisServer.peerStateCollector.ask(
+        replicaDir.group(), replica.peerState().referrals(), _ -> false);
   }
 
   private boolean allMembersCaughtUp(PeerState own, Map<String, PeerState> answers) {

@@ -12,6 +12,7 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
@@ -91,9 +92,17 @@ public final class ReplicationServer implements AutoCloseable {
       reply.onNext(handler.answer(request));
       afterwards.run();
     } catch (PeerRefusedException e) {
-      reply.onError(Status.FAILED_PRECONDITION.withDescription(e.getMessage()).asException());
+      refuse(reply, Status.FAILED_PRECONDITION.withDescription(e.getMessage()));
     } catch (IOException | RuntimeException e) {
-      reply.onError(Status.INTERNAL.withDescription(e.toString()).asException());
+      refuse(reply, Status.INTERNAL.withDescription(e.toString()));
+    }
+  }
+
+  private static void refuse(StreamObserver<?> reply, Status status) {
+    try {
+      reply.onError(status.asException());
+    } catch (IllegalStateException | RejectedExecutionException closed) {
+      // The call or the server has ended meanwhile, so nobody waits for the reply.
     }
   }
 
