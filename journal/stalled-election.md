@@ -8,7 +8,8 @@ For the same reason it can write `raft-meta` beside a vote, through the same tem
 
 **Fix.** `RatisTransport.requestVote` notes each vote that is granted. Before a leader's first entry and before each command, `RatisStateMachineAdapter.requireElected` demands
 a majority for that entry's term, and otherwise restarts the replica. `GuardedStorage` takes the writes of `raft-meta` one at a time, drops one of a lower term, and
-refuses a second vote in one term.
+refuses a second vote in one term. It also refuses every write once its run has ended. In a long run of `RandomDelaysTest` the scrub still found a wrong `raft-meta`
+on a sound disk, and a thread that outlives its run is the only other writer that we could find.
 
 **Cost.** Such a stall restarts the replica. We use two more private fields of Ratis.
 

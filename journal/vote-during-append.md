@@ -11,4 +11,5 @@ To check the term afterwards would not do: the replica may have won an election 
 **Cost.** A vote waits while entries are queued for the disk, but not for their sync.
 
 **Test.** `AppendEntriesHandlerTest.noVoteComesBetweenTheCheckOfAnAppendAndItsEntries` stalls the thread at that point. `VoteDuringAppendTest` only delays bytes, and
-`RandomDelaysTest` finds the schedule by itself.
+`RandomDelaysTest` finds the schedule by itself. With only this fix taken out, it did so after 77 storms of slow links, and in two of four runs of its short form.
+With all the fixes, 1,080 storms with 249 restarts lost nothing.

@@ -135,8 +135,12 @@ public final class TestGroup implements AutoCloseable {
       };
     }
 
+    /// In one step, since a replica that runs may add a marker to a directory that is being
+    /// emptied.
     Path wipe() throws IOException {
-      DurableFiles.deleteTree(directory);
+      if (Files.exists(directory)) {
+        DurableFiles.deleteTree(Files.move(directory, directory.resolveSibling(id() + "-wiped")));
+      }
       return directory;
     }
 

@@ -10,9 +10,11 @@ import org.apache.ratis.server.storage.RaftStorageMetadataFile;
 /// Ratis's storage, with a stored term that never falls, and one vote in each term.
 ///
 /// The thread of an election stores its term without the group's lock. It may do so beside a vote
-/// for another candidate, through the same temporary file, or long after it.
+/// for another candidate, through the same temporary file, or long after it. It may even outlive
+/// its run of the replica, and find the next one using that file.
 final class GuardedStorage implements RaftStorage, RaftStorageMetadataFile {
   private final RaftStorage storage;
+  private boolean closed;
 
   GuardedStorage(RaftStorage storage) {
     this.storage = storage;
@@ -21,6 +23,9 @@ final class GuardedStorage implements RaftStorage, RaftStorageMetadataFile {
   /// @throws IOException if the term's vote is spent, so that the second one is never sent
   @Override
   public synchronized void persist(RaftStorageMetadata next) throws IOException {
+    if (closed) {
+      throw new IOException("%s comes from a run that has ended".formatted(next));
+    }
     RaftStorageMetadata stored = getMetadata();
     if (next.getTerm() > stored.getTerm()
         || (next.getTerm() == stored.getTerm() && !hasVote(stored))) {
@@ -60,7 +65,8 @@ final class GuardedStorage implements RaftStorage, RaftStorageMetadataFile {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
+    closed = true;
     storage.close();
   }
 }
