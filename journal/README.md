@@ -112,6 +112,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 
 | Entry | Ids |
 |---|---|
+| [An upgraded node took every older node for unreachable](level-one-reports.md) | ST5, OL1 |
 
 ### Loads, removals and backups
 

@@ -323,7 +323,7 @@ public record ClusterStatus(
         record.disk(),
         report.map(NodeReport::diskFreeBytes),
         report.map(NodeReport::diskTotalBytes),
-        report.map(NodeReport::version));
+        report.flatMap(NodeReport::version));
   }
 
   private static Group group(GroupAssignment assignment, ReplicaCopies copies) {

@@ -1,5 +1,6 @@
 package depot.cluster.membership;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.raft.ReplicaStatus;
 import java.util.List;
 import java.util.Optional;
@@ -8,14 +9,14 @@ import java.util.Optional;
 ///
 /// @param machine where it actually runs, which may differ from the map
 /// @param problem why it is not ready
-/// @param version of depot
+/// @param version of depot. Versions of format level 1 do not send it
 public record NodeReport(
     String machine,
     Optional<String> problem,
     long diskFreeBytes,
     long diskTotalBytes,
     List<Held> replicas,
-    String version) {
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> version) {
   /// One of its replicas. The catalog's has no contents.
   public record Held(
       int group, ReplicaStatus status, Optional<PartitionLifecycle.Contents> contents) {}

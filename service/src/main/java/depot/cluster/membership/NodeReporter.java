@@ -67,7 +67,7 @@ public final class NodeReporter {
         directory.toFile().getUsableSpace(),
         directory.toFile().getTotalSpace(),
         held,
-        Release.VERSION);
+        Optional.of(Release.VERSION));
   }
 
   private Optional<PartitionLifecycle.Contents> contents(int group) {
