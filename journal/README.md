@@ -113,6 +113,9 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | Entry | Ids |
 |---|---|
 | [An upgraded node took every older node for unreachable](level-one-reports.md) | ST5, OL1 |
+| [Reinstalled seeds took over the whole cluster](reinstalled-seeds.md) | RA7 |
+| [A node with a foreign disk and silent seeds served the other cluster](foreign-disk-silent-seeds.md) | KL7 |
+| [A node never asked its seeds for a newer map](stale-map.md) | RA6 |
 
 ### Loads, removals and backups
 

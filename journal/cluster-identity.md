@@ -35,7 +35,8 @@ has the starting node as a member at its own address, the cluster was founded af
 
 **What remains.**
 - A node with a foreign disk waits, and says why, if none of its seeds answers. So does one that has moved or been removed.
-- If the foreign disk's cluster still runs elsewhere, and still lists the node as a member at this address, the node returns to it when no seed answers.
+- If the foreign disk's cluster still runs elsewhere, and still lists the node as a member at this address, the node returns to it when no seed answers,
+  unless [its seeds have changed](foreign-disk-silent-seeds.md).
 - Two disks of three from a cluster that was founded *later*, or under a wrong clock, make the third set itself aside when it restarts. Nothing is deleted.
 - One old disk among emptied seeds is taken for the last survivor. The two cases cannot be told apart.
 - A single foreign log file inside a good replica is not recognised as foreign: Ratis's files bear no identity.

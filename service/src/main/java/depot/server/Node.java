@@ -150,10 +150,11 @@ public final class Node implements AutoCloseable {
             settings.seeds(),
             settings.config(),
             directory.storedCluster(),
-            directory.storedMap());
+            directory.storedMap(),
+            directory.hadOtherSeeds(settings.seeds()));
     problem = () -> Optional.of(bootstrap.waitingFor());
     UUID cluster = bootstrap.identify();
-    directory.claim(cluster);
+    directory.claim(cluster, settings.seeds());
     transport.setIdentity(cluster);
 
     var replicas = new LocalReplicas(open(replication(cluster, directory.groups(), tls)));

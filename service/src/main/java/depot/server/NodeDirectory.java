@@ -1,5 +1,7 @@
 package depot.server;
 
+import depot.cluster.rpc.RpcEndpoint;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.rpc.JsonCodec;
@@ -27,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /// the same cluster. Until it is [claimed][#claim], nothing in it is changed.
 ///
 /// ```
-/// identity     the cluster's name and identity, and the node's name
+/// identity     the cluster's name and identity, the node's name and its seeds
 /// map          the cached map of the cluster
 /// groups/      the replicas
 /// partitions/  the partitions' working files
@@ -45,7 +47,9 @@ final class NodeDirectory implements AutoCloseable {
   /// The identity is last, so that a crash while these are set aside leaves the rest foreign.
   private static final List<String> STATE = List.of(GROUPS, "partitions", "plans", MAP, IDENTITY);
 
-  record Owner(String clusterName, UUID cluster, String node) {}
+  /// @param seeds their addresses at the last start, in order. Earlier versions recorded none
+  @JsonInclude(JsonInclude.Include.NON_ABSENT)
+  record Owner(String clusterName, UUID cluster, String node, Optional<List<String>> seeds) {}
 
   private final Path directory;
   private final String clusterName;
@@ -148,9 +152,18 @@ final class NodeDirectory implements AutoCloseable {
     return map.map(it -> UUID.fromString(it.identity()));
   }
 
+  /// Whether the last start is known to have had other seeds.
+  boolean hadOtherSeeds(List<RpcEndpoint> seeds) {
+    return recorded.flatMap(Owner::seeds).filter(it -> !it.equals(addresses(seeds))).isPresent();
+  }
+
+  private static List<String> addresses(List<RpcEndpoint> seeds) {
+    return seeds.stream().map(RpcEndpoint::address).sorted().toList();
+  }
+
   /// Claims the directory for a node of that cluster, and sets aside whatever belongs to another
   /// cluster.
-  void claim(UUID cluster) throws IOException {
+  void claim(UUID cluster, List<RpcEndpoint> seeds) throws IOException {
     Optional<UUID> stored = storedCluster();
     if (stored.filter(other -> !other.equals(cluster)).isPresent()) {
       Path aside = setAside(STATE.stream().map(directory::resolve).filter(Files::exists).toList());
@@ -165,7 +178,7 @@ final class NodeDirectory implements AutoCloseable {
     } else {
       setAsideForeignParts(cluster);
     }
-    var owner = new Owner(clusterName, cluster, node);
+    var owner = new Owner(clusterName, cluster, node, Optional.of(addresses(seeds)));
     try {
       if (!recorded.equals(Optional.of(owner))) {
         DurableFiles.replace(directory.resolve(IDENTITY), JsonCodec.encodeChecked(owner));

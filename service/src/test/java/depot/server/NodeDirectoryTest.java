@@ -1,5 +1,7 @@
 package depot.server;
 
+import depot.cluster.rpc.RpcEndpoint;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -42,7 +44,7 @@ class NodeDirectoryTest {
   @Test
   void aDamagedOrForeignRecordIsOutvotedByTheReplicasAndWrittenAgain() throws IOException {
     try (var directory = open()) {
-      directory.claim(UUID.randomUUID());
+      directory.claim(UUID.randomUUID(), List.of());
     }
     Files.createDirectories(root.resolve(CATALOG));
     Files.createDirectories(root.resolve(PARTITION));
@@ -82,15 +84,29 @@ class NodeDirectoryTest {
   @Test
   void anotherNodesDiskIsRefused() throws IOException {
     try (var directory = new NodeDirectory(root, "depot", "n1")) {
-      directory.claim(CLUSTER);
+      directory.claim(CLUSTER, List.of());
     }
     assertThatThrownBy(this::open).hasMessageContaining("belongs to node n1");
+  }
+
+  @Test
+  void itRemembersTheSeedsOfItsLastStart() throws IOException {
+    var first = new RpcEndpoint(RpcEndpoint.ANY_NODE, "a", 1);
+    var second = new RpcEndpoint(RpcEndpoint.ANY_NODE, "b", 1);
+    try (var directory = open()) {
+      assertThat(directory.hadOtherSeeds(List.of(first, second))).isFalse();
+      directory.claim(CLUSTER, List.of(first, second));
+    }
+    try (var directory = open()) {
+      assertThat(directory.hadOtherSeeds(List.of(second, first))).isFalse();
+      assertThat(directory.hadOtherSeeds(List.of(second))).isTrue();
+    }
   }
 
   private void assertIsOfTheClusterAndClaim() throws IOException {
     try (var directory = open()) {
       assertThat(directory.storedCluster()).contains(CLUSTER);
-      directory.claim(CLUSTER);
+      directory.claim(CLUSTER, List.of());
     }
   }
 }

@@ -1,5 +1,7 @@
 package depot.cluster.membership;
 
+import depot.runtime.Timing;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.ClusterConfig;
@@ -29,18 +31,35 @@ import org.slf4j.LoggerFactory;
 /// How a starting node finds its cluster: first the [identity][#identify], without changing its
 /// disk, and then the [map][#findMap].
 ///
-/// Only if every seed answers and none has an identity do the seeds found a cluster. So a seed with
-/// an emptied disk joins the live cluster, or waits, and the same command serves for the first
-/// start and all others.
+/// Only if every seed answers, none has an identity, and no node of an earlier cluster [greets]
+/// [SeedGreeter] them, do the seeds found a cluster. So a seed with an emptied disk joins the live
+/// cluster, or waits, and the same command serves for the first start and all others.
 public final class Bootstrap {
   private static final Logger log = LoggerFactory.getLogger(Bootstrap.class);
 
   /// The request may name the caller. One that does not is answered too.
-  static final RpcMethod<Optional<RpcEndpoint>, BootstrapMessage> HELLO =
+  static final RpcMethod<Optional<Greeting>, BootstrapMessage> HELLO =
       new RpcMethod<>(
           RpcTransport.HELLO,
-          MessageCodec.json(RpcEndpoint.class).optional(),
+          MessageCodec.json(Greeting.class).optional(),
           MessageCodec.json(BootstrapMessage.class));
+
+  /// @param hasMap whether the caller has the map of a cluster whose seed it takes the callee for.
+  ///   Earlier versions do not say
+  @JsonInclude(JsonInclude.Include.NON_ABSENT)
+  record Greeting(String node, String host, int port, Optional<Boolean> hasMap) {
+    static Optional<Greeting> from(Member caller, boolean hasMap) {
+      return Optional.of(
+          new Greeting(caller.id(), caller.host(), caller.port(), Optional.of(hasMap)));
+    }
+
+    RpcEndpoint endpoint() {
+      return new RpcEndpoint(node, host, port);
+    }
+  }
+
+  /// A caller that has a map.
+  private record Survivor(RpcEndpoint endpoint, long heardAtNanos) {}
 
   private static final int ROUNDS_BETWEEN_POLLS = 10;
   private static final int MAX_GROUP_PEERS_ASKED = 8;
@@ -50,6 +69,14 @@ public final class Bootstrap {
   private final List<RpcEndpoint> seeds;
   private final Optional<ClusterConfig> config;
   private final List<RpcEndpoint> groupPeers;
+  private final boolean seedsChanged;
+  private final boolean hasStoredMap;
+  private volatile Optional<Survivor> survivor = Optional.empty();
+
+  /// Since when all the seeds have answered, and none with a map.
+  private Optional<Long> seedsBlankSinceNanos = Optional.empty();
+
+  private boolean seedsLackMap;
 
   /// This node's answer to a caller.
   private volatile Function<Optional<RpcEndpoint>, BootstrapMessage> own;
@@ -61,13 +88,17 @@ public final class Bootstrap {
   /// @param config the configuration to use if this node founds the cluster
   /// @param storedCluster the identity on the disk
   /// @param storedMap the map of that cluster on the disk
+  /// @param seedsChanged whether the disk was last used with other seeds
   public Bootstrap(
       RpcTransport transport,
       Member self,
       List<RpcEndpoint> seeds,
       Optional<ClusterConfig> config,
       Optional<UUID> storedCluster,
-      Optional<CatalogMap> storedMap) {
+      Optional<CatalogMap> storedMap,
+      boolean seedsChanged) {
+    this.seedsChanged = seedsChanged;
+    this.hasStoredMap = storedMap.isPresent();
     this.transport = transport;
     this.self = self;
     this.seeds = seeds;
@@ -85,7 +116,14 @@ public final class Bootstrap {
                 List.of());
     this.catalogMembers = summary.map(BootstrapMessage.MapSummary::catalog).orElse(List.of());
     this.groupPeers = storedMap.map(map -> groupPeers(map, self.id())).orElse(List.of());
-    transport.serve(HELLO, (caller, _) -> own.apply(caller));
+    transport.serve(HELLO, (caller, _) -> answer(caller));
+  }
+
+  private BootstrapMessage answer(Optional<Greeting> caller) {
+    if (caller.flatMap(Greeting::hasMap).orElse(false)) {
+      survivor = Optional.of(new Survivor(caller.get().endpoint(), System.nanoTime()));
+    }
+    return own.apply(caller.map(Greeting::endpoint));
   }
 
   private static BootstrapMessage.MapSummary summary(
@@ -129,20 +167,40 @@ public final class Bootstrap {
     for (int round = 0; ; round++) {
       if (worthPolling(round)) {
         IdentityPoll poll = poll();
-        switch (poll.decide()) {
+        switch (seedsChanged ? poll.decideWithNewSeeds() : poll.decide()) {
           case IdentityPoll.Join(UUID cluster) -> {
             poll.newestMap(cluster)
                 .ifPresent(map -> self.formatLevels().require(map.formatLevel(), self.id()));
             return cluster;
           }
           case IdentityPoll.DrawIdentity() -> {
-            return IdentityPoll.newIdentity(Instant.now());
+            Optional<String> obstacle = obstacleToFounding();
+            if (obstacle.isEmpty()) {
+              return IdentityPoll.newIdentity(Instant.now());
+            }
+            report(obstacle.get());
           }
           case IdentityPoll.Wait(String reason) -> report(reason);
         }
       }
       pause(round);
     }
+  }
+
+  /// Seeds that were all emptied look like new ones. Only the rest of their cluster knows better.
+  private Optional<String> obstacleToFounding() {
+    long now = System.nanoTime();
+    long listenNanos = Timing.Membership.LISTEN_BEFORE_FOUNDING.toNanos();
+    Optional<Survivor> heard = survivor.filter(it -> now - it.heardAtNanos() < listenNanos);
+    if (heard.isPresent()) {
+      return Optional.of(
+          ("founding no cluster, since %s belongs to one that has this node as a seed. To found a"
+                  + " new one, stop and empty all its nodes first")
+              .formatted(heard.get().endpoint().node()));
+    }
+    return seedsBlankSinceNanos.filter(since -> now - since >= listenNanos).isPresent()
+        ? Optional.empty()
+        : Optional.of("listening for the nodes of an existing cluster, before founding a new one");
   }
 
   /// Returns once this node has a map, however long that takes.
@@ -223,10 +281,11 @@ public final class Bootstrap {
   }
 
   private IdentityPoll poll() throws InterruptedException {
+    Stream<RpcEndpoint> caller = survivor.filter(_ -> seedsLackMap).map(Survivor::endpoint).stream();
     List<RpcEndpoint> asked =
         Stream.concat(
                 seeds.stream(),
-                Stream.concat(catalogMembers.stream(), groupPeers.stream())
+                Stream.concat(Stream.concat(catalogMembers.stream(), groupPeers.stream()), caller)
                     .map(Bootstrap::anyNodeAt))
             .distinct()
             .toList();
@@ -236,6 +295,10 @@ public final class Bootstrap {
             BoundedFanOut.mapUntil(
                 asked, this::hello, answers -> pollOf(asked, answers).confirmsOwnCluster()));
     isSeed = poll.isSeed();
+    seedsLackMap = poll.seeds().stream().allMatch(seed -> seed.map().isEmpty());
+    if (seedsLackMap && poll.silentSeeds().isEmpty() && seedsBlankSinceNanos.isEmpty()) {
+      seedsBlankSinceNanos = Optional.of(System.nanoTime());
+    }
     catalogMembers = poll.catalogMembers();
     return poll;
   }
@@ -296,6 +359,10 @@ public final class Bootstrap {
           .formatted(config.get().replicas());
     }
     if (replicas.get(GroupAssignment.CATALOG).isEmpty()) {
+      Optional<String> obstacle = obstacleToFounding();
+      if (obstacle.isPresent()) {
+        return obstacle.get();
+      }
       replicas.host(
           GroupAssignment.CATALOG, founders.stream().map(LocalReplicas::peer).toList(), catalog);
     }
@@ -308,7 +375,8 @@ public final class Bootstrap {
 
   private Optional<BootstrapMessage> hello(RpcEndpoint node) {
     try {
-      return Optional.of(transport.call(node, HELLO, Optional.of(self.endpoint()), Timeouts.CALL));
+      Optional<Greeting> greeting = Greeting.from(self, hasStoredMap && !seedsChanged);
+      return Optional.of(transport.call(node, HELLO, greeting, Timeouts.CALL));
     } catch (RpcException e) {
       log.debug("no hello: {}", e.getMessage());
       return Optional.empty();

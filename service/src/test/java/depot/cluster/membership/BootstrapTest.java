@@ -51,7 +51,7 @@ class BootstrapTest {
     BootstrapMessage answer =
         network
             .transportOf("n3")
-            .call(seed.endpoint(), Bootstrap.HELLO, Optional.of(joiner.endpoint()), Timeouts.CALL);
+            .call(seed.endpoint(), Bootstrap.HELLO, Bootstrap.Greeting.from(joiner, false), Timeouts.CALL);
 
     assertThat(answer.map().orElseThrow().listsCaller()).isEqualTo(listed);
   }
@@ -83,7 +83,8 @@ class BootstrapTest {
             List.of(seed.endpoint()),
             Optional.empty(),
             Optional.of(cluster),
-            Optional.of(stored));
+            Optional.of(stored),
+ false);
   }
 
   private AddressAnnouncements announcements(Member node) {

@@ -124,6 +124,27 @@ class IdentityPollTest {
     assertThat(decide("y??", "Yyy", true)).isEqualTo("y");
   }
 
+  /// The seeds were emptied together and founded `y`, and the first cluster has never had a leader
+  /// since, or still has one.
+  @ParameterizedTest
+  @CsvSource({"x, Yyy", "x, yyy", "xxx, Yyy", "xXx, Yyy"})
+  void aDiskIsNotSetAsideForAClusterThatHasNeverHeardOfItsNode(String members, String seeds) {
+    IdentityPoll all = poll(members, seeds, false);
+    List<BootstrapMessage> others = all.others();
+    List<BootstrapMessage> newSeeds = others.subList(others.size() - 3, others.size());
+
+    assertThat(new IdentityPoll(all.own(), others, newSeeds, List.of()).decide())
+        .isInstanceOf(IdentityPoll.Wait.class);
+  }
+
+  /// The disk's cluster runs elsewhere, and still lists the node at this address.
+  @ParameterizedTest
+  @CsvSource({"y??, true", "y-?, true", "yy?, false", "y--, false", "y, false"})
+  void aDiskThatHadOtherSeedsNeedsOneOfTheNewToConfirmIt(String seeds, boolean waits) {
+    assertThat(poll(seeds, "Yyy", true).decideWithNewSeeds() instanceof IdentityPoll.Wait)
+        .isEqualTo(waits);
+  }
+
   /// A seed that is given by another name than it advertises is asked at both.
   @Test
   void aNodeThatAnswersTwiceIsOneHolder() {

@@ -9,6 +9,7 @@ class MembershipFormatTest {
   @Test
   void everySampleIsReadAndWrittenBackUnchanged() throws IOException {
     FormatSamples.checkCodec("hello", BootstrapMessage.class);
+    FormatSamples.checkCodec("greeting", Bootstrap.Greeting.class);
     FormatSamples.checkCodec("node reports", StatusCollector.Reports.class);
     FormatSamples.checkCodec("declared loss", LostNodes.Declaration.class);
     FormatSamples.checkCodec("replica report", NodeReporter.OneReplica.class);

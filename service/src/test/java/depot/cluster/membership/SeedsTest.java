@@ -1,0 +1,128 @@
+package depot.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import depot.cluster.FakeNetwork;
+import depot.cluster.TestCluster;
+import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.ClusterConfig;
+import depot.cluster.catalog.MapCache;
+import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.TestClusterMaps;
+import depot.cluster.rpc.RpcEndpoint;
+import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcTransport;
+import depot.geometry.Space;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// `n0` is the seed and holds nothing. The cluster lives on `n1` to `n3`.
+class SeedsTest {
+  private static final UUID CLUSTER = new UUID(1, 2);
+  private static final List<Member> NODES = TestClusterMaps.nodes(5);
+  private static final List<RpcEndpoint> SEEDS = List.of(NODES.getFirst().endpoint());
+  private static final CatalogMap MAP =
+      new MapChange.Found(
+              CLUSTER.toString(), new ClusterConfig(Space.GEO, 1, 3, 3), NODES.subList(1, 4))
+          .firstMap();
+
+  private final FakeNetwork network = new FakeNetwork(5, 1);
+  @TempDir Path directory;
+
+  @Test
+  void anEmptiedSeedRejoinsTheClusterThatGreetsIt() throws InterruptedException {
+    NODES.subList(1, 4).forEach(node -> start(node.id(), Optional.of(MAP), false));
+    Bootstrap seed = start("n0", Optional.empty(), false);
+
+    greeter(cache("n1", MAP)).greet(SEEDS.getFirst());
+
+    assertThat(seed.identify()).isEqualTo(CLUSTER);
+  }
+
+  @Test
+  void aSeedThatNobodyGreetsDrawsAnIdentity() throws InterruptedException {
+    assertThat(start("n0", Optional.empty(), false).identify()).isNotEqualTo(CLUSTER);
+  }
+
+  @Test
+  void aNodeTakesANewerMapFromItsSeed() {
+    CatalogMap newer = new MapChange.Join(NODES.getLast()).applyTo(MAP);
+    start("n0", Optional.of(newer), false);
+    cache("n0", newer);
+    MapCache stranded = cache("n1", MAP);
+
+    greeter(stranded).round();
+
+    await().atMost(TestCluster.TIMEOUT).until(() -> stranded.map().epoch() == newer.epoch());
+  }
+
+  @Test
+  void aDiskThatHadOtherSeedsWaitsForTheNewThoughItsClusterAnswers() throws Exception {
+    NODES.subList(2, 4).forEach(node -> start(node.id(), Optional.of(MAP), false));
+    Bootstrap moved = start("n1", Optional.of(MAP), true);
+    var identity = new FutureTask<>(moved::identify);
+    Thread thread = Thread.startVirtualThread(identity);
+    try {
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> identity.isDone() || moved.waitingFor().contains("other --seeds"));
+      assertThat(identity).isNotDone();
+
+      start("n0", Optional.of(MAP), false);
+      assertThat(identity).succeedsWithin(TestCluster.TIMEOUT).isEqualTo(CLUSTER);
+    } finally {
+      thread.interrupt();
+    }
+  }
+
+  private Bootstrap start(String node, Optional<CatalogMap> stored, boolean seedsChanged) {
+    return new Bootstrap(
+        transport(node),
+        member(node),
+        SEEDS,
+        Optional.empty(),
+        stored.map(_ -> CLUSTER),
+        stored,
+        seedsChanged);
+  }
+
+  private MapCache cache(String node, CatalogMap map) {
+    var cache = new MapCache(member(node), transport(node), directory.resolve(node));
+    cache.adopt(map);
+    return cache;
+  }
+
+  private SeedGreeter greeter(MapCache cache) {
+    return new SeedGreeter(transport(cache.self().id()), cache, SEEDS, new Random(1));
+  }
+
+  private static Member member(String node) {
+    return NODES.get(Integer.parseInt(node.substring(1)));
+  }
+
+  /// It finds the callee by its port, since a starting node calls addresses and not names.
+  private RpcTransport transport(String node) {
+    RpcTransport byName = network.transportOf(node);
+    return new RpcTransport() {
+      @Override
+      public byte[] send(RpcEndpoint to, String method, byte[] request, Duration timeout)
+          throws RpcException {
+        return byName.send(NODES.get(to.port() - 1).endpoint(), method, request, TestCluster.TIMEOUT);
+      }
+
+      @Override
+      public void handle(String method, Handler<byte[], byte[]> handler) {
+        byName.handle(method, handler);
+      }
+    };
+  }
+}
