@@ -116,6 +116,8 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [Reinstalled seeds took over the whole cluster](reinstalled-seeds.md) | RA7 |
 | [A node with a foreign disk and silent seeds served the other cluster](foreign-disk-silent-seeds.md) | KL7 |
 | [A node never asked its seeds for a newer map](stale-map.md) | RA6 |
+| [One lost disk stopped a partition after a move was called off](unhosted-member.md) | RA3 |
+| [A replaced replica with a higher term was never deleted](replaced-replica-with-higher-term.md) | RA9 |
 
 ### Loads, removals and backups
 

@@ -1,5 +1,7 @@
 package depot.cluster.membership;
 
+import depot.cluster.catalog.CatalogMap;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
@@ -48,6 +50,43 @@ class ReplicaReconcilerTest {
   void onlyALeaderThatIsAsAdvancedReleasesAReplica(
       long term, long applied, boolean addsIt, boolean released, @TempDir Path directory)
       throws IOException {
+    assertThat(isReleased(Phase.FOLLOWING, term, applied, addsIt, directory)).isEqualTo(released);
+  }
+
+  /// It stood for election while it was cut off, and nothing raises the group's term to its own.
+  @Test
+  void aReplicaThatIsOutsideIsReleasedThoughItsTermIsHigher(@TempDir Path directory)
+      throws IOException {
+    assertThat(isReleased(Phase.OUTSIDE, 4, 20, false, directory)).isTrue();
+  }
+
+  /// `n3` was added to the group, the move was called off, and `n3` has lost its disk.
+  @ParameterizedTest
+  @CsvSource({"WAITING, true", "FOLLOWING, false"})
+  void aNodeHostsAGroupThatWaitsForItThoughTheMapDoesNotListIt(
+      Phase ofPeer, boolean hosts, @TempDir Path directory) {
+    var network = new FakeNetwork(4, 1);
+    List<Member> founders = network.members().subList(0, 3);
+    CatalogMap map =
+        new MapChange.Found("identity", new ClusterConfig(Space.GEO, 1, 3, 3), founders).firstMap();
+    Replication ofN0 = TestNode.hosting(() -> TestNode.leaderless(ofPeer));
+    var n0 = new TestNode(network, founders.getFirst(), map, ofN0, Optional::empty, directory);
+    n0.replicas.host(GROUP, List.of(), n0.state);
+    Replica blank = fake(Replica.class, (_, _, _) -> TestNode.leaderless(Phase.WAITING));
+    Replication ofN3 =
+        fake(
+            Replication.class,
+            (_, method, _) -> method.getName().equals("takeAskedAbout") ? List.of("catalog") : blank);
+    var n3 =
+        new TestNode(network, network.members().getLast(), map, ofN3, Optional::empty, directory);
+
+    new ReplicaReconciler(n3.parts, n3.partitions, n3.reports, Duration.ZERO).hostAwaited();
+
+    assertThat(n3.replicas.get(GROUP).isPresent()).isEqualTo(hosts);
+  }
+
+  private static boolean isReleased(
+      Phase ownPhase, long term, long applied, boolean addsIt, Path directory) throws IOException {
     var network = new FakeNetwork(4, 1);
     List<Member> founders = network.members().subList(0, 3);
     List<RaftMember> members = founders.stream().map(LocalReplicas::peer).toList();
@@ -71,7 +110,7 @@ class ReplicaReconcilerTest {
           return new NodeReporter.OneReplica(Optional.of(leader.status()));
         });
 
-    Replica own = replica(state, () -> status(Phase.FOLLOWING, ownMembers, 5, 20));
+    Replica own = replica(state, () -> status(ownPhase, ownMembers, 5, 20));
     var replicas = new LocalReplicas(fake(Replication.class, (_, _, _) -> own));
     replicas.host(GROUP, members, state);
     var peers = network.peersOf("n3");
@@ -89,7 +128,7 @@ class ReplicaReconcilerTest {
 
     new ReplicaReconciler(parts, partitions, reporter, Duration.ZERO).removeReleased();
 
-    assertThat(replicas.get(GROUP).isEmpty()).isEqualTo(released);
+    return replicas.get(GROUP).isEmpty();
   }
 
   private static ReplicaStatus status(
