@@ -118,6 +118,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A node never asked its seeds for a newer map](stale-map.md) | RA6 |
 | [One lost disk stopped a partition after a move was called off](unhosted-member.md) | RA3 |
 | [A replaced replica with a higher term was never deleted](replaced-replica-with-higher-term.md) | RA9 |
+| [A catalog that had shrunk committed on two disks](catalog-of-four.md) | KL3 |
 
 ### Loads, removals and backups
 

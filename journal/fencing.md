@@ -38,7 +38,7 @@ Our first design was sound for three fixed members only. Two attacks on the prot
 ## What it costs
 
 - While a fence is set, the partition depends on the catalog: if that is down, the fenced replica cannot take the place of a holder.
-- A catalog that has shrunk to three outlives one more failure, not two, until the dropped members have been added again. Two more losses then need an operator, and may cost entries, where five members would have gone on.
+- ([No longer](catalog-of-four.md).) A catalog that has shrunk to three outlives one more failure, not two, until the dropped members have been added again. Two more losses then need an operator, and may cost entries, where five members would have gone on.
 - After the loss of a zone with two of its five members, the catalog keeps one of them listed, so a restart of another member waits until that one has been replaced.
 
 ## The model

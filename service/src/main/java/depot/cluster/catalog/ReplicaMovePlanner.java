@@ -29,6 +29,10 @@ final class ReplicaMovePlanner {
   /// still be published.
   private static final int TARGET_CATALOG_SIZE = 5;
 
+  /// Four members still commit on three disks. A catalog goes below that only if the operator takes
+  /// away one of its last four machines.
+  private static final int MIN_SHRUNK_CATALOG_SIZE = 4;
+
   private final CatalogMap map;
   private final ReplicaCounts counts;
   private final Map<String, Integer> leastHeldByZone;
@@ -168,14 +172,18 @@ final class ReplicaMovePlanner {
     int size = catalog.replicas().size();
     Optional<String> unusableReplica = unusableReplica(catalog);
     if (unusableReplica.isPresent()) {
-      return unusableReplica
+      // One that is only away must not keep a lost one listed.
+      Stream<String> lost =
+          catalog.replicas().stream().filter(node -> !map.requireNode(node).standing().member());
+      return lost.findFirst()
+          .or(() -> unusableReplica)
           .filter(leaving ->
-              size > map.config().replicas()
+              size > (map.requireNode(leaving).standing() == NodeState.ACTIVE ? MIN_SHRUNK_CATALOG_SIZE : map.config().replicas())
                   && chooseReplacement(catalog, leaving, Integer.MAX_VALUE).isEmpty())
           .map(leaving -> without(catalog, leaving));
     }
     if (!zonesAllowTargetCatalog()) {
-      return size > map.config().replicas()
+      return size > MIN_SHRUNK_CATALOG_SIZE
           ? Optional.of(without(catalog, mostCrowded(catalog)))
           : Optional.empty();
     }

@@ -18,6 +18,9 @@ record CatalogMembers(CatalogMap map, GroupAssignment assignment, List<String> m
   /// With two, an old disk could forget that the group had grown again.
   private static final int MIN_MEMBERS = 3;
 
+  /// A majority of four is three disks, as of five. A majority of three is two.
+  private static final int MIN_MEMBERS_OF_LARGER = 4;
+
   /// The members without the first of the silent ones that may be dropped. None is if half are
   /// silent: then it is more likely the leader that is cut off.
   Optional<List<String>> withoutOneOf(List<String> silent) {
@@ -31,7 +34,7 @@ record CatalogMembers(CatalogMap map, GroupAssignment assignment, List<String> m
   /// A majority in one zone could commit entries that the loss of that zone would destroy. That is
   /// accepted only if the map itself can do no better.
   boolean mayShrinkTo(List<String> nodes) {
-    return nodes.size() >= MIN_MEMBERS
+    return nodes.size() >= Math.clamp(assignment.target().size(), MIN_MEMBERS, MIN_MEMBERS_OF_LARGER)
         && map.majoritySpansMachines(nodes)
         && (map.majoritySpansZones(nodes) || !map.majoritySpansZones(assignment.target()));
   }

@@ -1,5 +1,6 @@
 package depot.cluster.membership;
 
+import java.util.stream.Stream;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.GroupAssignment;
@@ -79,11 +80,11 @@ final class LostNodes {
   }
 
   /// Passes the operator's command to the node's peers directly, because the catalog itself may be
-  /// among the groups that wait.
+  /// among the groups that wait, even for a node that the map no longer lists in it.
   void announce(String lost) {
     CatalogMap map = cache.map();
     List<Member> peers =
-        map.assignmentsOf(lost).stream()
+        Stream.concat(map.assignment(GroupAssignment.CATALOG).stream(), map.assignmentsOf(lost).stream())
             .flatMap(group -> group.hosts().stream())
             .distinct()
             .filter(peer -> !peer.equals(lost))

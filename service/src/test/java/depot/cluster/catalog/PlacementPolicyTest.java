@@ -125,10 +125,20 @@ class PlacementPolicyTest {
     CatalogMap drained =
         settled(MapChange.SetNodeState.on(five, "n1", NodeState.DRAINING).applyTo(five));
     assertThat(drained.assignmentsOf("n1")).isEmpty();
-    CatalogMap three = settled(away(settled(away(drained, "n2")), "n3"));
+    CatalogMap twoAway = settled(away(settled(away(drained, "n2")), "n3"));
+    assertThat(catalogOf(twoAway).replicas()).containsOnly("n0", "n2", "n3", "n4");
+    CatalogMap three =
+        settled(MapChange.SetNodeState.on(twoAway, "n2", NodeState.LOST).applyTo(twoAway));
     assertThat(three.replicas(GroupAssignment.CATALOG))
         .extracting(Member::id)
         .containsOnly("n0", "n3", "n4");
+  }
+
+  @Test
+  void aCatalogOfFiveKeepsFourMembersThoughTwoAreAwayAndNoMachineIsSpare() {
+    CatalogMap five = settled(formed(nodes(5), 4));
+
+    assertThat(catalogOf(settled(away(away(five, "n1"), "n2"))).replicas()).hasSize(4);
   }
 
   @Test

@@ -15,9 +15,10 @@ class CatalogMembersTest {
   private static final List<String> FIVE = nodes("01234");
 
   @Test
-  void silentMembersAreDroppedOneByOneDownToThree() {
+  void aSilentMemberIsDroppedOnlyWhileFourRemain() {
     assertThat(catalog("aaaaa", FIVE, "01234").withoutOneOf(nodes("43"))).contains(nodes("0123"));
-    assertThat(catalog("aaaaa", FIVE, "0123").withoutOneOf(nodes("3"))).contains(nodes("012"));
+    assertThat(catalog("aaaaa", FIVE, "0123").withoutOneOf(nodes("3"))).isEmpty();
+    assertThat(catalog("aaaaa", nodes("0123"), "0123").withoutOneOf(nodes("3"))).isEmpty();
     assertThat(catalog("aaaaa", FIVE, "012").withoutOneOf(nodes("2"))).isEmpty();
     assertThat(catalog("aaaaa", FIVE, "0123").withoutOneOf(nodes("23"))).isEmpty();
   }
@@ -26,7 +27,9 @@ class CatalogMembersTest {
   void noDropLeavesAMajorityInOneZone() {
     assertThat(catalog("aabbc", FIVE, "01234").withoutOneOf(nodes("01"))).contains(nodes("1234"));
     assertThat(catalog("aabbc", FIVE, "1234").withoutOneOf(nodes("1"))).isEmpty();
-    assertThat(catalog("aabbc", FIVE, "1234").withoutOneOf(nodes("2"))).contains(nodes("134"));
+    assertThat(catalog("aabbc", FIVE, "1234").withoutOneOf(nodes("2"))).isEmpty();
+    assertThat(catalog("aabbc", nodes("134"), "0134").withoutOneOf(nodes("4"))).isEmpty();
+    assertThat(catalog("aabbc", nodes("134"), "1234").withoutOneOf(nodes("2"))).contains(nodes("134"));
   }
 
   @Test
@@ -39,7 +42,8 @@ class CatalogMembersTest {
     CatalogMembers draining = catalog("aaaaa", nodes("1234"), "012");
 
     assertThat(draining.wanted(_ -> false)).containsExactlyInAnyOrderElementsOf(nodes("012"));
-    assertThat(draining.wanted("n3"::equals)).isEqualTo(nodes("123"));
+    assertThat(draining.wanted("n3"::equals)).containsExactlyInAnyOrderElementsOf(nodes("0123"));
+    assertThat(draining.wanted(_ -> true)).isEqualTo(nodes("1234"));
   }
 
   /// @param zones a letter for each of five nodes

@@ -153,7 +153,7 @@ class RepairIT {
   }
 
   @Test
-  void aCatalogThatHasShrunkAndLosesTwoMoreSaysWhomItNeedsAndAnOperatorRevivesIt()
+  void aCatalogShrinksToFourOnlyAndAnOperatorRevivesItAfterTwoMoreLosses()
       throws IOException {
     try (var cluster = TestCluster.up(directory, 5, 1, "--", "--repair-after", "3600")) {
       var deliveries = new AcknowledgedBatches(cluster, 1);
@@ -162,20 +162,21 @@ class RepairIT {
       List<String> rest = cluster.replicas(0).stream().sorted().toList();
       String[] dropped =
           cluster.nodes().stream().filter(node -> !rest.contains(node)).toArray(String[]::new);
-      for (String node : dropped) {
-        cluster.kill(node);
-        awaitFences(cluster, node);
-      }
-      // Only a committed list is sure to outlive its leader, and a fence is a later entry.
-      cluster.kill(rest.get(2));
+      cluster.kill(dropped[0]);
+      awaitFences(cluster, dropped[0]);
+      // Only a committed list is sure to outlive its leader, and a plan is a later entry.
+      deliveries.assertNothingIsLost();
+      cluster.kill(dropped[1]);
+      deliveries.saveRound();
+      deliveries.assertNothingIsLost();
       cluster.awaitStatus(status ->
-          assertThat(status.partitions().getFirst().replicas())
-              .anyMatch(copy -> tellsOfFence(copy, rest.get(2))));
-      cluster.kill(rest.get(1));
+          assertThat(status.partitions().getFirst().replicas()).allMatch(Copy::caughtUp));
+      cluster.kill(rest.get(1), rest.get(2));
       cluster.start(dropped);
+      List<String> four = Stream.concat(rest.stream(), Stream.of(dropped[1])).sorted().toList();
       cluster.awaitStatus(status ->
           assertThat(status.problems())
-              .anyMatch(it -> it.startsWith("the catalog") && it.contains("needs 2 of " + rest)));
+              .anyMatch(it -> it.startsWith("the catalog") && it.contains("needs 3 of " + four)));
 
       cluster.wipe(rest.get(2));
       cluster.start(rest.get(2));
