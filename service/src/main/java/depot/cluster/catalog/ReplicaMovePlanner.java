@@ -170,6 +170,7 @@ final class ReplicaMovePlanner {
   /// listed, the others cannot restart.
   private Optional<List<String>> resizeCatalog(GroupAssignment catalog) {
     int size = catalog.replicas().size();
+    int minSize = map.config().replicas() == 1 ? 1 : MIN_SHRUNK_CATALOG_SIZE;
     Optional<String> unusableReplica = unusableReplica(catalog);
     if (unusableReplica.isPresent()) {
       // One that is only away must not keep a lost one listed.
@@ -178,12 +179,12 @@ final class ReplicaMovePlanner {
       return lost.findFirst()
           .or(() -> unusableReplica)
           .filter(leaving ->
-              size > (map.requireNode(leaving).standing() == NodeState.ACTIVE ? MIN_SHRUNK_CATALOG_SIZE : map.config().replicas())
+              size > (map.requireNode(leaving).standing() == NodeState.ACTIVE ? minSize : map.config().replicas())
                   && chooseReplacement(catalog, leaving, Integer.MAX_VALUE).isEmpty())
           .map(leaving -> without(catalog, leaving));
     }
     if (!zonesAllowTargetCatalog()) {
-      return size > MIN_SHRUNK_CATALOG_SIZE
+      return size > minSize
           ? Optional.of(without(catalog, mostCrowded(catalog)))
           : Optional.empty();
     }
