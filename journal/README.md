@@ -119,6 +119,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [One lost disk stopped a partition after a move was called off](unhosted-member.md) | RA3 |
 | [A replaced replica with a higher term was never deleted](replaced-replica-with-higher-term.md) | RA9 |
 | [A catalog that had shrunk committed on two disks](catalog-of-four.md) | KL3 |
+| [A node that was declared lost ran again and voted](lost-node-votes.md) | KL4 |
 
 ### Loads, removals and backups
 

@@ -23,7 +23,7 @@ runs the operator's command reads the peer's clock, and sends the reading back w
 **The cost.** If the catalog itself waits again before X is replaced, as on three nodes with no spare, the operator must repeat the command. The status names
 the node that is awaited. We preferred that stall to adding a second protocol.
 
-**What remains.** A lost node that runs again without being activated still votes, and its peers may still skip it. The status does not count its copies, and is
+**What remained,** [until it was mended](lost-node-votes.md). A lost node that runs again without being activated still votes, and its peers may still skip it. The status does not count its copies, and is
 `degraded` until it is activated or replaced.
 
 The same rule fixed a second use of a cache. A node deleted a replica on the word of its cached map and of any replica that said it led, though the map may be

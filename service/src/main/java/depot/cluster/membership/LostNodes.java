@@ -1,5 +1,10 @@
 package depot.cluster.membership;
 
+import depot.runtime.Timing;
+import depot.cluster.catalog.NodeRecord;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
+import java.util.Map;
 import java.util.stream.Stream;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
@@ -19,7 +24,8 @@ import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Lets this node's waiting replicas start without a peer that an operator has declared lost.
+/// Lets this node's waiting replicas start without a peer that an operator has declared lost, and
+/// keeps that peer out of its groups until it is activated.
 ///
 /// The declaration must be newer than the replica's last run, so only two sources count: the
 /// operator's command while it is in progress, and a read through the catalog's log. The cached map
@@ -31,12 +37,20 @@ final class LostNodes {
   private static final RpcMethod<Declaration, Boolean> DECLARE =
       RpcMethod.of("node.lost", Declaration.class, Boolean.class);
 
+  private static final RpcMethod<Activation, Boolean> ACTIVATE =
+      RpcMethod.of("node.activated", Activation.class, Boolean.class);
+
   /// A reading of one process's monotonic clock.
   record ClockReading(String process, long nanos) {}
 
   /// @param asOf read from the receiver during the command, so that a delayed message does no harm
   record Declaration(String node, ClockReading asOf) {}
 
+  /// @param recordEpoch of the record that has the node as lost, so that a delayed message cannot
+  ///   undo a later declaration
+  record Activation(String node, long recordEpoch) {}
+
+  private final Map<String, Long> activatedRecordEpochs = new ConcurrentHashMap<>();
   private final RpcTransport transport;
   private final MapCache cache;
   private final CatalogClient catalog;
@@ -50,6 +64,55 @@ final class LostNodes {
     this.replicas = replicas;
     transport.serve(READ_CLOCK, (_, _) -> new ClockReading(process, System.nanoTime()));
     transport.serve(DECLARE, (declaration, _) -> accept(declaration));
+    transport.serve(
+        ACTIVATE,
+        (activation, _) -> {
+          activatedRecordEpochs.merge(activation.node(), activation.recordEpoch(), Math::max);
+          return true;
+        });
+    replicas.ignorePeers((group, peer) -> isOut(group, peer) || isOut(group, cache.self().id()));
+  }
+
+  /// A start may skip a lost node, so nothing may be committed with its help. To ignore a peer is
+  /// always safe, so here the cached map will do.
+  private boolean isOut(int group, String node) {
+    return lostRecord(node)
+        .filter(record -> group != GroupAssignment.CATALOG || !isBeingActivated(record))
+        .isPresent();
+  }
+
+  private Optional<NodeRecord> lostRecord(String node) {
+    return cache.map().nodeRecord(node).filter(record -> record.standing() == NodeState.LOST);
+  }
+
+  private boolean isBeingActivated(NodeRecord lost) {
+    return activatedRecordEpochs.getOrDefault(lost.member().id(), 0L) >= lost.epoch();
+  }
+
+  /// Lets a lost node into the catalog at once, since the catalog may need its vote to record the
+  /// activation. Its partitions wait for that record.
+  void announceActivation(String node) {
+    lostRecord(node)
+        .ifPresent(record -> {
+          var activation = new Activation(node, record.epoch());
+          List<Member> told =
+              Stream.concat(cache.map().replicas(GroupAssignment.CATALOG).stream(), Stream.of(record.member()))
+                  .distinct()
+                  .toList();
+          BoundedFanOut.map(
+              told, peer -> transport.tryCall(peer.endpoint(), ACTIVATE, activation, Timeouts.CALL));
+        });
+  }
+
+  /// The operator's command may have timed out after it let this node into the catalog.
+  void finishOwnActivation() {
+    String self = cache.self().id();
+    lostRecord(self)
+        .filter(this::isBeingActivated)
+        .ifPresent(record ->
+            catalog.change(
+                new MapChange.SetNodeState(self, NodeState.ACTIVE, record.epoch()),
+                Timing.Membership.NODE_STATE_COMMIT));
   }
 
   private boolean accept(Declaration declaration) {

@@ -75,6 +75,8 @@ public final class NodeAdministration {
             node.id() + " is answering, so it is not lost: drain it instead");
       }
       lostNodes.announce(node.id());
+    } else if (state == NodeState.ACTIVE) {
+      lostNodes.announceActivation(node.id());
     }
     // A refusal brings the map up to date. If the record was newer there, the command is made anew.
     for (int attempt = 1; ; attempt++) {

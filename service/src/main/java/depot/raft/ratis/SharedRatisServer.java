@@ -1,5 +1,6 @@
 package depot.raft.ratis;
 
+import java.util.function.BiPredicate;
 import static java.util.Objects.requireNonNull;
 
 import depot.raft.RaftMember;
@@ -48,6 +49,7 @@ public final class SharedRatisServer implements AutoCloseable {
   final AtomicLong commandBytesLeft = new AtomicLong(Runtime.getRuntime().maxMemory() / 8);
   public final AtomicInteger hostedGroups = new AtomicInteger();
   public volatile Predicate<String> nearPeers = _ -> false;
+  public volatile BiPredicate<String, String> ignoredPeers = (_, _) -> false;
 
   private final Map<RaftGroupId, RatisStateMachineAdapter> adapters = new ConcurrentHashMap<>();
   private final HeartbeatBatcher heartbeatBatcher;

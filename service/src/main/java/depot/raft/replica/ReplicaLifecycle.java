@@ -263,7 +263,11 @@ public final class ReplicaLifecycle implements Replica {
       throw e;
     }
     return new RatisStateMachineAdapter(
-        replicaDir, machine, checkpoint, promise::ignores, wakeups::release);
+        replicaDir, machine, checkpoint, this::ignores, wakeups::release);
+  }
+
+  private boolean ignores(String peer) {
+    return promise.ignores(peer) || ratisServer.ignoredPeers.test(replicaDir.group(), peer);
   }
 
   private void run(RatisStateMachineAdapter adapter, RecoveryTarget checked)

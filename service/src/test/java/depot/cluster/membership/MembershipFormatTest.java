@@ -12,6 +12,7 @@ class MembershipFormatTest {
     FormatSamples.checkCodec("greeting", Bootstrap.Greeting.class);
     FormatSamples.checkCodec("node reports", StatusCollector.Reports.class);
     FormatSamples.checkCodec("declared loss", LostNodes.Declaration.class);
+    FormatSamples.checkCodec("activation", LostNodes.Activation.class);
     FormatSamples.checkCodec("replica report", NodeReporter.OneReplica.class);
     FormatSamples.checkCodec("replica phases", ReplicaStatus.Phase[].class);
     FormatSamples.checkCodec("new address", AddressAnnouncements.Notice.class);

@@ -76,6 +76,37 @@ class ReplicaCopiesIT {
   }
 
   @Test
+  void aLostNodeStaysOutUntilItIsActivatedThoughTheCatalogNeedsIt() throws IOException {
+    try (var cluster = TestCluster.up(directory, 3, 1)) {
+      var deliveries = new AcknowledgedBatches(cluster, 1);
+      deliveries.saveRound();
+      String url = cluster.url("node-01").toString();
+      cluster.kill("node-00");
+      succeed("admin", "lost", "node-00", "--accept-risk", "--url", url);
+      cluster.start("node-00");
+      // Its replicas pass the restart gate, and would vote.
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .ignoreExceptions()
+          .untilAsserted(() ->
+              assertThat(cluster.send("node-00", "GET", "/metrics", "").body())
+                  .contains("depot_replicas{phase=\"following\"} 2"));
+
+      cluster.kill("node-02");
+      cluster.awaitStatus(status ->
+          assertThat(status.groups()).allMatch(group -> group.leader().isEmpty()));
+      await()
+          .during(SEVERAL_ELECTIONS)
+          .atMost(SEVERAL_ELECTIONS.multipliedBy(6))
+          .until(() -> cluster.status().groups().allMatch(group -> group.leader().isEmpty()));
+
+      succeed("admin", "activate", "node-00", "--url", url);
+      deliveries.saveRound();
+      deliveries.assertNothingIsLost();
+    }
+  }
+
+  @Test
   void aNodeThatMovesOntoItsPeersMachineHoldsNothingUntilItMovesOn() throws IOException {
     try (var cluster = TestCluster.up(directory, 3, 1)) {
       var deliveries = new AcknowledgedBatches(cluster, 1);
