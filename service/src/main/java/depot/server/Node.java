@@ -1,5 +1,6 @@
 package depot.server;
 
+import java.util.concurrent.CompletableFuture;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.GroupAssignment;
@@ -69,6 +70,7 @@ public final class Node implements AutoCloseable {
   private final PrometheusRegistry metrics = new PrometheusRegistry();
   private final Deque<AutoCloseable> opened = new ConcurrentLinkedDeque<>();
   private volatile Supplier<Optional<String>> problem = () -> Optional.of("starting");
+  private final CompletableFuture<String> displaced = new CompletableFuture<>();
   private volatile boolean assembled;
 
   public Node(NodeSettings settings) {
@@ -116,6 +118,7 @@ public final class Node implements AutoCloseable {
     }
     MembershipTasks membership =
         open(new MembershipTasks(parts, services, settings.directory(), settings.repairDelay()));
+    var _ = membership.displaced().thenAccept(displaced::complete);
     new ClusterRoutes(parts.cache(), membership).addTo(router);
     services.addTo(router, settings.maxSeconds());
     services.addMetricsTo(probes);
@@ -128,6 +131,11 @@ public final class Node implements AutoCloseable {
         self.id(),
         parts.cache().map().epoch(),
         parts.cache().map().config());
+  }
+
+  /// Returns only if another process takes this node's name, with the reason. This one must end.
+  public String awaitDisplacement() {
+    return displaced.join();
   }
 
   private Optional<SSLContext> tls(ProbeRoutes probes) throws IOException {

@@ -1,6 +1,5 @@
 package depot.cli.nodes;
 
-import depot.cli.common.ExitCode;
 import depot.cli.common.PartitionRanges;
 import depot.cli.local.AotCache;
 import depot.cluster.catalog.ClusterConfig;
@@ -189,8 +188,7 @@ public final class NodeCommand implements Callable<Integer> {
     Node node = node();
     Threads.addShutdownHook("shutdown", () -> stop(node));
     node.start();
-    Thread.sleep(Long.MAX_VALUE);
-    return ExitCode.DONE;
+    throw new IllegalArgumentException(node.awaitDisplacement());
   }
 
   Node node() throws IOException {

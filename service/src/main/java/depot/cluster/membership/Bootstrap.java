@@ -317,7 +317,7 @@ public final class Bootstrap {
             .toList());
   }
 
-  private static RpcEndpoint anyNodeAt(RpcEndpoint node) {
+  static RpcEndpoint anyNodeAt(RpcEndpoint node) {
     return new RpcEndpoint(RpcEndpoint.ANY_NODE, node.host(), node.port());
   }
 

@@ -140,6 +140,35 @@ class ReplicaCopiesIT {
   }
 
   @Test
+  void aPausedProcessEndsOnceItWakesAndFindsItsNameTaken() throws IOException {
+    try (var cluster = TestCluster.up(directory, 4, 1)) {
+      var deliveries = new AcknowledgedBatches(cluster, 1);
+      deliveries.saveRound();
+      // The ports and the directory of node-03 serve for a second node-02.
+      succeed("admin", "remove", "node-03", "--url", cluster.url().toString());
+      cluster.kill("node-03");
+      cluster.wipe("node-03");
+      cluster.signal("node-02", "STOP");
+      start(cluster.node("node-03"), Map.of("--id", "node-02", "--machine", "node-02"));
+      String newUrl = cluster.node("node-03").url();
+      cluster.awaitStatus(status -> {
+        assertThat(status.state()).isEqualTo("healthy");
+        assertThat(status.nodes().getLast().url()).isEqualTo(newUrl);
+      });
+
+      cluster.signal("node-02", "CONT");
+
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> !NodeProcesses.running(ClusterFile.read(directory)).containsKey("node-02"));
+      assertThat(Path.of(cluster.node("node-02").log())).content().contains("so this one stops");
+      cluster.awaitHealthy();
+      assertThat(cluster.status().nodes().getLast().url()).isEqualTo(newUrl);
+      deliveries.assertNothingIsLost();
+    }
+  }
+
+  @Test
   void aClusterFormsWithoutANodeThatJoinedAndDied() throws IOException {
     try (var cluster = TestCluster.up(directory, 4, 5, "--", "--repair-after", "5")) {
       cluster.killAll();

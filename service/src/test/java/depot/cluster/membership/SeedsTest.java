@@ -84,6 +84,25 @@ class SeedsTest {
     }
   }
 
+  /// The catalog has recorded `n1` at the address of `n4`.
+  @Test
+  void aProcessGivesUpItsNameOnlyToOneThatRuns() {
+    MapCache cache = cache("n1", MAP);
+    var check = new NamesakeCheck(transport("n1"), cache);
+    Member first = member("n1");
+    var second =
+        new Member("n1", "host", member("n4").port(), 2, first.machine(), first.roles(), List.of());
+    cache.adopt(new MapChange.Join(second).applyTo(MAP));
+    assertThat(check.holdsName()).isTrue();
+
+    var _ =
+        new Bootstrap(
+            transport("n4"), second, SEEDS, Optional.empty(), Optional.empty(), Optional.empty(), false);
+
+    assertThat(check.holdsName()).isFalse();
+    assertThat(check.displaced()).isCompleted();
+  }
+
   private Bootstrap start(String node, Optional<CatalogMap> stored, boolean seedsChanged) {
     return new Bootstrap(
         transport(node),
