@@ -121,6 +121,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A catalog that had shrunk committed on two disks](catalog-of-four.md) | KL3 |
 | [A node that was declared lost ran again and voted](lost-node-votes.md) | KL4 |
 | [A paused process took its name back from its replacement](two-processes-one-name.md) | KL1, in part |
+| [A move that could not finish kept its group from being repaired](stuck-move.md) | RA8 |
 
 ### Loads, removals and backups
 

@@ -1,5 +1,6 @@
 package depot.cluster.catalog;
 
+import java.util.HashSet;
 import depot.cluster.catalog.MapChange.PlaceGroups.Step;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,6 +35,7 @@ final class ReplicaMovePlanner {
   private static final int MIN_SHRUNK_CATALOG_SIZE = 4;
 
   private final CatalogMap map;
+  private final Set<String> stuckNewcomers;
   private final ReplicaCounts counts;
   private final Map<String, Integer> leastHeldByZone;
   private final ZoneSpread dataZones;
@@ -41,9 +43,12 @@ final class ReplicaMovePlanner {
   private final Map<Integer, Step> steps = new HashMap<>();
   private int spreadChanges;
 
-  ReplicaMovePlanner(CatalogMap map, Set<String> silent) {
+  ReplicaMovePlanner(CatalogMap map, Set<String> silent, Set<String> stuckNewcomers) {
     this.map = map;
-    this.counts = new ReplicaCounts(map, silent);
+    this.stuckNewcomers = stuckNewcomers;
+    var avoided = new HashSet<>(silent);
+    avoided.addAll(stuckNewcomers);
+    this.counts = new ReplicaCounts(map, avoided);
     this.leastHeldByZone = counts.leastHeldByZone();
     this.dataZones = new ZoneSpread(counts.candidates(0));
   }
@@ -128,10 +133,10 @@ final class ReplicaMovePlanner {
     return group.group() == GroupAssignment.CATALOG || 2 * present > group.replicas().size();
   }
 
-  /// Cancels a move whose joining node is no longer usable, since it would never finish. Nor may a
+  /// Cancels a move whose joining node is no longer usable or is stuck, since it would never finish. Nor may a
   /// working member be able to leave the catalog before one that is away has been replaced.
   private Optional<List<String>> cancelStuckMove(GroupAssignment group) {
-    boolean stuck = group.joining().stream().anyMatch(node -> !map.requireNode(node).usable());
+    boolean stuck = group.joining().stream().anyMatch(node -> !map.requireNode(node).usable() || stuckNewcomers.contains(node));
     boolean premature =
         group.group() == GroupAssignment.CATALOG
             && group.leaving().stream().anyMatch(node -> !map.requireNode(node).away())

@@ -178,7 +178,7 @@ public record ClusterStatus(
             .filter(record -> record.standing().member())
             .map(record -> node(record, copies.report(record.member().id()), urls))
             .toList();
-    List<String> problems = problems(map, nodes, groups, plans);
+    List<String> problems = problems(map, copies, nodes, groups, plans);
     return new ClusterStatus(
         state(map, groups, problems),
         problems,
@@ -200,7 +200,7 @@ public record ClusterStatus(
   }
 
   private static List<String> problems(
-      CatalogMap map, List<Node> nodes, List<Group> groups, Optional<PlanCopies> plans) {
+      CatalogMap map, ReplicaCopies copies, List<Node> nodes, List<Group> groups, Optional<PlanCopies> plans) {
     Stream<String> ofNodes =
         nodes.stream()
             .filter(node -> !node.state().equals("ready"))
@@ -216,12 +216,24 @@ public record ClusterStatus(
     return Stream.of(
             lostPlans,
             ofNodes.limit(MAX_PROBLEMS / 2),
+            stuckNewcomers(copies),
             notSpread(map, plans),
             fullDisks(map),
             missingCopies(groups, plans))
         .flatMap(Function.identity())
         .limit(MAX_PROBLEMS)
         .toList();
+  }
+
+  private static Stream<String> stuckNewcomers(ReplicaCopies copies) {
+    return copies
+        .leader(GroupAssignment.CATALOG)
+        .flatMap(copies::report)
+        .flatMap(NodeReport::stuckNewcomers)
+        .map(nodes ->
+            "moves to %s were stuck, and are called off: check the replication port and the disk there"
+                .formatted(nodes))
+        .stream();
   }
 
   /// What is not spread as evenly as the zones of the active nodes allow, whether or not those

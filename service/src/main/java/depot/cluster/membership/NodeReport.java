@@ -10,13 +10,15 @@ import java.util.Optional;
 /// @param machine where it actually runs, which may differ from the map
 /// @param problem why it is not ready
 /// @param version of depot. Versions of format level 1 do not send it
+/// @param stuckNewcomers from the catalog's leader, if there are [any][StuckNewcomers]
 public record NodeReport(
     String machine,
     Optional<String> problem,
     long diskFreeBytes,
     long diskTotalBytes,
     List<Held> replicas,
-    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> version) {
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> version,
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<List<String>> stuckNewcomers) {
   /// One of its replicas. The catalog's has no contents.
   public record Held(
       int group, ReplicaStatus status, Optional<PartitionLifecycle.Contents> contents) {}

@@ -35,6 +35,7 @@ public final class NodeReporter {
   private final PartitionLifecycle partitions;
   private final Path directory;
   private final StatusCollector collector;
+  private volatile List<String> stuckNewcomers = List.of();
 
   NodeReporter(
       RpcTransport transport,
@@ -67,7 +68,12 @@ public final class NodeReporter {
         directory.toFile().getUsableSpace(),
         directory.toFile().getTotalSpace(),
         held,
-        Optional.of(Release.VERSION));
+        Optional.of(Release.VERSION),
+        Optional.of(stuckNewcomers).filter(nodes -> !nodes.isEmpty()));
+  }
+
+  void noteStuckNewcomers(Set<String> nodes) {
+    stuckNewcomers = List.copyOf(nodes);
   }
 
   private Optional<PartitionLifecycle.Contents> contents(int group) {

@@ -40,7 +40,9 @@ final class PlacementDriver {
   private final NodeReporter reports;
   private final ReplacementTimer replacementTimer;
   private final LongSupplier nanoClock;
+  private final StuckNewcomers stuckNewcomers;
   private long settledEpoch;
+  private Set<String> settledStuck = Set.of();
 
   /// The nodes that did not answer when they were last asked, and since when.
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
@@ -50,12 +52,14 @@ final class PlacementDriver {
       CatalogClient catalog,
       LocalReplicas replicas,
       NodeReporter reports,
+      StuckNewcomers stuckNewcomers,
       Duration repairDelay,
       LongSupplier nanoClock) {
     this.cache = cache;
     this.catalog = catalog;
     this.replicas = replicas;
     this.reports = reports;
+    this.stuckNewcomers = stuckNewcomers;
     this.replacementTimer = new ReplacementTimer(repairDelay, nanoClock);
     this.nanoClock = nanoClock;
   }
@@ -67,7 +71,8 @@ final class PlacementDriver {
             .get(GroupAssignment.CATALOG)
             .filter(it -> it.status().phase() == Phase.LEADING)
             .isPresent();
-    if (!leading || map.epoch() == settledEpoch) {
+    Set<String> stuck = stuckNewcomers.nodes();
+    if (!leading || (map.epoch() == settledEpoch && stuck.equals(settledStuck))) {
       silentSinceNanos.clear();
       return;
     }
@@ -77,16 +82,17 @@ final class PlacementDriver {
       catalog.change(new MapChange.RaiseFormatLevel(level), Timing.Membership.BACKGROUND_COMMIT);
       return;
     }
-    List<Step> steps = PlacementPolicy.next(map);
+    List<Step> steps = PlacementPolicy.next(map, Set.of(), stuck);
     if (steps.isEmpty()) {
       settledEpoch = map.epoch();
+      settledStuck = stuck;
       return;
     }
     if (!map.formed() && !allNodesAnsweredOrAway(map)) {
       return;
     }
     if (map.formed() && new ZoneSpread(map.members()).zones().size() > 1) {
-      steps = avoidingSilentZones(map, steps);
+      steps = avoidingSilentZones(map, steps, stuck);
       if (steps.isEmpty()) {
         return;
       }
@@ -117,7 +123,7 @@ final class PlacementDriver {
   /// When a zone is lost, no leader reports its nodes that hold no replica. Yet they look like the
   /// best place for every repair, and would be tried one after another, each for a whole repair
   /// delay. So if a chosen node is silent, its whole zone is asked.
-  private List<Step> avoidingSilentZones(CatalogMap map, List<Step> steps) {
+  private List<Step> avoidingSilentZones(CatalogMap map, List<Step> steps, Set<String> stuck) {
     List<String> joining =
         steps.stream()
             .flatMap(step ->
@@ -133,7 +139,7 @@ final class PlacementDriver {
             .map(NodeRecord::member)
             .toList();
     Set<String> silent = findSilent(map, neighbours);
-    return silent.isEmpty() ? steps : PlacementPolicy.next(map, silent);
+    return silent.isEmpty() ? steps : PlacementPolicy.next(map, silent, stuck);
   }
 
   /// Asks these nodes, and marks away those that have been silent for the repair delay.

@@ -1,0 +1,18 @@
+# A move that could not finish kept its group from being repaired
+
+Ids: RA8.
+
+**How it showed.** A node was added whose API answered and whose replication port was blocked. The moves to it hung under `healthy`. After another node died,
+three partitions of four stayed at two copies, though a sound spare was there.
+
+**Cause.** A newcomer was judged by its API alone, a move had no end, and a group that is moving is not repaired.
+
+**Fix.** The catalog's leader asks each joining node, on its replication port, about a group that it joins (`StuckNewcomers`). If that stays unanswered for
+`--repair-after` while the API answers, its moves are called off, it is given no others, and the status names it. It is tried again once its port answers; or after another
+`--repair-after` if the port answered all along, as when its disk hangs.
+
+**Cost.** One call a second to each joining node. `NodeReport` has a new optional field.
+
+**What remains.** A new leader of the catalog finds this out anew. A newcomer that the catalog's leader reaches, or that leads the catalog itself, is not noticed if only its group cannot reach it.
+
+**Test.** `StuckNewcomersTest.movesToANodeWhoseReplicasStaySilentAreCalledOffUntilItAnswers`.

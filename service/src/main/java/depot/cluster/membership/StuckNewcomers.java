@@ -1,0 +1,95 @@
+package depot.cluster.membership;
+
+import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.catalog.MapCache;
+import depot.cluster.catalog.Member;
+import depot.raft.ReplicaStatus.Phase;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/// On the catalog's leader: finds the nodes to which no move can finish, because their API answers
+/// and their replicas do not. To mark one away would not do, since it joins again at once.
+final class StuckNewcomers {
+  /// @param portSilent whether its replication port was silent too. If not, its disk may hang
+  private record Verdict(long atNanos, boolean portSilent) {}
+
+  private final MapCache cache;
+  private final LocalReplicas replicas;
+  private final NodeReporter reports;
+  private final Duration repairDelay;
+  private final LongSupplier nanoClock;
+  private final Map<String, Long> silentSinceNanos = new ConcurrentHashMap<>();
+  private final Map<String, Verdict> stuck = new ConcurrentHashMap<>();
+
+  StuckNewcomers(
+      MapCache cache,
+      LocalReplicas replicas,
+      NodeReporter reports,
+      Duration repairDelay,
+      LongSupplier nanoClock) {
+    this.cache = cache;
+    this.replicas = replicas;
+    this.reports = reports;
+    this.repairDelay = repairDelay;
+    this.nanoClock = nanoClock;
+  }
+
+  Set<String> nodes() {
+    return new TreeSet<>(stuck.keySet());
+  }
+
+  void review() {
+    CatalogMap map = cache.map();
+    var joining = new TreeMap<String, Integer>();
+    if (replicas
+        .get(GroupAssignment.CATALOG)
+        .filter(it -> it.status().phase() == Phase.LEADING)
+        .isPresent()) {
+      map.assignments()
+          .forEach(group -> group.joining().forEach(node -> joining.put(node, group.group())));
+      joining.remove(cache.self().id());
+      stuck.keySet().removeIf(node -> !map.requireNode(node).usable());
+    } else {
+      stuck.clear();
+    }
+    silentSinceNanos.keySet().retainAll(joining.keySet());
+    joining.keySet().removeAll(stuck.keySet());
+    BoundedFanOut.map(
+        map.requireMembers(List.copyOf(stuck.keySet())),
+        node -> mayTryAgain(node) && stuck.remove(node.id()) != null);
+    BoundedFanOut.map(
+        List.copyOf(joining.entrySet()),
+        move -> probe(map.requireNode(move.getKey()).member(), move.getValue()));
+    reports.noteStuckNewcomers(nodes());
+  }
+
+  /// A node whose API is silent too is left to the leaders, who report it.
+  private boolean probe(Member node, int group) {
+    long askedNanos = nanoClock.getAsLong();
+    if (replicas.answers(node, List.of(group)) || reports.of(node).isEmpty()) {
+      silentSinceNanos.remove(node.id());
+      return true;
+    }
+    long since = silentSinceNanos.computeIfAbsent(node.id(), _ -> askedNanos);
+    if (askedNanos - since >= repairDelay.toNanos()) {
+      silentSinceNanos.remove(node.id());
+      stuck.put(node.id(), new Verdict(nanoClock.getAsLong(), !replicas.answers(node, List.of())));
+    }
+    return false;
+  }
+
+  /// Only another move shows whether a disk still hangs, so the repairs get some time first.
+  private boolean mayTryAgain(Member node) {
+    Verdict verdict = stuck.get(node.id());
+    return verdict == null
+        || ((verdict.portSilent() || nanoClock.getAsLong() - verdict.atNanos() >= repairDelay.toNanos())
+            && replicas.answers(node, List.of()));
+  }
+}

@@ -1,0 +1,124 @@
+package depot.cluster.membership;
+
+import static depot.cluster.membership.ReplicaReconcilerTest.fake;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.CatalogState;
+import depot.cluster.catalog.ClusterConfig;
+import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.Member;
+import depot.geometry.Space;
+import depot.raft.RaftMember;
+import depot.raft.RaftReply;
+import depot.raft.Replica;
+import depot.raft.ReplicaStatus.Phase;
+import depot.raft.Replication;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// `n0` leads the catalog. `n3` has been added to three nodes, and replicas are moving to it.
+class StuckNewcomersTest {
+  private static final Duration REPAIR_DELAY = Duration.ofMinutes(1);
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  private final FakeNetwork network = new FakeNetwork(4, 4);
+  private final AtomicLong nanos = new AtomicLong();
+  private final AtomicBoolean portOpen = new AtomicBoolean();
+  private TestNode n0;
+  private StuckNewcomers stuck;
+  private PlacementDriver driver;
+
+  @BeforeEach
+  void addANode(@TempDir Path directory) {
+    List<Member> founders = network.members().subList(0, 3);
+    var found = new MapChange.Found("identity", new ClusterConfig(Space.GEO, 4, 3, 3), founders);
+    Replica leader =
+        fake(
+            Replica.class,
+            (_, method, arguments) ->
+                method.getName().equals("submit")
+                    ? CompletableFuture.completedFuture(
+                        new RaftReply.Done(n0.state.apply((byte[]) arguments[0])))
+                    : TestNode.leaderless(Phase.LEADING));
+    Replication replication =
+        fake(
+            Replication.class,
+            (_, method, arguments) ->
+                method.getName().equals("answers")
+                    ? portOpen.get() || !((RaftMember) arguments[0]).id().equals("n3")
+                    : leader);
+    CatalogMap first = found.firstMap();
+    n0 =
+        new TestNode(
+            network, founders.getFirst(), first, replication, () -> Optional.of(leader), directory);
+    Member added = network.members().getLast();
+    var _ = new TestNode(network, added, first, replication, Optional::empty, directory);
+    n0.state.apply(CatalogState.founding(found));
+    n0.replicas.host(GroupAssignment.CATALOG, List.of(), n0.state);
+    stuck = new StuckNewcomers(n0.cache, n0.replicas, n0.reports, REPAIR_DELAY, nanos::get);
+    driver =
+        new PlacementDriver(
+            n0.cache, n0.catalog, n0.replicas, n0.reports, stuck, REPAIR_DELAY, nanos::get);
+    driver.place();
+    n0.catalog.change(new MapChange.Founded(List.of(0, 1, 2, 3)), TIMEOUT);
+    n0.catalog.change(new MapChange.Join(added), TIMEOUT);
+    driver.place();
+    assertThat(movesToN3()).isPositive();
+  }
+
+  @Test
+  void movesToANodeWhoseReplicasStaySilentAreCalledOffUntilItAnswers() {
+    roundsFor(REPAIR_DELAY.dividedBy(2));
+    assertThat(movesToN3()).isPositive();
+
+    roundsFor(REPAIR_DELAY.multipliedBy(3));
+    assertThat(movesToN3()).isZero();
+    assertThat(problems()).anyMatch(problem -> problem.startsWith("moves to [n3] were stuck"));
+
+    portOpen.set(true);
+    roundsFor(Duration.ofSeconds(10));
+    assertThat(movesToN3()).isPositive();
+    assertThat(problems()).noneMatch(problem -> problem.contains("stuck"));
+  }
+
+  @Test
+  void aSlowMoveGoesOnWhileItsNewcomerAnswers() {
+    portOpen.set(true);
+
+    roundsFor(REPAIR_DELAY.multipliedBy(3));
+
+    assertThat(stuck.nodes()).isEmpty();
+    assertThat(movesToN3()).isPositive();
+  }
+
+  private void roundsFor(Duration time) {
+    Duration step = Duration.ofSeconds(10);
+    for (long round = 0; round < time.dividedBy(step); round++) {
+      nanos.addAndGet(step.toNanos());
+      stuck.review();
+      driver.place();
+    }
+  }
+
+  private int movesToN3() {
+    return n0.cache.map().assignmentsOf("n3").size();
+  }
+
+  private List<String> problems() {
+    CatalogMap map = n0.cache.map();
+    var copies = new ReplicaCopies(map, Map.of("n0", n0.reports.own()));
+    return ClusterStatus.of(map, copies, Optional.empty(), n0.transport::url).problems();
+  }
+}
