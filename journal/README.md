@@ -122,6 +122,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A node that was declared lost ran again and voted](lost-node-votes.md) | KL4 |
 | [A paused process took its name back from its replacement](two-processes-one-name.md) | KL1, in part |
 | [A move that could not finish kept its group from being repaired](stuck-move.md) | RA8 |
+| [Replicas that were cut off counted as ready and healthy](cut-off-replicas.md) | TR5, KL11 in part |
 
 ### Loads, removals and backups
 

@@ -1,5 +1,8 @@
 package depot.cluster.membership;
 
+import depot.runtime.Timing;
+import java.util.HashMap;
+import java.util.Map;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
@@ -35,6 +38,8 @@ public final class NodeReporter {
   private final PartitionLifecycle partitions;
   private final Path directory;
   private final StatusCollector collector;
+  private final Map<Integer, Long> leaderlessSinceNanos = new HashMap<>();
+  private volatile List<Integer> longLeaderless = List.of();
   private volatile List<String> stuckNewcomers = List.of();
 
   NodeReporter(
@@ -81,7 +86,7 @@ public final class NodeReporter {
   }
 
   /// Why this node is not ready, if it is not. It is ready once it is a member, all its replicas
-  /// have caught up, and it has a sound copy of each of its plans.
+  /// have caught up and hear from a leader, and it has a sound copy of each of its plans.
   public Optional<String> problem() {
     CatalogMap map = cache.map();
     String self = cache.self().id();
@@ -136,11 +141,34 @@ public final class NodeReporter {
   private Optional<String> problem(int group) {
     String name = LocalReplicas.name(group);
     Optional<ReplicaStatus> status = status(group);
+    if (longLeaderless.contains(group) && status.filter(NodeReporter::lacksLeader).isPresent()) {
+      return Optional.of(name + " hears from no leader, so this node may be behind");
+    }
     return status.isEmpty()
         ? Optional.of(name + " has not started")
         : status
             .filter(it -> !it.phase().running())
             .map(it -> "%s is %s: %s".formatted(name, ClusterStatus.word(it.phase()), it.detail()));
+  }
+
+  /// A replica that runs has caught up once. Only a leader shows that it still keeps up. Call this
+  /// about once a second, from one thread.
+  void watchLeaders(long nowNanos) {
+    List<Integer> leaderless =
+        replicas.all().entrySet().stream()
+            .filter(it -> lacksLeader(it.getValue().status()))
+            .map(Map.Entry::getKey)
+            .toList();
+    leaderlessSinceNanos.keySet().retainAll(leaderless);
+    long limitNanos = Timing.Replicas.PEER_CHECK_PERIOD.toNanos();
+    longLeaderless =
+        leaderless.stream()
+            .filter(group -> nowNanos - leaderlessSinceNanos.computeIfAbsent(group, _ -> nowNanos) >= limitNanos)
+            .toList();
+  }
+
+  private static boolean lacksLeader(ReplicaStatus status) {
+    return status.phase() == ReplicaStatus.Phase.FOLLOWING && status.leader().isEmpty();
   }
 
   /// Asks every member, and counts the copies that they really have.

@@ -1,5 +1,6 @@
 package depot.cluster.membership;
 
+import depot.runtime.Timing;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
@@ -105,6 +106,9 @@ final class ReplicaCopies {
     if (lags(group, node)) {
       return Optional.of("it lacks entries that its group has committed");
     }
+    if (running(group, node).isPresent() && isSilentToLeader(group, node)) {
+      return Optional.of("its leader does not hear from it: check the replication ports");
+    }
     boolean unlisted = members(group).filter(members -> !members.contains(node)).isPresent();
     if (unlisted && running(group, node).isPresent()) {
       return Optional.of("its leader does not count it as a member");
@@ -134,6 +138,15 @@ final class ReplicaCopies {
     return leader(group)
         .flatMap(leader -> status(group, leader))
         .map(status -> status.members().stream().map(RaftMember::id).toList());
+  }
+
+  /// At rest it lacks no entry, and yet the group would not outlive the loss of another replica.
+  private boolean isSilentToLeader(int group, String node) {
+    return leader(group).flatMap(leader -> status(group, leader)).stream()
+        .flatMap(status -> status.followers().stream())
+        .anyMatch(follower ->
+            follower.peer().id().equals(node)
+                && follower.silence().compareTo(Timing.Raft.QUORUM_TIMEOUT) > 0);
   }
 
   private boolean lags(int group, String node) {

@@ -1,0 +1,79 @@
+package depot.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.TestClusterMaps;
+import depot.raft.RaftMember;
+import depot.raft.ReplicaStatus;
+import depot.raft.ReplicaStatus.Follower;
+import depot.raft.ReplicaStatus.Phase;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// Three nodes, with the catalog and one partition.
+class ReadinessTest {
+  private final FakeNetwork network = new FakeNetwork(3, 1);
+  private final CatalogMap map = TestClusterMaps.formed(network.members(), 1);
+  private final List<RaftMember> peers = network.members().stream().map(LocalReplicas::peer).toList();
+  @TempDir Path directory;
+
+  @Test
+  void aNodeThatHasLongHeardFromNoLeaderIsNotReady() {
+    var status = new AtomicReference<>(TestNode.leaderless(Phase.FOLLOWING));
+    NodeReporter reports = node(1, status::get).reports;
+
+    reports.watchLeaders(0);
+    reports.watchLeaders(Duration.ofSeconds(2).toNanos());
+    assertThat(reports.problem()).as("during an election").isEmpty();
+
+    reports.watchLeaders(Duration.ofSeconds(30).toNanos());
+    assertThat(reports.problem()).get().asString().contains("no leader");
+
+    status.set(status(Phase.FOLLOWING, List.of()));
+    assertThat(reports.problem()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "30, 1"})
+  void aFollowerThatItsLeaderCannotReachIsNoCopyThoughItLacksNothing(int silence, long missing) {
+    List<Follower> followers =
+        List.of(
+            new Follower(peers.get(1), 0, Duration.ZERO, false),
+            new Follower(peers.get(2), 0, Duration.ofSeconds(silence), false));
+    Supplier<ReplicaStatus> following = () -> status(Phase.FOLLOWING, List.of());
+    Map<String, NodeReport> reports =
+        Map.of(
+            "n0", node(0, () -> status(Phase.LEADING, followers)).reports.own(),
+            "n1", node(1, following).reports.own(),
+            "n2", node(2, following).reports.own());
+
+    assertThat(new ReplicaCopies(map, reports).missing(map.assignment(0).orElseThrow()))
+        .isEqualTo(missing);
+  }
+
+  private ReplicaStatus status(Phase phase, List<Follower> followers) {
+    return new ReplicaStatus(phase, "", Optional.of(peers.getFirst()), peers, 1, 1, followers);
+  }
+
+  private TestNode node(int number, Supplier<ReplicaStatus> status) {
+    Member self = network.members().get(number);
+    var node =
+        new TestNode(network, self, map, TestNode.hosting(status), Optional::empty, directory);
+    node.replicas.host(GroupAssignment.CATALOG, peers, node.state);
+    node.replicas.host(0, peers, node.state);
+    return node;
+  }
+}
