@@ -207,7 +207,8 @@ public final class Timing {
 
     /// How long empty seeds wait to be greeted by an existing cluster, before they found a new one.
     /// It spans two greetings of each node that greets, and adds to a cluster's first start.
-    public static final Duration LISTEN_BEFORE_FOUNDING = RECONCILE_PERIOD.multipliedBy(2).plusMillis(500);
+    public static final Duration LISTEN_BEFORE_FOUNDING =
+        RECONCILE_PERIOD.multipliedBy(2).plusMillis(500);
 
     /// A background task's change to the catalog or to a group's members. It outlasts most
     /// elections, and the next round repeats it.

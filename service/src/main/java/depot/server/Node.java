@@ -1,6 +1,5 @@
 package depot.server;
 
-import java.util.concurrent.CompletableFuture;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.GroupAssignment;
@@ -29,6 +28,7 @@ import java.time.InstantSource;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;

@@ -1,10 +1,10 @@
 package depot.server;
 
-import depot.cluster.rpc.RpcEndpoint;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.rpc.JsonCodec;
+import depot.cluster.rpc.RpcEndpoint;
 import depot.raft.Replication;
 import depot.store.DurableFiles;
 import java.io.IOException;

@@ -36,7 +36,10 @@ class FrozenSamplesTest {
 
   private static List<String> lines(String resource) throws IOException {
     try (InputStream in = requireNonNull(FrozenSamplesTest.class.getResourceAsStream(resource))) {
-      return new String(in.readAllBytes(), UTF_8).lines().filter(it -> !it.startsWith("#")).toList();
+      return new String(in.readAllBytes(), UTF_8)
+          .lines()
+          .filter(it -> !it.startsWith("#"))
+          .toList();
     }
   }
 }

@@ -67,7 +67,8 @@ public final class MembershipTargets {
             1,
             2,
             List.of(new NodeReport.Held(1, status, Optional.empty())),
-            Optional.of("0.1.0"), Optional.of(List.of("n1"))));
+            Optional.of("0.1.0"),
+            Optional.of(List.of("n1"))));
     return calls;
   }
 }

@@ -1,11 +1,11 @@
 package depot.cluster.catalog;
 
-import java.util.HashSet;
 import depot.cluster.catalog.MapChange.PlaceGroups.Step;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -133,10 +133,13 @@ final class ReplicaMovePlanner {
     return group.group() == GroupAssignment.CATALOG || 2 * present > group.replicas().size();
   }
 
-  /// Cancels a move whose joining node is no longer usable or is stuck, since it would never finish. Nor may a
-  /// working member be able to leave the catalog before one that is away has been replaced.
+  /// Cancels a move whose joining node is no longer usable or is stuck, since it would never
+  /// finish. Nor may a working member be able to leave the catalog before one that is away has been
+  /// replaced.
   private Optional<List<String>> cancelStuckMove(GroupAssignment group) {
-    boolean stuck = group.joining().stream().anyMatch(node -> !map.requireNode(node).usable() || stuckNewcomers.contains(node));
+    boolean stuck =
+        group.joining().stream()
+            .anyMatch(node -> !map.requireNode(node).usable() || stuckNewcomers.contains(node));
     boolean premature =
         group.group() == GroupAssignment.CATALOG
             && group.leaving().stream().anyMatch(node -> !map.requireNode(node).away())
@@ -184,7 +187,10 @@ final class ReplicaMovePlanner {
       return lost.findFirst()
           .or(() -> unusableReplica)
           .filter(leaving ->
-              size > (map.requireNode(leaving).standing() == NodeState.ACTIVE ? minSize : map.config().replicas())
+              size
+                      > (map.requireNode(leaving).standing() == NodeState.ACTIVE
+                          ? minSize
+                          : map.config().replicas())
                   && chooseReplacement(catalog, leaving, Integer.MAX_VALUE).isEmpty())
           .map(leaving -> without(catalog, leaving));
     }

@@ -1,6 +1,5 @@
 package depot.cluster.membership;
 
-import depot.runtime.Timing;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.CatalogState;
@@ -17,6 +16,7 @@ import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus.Phase;
+import depot.runtime.Timing;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -281,7 +281,8 @@ public final class Bootstrap {
   }
 
   private IdentityPoll poll() throws InterruptedException {
-    Stream<RpcEndpoint> caller = survivor.filter(_ -> seedsLackMap).map(Survivor::endpoint).stream();
+    Stream<RpcEndpoint> caller =
+        survivor.filter(_ -> seedsLackMap).map(Survivor::endpoint).stream();
     List<RpcEndpoint> asked =
         Stream.concat(
                 seeds.stream(),

@@ -34,7 +34,8 @@ record CatalogMembers(CatalogMap map, GroupAssignment assignment, List<String> m
   /// A majority in one zone could commit entries that the loss of that zone would destroy. That is
   /// accepted only if the map itself can do no better.
   boolean mayShrinkTo(List<String> nodes) {
-    return nodes.size() >= Math.clamp(assignment.target().size(), MIN_MEMBERS, MIN_MEMBERS_OF_LARGER)
+    return nodes.size()
+            >= Math.clamp(assignment.target().size(), MIN_MEMBERS, MIN_MEMBERS_OF_LARGER)
         && map.majoritySpansMachines(nodes)
         && (map.majoritySpansZones(nodes) || !map.majoritySpansZones(assignment.target()));
   }

@@ -200,7 +200,11 @@ public record ClusterStatus(
   }
 
   private static List<String> problems(
-      CatalogMap map, ReplicaCopies copies, List<Node> nodes, List<Group> groups, Optional<PlanCopies> plans) {
+      CatalogMap map,
+      ReplicaCopies copies,
+      List<Node> nodes,
+      List<Group> groups,
+      Optional<PlanCopies> plans) {
     Stream<String> ofNodes =
         nodes.stream()
             .filter(node -> !node.state().equals("ready"))

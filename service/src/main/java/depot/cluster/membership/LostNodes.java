@@ -1,26 +1,26 @@
 package depot.cluster.membership;
 
-import depot.runtime.Timing;
-import depot.cluster.catalog.NodeRecord;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Optional;
-import java.util.Map;
-import java.util.stream.Stream;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
+import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.NodeState;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
 import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
+import depot.runtime.Timing;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -96,11 +96,14 @@ final class LostNodes {
         .ifPresent(record -> {
           var activation = new Activation(node, record.epoch());
           List<Member> told =
-              Stream.concat(cache.map().replicas(GroupAssignment.CATALOG).stream(), Stream.of(record.member()))
+              Stream.concat(
+                      cache.map().replicas(GroupAssignment.CATALOG).stream(),
+                      Stream.of(record.member()))
                   .distinct()
                   .toList();
           BoundedFanOut.map(
-              told, peer -> transport.tryCall(peer.endpoint(), ACTIVATE, activation, Timeouts.CALL));
+              told,
+              peer -> transport.tryCall(peer.endpoint(), ACTIVATE, activation, Timeouts.CALL));
         });
   }
 
@@ -147,7 +150,8 @@ final class LostNodes {
   void announce(String lost) {
     CatalogMap map = cache.map();
     List<Member> peers =
-        Stream.concat(map.assignment(GroupAssignment.CATALOG).stream(), map.assignmentsOf(lost).stream())
+        Stream.concat(
+                map.assignment(GroupAssignment.CATALOG).stream(), map.assignmentsOf(lost).stream())
             .flatMap(group -> group.hosts().stream())
             .distinct()
             .filter(peer -> !peer.equals(lost))

@@ -39,7 +39,10 @@ final class NamesakeCheck {
         .filter(recorded -> wasRecorded && !recorded.equals(self))
         .flatMap(recorded ->
             transport.tryCall(
-                Bootstrap.anyNodeAt(recorded.endpoint()), Bootstrap.HELLO, Optional.empty(), Timeouts.CALL))
+                Bootstrap.anyNodeAt(recorded.endpoint()),
+                Bootstrap.HELLO,
+                Optional.empty(),
+                Timeouts.CALL))
         .map(BootstrapMessage::member)
         .filter(other -> other.id().equals(self.id()) && !other.equals(self))
         .ifPresent(other ->

@@ -1,8 +1,5 @@
 package depot.cluster.membership;
 
-import depot.runtime.Timing;
-import java.util.HashMap;
-import java.util.Map;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
@@ -14,9 +11,12 @@ import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
 import depot.raft.ReplicaStatus;
 import depot.runtime.Release;
+import depot.runtime.Timing;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -163,7 +163,8 @@ public final class NodeReporter {
     long limitNanos = Timing.Replicas.PEER_CHECK_PERIOD.toNanos();
     longLeaderless =
         leaderless.stream()
-            .filter(group -> nowNanos - leaderlessSinceNanos.computeIfAbsent(group, _ -> nowNanos) >= limitNanos)
+            .filter(group ->
+                nowNanos - leaderlessSinceNanos.computeIfAbsent(group, _ -> nowNanos) >= limitNanos)
             .toList();
   }
 

@@ -1,6 +1,5 @@
 package depot.cluster.membership;
 
-import depot.runtime.Timing;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
@@ -8,6 +7,7 @@ import depot.cluster.membership.NodeReport.Held;
 import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Phase;
+import depot.runtime.Timing;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

@@ -89,7 +89,8 @@ final class StuckNewcomers {
   private boolean mayTryAgain(Member node) {
     Verdict verdict = stuck.get(node.id());
     return verdict == null
-        || ((verdict.portSilent() || nanoClock.getAsLong() - verdict.atNanos() >= repairDelay.toNanos())
+        || ((verdict.portSilent()
+                || nanoClock.getAsLong() - verdict.atNanos() >= repairDelay.toNanos())
             && replicas.answers(node, List.of()));
   }
 }

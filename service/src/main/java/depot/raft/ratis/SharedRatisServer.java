@@ -1,6 +1,5 @@
 package depot.raft.ratis;
 
-import java.util.function.BiPredicate;
 import static java.util.Objects.requireNonNull;
 
 import depot.raft.RaftMember;
@@ -18,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.ratis.protocol.ClientId;

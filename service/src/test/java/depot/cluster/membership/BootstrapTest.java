@@ -51,7 +51,11 @@ class BootstrapTest {
     BootstrapMessage answer =
         network
             .transportOf("n3")
-            .call(seed.endpoint(), Bootstrap.HELLO, Bootstrap.Greeting.from(joiner, false), Timeouts.CALL);
+            .call(
+                seed.endpoint(),
+                Bootstrap.HELLO,
+                Bootstrap.Greeting.from(joiner, false),
+                Timeouts.CALL);
 
     assertThat(answer.map().orElseThrow().listsCaller()).isEqualTo(listed);
   }
@@ -84,7 +88,7 @@ class BootstrapTest {
             Optional.empty(),
             Optional.of(cluster),
             Optional.of(stored),
- false);
+            false);
   }
 
   private AddressAnnouncements announcements(Member node) {

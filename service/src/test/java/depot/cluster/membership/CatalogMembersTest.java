@@ -29,7 +29,8 @@ class CatalogMembersTest {
     assertThat(catalog("aabbc", FIVE, "1234").withoutOneOf(nodes("1"))).isEmpty();
     assertThat(catalog("aabbc", FIVE, "1234").withoutOneOf(nodes("2"))).isEmpty();
     assertThat(catalog("aabbc", nodes("134"), "0134").withoutOneOf(nodes("4"))).isEmpty();
-    assertThat(catalog("aabbc", nodes("134"), "1234").withoutOneOf(nodes("2"))).contains(nodes("134"));
+    assertThat(catalog("aabbc", nodes("134"), "1234").withoutOneOf(nodes("2")))
+        .contains(nodes("134"));
   }
 
   @Test

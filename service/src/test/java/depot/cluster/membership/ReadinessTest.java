@@ -27,7 +27,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReadinessTest {
   private final FakeNetwork network = new FakeNetwork(3, 1);
   private final CatalogMap map = TestClusterMaps.formed(network.members(), 1);
-  private final List<RaftMember> peers = network.members().stream().map(LocalReplicas::peer).toList();
+  private final List<RaftMember> peers =
+      network.members().stream().map(LocalReplicas::peer).toList();
   @TempDir Path directory;
 
   @Test

@@ -153,8 +153,7 @@ class RepairIT {
   }
 
   @Test
-  void aCatalogShrinksToFourOnlyAndAnOperatorRevivesItAfterTwoMoreLosses()
-      throws IOException {
+  void aCatalogShrinksToFourOnlyAndAnOperatorRevivesItAfterTwoMoreLosses() throws IOException {
     try (var cluster = TestCluster.up(directory, 5, 1, "--", "--repair-after", "3600")) {
       var deliveries = new AcknowledgedBatches(cluster, 1);
       deliveries.saveRound();
@@ -169,8 +168,8 @@ class RepairIT {
       cluster.kill(dropped[1]);
       deliveries.saveRound();
       deliveries.assertNothingIsLost();
-      cluster.awaitStatus(status ->
-          assertThat(status.partitions().getFirst().replicas()).allMatch(Copy::caughtUp));
+      cluster.awaitStatus(
+          status -> assertThat(status.partitions().getFirst().replicas()).allMatch(Copy::caughtUp));
       cluster.kill(rest.get(1), rest.get(2));
       cluster.start(dropped);
       List<String> four = Stream.concat(rest.stream(), Stream.of(dropped[1])).sorted().toList();

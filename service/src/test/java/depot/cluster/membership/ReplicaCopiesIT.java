@@ -93,8 +93,8 @@ class ReplicaCopiesIT {
                   .contains("depot_replicas{phase=\"following\"} 2"));
 
       cluster.kill("node-02");
-      cluster.awaitStatus(status ->
-          assertThat(status.groups()).allMatch(group -> group.leader().isEmpty()));
+      cluster.awaitStatus(
+          status -> assertThat(status.groups()).allMatch(group -> group.leader().isEmpty()));
       await()
           .during(SEVERAL_ELECTIONS)
           .atMost(SEVERAL_ELECTIONS.multipliedBy(6))

@@ -1,11 +1,10 @@
 package depot.cluster.membership;
 
-import depot.cluster.catalog.CatalogMap;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogClient;
+import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.GroupAssignment;
@@ -30,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,7 +76,8 @@ class ReplicaReconcilerTest {
     Replication ofN3 =
         fake(
             Replication.class,
-            (_, method, _) -> method.getName().equals("takeAskedAbout") ? List.of("catalog") : blank);
+            (_, method, _) ->
+                method.getName().equals("takeAskedAbout") ? List.of("catalog") : blank);
     var n3 =
         new TestNode(network, network.members().getLast(), map, ofN3, Optional::empty, directory);
 

@@ -97,7 +97,13 @@ class SeedsTest {
 
     var _ =
         new Bootstrap(
-            transport("n4"), second, SEEDS, Optional.empty(), Optional.empty(), Optional.empty(), false);
+            transport("n4"),
+            second,
+            SEEDS,
+            Optional.empty(),
+            Optional.empty(),
+            Optional.empty(),
+            false);
 
     assertThat(check.holdsName()).isFalse();
     assertThat(check.displaced()).isCompleted();
@@ -135,7 +141,8 @@ class SeedsTest {
       @Override
       public byte[] send(RpcEndpoint to, String method, byte[] request, Duration timeout)
           throws RpcException {
-        return byName.send(NODES.get(to.port() - 1).endpoint(), method, request, TestCluster.TIMEOUT);
+        return byName.send(
+            NODES.get(to.port() - 1).endpoint(), method, request, TestCluster.TIMEOUT);
       }
 
       @Override

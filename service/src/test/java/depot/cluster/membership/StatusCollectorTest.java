@@ -31,6 +31,14 @@ class StatusCollectorTest {
   private StatusCollector collectorOn(Member node) {
     return new StatusCollector(
         network.transportOf(node.id()),
-        () -> new NodeReport(node.machine(), Optional.of(node.id()), 0, 0, List.of(), Optional.of("0.1.0"), Optional.empty()));
+        () ->
+            new NodeReport(
+                node.machine(),
+                Optional.of(node.id()),
+                0,
+                0,
+                List.of(),
+                Optional.of("0.1.0"),
+                Optional.empty()));
   }
 }

@@ -64,7 +64,9 @@ class StuckNewcomersTest {
         new TestNode(
             network, founders.getFirst(), first, replication, () -> Optional.of(leader), directory);
     Member added = network.members().getLast();
-    var _ = new TestNode(network, added, first, replication, Optional::empty, directory);
+    for (Member other : network.members().subList(1, 4)) {
+      var _ = new TestNode(network, other, first, replication, Optional::empty, directory);
+    }
     n0.state.apply(CatalogState.founding(found));
     n0.replicas.host(GroupAssignment.CATALOG, List.of(), n0.state);
     stuck = new StuckNewcomers(n0.cache, n0.replicas, n0.reports, REPAIR_DELAY, nanos::get);
