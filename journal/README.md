@@ -123,6 +123,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A paused process took its name back from its replacement](two-processes-one-name.md) | KL1, in part |
 | [A move that could not finish kept its group from being repaired](stuck-move.md) | RA8 |
 | [Replicas that were cut off counted as ready and healthy](cut-off-replicas.md) | TR5, KL11 in part |
+| [What is still open in membership and repair](open-in-membership.md) | KL1, KL4, KL7, KL11, KL20 to KL22, KL24, KL29, KN1 |
 
 ### Loads, removals and backups
 

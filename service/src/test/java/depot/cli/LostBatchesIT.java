@@ -2,6 +2,7 @@ package depot.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.KnownBug;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
 import depot.cluster.TestCluster;
@@ -42,6 +43,14 @@ class LostBatchesIT {
           .exits(0);
 
       assertThat(save(cluster, "other", 1)).isEqualTo(2);
+      List<String> problems = cluster.status().problems();
+      KnownBug.expectFailure(
+          "KL4",
+          "the status names the reused version",
+          () ->
+              assertThat(problems)
+                  .as("the status names the reused version")
+                  .anyMatch(problem -> problem.contains("version 2")));
       CommandRun.depot("verify", plan(cluster), "--url", cluster.url()).exits(0);
     }
   }

@@ -77,6 +77,7 @@ public final class Bootstrap {
   private Optional<Long> seedsBlankSinceNanos = Optional.empty();
 
   private boolean seedsLackMap;
+  private List<BootstrapMessage> lastAnswers = List.of();
 
   /// This node's answer to a caller.
   private volatile Function<Optional<RpcEndpoint>, BootstrapMessage> own;
@@ -226,6 +227,7 @@ public final class Bootstrap {
                     .filter(it -> it.status().phase() == Phase.LEADING)
                     .isPresent(),
                 replicas.declaredLost());
+    refreshStoredMap(cluster, cache);
     for (int round = 0; cache.known().isEmpty(); round++) {
       if (worthPolling(round)) {
         IdentityPoll poll = poll();
@@ -253,6 +255,18 @@ public final class Bootstrap {
           "the cluster has %s, but this node was given %s".formatted(actual, config.get()));
     }
     refuseDuplicateName(cache.map());
+  }
+
+  /// The map on the disk may not show that this node has since changed machines, been declared lost
+  /// or been started elsewhere. Gossip would tell only after its replicas had started.
+  private void refreshStoredMap(UUID cluster, MapCache cache) {
+    cache
+        .known()
+        .flatMap(stored ->
+            lastAnswers.stream()
+                .filter(node -> node.belongsTo(cluster) && node.epoch() > stored.epoch())
+                .max(Comparator.comparingLong(BootstrapMessage::epoch)))
+        .ifPresent(newest -> cache.exchange(newest.member().endpoint()));
   }
 
   /// A node may move to a new address, but two that run under one name would share a vote.
@@ -296,6 +310,7 @@ public final class Bootstrap {
             BoundedFanOut.mapUntil(
                 asked, this::hello, answers -> pollOf(asked, answers).confirmsOwnCluster()));
     isSeed = poll.isSeed();
+    lastAnswers = poll.others();
     seedsLackMap = poll.seeds().stream().allMatch(seed -> seed.map().isEmpty());
     if (seedsLackMap && poll.silentSeeds().isEmpty() && seedsBlankSinceNanos.isEmpty()) {
       seedsBlankSinceNanos = Optional.of(System.nanoTime());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
 import depot.cluster.membership.PlanCopies;
@@ -104,6 +105,20 @@ class PlanRepairTest {
     assertThreeSoundCopies();
     assertThat(archive("n1").problem()).isEmpty();
     assertThat(count().missingCopies()).isZero();
+  }
+
+  @Test
+  void aNodeThatMissedAPlanListedOnItIsNotReady() throws IOException {
+    network.dead.addAll(List.of("n2", "n3", "n4"));
+    PlanPublisher publisher = archive("n0").publisherFor("missed", Requester.USER);
+    assertThat(publisher.publish(SamplePlans.issuedBy(publisher, at("missed", 1, 1)))).isPresent();
+    List<String> holders = archive("n0").latest(null).listings().getFirst().holders();
+    String missed = holders.stream().filter(network.dead::contains).findFirst().orElseThrow();
+
+    KnownBug.expectFailure(
+        "KL11",
+        "it lacks the plan",
+        () -> assertThat(archive(missed).problem()).as("it lacks the plan").isPresent());
   }
 
   @Test

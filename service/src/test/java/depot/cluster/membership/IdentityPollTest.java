@@ -2,6 +2,7 @@ package depot.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.KnownBug;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.rpc.RpcEndpoint;
@@ -143,6 +144,24 @@ class IdentityPollTest {
   void aDiskThatHadOtherSeedsNeedsOneOfTheNewToConfirmIt(String seeds, boolean waits) {
     assertThat(poll(seeds, "Yyy", true).decideWithNewSeeds() instanceof IdentityPoll.Wait)
         .isEqualTo(waits);
+  }
+
+  /// The true cluster is `x`. The answers are those of one old disk beside two true ones.
+  @Test
+  void twoDisksOfALaterClusterDoNotDisplaceTheThird() {
+    KnownBug.expectFailure(
+        "KL7",
+        "the true disk is kept",
+        () -> assertThat(decide("xyy")).as("the true disk is kept").isIn("x", "wait"));
+  }
+
+  /// The true cluster is `x`. The answers are those of one true disk beside two old ones.
+  @Test
+  void afterAPowerCutADiskOfALaterClusterIsSetAside() {
+    KnownBug.expectFailure(
+        "KL24",
+        "it needs no operator",
+        () -> assertThat(decide("yxx")).as("it needs no operator").isEqualTo("x"));
   }
 
   /// A seed that is given by another name than it advertises is asked at both.

@@ -3,6 +3,7 @@ package depot.cluster.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.TestCluster;
 import depot.cluster.catalog.CatalogMap;
@@ -15,6 +16,8 @@ import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
 import depot.geometry.Space;
+import depot.raft.ReplicaStatus.Phase;
+import depot.raft.Replication;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -34,6 +37,10 @@ class SeedsTest {
       new MapChange.Found(
               CLUSTER.toString(), new ClusterConfig(Space.GEO, 1, 3, 3), NODES.subList(1, 4))
           .firstMap();
+
+  /// A second `n1`, at the address of `n4`.
+  private static final Member NAMESAKE =
+      new Member("n1", "host", member("n4").port(), 2, "m1", member("n1").roles(), List.of());
 
   private final FakeNetwork network = new FakeNetwork(5, 1);
   @TempDir Path directory;
@@ -65,6 +72,24 @@ class SeedsTest {
     await().atMost(TestCluster.TIMEOUT).until(() -> stranded.map().epoch() == newer.epoch());
   }
 
+  /// The disk and `--machine` both go back, to before a move that the catalog has recorded.
+  @Test
+  void aStartUsesTheNewestMapThatItHearsOf() throws InterruptedException {
+    Member self = member("n1");
+    var moved = new Member("n1", self.host(), self.port(), 2, "other", self.roles(), List.of());
+    CatalogMap newer = new MapChange.Join(moved).applyTo(MAP);
+    start("n0", Optional.of(newer), false);
+    cache("n0", newer);
+    Bootstrap bootstrap = start("n1", Optional.of(MAP), false);
+    Replication none = TestNode.hosting(() -> TestNode.leaderless(Phase.WAITING));
+    var node = new TestNode(network, self, MAP, none, Optional::empty, directory);
+
+    bootstrap.findMap(
+        bootstrap.identify(), node.cache, node.replicas, node.state, node.parts.announcements());
+
+    assertThat(node.reports.formerMachine()).contains("other");
+  }
+
   @Test
   void aDiskThatHadOtherSeedsWaitsForTheNewThoughItsClusterAnswers() throws Exception {
     NODES.subList(2, 4).forEach(node -> start(node.id(), Optional.of(MAP), false));
@@ -84,29 +109,43 @@ class SeedsTest {
     }
   }
 
-  /// The catalog has recorded `n1` at the address of `n4`.
   @Test
   void aProcessGivesUpItsNameOnlyToOneThatRuns() {
     MapCache cache = cache("n1", MAP);
     var check = new NamesakeCheck(transport("n1"), cache);
-    Member first = member("n1");
-    var second =
-        new Member("n1", "host", member("n4").port(), 2, first.machine(), first.roles(), List.of());
-    cache.adopt(new MapChange.Join(second).applyTo(MAP));
+    cache.adopt(new MapChange.Join(NAMESAKE).applyTo(MAP));
     assertThat(check.holdsName()).isTrue();
 
+    startNamesake();
+
+    assertThat(check.holdsName()).isFalse();
+    assertThat(check.displaced()).isCompleted();
+  }
+
+  @Test
+  void aProcessGivesUpItsNameThoughItCannotReachItsSuccessor() {
+    MapCache cache = cache("n1", MAP);
+    var check = new NamesakeCheck(transport("n1"), cache);
+    cache.adopt(new MapChange.Join(NAMESAKE).applyTo(MAP));
+    startNamesake();
+    network.dead.add("n4");
+
+    KnownBug.expectFailure(
+        "KL1",
+        "the first process stops",
+        () -> assertThat(check.holdsName()).as("the first process stops").isFalse());
+  }
+
+  private void startNamesake() {
     var _ =
         new Bootstrap(
             transport("n4"),
-            second,
+            NAMESAKE,
             SEEDS,
             Optional.empty(),
             Optional.empty(),
             Optional.empty(),
             false);
-
-    assertThat(check.holdsName()).isFalse();
-    assertThat(check.displaced()).isCompleted();
   }
 
   private Bootstrap start(String node, Optional<CatalogMap> stored, boolean seedsChanged) {

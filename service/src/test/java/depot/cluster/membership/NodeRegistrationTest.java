@@ -1,0 +1,87 @@
+package depot.cluster.membership;
+
+import static depot.cluster.membership.ReplicaReconcilerTest.fake;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.KnownBug;
+import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.CatalogState;
+import depot.cluster.catalog.ClusterConfig;
+import depot.cluster.catalog.DiskLevel;
+import depot.cluster.catalog.MapChange;
+import depot.geometry.Space;
+import depot.raft.RaftReply;
+import depot.raft.Replica;
+import depot.raft.ReplicaStatus.Phase;
+import depot.raft.Replication;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeRegistrationTest {
+  private static final Duration REPAIR_DELAY = Duration.ofSeconds(10);
+
+  @TempDir Path directory;
+
+  @Test
+  void aNodeWhoseReplicaStaysFailedAsksToBeReplaced() {
+    assertThat(asksToBeReplaced(Phase.FAILED, Phase.WAITING)).isTrue();
+  }
+
+  /// As on a full disk, where the start succeeds and the first write does not.
+  @Test
+  void aNodeWhoseReplicaStartsAndFailsInTurnAsksToBeReplaced() {
+    boolean asks = asksToBeReplaced(Phase.FAILED, Phase.FAILED, Phase.FOLLOWING);
+
+    KnownBug.expectFailure(
+        "KL22", "it is replaced", () -> assertThat(asks).as("it is replaced").isTrue());
+  }
+
+  /// @param cycle the replica's phase in each second, over and over
+  private boolean asksToBeReplaced(Phase... cycle) {
+    var network = new FakeNetwork(3, 1);
+    var found =
+        new MapChange.Found("identity", new ClusterConfig(Space.GEO, 1, 3, 3), network.members());
+    var state = new AtomicReference<CatalogState>();
+    Replica leader =
+        fake(
+            Replica.class,
+            (_, method, arguments) ->
+                method.getName().equals("submit")
+                    ? CompletableFuture.completedFuture(
+                        new RaftReply.Done(state.get().apply((byte[]) arguments[0])))
+                    : TestNode.leaderless(Phase.LEADING));
+    var second = new AtomicInteger();
+    Replication replication =
+        TestNode.hosting(() -> TestNode.leaderless(cycle[second.get() % cycle.length]));
+    var node =
+        new TestNode(
+            network,
+            network.members().getFirst(),
+            found.firstMap(),
+            replication,
+            () -> Optional.of(leader),
+            directory);
+    state.set(node.state);
+    node.state.apply(CatalogState.founding(found));
+    node.replicas.host(0, List.of(), node.state);
+    var registration =
+        new NodeRegistration(
+            node.cache,
+            node.catalog,
+            node.replicas,
+            () -> DiskLevel.AMPLE,
+            REPAIR_DELAY,
+            () -> Duration.ofSeconds(second.get()).toNanos());
+    while (second.incrementAndGet() < 10 * REPAIR_DELAY.toSeconds()) {
+      registration.check();
+    }
+    return node.cache.map().requireNode("n0").away();
+  }
+}
