@@ -73,10 +73,13 @@ public final class Bootstrap {
   private final boolean hasStoredMap;
   private volatile Optional<Survivor> survivor = Optional.empty();
 
-  /// Since when all the seeds have answered, and none with a map.
+  /// When all the seeds first answered, and none with a map.
   private Optional<Long> seedsBlankSinceNanos = Optional.empty();
 
-  private boolean seedsLackMap;
+  /// Whether that was so in the last poll. Only then is a caller asked: a silent seed might know
+  /// that the caller's cluster is another.
+  private boolean seedsBlank;
+
   private List<BootstrapMessage> lastAnswers = List.of();
 
   /// This node's answer to a caller.
@@ -296,7 +299,7 @@ public final class Bootstrap {
 
   private IdentityPoll poll() throws InterruptedException {
     Stream<RpcEndpoint> caller =
-        survivor.filter(_ -> seedsLackMap).map(Survivor::endpoint).stream();
+        survivor.filter(_ -> seedsBlank).map(Survivor::endpoint).stream();
     List<RpcEndpoint> asked =
         Stream.concat(
                 seeds.stream(),
@@ -311,8 +314,8 @@ public final class Bootstrap {
                 asked, this::hello, answers -> pollOf(asked, answers).confirmsOwnCluster()));
     isSeed = poll.isSeed();
     lastAnswers = poll.others();
-    seedsLackMap = poll.seeds().stream().allMatch(seed -> seed.map().isEmpty());
-    if (seedsLackMap && poll.silentSeeds().isEmpty() && seedsBlankSinceNanos.isEmpty()) {
+    seedsBlank = poll.silentSeeds().isEmpty() && poll.seeds().stream().allMatch(seed -> seed.map().isEmpty());
+    if (seedsBlank && seedsBlankSinceNanos.isEmpty()) {
       seedsBlankSinceNanos = Optional.of(System.nanoTime());
     }
     catalogMembers = poll.catalogMembers();

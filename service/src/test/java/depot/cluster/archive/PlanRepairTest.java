@@ -108,17 +108,19 @@ class PlanRepairTest {
   }
 
   @Test
-  void aNodeThatMissedAPlanListedOnItIsNotReady() throws IOException {
-    network.dead.addAll(List.of("n2", "n3", "n4"));
-    PlanPublisher publisher = archive("n0").publisherFor("missed", Requester.USER);
-    assertThat(publisher.publish(SamplePlans.issuedBy(publisher, at("missed", 1, 1)))).isPresent();
-    List<String> holders = archive("n0").latest(null).listings().getFirst().holders();
-    String missed = holders.stream().filter(network.dead::contains).findFirst().orElseThrow();
+  void aNodeThatLacksAPlanListedSinceItsLastRoundIsNotReady() throws IOException {
+    PlanPublisher publisher = archive("n0").publisherFor("later", Requester.USER);
+    assertThat(publisher.publish(SamplePlans.issuedBy(publisher, at("later", 1, 1)))).isPresent();
+    await().untilAsserted(this::assertThreeSoundCopies);
+    await().until(() -> network.underWay.get() == 0);
+    PlanListing later = listings().getFirst();
+    String holder = later.holders().getFirst();
+    Files.delete(file(holder, later));
 
     KnownBug.expectFailure(
         "KL11",
         "it lacks the plan",
-        () -> assertThat(archive(missed).problem()).as("it lacks the plan").isPresent());
+        () -> assertThat(archive(holder).problem()).as("it lacks the plan").isPresent());
   }
 
   @Test
