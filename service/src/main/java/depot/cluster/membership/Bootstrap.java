@@ -298,8 +298,7 @@ public final class Bootstrap {
   }
 
   private IdentityPoll poll() throws InterruptedException {
-    Stream<RpcEndpoint> caller =
-        survivor.filter(_ -> seedsBlank).map(Survivor::endpoint).stream();
+    Stream<RpcEndpoint> caller = survivor.filter(_ -> seedsBlank).map(Survivor::endpoint).stream();
     List<RpcEndpoint> asked =
         Stream.concat(
                 seeds.stream(),
@@ -314,7 +313,9 @@ public final class Bootstrap {
                 asked, this::hello, answers -> pollOf(asked, answers).confirmsOwnCluster()));
     isSeed = poll.isSeed();
     lastAnswers = poll.others();
-    seedsBlank = poll.silentSeeds().isEmpty() && poll.seeds().stream().allMatch(seed -> seed.map().isEmpty());
+    seedsBlank =
+        poll.silentSeeds().isEmpty()
+            && poll.seeds().stream().allMatch(seed -> seed.map().isEmpty());
     if (seedsBlank && seedsBlankSinceNanos.isEmpty()) {
       seedsBlankSinceNanos = Optional.of(System.nanoTime());
     }

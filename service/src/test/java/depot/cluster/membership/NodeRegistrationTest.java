@@ -1,6 +1,7 @@
 package depot.cluster.membership;
 
 import static depot.cluster.membership.ReplicaReconcilerTest.fake;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.KnownBug;
@@ -55,7 +56,8 @@ class NodeRegistrationTest {
             (_, method, arguments) ->
                 method.getName().equals("submit")
                     ? CompletableFuture.completedFuture(
-                        new RaftReply.Done(state.get().apply((byte[]) arguments[0])))
+                        new RaftReply.Done(
+                            requireNonNull(state.get()).apply((byte[]) arguments[0])))
                     : TestNode.leaderless(Phase.LEADING));
     var second = new AtomicInteger();
     Replication replication =
