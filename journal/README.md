@@ -129,16 +129,65 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 
 | Entry | Ids |
 |---|---|
+| [One flipped bit in a backup's manifest lost drops](backup-manifest-unchecked.md) | ST1 |
+| [A backup's directory was unsynced and open to all](backup-directory.md) | ST16, SE13 |
+| [A restore took any receipts, from the ingest token, for ever](forged-receipts.md) | SE2, ST6, KN2 |
+| [A misspelt dry run erased for good](misspelt-dry-run.md) | ST12 |
+| [A purge misjudged which sites show a removed drop](purge-and-sites.md) | ST3, ST10 |
+| [The polygons of erasures filled the heap](erased-polygons.md) | ST2 |
+| [One erasure held a partition up for minutes](slow-erasure.md) | ST13 |
+| [A purge exited 0 and left removed drops on disks](purge-passed-over.md) | ST9, KL12 |
+| [A purge did not end while plans and removals went on](endless-purge.md) | PC7 |
+| [A half-retracted load could not be closed, and a restore forgot it](half-retracted-load.md) | ST8, PC4 |
+| [The allowed area gave false answers about saved batches](allowed-area-answers.md) | ST11 |
+| [The ingest token could fill the heap with loads](endless-loads.md) | SE8, ST14 |
+| [The ingest token could read small batches back](receipts-permission.md) | ST15, SE7 |
+| [A backup from before format levels was refused as damaged](backup-before-levels.md) | ST17 |
+| [One pin under a wrong clock kept all later ones from expiring](pins-and-clocks.md) | TR6 |
+| [What is still open in the store](store-still-open.md) | ST7 |
 
 ### Requests and the archive
 
 | Entry | Ids |
 |---|---|
+| [One wrong clock deleted named plans](retention-clock.md) | RQ1 |
+| [A small question with a huge plan ended every planner](plan-too-large.md) | SE3, RQ2, RQ8, SE10 |
+| [Each node gave a request a deadline of its own](follower-deadline.md) | RQ4, PC8, RQ6, KL17 |
+| [A refused request got a plan](plan-after-refusal.md) | RQ5, KL15 |
+| [One planner's clock used up the next night](nightly-clock.md) | RQ7, RQ14 |
+| [A short pause of the catalog renumbered every site](warm-start-pause.md) | RQ10 |
+| [The plan for one k said that it had no discs](one-k-discs.md) | RQ9 |
+| [A refusal kept an erased drop in the catalog](refusal-names-drop.md) | ST4 |
+| [A cancelled request ran on, and filled the disks](cancelled-request-runs-on.md) | RQ3 |
+| [A refusal outlived its time, in the catalog and in browsers](asked-again.md) | RQ13 |
+| [The catalog knew too little of the schedule's requests](nightly-request-ends.md) | PC2, KN9, SE11 |
+| [Open: a plan whose entry commits late](late-commit.md) | RQ12, KL15, KL19 |
 
 ### Files and clients
 
 | Entry | Ids |
 |---|---|
+| [Parquet with dictionary indices of 32 bits](wide-dictionary-indices.md) | IN1 |
+| [A redirect passed for an acknowledgment](redirect-as-acknowledgment.md) | IN2 |
+| [Nothing guarded the hop from a client](client-hop.md) | KL6 |
+| [Outputs destroyed inputs, and earlier plans stayed](outputs-over-inputs.md) | IN8, IN9 |
+| [A stray quote swallowed rows](stray-quotes.md) | KL5, IN15 |
+| [CSV that was cut within its last row](cut-csv.md) | KL5, IN11 |
+| [Parts of a directory were left out, or read twice](directories.md) | IN6, IN7, KN7 |
+| [Numbered files were renumbered](file-numbers.md) | IN5 |
+| [Numbers were a thousand times too small](decimal-marks.md) | IN12, KN8 |
+| [The wrong columns were read](wrong-columns.md) | IN13 |
+| [Declared reference systems were ignored](reference-systems.md) | IN14 |
+| [Python lost ids, and saved masked rows](python-sites-and-rows.md) | IN18 |
+| [Exit code 0 for a result that was not written](unwritten-result.md) | IN19 |
+| [Sound Parquet was called damaged](native-codecs.md) | OP13 |
+| [Small bodies took cores or the stack](hostile-batches.md) | SE5, SE10 |
+| [Sites from a pipe hung the command](piped-sites.md) | IN17 |
+| [The served `sites.csv` carried formulas](formulas.md) | SE12 |
+| [Valid Parquet names were called damage](parquet-names.md) | IN20 |
+| [A small Parquet file filled the heap](parquet-page-sizes.md) | KL26 |
+| [`assign` and `sites.csv` changed what they copied](copied-columns.md) | IN21 |
+| [Overlapping and cut exports: open](overlapping-and-cut-exports.md) | KL5 |
 
 ### The planner and the verifier
 

@@ -9,6 +9,7 @@ import depot.load.LoadManifest;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,9 @@ import tools.jackson.databind.json.JsonMapper;
 /// may send the same load at once. Safe for any number of threads.
 public final class LoadClient {
   private static final String JSON = "application/json";
+
+  /// The partition reads all its receipts before a restore ends.
+  private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(2);
 
   private final ClusterConnection connection;
   private final PartitionClient partitions;
@@ -49,7 +53,12 @@ public final class LoadClient {
 
   /// The rows of a load that were first saved by this object, whatever replies were lost.
   public long rowsSavedByThisClient(int partition, String id) throws IOException {
-    return find(partition, id).map(load -> load.rowsBySender().getOrDefault(sender, 0L)).orElse(0L);
+    return find(partition, id).map(this::rowsSavedByThisClient).orElse(0L);
+  }
+
+  /// The same, for a load as it was just listed.
+  public long rowsSavedByThisClient(Load load) {
+    return load.rowsBySender().getOrDefault(sender, 0L);
   }
 
   /// Ends an open load as it stands. Its saved rows stay, and its batches are refused from now on.
@@ -60,7 +69,8 @@ public final class LoadClient {
   /// Ends a restore whose drops, receipts and loads have all been sent.
   public Load finishRestore(int partition, String id) throws IOException {
     return load(
-        ApiRequest.of("POST", path(partition, id) + "/close?restored=true", JSON, new byte[0]));
+        ApiRequest.of("POST", path(partition, id) + "/close?restored=true", JSON, new byte[0])
+            .withTimeout(FINISH_TIMEOUT));
   }
 
   public Optional<Load> find(int partition, String id) throws IOException {
@@ -97,23 +107,30 @@ public final class LoadClient {
   /// @param after the last cursor of the page before, in hexadecimal; empty for the first page
   public byte[] receipts(int partition, long version, String after) throws IOException {
     String path = "/v1/partitions/%s/receipts?version=%s".formatted(partition, version);
-    return connection
-        .send(ApiRequest.get(after.isEmpty() ? path : path + "&after=" + after))
-        .body();
+    HttpResponse<byte[]> page =
+        connection.send(ApiRequest.get(after.isEmpty() ? path : path + "&after=" + after));
+    if (!page.headers().firstValue("Content-Type").orElse("").equals("application/octet-stream")) {
+      throw ClusterConnection.notFromNode(page);
+    }
+    return page.body();
   }
 
   /// Gives a partition a page of a backup's [#receipts], once the load `restoreId` has saved all of
   /// the backup's drops.
   public void restoreReceipts(int partition, String restoreId, byte[] page) throws IOException {
     String path = path(partition, restoreId) + "/receipts";
-    connection.send(ApiRequest.of("POST", path, "application/octet-stream", page));
+    requireConfirmed(ApiRequest.of("POST", path, "application/octet-stream", page));
   }
 
   /// Gives a partition up to 500 of a backup's loads, after all of its receipts.
   public void restoreLoads(int partition, String restoreId, List<Load> loads) throws IOException {
     byte[] body =
         JsonMapper.shared().writeValueAsBytes(loads.stream().map(LoadJson::write).toList());
-    connection.send(ApiRequest.of("POST", path(partition, restoreId) + "/manifests", JSON, body));
+    requireConfirmed(ApiRequest.of("POST", path(partition, restoreId) + "/manifests", JSON, body));
+  }
+
+  private void requireConfirmed(ApiRequest request) throws IOException {
+    ClusterConnection.json(connection.send(request), "partition");
   }
 
   private List<Load> list(OptionalInt partition, String filter) throws IOException {
@@ -122,7 +139,7 @@ public final class LoadClient {
     var next = Optional.of("/v1/loads" + query.replaceFirst("&", "?"));
     while (next.isPresent()) {
       HttpResponse<byte[]> page = connection.send(ApiRequest.get(next.get()));
-      for (JsonNode load : JsonMapper.shared().readTree(page.body()).path("loads")) {
+      for (JsonNode load : ClusterConnection.json(page, "loads").path("loads")) {
         loads.add(LoadJson.read(load));
       }
       next = PartitionClient.nextPage(page);
@@ -131,7 +148,8 @@ public final class LoadClient {
   }
 
   private Load load(ApiRequest request) throws IOException {
-    return LoadJson.read(JsonMapper.shared().readTree(connection.send(request).body()));
+    return LoadJson.read(
+        ClusterConnection.json(connection.send(request), "partition", "id", "state", "savedRows"));
   }
 
   static String path(int partition, String id) {

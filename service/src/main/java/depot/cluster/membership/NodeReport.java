@@ -8,11 +8,13 @@ import java.util.Optional;
 /// A node's report on its own state.
 ///
 /// @param machine where it actually runs, which may differ from the map
+/// @param allowedArea see [PartitionLifecycle#allowedAreaDigest]. Earlier versions do not send it
 /// @param problem why it is not ready
 /// @param version of depot. Versions of format level 1 do not send it
 /// @param stuckNewcomers from the catalog's leader, if there are [any][StuckNewcomers]
 public record NodeReport(
     String machine,
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> allowedArea,
     Optional<String> problem,
     long diskFreeBytes,
     long diskTotalBytes,

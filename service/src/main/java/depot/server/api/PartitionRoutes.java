@@ -19,6 +19,7 @@ import depot.server.http.Router;
 import depot.spatial.Area;
 import depot.store.Digest;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -82,7 +84,10 @@ public final class PartitionRoutes {
   private HttpReply save(HttpCall call) throws InterruptedException {
     int partition = partition(call);
     String id = id(call);
-    PartitionReply outcome = host.save(partition, batch(call, partition, id), Timing.CLIENT_COMMIT);
+    var objections = new ArrayList<ProblemException>();
+    Batch batch = batch(call, partition, id, objections::add);
+    requireNoObjection(partition, batch.key().id(), objections);
+    PartitionReply outcome = host.save(partition, batch, Timing.CLIENT_COMMIT);
     return replyToBatch(partition, "batch '%s'".formatted(id), outcome);
   }
 
@@ -96,13 +101,43 @@ public final class PartitionRoutes {
     return id;
   }
 
-  /// @throws ProblemException 429, before the body is read, if the node has no room for the batch
-  Batch batch(HttpCall call, int partition, String id) {
-    return batch(call, partition, id, allowedArea);
+  /// Refuses a batch to which there is an objection, unless its id was used before that rule held:
+  /// that id keeps its answer for ever.
+  ///
+  /// @param objections what [#batch] reported
+  void requireNoObjection(int partition, Digest id, List<ProblemException> objections) {
+    if (objections.isEmpty()) {
+      return;
+    }
+    byte[] page =
+        exporter
+            .receipts(partition, pin(partition), Optional.of(id.previous()))
+            .orElseThrow(() ->
+                new ProblemException(
+                    503, "no replica of partition %s answers".formatted(partition)));
+    if (page.length == 0 || !Digest.read(ByteBuffer.wrap(page)).equals(id)) {
+      throw objections.getFirst();
+    }
   }
 
-  /// The same, for drops that must be in another area, or in none.
-  Batch batch(HttpCall call, int partition, String id, Optional<Area> area) {
+  /// For a batch that was saved before, here or in a backup's cluster, and so meets no objection.
+  ///
+  /// @throws ProblemException 429, before the body is read, if the node has no room for the batch
+  Batch batch(HttpCall call, int partition, String id) {
+    return batch(call, partition, id, Optional.empty(), _ -> {});
+  }
+
+  /// @param onObjection is given each refusal that holds only if the batch is new
+  Batch batch(HttpCall call, int partition, String id, Consumer<ProblemException> onObjection) {
+    return batch(call, partition, id, allowedArea, onObjection);
+  }
+
+  private Batch batch(
+      HttpCall call,
+      int partition,
+      String id,
+      Optional<Area> area,
+      Consumer<ProblemException> onObjection) {
     Optional<PartitionReply> refusal = host.earlyRefusal(partition);
     if (refusal.isPresent()) {
       throw tryAgain(429, partition, refusal.get());
@@ -112,7 +147,8 @@ public final class PartitionRoutes {
         id,
         call.header("Content-Type").orElse(""),
         call.body(BatchBodyParser.MAX_BYTES),
-        area);
+        area,
+        onObjection);
   }
 
   /// @param name what to call the batch in an error

@@ -1,11 +1,14 @@
 package depot.server.http;
 
 import depot.files.StrictGzipInputStream;
+import depot.formats.RequestIntegrity;
 import depot.runtime.Timing;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +21,7 @@ import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.BufferUtil;
+import org.eclipse.jetty.util.Fields;
 import org.jspecify.annotations.Nullable;
 
 /// A request from Jetty, whose body is read in bounded time and memory.
@@ -62,8 +66,20 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
 
   @Override
   public Optional<String> query(String name) {
+    return Optional.ofNullable(parameters().getValue(name));
+  }
+
+  @Override
+  public List<String> queryNames() {
+    return parameters().stream()
+        .flatMap(field ->
+            Collections.nCopies(Math.max(1, field.getValues().size()), field.getName()).stream())
+        .toList();
+  }
+
+  private Fields parameters() {
     try {
-      return Optional.ofNullable(Request.extractQueryParameters(request).getValue(name));
+      return Request.extractQueryParameters(request);
     } catch (IllegalArgumentException | IllegalStateException | HttpException.RuntimeException e) {
       throw new ProblemException(400, "the query is malformed: " + e.getMessage());
     }
@@ -106,12 +122,27 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
           });
       allowProbes(true);
       byte[] sent = buffer.finish(System.nanoTime() - startNanos);
+      requireUndamaged(sent);
       return encoding.equals("identity") ? sent : gunzip(sent, buffer, limitBytes);
     } catch (IOException e) {
       throw new ProblemException(503, "this node cannot keep the body in a temporary file: " + e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new ProblemException(503, "this node is stopping");
+    }
+  }
+
+  /// A 408, as for a body that was cut off: clients send it again, which they don't after a 400.
+  private void requireUndamaged(byte[] sent) {
+    String path = request.getHttpURI().getPath();
+    String digests =
+        String.join(",", request.getHeaders().getValuesList(RequestIntegrity.DIGEST_HEADER));
+    if (!RequestIntegrity.matchesDigest(digests, sent)
+        || !RequestIntegrity.matchesPath(header(RequestIntegrity.PATH_HEADER).orElse(path), path)) {
+      throw new ProblemException(
+          408,
+          "the request does not match its %s or %s, so it was damaged on its way. Nothing was done: send it again"
+              .formatted(RequestIntegrity.DIGEST_HEADER, RequestIntegrity.PATH_HEADER));
     }
   }
 

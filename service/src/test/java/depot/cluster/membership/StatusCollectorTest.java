@@ -34,6 +34,7 @@ class StatusCollectorTest {
         () ->
             new NodeReport(
                 node.machine(),
+                Optional.empty(),
                 Optional.of(node.id()),
                 0,
                 0,
