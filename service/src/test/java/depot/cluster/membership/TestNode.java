@@ -30,7 +30,9 @@ final class TestNode {
   final NodeReporter reports;
   final MembershipTasks.Parts parts;
   final PartitionLifecycle partitions =
-      fake(PartitionLifecycle.class, (_, _, _) -> Optional.empty());
+      fake(
+          PartitionLifecycle.class,
+          (_, method, _) -> method.getReturnType() == String.class ? "" : Optional.empty());
 
   /// @param leader the replica to which its changes of the map are submitted, if there is one
   TestNode(
