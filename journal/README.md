@@ -126,6 +126,18 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 
 | Entry | Ids |
 |---|---|
+| [An upgraded node took every older node for unreachable](level-one-reports.md) | ST5, OL1 |
+| [Reinstalled seeds took over the whole cluster](reinstalled-seeds.md) | RA7 |
+| [A node with a foreign disk and silent seeds served the other cluster](foreign-disk-silent-seeds.md) | KL7 |
+| [A node never asked its seeds for a newer map](stale-map.md) | RA6 |
+| [One lost disk stopped a partition after a move was called off](unhosted-member.md) | RA3 |
+| [A replaced replica with a higher term was never deleted](replaced-replica-with-higher-term.md) | RA9 |
+| [A catalog that had shrunk committed on two disks](catalog-of-four.md) | KL3 |
+| [A node that was declared lost ran again and voted](lost-node-votes.md) | KL4 |
+| [A paused process took its name back from its replacement](two-processes-one-name.md) | KL1, in part |
+| [A move that could not finish kept its group from being repaired](stuck-move.md) | RA8 |
+| [Replicas that were cut off counted as ready and healthy](cut-off-replicas.md) | TR5, KL11 in part |
+| [What is still open in membership and repair](open-in-membership.md) | KL1, KL4, KL7, KL11, KL20 to KL22, KL24, KL29, KN1 |
 
 ### Loads, removals and backups
 

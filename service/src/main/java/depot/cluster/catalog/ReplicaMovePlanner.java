@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,7 +30,12 @@ final class ReplicaMovePlanner {
   /// still be published.
   private static final int TARGET_CATALOG_SIZE = 5;
 
+  /// Four members still commit on three disks. A catalog goes below that only if the operator takes
+  /// away one of its last four machines.
+  private static final int MIN_SHRUNK_CATALOG_SIZE = 4;
+
   private final CatalogMap map;
+  private final Set<String> stuckNewcomers;
   private final ReplicaCounts counts;
   private final Map<String, Integer> leastHeldByZone;
   private final ZoneSpread dataZones;
@@ -37,9 +43,12 @@ final class ReplicaMovePlanner {
   private final Map<Integer, Step> steps = new HashMap<>();
   private int spreadChanges;
 
-  ReplicaMovePlanner(CatalogMap map, Set<String> silent) {
+  ReplicaMovePlanner(CatalogMap map, Set<String> silent, Set<String> stuckNewcomers) {
     this.map = map;
-    this.counts = new ReplicaCounts(map, silent);
+    this.stuckNewcomers = stuckNewcomers;
+    var avoided = new HashSet<>(silent);
+    avoided.addAll(stuckNewcomers);
+    this.counts = new ReplicaCounts(map, avoided);
     this.leastHeldByZone = counts.leastHeldByZone();
     this.dataZones = new ZoneSpread(counts.candidates(0));
   }
@@ -124,10 +133,13 @@ final class ReplicaMovePlanner {
     return group.group() == GroupAssignment.CATALOG || 2 * present > group.replicas().size();
   }
 
-  /// Cancels a move whose joining node is no longer usable, since it would never finish. Nor may a
-  /// working member be able to leave the catalog before one that is away has been replaced.
+  /// Cancels a move whose joining node is no longer usable or is stuck, since it would never
+  /// finish. Nor may a working member be able to leave the catalog before one that is away has been
+  /// replaced.
   private Optional<List<String>> cancelStuckMove(GroupAssignment group) {
-    boolean stuck = group.joining().stream().anyMatch(node -> !map.requireNode(node).usable());
+    boolean stuck =
+        group.joining().stream()
+            .anyMatch(node -> !map.requireNode(node).usable() || stuckNewcomers.contains(node));
     boolean premature =
         group.group() == GroupAssignment.CATALOG
             && group.leaving().stream().anyMatch(node -> !map.requireNode(node).away())
@@ -166,16 +178,24 @@ final class ReplicaMovePlanner {
   /// listed, the others cannot restart.
   private Optional<List<String>> resizeCatalog(GroupAssignment catalog) {
     int size = catalog.replicas().size();
+    int minSize = map.config().replicas() == 1 ? 1 : MIN_SHRUNK_CATALOG_SIZE;
     Optional<String> unusableReplica = unusableReplica(catalog);
     if (unusableReplica.isPresent()) {
-      return unusableReplica
+      // One that is only away must not keep a lost one listed.
+      Stream<String> lost =
+          catalog.replicas().stream().filter(node -> !map.requireNode(node).standing().member());
+      return lost.findFirst()
+          .or(() -> unusableReplica)
           .filter(leaving ->
-              size > map.config().replicas()
+              size
+                      > (map.requireNode(leaving).standing() == NodeState.ACTIVE
+                          ? minSize
+                          : map.config().replicas())
                   && chooseReplacement(catalog, leaving, Integer.MAX_VALUE).isEmpty())
           .map(leaving -> without(catalog, leaving));
     }
     if (!zonesAllowTargetCatalog()) {
-      return size > map.config().replicas()
+      return size > minSize
           ? Optional.of(without(catalog, mostCrowded(catalog)))
           : Optional.empty();
     }

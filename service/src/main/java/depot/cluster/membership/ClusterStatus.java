@@ -180,7 +180,8 @@ public record ClusterStatus(
             .map(record -> node(record, copies.report(record.member().id()), urls))
             .toList();
     List<String> problems =
-        Stream.concat(differingAreas(nodes, copies), problems(map, nodes, groups, plans).stream())
+        Stream.concat(
+                differingAreas(nodes, copies), problems(map, copies, nodes, groups, plans).stream())
             .toList();
     return new ClusterStatus(
         state(map, groups, problems),
@@ -220,7 +221,11 @@ public record ClusterStatus(
   }
 
   private static List<String> problems(
-      CatalogMap map, List<Node> nodes, List<Group> groups, Optional<PlanCopies> plans) {
+      CatalogMap map,
+      ReplicaCopies copies,
+      List<Node> nodes,
+      List<Group> groups,
+      Optional<PlanCopies> plans) {
     Stream<String> ofNodes =
         nodes.stream()
             .filter(node -> !node.state().equals("ready"))
@@ -236,12 +241,24 @@ public record ClusterStatus(
     return Stream.of(
             lostPlans,
             ofNodes.limit(MAX_PROBLEMS / 2),
+            stuckNewcomers(copies),
             notSpread(map, plans),
             fullDisks(map),
             missingCopies(groups, plans))
         .flatMap(Function.identity())
         .limit(MAX_PROBLEMS)
         .toList();
+  }
+
+  private static Stream<String> stuckNewcomers(ReplicaCopies copies) {
+    return copies
+        .leader(GroupAssignment.CATALOG)
+        .flatMap(copies::report)
+        .flatMap(NodeReport::stuckNewcomers)
+        .map(nodes ->
+            "moves to %s were stuck, and are called off: check the replication port and the disk there"
+                .formatted(nodes))
+        .stream();
   }
 
   /// What is not spread as evenly as the zones of the active nodes allow, whether or not those
@@ -343,7 +360,7 @@ public record ClusterStatus(
         record.disk(),
         report.map(NodeReport::diskFreeBytes),
         report.map(NodeReport::diskTotalBytes),
-        report.map(NodeReport::version));
+        report.flatMap(NodeReport::version));
   }
 
   private static Group group(GroupAssignment assignment, ReplicaCopies copies) {

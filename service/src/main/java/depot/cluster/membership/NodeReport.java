@@ -10,7 +10,8 @@ import java.util.Optional;
 /// @param machine where it actually runs, which may differ from the map
 /// @param allowedArea see [PartitionLifecycle#allowedAreaDigest]. Earlier versions do not send it
 /// @param problem why it is not ready
-/// @param version of depot
+/// @param version of depot. Versions of format level 1 do not send it
+/// @param stuckNewcomers from the catalog's leader, if there are [any][StuckNewcomers]
 public record NodeReport(
     String machine,
     @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> allowedArea,
@@ -18,7 +19,8 @@ public record NodeReport(
     long diskFreeBytes,
     long diskTotalBytes,
     List<Held> replicas,
-    String version) {
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> version,
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<List<String>> stuckNewcomers) {
   /// One of its replicas. The catalog's has no contents.
   public record Held(
       int group, ReplicaStatus status, Optional<PartitionLifecycle.Contents> contents) {}

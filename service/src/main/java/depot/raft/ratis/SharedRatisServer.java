@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.ratis.protocol.ClientId;
@@ -48,6 +49,7 @@ public final class SharedRatisServer implements AutoCloseable {
   final AtomicLong commandBytesLeft = new AtomicLong(Runtime.getRuntime().maxMemory() / 8);
   public final AtomicInteger hostedGroups = new AtomicInteger();
   public volatile Predicate<String> nearPeers = _ -> false;
+  public volatile BiPredicate<String, String> ignoredPeers = (_, _) -> false;
 
   private final Map<RaftGroupId, RatisStateMachineAdapter> adapters = new ConcurrentHashMap<>();
   private final HeartbeatBatcher heartbeatBatcher;

@@ -287,9 +287,13 @@ public final class ReplicaLifecycle implements Replica {
     }
     var adapter =
         new RatisStateMachineAdapter(
-            replicaDir, machine, checkpoint, promise::ignores, wakeups::release);
+            replicaDir, machine, checkpoint, this::ignores, wakeups::release);
     stored.addCommittedTo(adapter.digests());
     return adapter;
+  }
+
+  private boolean ignores(String peer) {
+    return promise.ignores(peer) || ratisServer.ignoredPeers.test(replicaDir.group(), peer);
   }
 
   private void run(RatisStateMachineAdapter adapter, RecoveryTarget checked)

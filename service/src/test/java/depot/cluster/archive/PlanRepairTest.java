@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
 import depot.cluster.membership.PlanCopies;
@@ -104,6 +105,22 @@ class PlanRepairTest {
     assertThreeSoundCopies();
     assertThat(archive("n1").problem()).isEmpty();
     assertThat(count().missingCopies()).isZero();
+  }
+
+  @Test
+  void aNodeThatLacksAPlanListedSinceItsLastRoundIsNotReady() throws IOException {
+    PlanPublisher publisher = archive("n0").publisherFor("later", Requester.USER);
+    assertThat(publisher.publish(SamplePlans.issuedBy(publisher, at("later", 1, 1)))).isPresent();
+    await().untilAsserted(this::assertThreeSoundCopies);
+    await().until(() -> network.underWay.get() == 0);
+    PlanListing later = listings().getFirst();
+    String holder = later.holders().getFirst();
+    Files.delete(file(holder, later));
+
+    KnownBug.expectFailure(
+        "KL11",
+        "it lacks the plan",
+        () -> assertThat(archive(holder).problem()).as("it lacks the plan").isPresent());
   }
 
   @Test

@@ -2,6 +2,7 @@ package depot.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.KnownBug;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.rpc.RpcEndpoint;
@@ -122,6 +123,45 @@ class IdentityPollTest {
   @Test
   void aMemberStartsWhileAllItsSeedsAreSilent() {
     assertThat(decide("y??", "Yyy", true)).isEqualTo("y");
+  }
+
+  /// The seeds were emptied together and founded `y`, and the first cluster has never had a leader
+  /// since, or still has one.
+  @ParameterizedTest
+  @CsvSource({"x, Yyy", "x, yyy", "xxx, Yyy", "xXx, Yyy"})
+  void aDiskIsNotSetAsideForAClusterThatHasNeverHeardOfItsNode(String members, String seeds) {
+    IdentityPoll all = poll(members, seeds, false);
+    List<BootstrapMessage> others = all.others();
+    List<BootstrapMessage> newSeeds = others.subList(others.size() - 3, others.size());
+
+    assertThat(new IdentityPoll(all.own(), others, newSeeds, List.of()).decide())
+        .isInstanceOf(IdentityPoll.Wait.class);
+  }
+
+  /// The disk's cluster runs elsewhere, and still lists the node at this address.
+  @ParameterizedTest
+  @CsvSource({"y??, true", "y-?, true", "yy?, false", "y--, false", "y, false"})
+  void aDiskThatHadOtherSeedsNeedsOneOfTheNewToConfirmIt(String seeds, boolean waits) {
+    assertThat(poll(seeds, "Yyy", true).decideWithNewSeeds() instanceof IdentityPoll.Wait)
+        .isEqualTo(waits);
+  }
+
+  /// The true cluster is `x`. The answers are those of one old disk beside two true ones.
+  @Test
+  void twoDisksOfALaterClusterDoNotDisplaceTheThird() {
+    KnownBug.expectFailure(
+        "KL7",
+        "the true disk is kept",
+        () -> assertThat(decide("xyy")).as("the true disk is kept").isIn("x", "wait"));
+  }
+
+  /// The true cluster is `x`. The answers are those of one true disk beside two old ones.
+  @Test
+  void afterAPowerCutADiskOfALaterClusterIsSetAside() {
+    KnownBug.expectFailure(
+        "KL24",
+        "it needs no operator",
+        () -> assertThat(decide("yxx")).as("it needs no operator").isEqualTo("x"));
   }
 
   /// A seed that is given by another name than it advertises is asked at both.

@@ -76,6 +76,37 @@ class ReplicaCopiesIT {
   }
 
   @Test
+  void aLostNodeStaysOutUntilItIsActivatedThoughTheCatalogNeedsIt() throws IOException {
+    try (var cluster = TestCluster.up(directory, 3, 1)) {
+      var deliveries = new AcknowledgedBatches(cluster, 1);
+      deliveries.saveRound();
+      String url = cluster.url("node-01").toString();
+      cluster.kill("node-00");
+      succeed("admin", "lost", "node-00", "--accept-risk", "--url", url);
+      cluster.start("node-00");
+      // Its replicas pass the restart gate, and would vote.
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .ignoreExceptions()
+          .untilAsserted(() ->
+              assertThat(cluster.send("node-00", "GET", "/metrics", "").body())
+                  .contains("depot_replicas{phase=\"following\"} 2"));
+
+      cluster.kill("node-02");
+      cluster.awaitStatus(
+          status -> assertThat(status.groups()).allMatch(group -> group.leader().isEmpty()));
+      await()
+          .during(SEVERAL_ELECTIONS)
+          .atMost(SEVERAL_ELECTIONS.multipliedBy(6))
+          .until(() -> cluster.status().groups().allMatch(group -> group.leader().isEmpty()));
+
+      succeed("admin", "activate", "node-00", "--url", url);
+      deliveries.saveRound();
+      deliveries.assertNothingIsLost();
+    }
+  }
+
+  @Test
   void aNodeThatMovesOntoItsPeersMachineHoldsNothingUntilItMovesOn() throws IOException {
     try (var cluster = TestCluster.up(directory, 3, 1)) {
       var deliveries = new AcknowledgedBatches(cluster, 1);
@@ -104,6 +135,35 @@ class ReplicaCopiesIT {
           .nodes()
           .forEach(node -> start(cluster.node(node), Map.of("--machine", "new-" + node)));
       cluster.awaitHealthy();
+      deliveries.assertNothingIsLost();
+    }
+  }
+
+  @Test
+  void aPausedProcessEndsOnceItWakesAndFindsItsNameTaken() throws IOException {
+    try (var cluster = TestCluster.up(directory, 4, 1)) {
+      var deliveries = new AcknowledgedBatches(cluster, 1);
+      deliveries.saveRound();
+      // The ports and the directory of node-03 serve for a second node-02.
+      succeed("admin", "remove", "node-03", "--url", cluster.url().toString());
+      cluster.kill("node-03");
+      cluster.wipe("node-03");
+      cluster.signal("node-02", "STOP");
+      start(cluster.node("node-03"), Map.of("--id", "node-02", "--machine", "node-02"));
+      String newUrl = cluster.node("node-03").url();
+      cluster.awaitStatus(status -> {
+        assertThat(status.state()).isEqualTo("healthy");
+        assertThat(status.nodes().getLast().url()).isEqualTo(newUrl);
+      });
+
+      cluster.signal("node-02", "CONT");
+
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> !NodeProcesses.running(ClusterFile.read(directory)).containsKey("node-02"));
+      assertThat(Path.of(cluster.node("node-02").log())).content().contains("so this one stops");
+      cluster.awaitHealthy();
+      assertThat(cluster.status().nodes().getLast().url()).isEqualTo(newUrl);
       deliveries.assertNothingIsLost();
     }
   }

@@ -39,6 +39,7 @@ class StatusCollectorTest {
                 0,
                 0,
                 List.of(),
-                "0.1.0"));
+                Optional.of("0.1.0"),
+                Optional.empty()));
   }
 }
