@@ -200,6 +200,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 
 | Entry | Ids |
 |---|---|
+| [Twenty connections silenced a node](requests-on-platform-threads.md) | SE1 |
 
 ### Commands and builds
 

@@ -1,5 +1,6 @@
 package depot.server.http;
 
+import depot.runtime.Threads;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -77,8 +78,27 @@ final class Dispatcher extends Handler.Abstract {
             .register(metrics);
   }
 
+  /// Jetty calls this on one of its few platform threads if the request's bytes were already
+  /// buffered. Those also do the TLS handshakes, and so must never wait for a client or a route.
   @Override
   public boolean handle(Request request, Response response, Callback callback) {
+    if (Thread.currentThread().isVirtual()) {
+      serve(request, response, callback);
+    } else {
+      Threads.virtual("http-request").start(() -> serveOrFail(request, response, callback));
+    }
+    return true;
+  }
+
+  private void serveOrFail(Request request, Response response, Callback callback) {
+    try {
+      serve(request, response, callback);
+    } catch (RuntimeException | Error failure) {
+      callback.failed(failure);
+    }
+  }
+
+  private void serve(Request request, Response response, Callback callback) {
     long start = System.nanoTime();
     // A plan may take hours. Reads and writes that stall still time out.
     request.addIdleTimeoutListener(_ -> false);
@@ -104,7 +124,6 @@ final class Dispatcher extends Handler.Abstract {
       refusals.awaitTurn();
     }
     write(reusable ? reply : reply.withHeader("Connection", "close"), response, callback);
-    return true;
   }
 
   private static boolean betweenNodes(Router.Match match) {
