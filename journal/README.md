@@ -201,6 +201,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | Entry | Ids |
 |---|---|
 | [Twenty connections silenced a node](requests-on-platform-threads.md) | SE1 |
+| [The cache of results filled the heap](cache-held-segments.md) | TR2 |
 
 ### Commands and builds
 
