@@ -202,6 +202,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 |---|---|
 | [Twenty connections silenced a node](requests-on-platform-threads.md) | SE1 |
 | [The cache of results filled the heap](cache-held-segments.md) | TR2 |
+| [An audit was too long for a message](audit-too-long-for-a-message.md) | TR3 |
 
 ### Commands and builds
 

@@ -9,10 +9,17 @@ import org.jspecify.annotations.Nullable;
 /// The state of one audit in one partition: for each site and sector, the farthest drop so far.
 /// Sectors are the orthants around a site, each halved again when there are two axes.
 final class FarthestDrops {
+  /// Beyond this many sites times sectors, neighbouring sectors are joined. A finding takes up to 57
+  /// bytes, and a whole result must fit in one message between nodes.
+  private static final int MAX_FINDINGS = 1 << 19;
+
   private final Points sites;
   private final Space space;
   private final int axes;
   private final int sectors;
+
+  /// A sector is made of two to this power of the finest ones.
+  private final int joinedBits;
 
   /// The squared chord that a drop must exceed to be of interest.
   private final double threshold;
@@ -26,7 +33,12 @@ final class FarthestDrops {
     sites = audit.sites();
     space = sites.space();
     axes = space.axes();
-    sectors = audit.counts() ? 1 : Math.max(8, 1 << axes);
+    int finest = Math.max(8, 1 << axes);
+    sectors =
+        audit.counts()
+            ? 1
+            : Integer.highestOneBit(Math.clamp(MAX_FINDINGS / sites.size(), 1, finest));
+    joinedBits = Integer.numberOfTrailingZeros(finest / sectors);
     threshold = audit.counts() ? -1 : Math.pow(space.toChord(audit.beyond()), 2);
     farthestBySite = new double[sites.size()][];
     drops = new long[audit.counts() ? sites.size() : 0];
@@ -87,11 +99,12 @@ final class FarthestDrops {
     return survey == null ? new AuditResult(findings) : new AuditResult(findings, survey.sample());
   }
 
-  /// Sectors only spread the findings around a site, so their edges need not be exact.
   private int sector(int site, double[] point, int offset) {
-    if (sectors == 1) {
-      return 0;
-    }
+    return sectors == 1 ? 0 : finestSector(site, point, offset) >> joinedBits;
+  }
+
+  /// Sectors only spread the findings around a site, so their edges need not be exact.
+  private int finestSector(int site, double[] point, int offset) {
     double[] centre = sites.coordinates();
     int from = site * axes;
     if (axes == 2) {

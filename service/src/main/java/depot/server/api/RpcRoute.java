@@ -43,6 +43,12 @@ public final class RpcRoute {
     }
     try {
       byte[] reply = handler.answer(request, deadline);
+      if (reply.length > RpcTransport.MAX_MESSAGE_BYTES) {
+        // The caller would cut it off, and take this node for a silent one.
+        throw new IllegalStateException(
+            "the reply has %s bytes, and the limit is %s"
+                .formatted(reply.length, RpcTransport.MAX_MESSAGE_BYTES));
+      }
       return HttpReply.of(200, "application/octet-stream", reply)
           .withHeader(HttpRpcTransport.CHECKSUM_HEADER, HttpRpcTransport.checksum(reply));
     } catch (Exception e) {
