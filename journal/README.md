@@ -203,6 +203,9 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [Twenty connections silenced a node](requests-on-platform-threads.md) | SE1 |
 | [The cache of results filled the heap](cache-held-segments.md) | TR2 |
 | [An audit was too long for a message](audit-too-long-for-a-message.md) | TR3 |
+| [Unavailable partitions kept healthy ones from being pinned](pins-behind-unavailable-partitions.md) | TR1 |
+| [Refusals named healthy partitions as missing](healthy-partitions-named-as-missing.md) | PC5, KN5 |
+| [An outage was remembered after its end](outage-remembered-after-its-end.md) | PC6 |
 
 ### Commands and builds
 

@@ -46,13 +46,21 @@ public record Cut(
     implements Auditor {
   private static final int MAX_ARRIVED_CELLS = 1 << 17;
 
+  /// A query that has used this share of its time was ended for lack of it. Each level of a tree
+  /// stops a little before the one above.
+  private static final double OUT_OF_TIME_FRACTION = 0.8;
+
   /// Some partitions did not answer in time.
   public static final class UnreachableException extends RuntimeException {
     public final List<Integer> partitions;
 
-    UnreachableException(List<Integer> partitions) {
+    /// Whether the question's time ended the query, so that they may only have been slow.
+    public final boolean outOfTime;
+
+    UnreachableException(List<Integer> partitions, boolean outOfTime) {
       super("partitions %s did not answer".formatted(partitions));
       this.partitions = partitions;
+      this.outOfTime = outOfTime;
     }
   }
 
@@ -73,8 +81,8 @@ public record Cut(
 
   public <R> R ask(PartitionQuery<R> query) {
     var limit = new RefusalDeadline(clock);
-    CoveredResult<R> covered =
-        drops.ask(coverage, query, limit.allow(timeoutSeconds), limit.allowAll());
+    Deadline allowed = limit.allowAll();
+    CoveredResult<R> covered = drops.ask(coverage, query, limit.allow(timeoutSeconds), allowed);
     covered
         .coverage()
         .firstNotIn(coverage)
@@ -84,7 +92,7 @@ public record Cut(
         });
     List<Integer> unanswered = absent(coverage.partitions(), covered.coverage());
     if (!unanswered.isEmpty()) {
-      throw new UnreachableException(unanswered);
+      throw new UnreachableException(unanswered, allowed.fraction() >= OUT_OF_TIME_FRACTION);
     }
     return covered.result();
   }

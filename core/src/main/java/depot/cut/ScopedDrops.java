@@ -43,6 +43,13 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, @Nullab
   }
 
   @Override
+  public Coverage pin(SortedSet<Integer> wanted, Deadline deadline) {
+    var inScope = new TreeSet<>(wanted);
+    inScope.retainAll(partitions);
+    return all.pin(inScope, deadline);
+  }
+
+  @Override
   public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
     return ask(cut, query, deadline, deadline);
   }

@@ -1,12 +1,13 @@
 package depot.planner;
 
 import depot.cut.Cut;
+import depot.cut.Cut.UnreachableException;
 import depot.cut.RefusalDeadline;
 import depot.plan.Coverage;
 import depot.query.DropSource;
+import depot.search.Deadline;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -21,12 +22,17 @@ final class CutPinner {
   /// For a partition that has already been waited for in vain.
   private static final double SHORT_PIN_TIMEOUT_SECONDS = 0.3;
 
+  /// A shorter silence may be a change of leader or a slow node, and is not reported as an outage.
+  private static final double MIN_OUTAGE_SECONDS = 1.8;
+
   private final DropSource drops;
   private final boolean allowPartial;
   private final RefusalDeadline limit;
+  private final Set<Integer> unanswered = new HashSet<>();
   private final Set<Integer> failedOnce = new HashSet<>();
   private final Set<Integer> failedTwice = new HashSet<>();
   private List<Integer> knownMissing = List.of();
+  private List<Integer> unavailable = List.of();
 
   /// @param limit when the question is refused if a partition is still unreachable
   CutPinner(DropSource drops, boolean allowPartial, RefusalDeadline limit) {
@@ -41,20 +47,31 @@ final class CutPinner {
     knownMissing =
         allowPartial ? List.copyOf(drops.absentFor(0.9 * PARTIAL_PLAN_WAIT_SECONDS)) : List.of();
     Cut cut =
-        pinWithoutWaiting()
-            .orElseGet(() ->
-                pin(
-                    allowPartial
-                        ? PARTIAL_PLAN_WAIT_SECONDS
-                        : Math.max(FINAL_PIN_TIMEOUT_SECONDS, limit.deadline().secondsLeft())));
-
-    knownMissing = allowPartial ? cut.missing() : List.of();
+        pin(
+            allowPartial
+                ? PARTIAL_PLAN_WAIT_SECONDS
+                : Math.max(FINAL_PIN_TIMEOUT_SECONDS, limit.deadline().secondsLeft()));
+    knownMissing = allowPartial ? unavailable : List.of();
     return cut;
+  }
+
+  /// Those of the partitions that the last cut lacked that are known to be unavailable. The
+  /// question may have had too little time left to tell of the others.
+  List<Integer> unavailable() {
+    return unavailable;
+  }
+
+  private List<Integer> seenAway(Cut cut) {
+    var away = new HashSet<>(drops.absentFor(MIN_OUTAGE_SECONDS));
+    away.addAll(unanswered);
+    away.addAll(unavailable);
+    away.addAll(knownMissing);
+    return cut.missing().stream().filter(away::contains).toList();
   }
 
   /// A cut of the partitions that answer promptly.
   Cut pin() {
-    return pinWithoutWaiting().orElseGet(() -> pin(FINAL_PIN_TIMEOUT_SECONDS));
+    return pin(FINAL_PIN_TIMEOUT_SECONDS);
   }
 
   /// Whether a cut lacks only partitions that a partial plan has already waited for in vain.
@@ -65,12 +82,20 @@ final class CutPinner {
   }
 
   /// Partitions that were pinned and then did not answer get a second chance.
-  void recordFailure(List<Integer> partitions) {
-    for (int partition : partitions) {
+  ///
+  /// @return those that count as unavailable. One that only ran out of time does not
+  List<Integer> recordFailure(UnreachableException failure) {
+    unanswered.addAll(failure.partitions);
+    List<Integer> failed =
+        failure.partitions.stream()
+            .filter(partition -> !failure.outOfTime || failedOnce.contains(partition))
+            .toList();
+    for (int partition : failed) {
       if (!failedOnce.add(partition)) {
         failedTwice.add(partition);
       }
     }
+    return failed;
   }
 
   /// Whether all of these have had their second chance.
@@ -78,15 +103,34 @@ final class CutPinner {
     return failedTwice.containsAll(partitions);
   }
 
-  /// Every pin would otherwise spend its whole timeout on partitions that are known to be missing.
-  private Optional<Cut> pinWithoutWaiting() {
-    return knownMissing.isEmpty()
-        ? Optional.empty()
-        : Optional.of(pin(SHORT_PIN_TIMEOUT_SECONDS)).filter(this::suffices);
+  private Cut pin(double seconds) {
+    Deadline wait = limit.deadline().fromNow(seconds);
+    Cut cut = pinWithin(seconds);
+    boolean cutShort = limit.passed() && wait.secondsElapsed() < MIN_OUTAGE_SECONDS;
+    unavailable = cutShort ? seenAway(cut) : cut.missing();
+    return cut;
   }
 
-  private Cut pin(double seconds) {
-    Coverage pinned = drops.pin(limit.allow(seconds));
+  /// Every pin would otherwise spend its whole timeout on partitions that are known to be missing.
+  /// Those get a short one, and the others that it did not reach are then asked without them.
+  private Cut pinWithin(double seconds) {
+    if (knownMissing.isEmpty()) {
+      return cutOf(drops.pin(limit.allow(seconds)));
+    }
+    Coverage prompt = drops.pin(limit.allow(SHORT_PIN_TIMEOUT_SECONDS));
+    Cut cut = cutOf(prompt);
+    if (suffices(cut)) {
+      return cut;
+    }
+    var rest = new TreeSet<>(drops.partitions());
+    rest.removeAll(prompt.partitions());
+    if (!Set.copyOf(knownMissing).containsAll(rest)) {
+      knownMissing.forEach(rest::remove);
+    }
+    return cutOf(prompt.disjointUnion(drops.pin(rest, limit.allow(seconds))));
+  }
+
+  private Cut cutOf(Coverage pinned) {
     var kept = new TreeSet<>(drops.partitions());
     kept.removeAll(allowPartial ? failedTwice : Set.of());
     return new Cut(drops, pinned.restrictedTo(kept), limit.deadline(), PARTIAL_PLAN_WAIT_SECONDS);

@@ -16,15 +16,21 @@ import java.util.List;
 ///
 /// The sites cover the net within g and the net covers the drops within δ, so the radius is at most
 /// g + δ, against a bound of g/2. That is 2+ε once δ ≤ εg/2.
-record OneRoundStrategy(Question question) implements PlanStrategy {
-  private static final int BUDGET = NetQuery.MAX_CELLS;
+///
+/// @param heapBytes about the most that the plan may take
+record OneRoundStrategy(Question question, long heapBytes) implements PlanStrategy {
+  /// A coordinate takes 8 bytes. The net is held at several levels and copied as it is merged, and
+  /// farthest-first builds an index of it.
+  private static final int HEAP_BYTES_PER_COORDINATE = 96;
 
   @Override
   public SiteEvaluation evaluate(Cut cut) {
     int k = question.k();
     double factor = question.guaranteedFactor();
     var nets = new NetFetcher(cut);
-    Coreset net = nets.fetch(0, 4 * k + 1_024);
+    long bytesPerCell = (long) HEAP_BYTES_PER_COORDINATE * cut.drops().space().axes();
+    int budget = Math.clamp(heapBytes / bytesPerCell, 1, NetQuery.MAX_CELLS);
+    Coreset net = nets.fetch(0, Math.min(4 * k + 1_024, budget));
     while (true) {
       Points picks =
           FarthestFirst.traverse(
@@ -37,11 +43,12 @@ record OneRoundStrategy(Question question) implements PlanStrategy {
             cut.coverage(), cut.inArea(), sites, radius, witnesses, null, 0, List.of());
       }
       Coreset finer =
-          nets.fetch(Math.min(0.99 * net.error(), (factor - 2) * witnesses.lowerBound()), BUDGET);
+          nets.fetch(Math.min(0.99 * net.error(), (factor - 2) * witnesses.lowerBound()), budget);
       if (finer.error() >= net.error()) {
         throw new UnanswerableException(
-            "one round cannot keep epsilon %s within %s cells; raise epsilon, or let the plan be audited"
-                .formatted(question.epsilon(), BUDGET));
+            ("one round cannot keep epsilon %s within the %s cells that the planner has memory for;"
+                    + " raise epsilon, ask for fewer sites, or let the plan be audited")
+                .formatted(question.epsilon(), budget));
       }
       net = finer;
     }

@@ -66,6 +66,7 @@ class FailingDropsTest {
   private final NetCache memory = new NetCache();
   private long summaryBytes;
   private Set<Integer> longAbsent = Set.of();
+  private Set<Integer> lastWanted = Set.of();
   private boolean doubled;
   private double seconds = AN_INSTANT;
   private int pins;
@@ -93,6 +94,40 @@ class FailingDropsTest {
             PlanOutcome.Unavailable.class,
             refusal -> assertThat(refusal.missing()).containsExactly(2));
     assertThat(issued(ask(true, null)).missing()).containsExactly(2);
+  }
+
+  /// The partitions are at work on a query until the question's time ends it.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPartitionThatIsOnlySlowIsNeitherNamedNorLeftOut(boolean allowPartial) {
+    silent.add(2);
+    beforeSurvey = _ -> nanos += 10_000_000_000L;
+    assertThat(ask(allowPartial, null))
+        .isInstanceOfSatisfying(
+            PlanOutcome.Unavailable.class,
+            refusal -> {
+              assertThat(refusal.missing()).isEmpty();
+              assertThat(refusal.reason()).contains("time ended before partitions [2]");
+            });
+  }
+
+  /// The question has waited for a planner, and has only a second left for its first pin.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPinWithNoTimeLeftNamesOnlyPartitionsThatAreKnownToBeAway(boolean allowPartial) {
+    unpinned.addAll(List.of(1, 2));
+    longAbsent = Set.of(2);
+    PlanOutcome outcome =
+        new Planner(new Scripted(), publisher, memory, 1 << 30, () -> Instant.EPOCH, 1)
+            .answer(
+                Question.of(9, 0).withAllowPartial(allowPartial),
+                Deadline.after(0, () -> nanos).begunAgo(9.5),
+                null,
+                _ -> {});
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            PlanOutcome.Unavailable.class,
+            refusal -> assertThat(refusal.missing()).containsExactly(2));
   }
 
   @Test
@@ -348,6 +383,20 @@ class FailingDropsTest {
     assertThat(nanos / 1e9).isGreaterThan(5);
   }
 
+  /// Partition 2 misses the short pin, as on a busy node. Its second must not wait for partition 1.
+  @Test
+  void aPartitionThatIsLongGoneIsNotPinnedAgainWithOneThatIsSlow() {
+    seconds = 0;
+    longAbsent = Set.of(1);
+    beforePin =
+        pin -> {
+          unpinned.clear();
+          unpinned.addAll(pin == 1 ? List.of(1, 2) : List.of(1));
+        };
+    assertThat(issued(ask(true, null)).missing()).containsExactly(1);
+    assertThat(lastWanted).containsExactly(2);
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {0, AN_INSTANT})
   void aSummaryCountedTwiceNeverBecomesAPlan(double asked) {
@@ -568,6 +617,12 @@ class FailingDropsTest {
               .filter(p -> !unpinned.contains(p))
               .map(p -> snapshot(p, Long.MAX_VALUE).entry())
               .toList());
+    }
+
+    @Override
+    public Coverage pin(SortedSet<Integer> wanted, Deadline timeout) {
+      lastWanted = wanted;
+      return DropSource.super.pin(wanted, timeout);
     }
 
     @Override

@@ -228,6 +228,12 @@ public final class Timing {
     /// idle connection is kept.
     public static final Duration TREE_KEEP_ALIVE_DELAY = Duration.ofSeconds(10);
 
+    /// Between pins of the partitions that a plan has lately missed, to learn when they are back.
+    public static final Duration OUTAGE_PROBE_DELAY = Duration.ofMillis(250);
+
+    /// How long each of those waits. It allows for a slow commit.
+    public static final Duration OUTAGE_PROBE_TIMEOUT = Duration.ofSeconds(1);
+
     /// A planner's standby gets a better draft at most this long after it was found.
     public static final Duration DRAFT_PERIOD = Duration.ofMillis(50);
 

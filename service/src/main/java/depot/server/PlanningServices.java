@@ -45,6 +45,7 @@ final class PlanningServices implements AutoCloseable {
   private final PlanArchive archive;
   private final PeriodicTask planRepair;
   private final PeriodicTask treeKeepAlive;
+  private final PeriodicTask outageProbe;
   private final PlanJobRunner jobRunner;
   private final PlanRequests requests;
   private final ClusterCalendar calendar;
@@ -96,6 +97,12 @@ final class PlanningServices implements AutoCloseable {
             Timing.Planning.TREE_KEEP_ALIVE_DELAY,
             Timing.Planning.TREE_KEEP_ALIVE_DELAY,
             () -> wakeTree(topology));
+    outageProbe =
+        PeriodicTask.withFixedDelay(
+            Threads.virtual("outage-probe"),
+            Timing.Planning.OUTAGE_PROBE_DELAY,
+            Timing.Planning.OUTAGE_PROBE_DELAY,
+            tree::probeOutages);
     planRepair =
         new PeriodicTask(
             "repairing-plans", Timing.Membership.RECONCILE_PERIOD, archive::maintainIfDue);
@@ -223,6 +230,7 @@ final class PlanningServices implements AutoCloseable {
     nightlyTask.ifPresent(PeriodicTask::closeNow);
     nameReservation.ifPresent(Thread::interrupt);
     treeKeepAlive.close();
+    outageProbe.close();
     planRepair.close();
     catalogWatch.close();
   }

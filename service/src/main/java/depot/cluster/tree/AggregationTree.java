@@ -13,6 +13,7 @@ import depot.plan.Plan.NodeTime;
 import depot.query.CoveredResult;
 import depot.query.DropSource;
 import depot.query.PartitionQuery;
+import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -114,6 +115,23 @@ public final class AggregationTree {
         .forEach(tasks -> root.run(new TreeOperation.KeepAlive(), tasks, deadline, deadline));
   }
 
+  /// Ends the outages of partitions that are back, although no plan has asked for them. A later
+  /// outage would otherwise count as part of the earlier one. Does nothing while none is known.
+  public void probeOutages() {
+    var mayBeBack = new TreeSet<>(outages.lasting(0, nanoClock.getAsLong()));
+    mayBeBack.removeIf(this::lacksMajority);
+    if (!mayBeBack.isEmpty()) {
+      Deadline deadline = Timeouts.after(Timing.Planning.OUTAGE_PROBE_TIMEOUT);
+      outages.end(new Root(Priority.NORMAL).pinOnCurrentMap(mayBeBack, deadline).partitions());
+    }
+  }
+
+  /// Pings tell this far more cheaply than pins.
+  private boolean lacksMajority(int partition) {
+    List<String> nodes = topology.map().replicas(partition).stream().map(Member::id).toList();
+    return 2 * caller.peers().detector().unsuspected(nodes).size() <= nodes.size();
+  }
+
   private static List<Coverage.Entry> unpinned(SortedSet<Integer> partitions) {
     return partitions.stream().map(partition -> new Coverage.Entry(partition, 0, 0)).toList();
   }
@@ -122,7 +140,8 @@ public final class AggregationTree {
   private <R> HeaderAndPayload<TreeResponse.Header> answerParent(
       TreeRequest<R> request, Deadline deadline) {
     adoptSuspects(request);
-    TreeResponse<R> response = new ScatterGather<>(caller, fanIn, request, 0, deadline).run();
+    TreeResponse<R> response =
+        new ScatterGather<>(caller, fanIn, request, deadline.fromNow(0), deadline).run();
     return response.pack(
         request.operation(), nodesOf(request.tasks(), caller.peers().detector()::hasFailed));
   }
@@ -196,13 +215,28 @@ public final class AggregationTree {
     @Override
     public Coverage pin(SortedSet<Integer> wanted, Deadline deadline) {
       long startNanos = nanoClock.getAsLong();
-      Coverage cut =
-          run(new TreeOperation.Pin(), tasksFor(unpinned(wanted), false), deadline, deadline)
-              .coverage();
+      Coverage cut = pinOnCurrentMap(wanted, deadline);
       // A pin that was cancelled says nothing of the partitions that it did not wait for.
       if (!deadline.cancelled().getAsBoolean() && !Thread.currentThread().isInterrupted()) {
         outages.note(wanted, cut.partitions(), startNanos, nanoClock.getAsLong());
       }
+      return cut;
+    }
+
+    /// A task names the replicas of one map. So what is left is asked anew when the map changes: a
+    /// partition may have been placed or moved meanwhile.
+    private Coverage pinOnCurrentMap(SortedSet<Integer> wanted, Deadline deadline) {
+      Coverage cut = Coverage.NONE;
+      var rest = new TreeSet<>(wanted);
+      do {
+        long epoch = topology.map().epoch();
+        Deadline retryUntil = deadline.orWhen(() -> topology.map().epoch() != epoch);
+        Coverage more =
+            run(new TreeOperation.Pin(), tasksFor(unpinned(rest), false), retryUntil, deadline)
+                .coverage();
+        cut = cut.disjointUnion(more);
+        rest.removeAll(more.partitions());
+      } while (!rest.isEmpty() && !deadline.passed() && !Thread.currentThread().isInterrupted());
       return cut;
     }
 
@@ -250,7 +284,7 @@ public final class AggregationTree {
       boolean bulk = operation instanceof TreeOperation.Query<R> asked && asked.query().isBulk();
       var request = new TreeRequest<>(operation, bulk ? bulkOwner : owner, tasks, 0, suspects);
       TreeResponse<R> response =
-          new ScatterGather<>(caller, fanIn, request, retryUntil.secondsLeft(), deadline).run();
+          new ScatterGather<>(caller, fanIn, request, retryUntil, deadline).run();
       bytesMoved.addAndGet(response.bytesMoved());
       slowest.accumulateAndGet(response.slowest(), NodeTime::longer);
       if (operation instanceof TreeOperation.Query<R> asked && asked.query().returnsSummary()) {

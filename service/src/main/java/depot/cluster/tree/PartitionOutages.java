@@ -9,8 +9,7 @@ import java.util.stream.Collectors;
 /// How long each partition has failed to answer this node's pins, so that of many partial plans
 /// during one outage only the first waits to see whether it is brief.
 final class PartitionOutages {
-  /// An outage is forgotten after this long without a pin: the partition may have recovered and
-  /// failed again meanwhile.
+  /// An outage is forgotten after this long without a plan's pin, and is then no longer probed.
   private static final long FORGET_AFTER_NANOS = Duration.ofSeconds(30).toNanos();
 
   private record Outage(long firstNanos, long lastNanos) {}
@@ -29,6 +28,11 @@ final class PartitionOutages {
             (earlier, _) -> new Outage(earlier.firstNanos(), endNanos));
       }
     }
+  }
+
+  /// Notes partitions that have answered a probe. A probe that fails keeps no outage remembered.
+  synchronized void end(Set<Integer> pinned) {
+    outages.keySet().removeAll(pinned);
   }
 
   /// The partitions whose outage has lasted at least this long.
