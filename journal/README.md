@@ -206,6 +206,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [Unavailable partitions kept healthy ones from being pinned](pins-behind-unavailable-partitions.md) | TR1 |
 | [Refusals named healthy partitions as missing](healthy-partitions-named-as-missing.md) | PC5, KN5 |
 | [An outage was remembered after its end](outage-remembered-after-its-end.md) | PC6 |
+| [One-round plans ended their planners](nets-beyond-a-slot.md) | KN4 |
 
 ### Commands and builds
 

@@ -16,8 +16,8 @@ cell for each 256 bytes an axis, which is that 3.8 GB over 4 million cells. So a
 | uniform-3d, 5 million | 900 MiB | 443 MiB |
 | uniform-4d, 5 million | 1,200 MiB | 389 MiB |
 
-These are single runs on overloaded cores, where the searches got less far than they would on free ones. The limit is on cells and nothing enforces bytes: a very large k, a million
-candidates and `oneRound`, whose net is not capped, have not been measured.
+These are single runs on overloaded cores, where the searches got less far than they would on free ones. The limit is on cells and nothing enforces bytes: a very large k and a million
+candidates have not been measured. The net of `oneRound` was [capped later](nets-beyond-a-slot.md).
 
 **A wrong guess: that turns could not stay serial.** We expected to need shared cuts. But `lab/run crowd` on 30 million drops and a quiet 32-core machine showed no queue worth removing: fifteen what-ifs took
 0.99 s at the median and 1.29 s at worst, and the nightly factor worsened by 0.008. On 16 cores overloaded fivefold it worsened by 0.13, and a what-if waited 1.1 s while the nightly plan

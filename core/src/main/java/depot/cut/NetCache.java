@@ -45,6 +45,11 @@ public final class NetCache {
   /// With fewer drops than this in a cell, more drops would still occupy many more cells.
   private static final int MIN_DROPS_PER_CELL = 8;
 
+  /// The nets are in no plan's share of the heap, so they may take only this fraction of it. That is
+  /// twice the largest net of a plan that has all of it.
+  private static final int HEAP_DIVISOR = 16;
+
+  private final long maxCoordinates;
   private final NavigableMap<Integer, CachedNet> byLevel = new TreeMap<>();
 
   private final OccupancyCache occupancy = new OccupancyCache();
@@ -68,6 +73,15 @@ public final class NetCache {
 
   /// The quicker of the last two, since one may have waited for a failed node.
   private double tallySeconds;
+
+  /// An empty cache that is sized for this process.
+  public NetCache() {
+    this(Runtime.getRuntime().maxMemory());
+  }
+
+  NetCache(long heapBytes) {
+    maxCoordinates = heapBytes / HEAP_DIVISOR / Double.BYTES;
+  }
 
   /// The remembered outermost drops of a level, if they are drops of a cut that has hardly grown.
   Optional<Points> outermost(Cut cut, int level) {
@@ -184,8 +198,13 @@ public final class NetCache {
         cached,
         (old, newer) -> newer.coverage().drops() >= old.coverage().drops() ? newer : old);
     // A coarse net can be made again from a finer one.
-    while (byLevel.values().stream().mapToLong(kept -> kept.net().size()).sum() > MAX_CELLS) {
+    long maxCells = Math.min(MAX_CELLS, maxCoordinates / cached.net().points().space().axes());
+    while (byLevel.size() > 1 && cells() > maxCells) {
       byLevel.pollFirstEntry();
     }
+  }
+
+  synchronized long cells() {
+    return byLevel.values().stream().mapToLong(kept -> kept.net().size()).sum();
   }
 }
