@@ -207,6 +207,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [Refusals named healthy partitions as missing](healthy-partitions-named-as-missing.md) | PC5, KN5 |
 | [An outage was remembered after its end](outage-remembered-after-its-end.md) | PC6 |
 | [One-round plans ended their planners](nets-beyond-a-slot.md) | KN4 |
+| [One token could hold all of a node](one-token-held-a-node.md) | SE4, SE9 |
 
 ### Commands and builds
 

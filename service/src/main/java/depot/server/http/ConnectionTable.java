@@ -98,7 +98,7 @@ final class ConnectionTable {
         Comparator.comparingInt(List::size));
   }
 
-  private static EndPoint socketOf(EndPoint connection) {
+  static EndPoint socketOf(EndPoint connection) {
     return connection instanceof EndPoint.Wrapper tls ? socketOf(tls.unwrap()) : connection;
   }
 }

@@ -4,7 +4,10 @@ import depot.runtime.Threads;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.NetworkChannel;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,6 +26,7 @@ final class Dispatcher extends Handler.Abstract {
   private static final Logger log = LoggerFactory.getLogger(Dispatcher.class);
   private static final int BODY_MEMORY_BYTES = 24 << 20;
   private static final int BODY_DISK_BYTES = 512 << 20;
+  private static final int CLIENT_SEND_BUFFER_BYTES = 128 << 10;
 
   /// A load balancer may ask these under any name.
   private static final Set<String> PROBES = Set.of("/healthz", "/readyz");
@@ -34,6 +38,7 @@ final class Dispatcher extends Handler.Abstract {
   private final ConnectionTable connections;
   private final AccessLog accessLog;
   private final RefusalPacer refusals;
+  private final UnsentReplies unsent = new UnsentReplies(Runtime.getRuntime().maxMemory());
 
   /// Separate limits, so that a flood of batches, of questions or of calls between nodes cannot
   /// starve the other two.
@@ -112,7 +117,7 @@ final class Dispatcher extends Handler.Abstract {
             : match.pattern().equals("/v1/plans") ? questionBudget : batchBudget;
     Caller caller =
         credentials.identify(Optional.ofNullable(request.getHeaders().get("Authorization")));
-    var call = new JettyHttpCall(request, match.values(), caller, budget);
+    var call = new JettyHttpCall(request, match.values(), caller, budget.usedBy(caller));
     HttpReply reply;
     try (call) {
       reply = answer(match, request, caller, call);
@@ -122,6 +127,9 @@ final class Dispatcher extends Handler.Abstract {
     boolean reusable = call.discardRest();
     if (reply.status() == 429 && !betweenNodes(match)) {
       refusals.awaitTurn();
+    }
+    if (!betweenNodes(match) || !caller.unrestricted()) {
+      limitSendBuffer(request);
     }
     write(reusable ? reply : reply.withHeader("Connection", "close"), response, callback);
   }
@@ -145,9 +153,38 @@ final class Dispatcher extends Handler.Abstract {
     connections.requestBegan(connection, caller, betweenNodes(match));
     Consumer<HttpReply> logEnd = accessLog.began(request, caller, match.pattern());
     HttpReply reply = route(match, call);
+    if (!betweenNodes(match)) {
+      reply = charged(reply, caller, request);
+    }
     logEnd.accept(reply);
     connections.requestEnded(connection);
     return reply;
+  }
+
+  /// A request that has had its effect must not be told that it was refused. So if there is no room
+  /// for its reply, it gets none, which its client treats as any other unknown outcome.
+  private HttpReply charged(HttpReply reply, Caller caller, Request request) {
+    boolean hadEffect = !Permission.reads(request.getMethod());
+    Optional<HttpReply> charged = unsent.charge(caller, reply, hadEffect);
+    if (charged.isEmpty() && hadEffect) {
+      JettyHttpCall.endPointOf(request).close();
+    }
+    return charged.orElseGet(() ->
+        new ProblemException(
+                429, "too many replies to this token have not been read yet; ask again later")
+            .reply());
+  }
+
+  /// The kernel would let a socket's buffer grow to megabytes, which no budget counts.
+  private static void limitSendBuffer(Request request) {
+    EndPoint socket = ConnectionTable.socketOf(JettyHttpCall.endPointOf(request));
+    if (socket.getTransport() instanceof NetworkChannel channel) {
+      try {
+        channel.setOption(StandardSocketOptions.SO_SNDBUF, CLIENT_SEND_BUFFER_BYTES);
+      } catch (IOException e) {
+        log.debug("a client has already gone", e);
+      }
+    }
   }
 
   /// @throws ProblemException 400, 401 or 403

@@ -1,0 +1,118 @@
+package depot.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/// What one token holds of a node is bounded, and leaves room for the other tokens.
+class CallerSharesTest {
+  private static final String PLAN_TOKEN = "the-token-of-the-planners";
+  private static final String ADMIN_TOKEN = "the-token-of-the-administrators";
+  private static final String OK = "HTTP/1.1 200";
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  /// The kernel would take all of it, if the socket's buffer were left to grow.
+  private static final byte[] REPLY = new byte[2 << 20];
+
+  private final List<Socket> sockets = new ArrayList<>();
+  private final AtomicInteger unsent = new AtomicInteger();
+  private final HttpServer server;
+
+  CallerSharesTest() throws IOException {
+    Router.Route large =
+        _ -> {
+          unsent.incrementAndGet();
+          return HttpReply.of(200, "text/plain", REPLY).whenSent(unsent::decrementAndGet);
+        };
+    server =
+        new HttpServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            new Credentials(
+                Optional.of("the-secret-of-the-cluster"),
+                Map.of(Permission.PLAN, PLAN_TOKEN, Permission.ADMIN, ADMIN_TOKEN)),
+            Optional.empty(),
+            new Router().get("/v1/plans", large).post("/v1/plans", large),
+            new PrometheusRegistry());
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    closeSockets();
+    server.close();
+  }
+
+  @Test
+  void unreadRepliesAreBoundedForTheirTokenAlone() throws IOException {
+    List<String> statuses = leaveUnread("GET", 50);
+
+    assertThat(statuses).containsOnly(OK, "HTTP/1.1 429");
+    assertThat(statuses).filteredOn(OK::equals).hasSizeBetween(1, 32);
+    assertThat(status("GET", ADMIN_TOKEN)).isEqualTo(OK);
+    closeSockets();
+    await().atMost(TIMEOUT).until(() -> unsent.get() == 0);
+    assertThat(status("GET", PLAN_TOKEN)).isEqualTo(OK);
+  }
+
+  @Test
+  void aRequestThatHadAnEffectGetsNoReplyRatherThanARefusal() throws IOException {
+    List<String> statuses = leaveUnread("POST", 80);
+
+    assertThat(statuses).containsOnly(OK, "");
+    assertThat(statuses).filteredOn(OK::equals).hasSizeBetween(1, 64);
+  }
+
+  @Test
+  void oneTokenGetsHalfOfTheDiskForBodies() {
+    var budget = new BodyMemoryLimit(10, 100);
+    Caller planner = Caller.holding(List.of(Permission.PLAN));
+    Caller administrator = Caller.holding(List.of(Permission.ADMIN));
+
+    assertThat(budget.usedBy(planner).takeDisk(50)).isTrue();
+    assertThat(budget.usedBy(planner).takeDisk(1)).isFalse();
+    assertThat(budget.usedBy(Caller.WITH_SECRET).takeDisk(10)).isTrue();
+    assertThat(budget.usedBy(administrator).takeDisk(50)).as("beyond the whole").isFalse();
+    budget.usedBy(planner).releaseDisk(10);
+    assertThat(budget.usedBy(administrator).takeDisk(50)).isTrue();
+  }
+
+  private List<String> leaveUnread(String method, int count) throws IOException {
+    var statuses = new ArrayList<String>();
+    while (statuses.size() < count) {
+      statuses.add(status(method, PLAN_TOKEN));
+    }
+    return statuses;
+  }
+
+  /// Reads only the beginning of the reply, and leaves the connection open.
+  private String status(String method, String token) throws IOException {
+    var socket = new Socket();
+    sockets.add(socket);
+    socket.setReceiveBufferSize(16 << 10);
+    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port()));
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
+    String request =
+        method + " /v1/plans HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + token;
+    socket.getOutputStream().write((request + "\r\n\r\n").getBytes(ISO_8859_1));
+    return new String(socket.getInputStream().readNBytes(OK.length()), ISO_8859_1);
+  }
+
+  private void closeSockets() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+}
