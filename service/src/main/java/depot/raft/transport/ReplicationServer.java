@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.apache.ratis.thirdparty.io.grpc.Grpc;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.Server;
 import org.apache.ratis.thirdparty.io.grpc.ServerCall;
@@ -27,7 +28,6 @@ import org.apache.ratis.thirdparty.io.grpc.stub.ServerCallStreamObserver;
 import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
-import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketChannel;
 import org.jspecify.annotations.Nullable;
 
 /// The replication port. Each call runs on a virtual thread, and may block.
@@ -110,12 +110,13 @@ public final class ReplicationServer implements AutoCloseable {
   public void start(
       Replication.Settings settings, NettyResources network, Consumer<RaftMember> callers)
       throws IOException {
+    var unproven = new UnprovenConnections();
     server =
         NettyServerBuilder.forAddress(settings.bind(), GrpcTls.forServer(settings.tls()))
             .bossEventLoopGroup(network.loop())
             .workerEventLoopGroup(network.loop())
             .withChildOption(ChannelOption.ALLOCATOR, network.buffers())
-            .channelType(NioServerSocketChannel.class)
+            .channelFactory(unproven::newListener)
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .directExecutor()
             .flowControlWindow(ReplicationMethod.WINDOW_BYTES)
@@ -123,7 +124,7 @@ public final class ReplicationServer implements AutoCloseable {
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .maxConnectionIdle(2, TimeUnit.MINUTES)
             .keepAliveTime(1, TimeUnit.MINUTES)
-            .intercept(new Authenticator(settings, callers))
+            .intercept(new Authenticator(settings, callers, unproven))
             .addService(service.build())
             .build()
             .start();
@@ -135,8 +136,11 @@ public final class ReplicationServer implements AutoCloseable {
     private final String cluster;
     private final String self;
     private final Consumer<RaftMember> callers;
+    private final UnprovenConnections unproven;
 
-    Authenticator(Replication.Settings settings, Consumer<RaftMember> callers) {
+    Authenticator(
+        Replication.Settings settings, Consumer<RaftMember> callers, UnprovenConnections unproven) {
+      this.unproven = unproven;
       this.credential = ReplicationMethod.credential(settings.secret());
       this.cluster = settings.cluster().toString();
       this.self = settings.self().id();
@@ -148,6 +152,9 @@ public final class ReplicationServer implements AutoCloseable {
         ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
       Status status = check(headers);
       if (status.isOk()) {
+        unproven.proven(
+            call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR),
+            call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR));
         return next.startCall(call, headers);
       }
       call.close(status, new Metadata());

@@ -1,0 +1,92 @@
+package depot.raft.transport;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.ratis.thirdparty.io.netty.channel.ChannelHandlerContext;
+import org.apache.ratis.thirdparty.io.netty.channel.ChannelInboundHandlerAdapter;
+import org.apache.ratis.thirdparty.io.netty.channel.ServerChannel;
+import org.apache.ratis.thirdparty.io.netty.channel.socket.SocketChannel;
+import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketChannel;
+import org.jspecify.annotations.Nullable;
+
+/// Bounds the connections to the replication port on which no call has been authenticated. They
+/// would otherwise take all of the process's file descriptors, which its replicas need too.
+///
+/// The oldest of the address with the most are closed, so a new connection is always accepted.
+final class UnprovenConnections {
+  static final int MAX_CONNECTIONS = 512;
+
+  /// Choosing takes a pass over them all, so each pass closes several.
+  private static final int CLOSED_AT_ONCE = 16;
+
+  private record Ends(@Nullable SocketAddress remote, @Nullable SocketAddress local) {}
+
+  private record Connection(Ends ends, InetAddress from, SocketChannel channel) {}
+
+  /// The oldest first.
+  private final Map<Ends, Connection> connections = new LinkedHashMap<>();
+
+  /// A listening channel that reports what it accepts.
+  ServerChannel newListener() {
+    var listener = new NioServerSocketChannel();
+    listener
+        .pipeline()
+        .addLast(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object accepted) {
+                // The next handler gives it the event loop on which it can be closed.
+                context.fireChannelRead(accepted);
+                opened((SocketChannel) accepted);
+              }
+            });
+    return listener;
+  }
+
+  /// Exempts a connection from now on.
+  synchronized void proven(@Nullable SocketAddress remote, @Nullable SocketAddress local) {
+    connections.remove(new Ends(remote, local));
+  }
+
+  private void opened(SocketChannel channel) {
+    InetSocketAddress remote = channel.remoteAddress();
+    if (remote == null) {
+      return;
+    }
+    var added =
+        new Connection(new Ends(remote, channel.localAddress()), remote.getAddress(), channel);
+    for (Connection evicted : add(added)) {
+      var _ = evicted.channel().close();
+    }
+    var _ = channel.closeFuture().addListener(_ -> remove(added));
+  }
+
+  private synchronized List<Connection> add(Connection added) {
+    connections.put(added.ends(), added);
+    if (connections.size() <= MAX_CONNECTIONS) {
+      return List.of();
+    }
+    List<Connection> ofOneAddress =
+        Collections.max(
+            connections.values().stream()
+                .collect(groupingBy(Connection::from, LinkedHashMap::new, toList()))
+                .values(),
+            Comparator.comparingInt(List::size));
+    List<Connection> evicted = ofOneAddress.stream().limit(CLOSED_AT_ONCE).toList();
+    evicted.forEach(this::remove);
+    return evicted;
+  }
+
+  private synchronized void remove(Connection connection) {
+    connections.remove(connection.ends(), connection);
+  }
+}
