@@ -209,6 +209,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [One-round plans ended their planners](nets-beyond-a-slot.md) | KN4 |
 | [One token could hold all of a node](one-token-held-a-node.md) | SE4, SE9 |
 | [Idle connections took a node's file descriptors](idle-replication-connections.md) | SE6, KL27 |
+| [The density gave drops away, and left partitions out](density-gave-drops-away.md) | KN3, RQ13 |
 
 ### Commands and builds
 

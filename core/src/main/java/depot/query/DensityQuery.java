@@ -17,6 +17,9 @@ public record DensityQuery(Space space, double side, int budget)
   static final int MAX_SQUARES = 65_536;
   private static final int SQUARE_BYTES = 24;
 
+  /// For a partition that is away. A read may wait under two seconds.
+  private static final double PARTITION_WAIT_SECONDS = 1.5;
+
   public DensityQuery {
     if (budget < DensityGrid.MIN_BUDGET || budget > MAX_SQUARES) {
       throw new IllegalArgumentException("a density of %s squares".formatted(budget));
@@ -27,13 +30,26 @@ public record DensityQuery(Space space, double side, int budget)
   public static CoveredResult<DensityGrid> forMap(DropSource drops, Deadline deadline) {
     Coverage cut = pin(drops, deadline);
     var sketch = new DensityQuery(drops.space(), DensityGrid.FINEST_SIDE, SKETCH_SQUARES);
-    double side =
-        Math.max(DensityGrid.FINEST_SIDE, drops.ask(cut, sketch, deadline).result().side() / 32);
-    return drops.ask(cut, new DensityQuery(drops.space(), side, MAX_SQUARES), deadline);
+    CoveredResult<DensityGrid> rough = ask(drops, cut, sketch, deadline);
+    double side = Math.max(DensityGrid.FINEST_SIDE, rough.result().side() / 32);
+    return ask(
+        drops,
+        cut.restrictedTo(rough.coverage().partitions()),
+        new DensityQuery(drops.space(), side, MAX_SQUARES),
+        deadline);
   }
 
   static Coverage pin(DropSource drops, Deadline deadline) {
-    return drops.pin(deadline.fromNow(deadline.secondsLeft() / 3));
+    return drops.pin(patience(deadline));
+  }
+
+  static CoveredResult<DensityGrid> ask(
+      DropSource drops, Coverage cut, PartitionQuery<DensityGrid> query, Deadline deadline) {
+    return drops.ask(cut, query, patience(deadline), deadline);
+  }
+
+  private static Deadline patience(Deadline deadline) {
+    return deadline.fromNow(Math.min(PARTITION_WAIT_SECONDS, deadline.secondsLeft()));
   }
 
   @Override

@@ -44,7 +44,8 @@ public record DensityWindow(double side, Square low, Square high) {
             ? rectangle(low.second(), low.first(), second, first)
             : rectangle(low.first(), low.second(), first, second);
     var area = new Area(space, List.of(box), List.of());
-    return drops.ask(
+    return DensityQuery.ask(
+        drops,
         DensityQuery.pin(drops, deadline),
         new AreaQuery<>(area, new DensityQuery(space, side, DensityQuery.MAX_SQUARES)),
         deadline);

@@ -55,6 +55,7 @@ class DensityLayer {
     map.setLayerZoomRange('specks', 0, Math.max(0, Math.min(24, lastZoom)));
     const width = projection === sphere ? length('geo', Number((side * RADIANS * EARTH_METRES).toPrecision(2)), Math.round) : rounded(side, Math.round);
     $('densest').textContent = `${count(densest)} drops ${side < POINT_SIDE ? 'at a place' : `in a square of ${width}`}`;
+    $('density-missing').textContent = density.missing?.length ? `, without ${counted(density.missing.length, 'unavailable partition')}` : '';
     $('density-key').hidden = squares.length === 0;
   }
 }
