@@ -210,6 +210,8 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [One token could hold all of a node](one-token-held-a-node.md) | SE4, SE9 |
 | [Idle connections took a node's file descriptors](idle-replication-connections.md) | SE6, KL27 |
 | [The density gave drops away, and left partitions out](density-gave-drops-away.md) | KN3, RQ13 |
+| [Batches for an unavailable partition kept out the others](batches-for-a-leaderless-partition.md) | TR4 |
+| [Reads waited 3 s for each frozen replica](reads-waited-for-frozen-replicas.md) | PC1 |
 
 ### Commands and builds
 

@@ -11,6 +11,8 @@ import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.runtime.Timing;
+import depot.search.Deadline;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
 import java.lang.foreign.MemorySegment;
@@ -45,6 +47,9 @@ public final class DropExporter {
     record Gone() implements Outcome {}
 
     record Unavailable() implements Outcome {}
+
+    /// No replica has answered at all.
+    record Silent() implements Outcome {}
   }
 
   record PageRequest(int partition, long version, double[] after) {}
@@ -88,8 +93,11 @@ public final class DropExporter {
     var request = new PageRequest(partition, version, after);
     List<String> replicas = replicasOf(partition);
     boolean gone = !replicas.isEmpty();
+    boolean silent = true;
+    var read = new Read(partition);
     for (String node : peers.select(() -> replicas)) {
-      var reply = peers.tryCall(node, READ_PAGE, request, Timeouts.SLOW_CALL);
+      var reply = read.ask(node, READ_PAGE, request);
+      silent &= reply.isEmpty();
       ReadStatus status = reply.map(HeaderAndPayload::header).orElse(ReadStatus.UNAVAILABLE);
       if (status == ReadStatus.FOUND) {
         return new Outcome.Page(
@@ -98,6 +106,9 @@ public final class DropExporter {
       gone &= status == ReadStatus.COMPACTED;
     }
     topology.doubt();
+    if (silent) {
+      return new Outcome.Silent();
+    }
     return gone ? new Outcome.Gone() : new Outcome.Unavailable();
   }
 
@@ -107,11 +118,9 @@ public final class DropExporter {
   /// @param pinned a version that was just pinned, and is not below `version`
   public Optional<Long> digest(int partition, long pinned, long version) {
     var request = new DigestRequest(partition, pinned, version);
+    var read = new Read(partition);
     return select(partition)
-        .firstAnswer(node ->
-            peers
-                .tryCall(node, READ_DIGEST, request, Timeouts.SLOW_CALL)
-                .flatMap(DigestReply::digest));
+        .firstAnswer(node -> read.ask(node, READ_DIGEST, request).flatMap(DigestReply::digest));
   }
 
   /// A page of the encoded [BackupReceipt]s of the batches up to a version; empty if no replica can
@@ -120,12 +129,34 @@ public final class DropExporter {
   /// @param after the last id of the page before
   public Optional<byte[]> receipts(int partition, long version, Optional<Digest> after) {
     var request = new ReceiptsRequest(partition, version, after);
+    var read = new Read(partition);
     return select(partition)
         .firstAnswer(node ->
-            peers
-                .tryCall(node, READ_RECEIPTS, request, Timeouts.SLOW_CALL)
+            read.ask(node, READ_RECEIPTS, request)
                 .filter(reply -> reply.header() == ReadStatus.FOUND)
                 .map(HeaderAndPayload::copyOfPayload));
+  }
+
+  /// The replicas share the time that a read may wait. One that answers pings is at work, and is
+  /// given longer.
+  private final class Read {
+    private final Deadline deadline = Timeouts.after(Timing.CLIENT_READ);
+    private final int replicas;
+    private int asked;
+
+    Read(int partition) {
+      replicas = topology.map().replicas(partition).size();
+    }
+
+    <Q, R> Optional<R> ask(String node, RpcMethod<Q, R> method, Q request) {
+      double share = Math.min(1, (double) ++asked / replicas);
+      return peers.tryCallUnless(
+          node,
+          method,
+          request,
+          Timeouts.SLOW_CALL,
+          () -> deadline.fraction() >= share && peers.detector().isSuspected(node));
+    }
   }
 
   private ReplicaSelector select(int partition) {

@@ -17,6 +17,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 
@@ -37,6 +41,9 @@ final class LeaderForwarder {
 
   /// Partitions in which a round of attempts found no leader, and none has answered since.
   private final Set<Integer> leaderless = ConcurrentHashMap.newKeySet();
+
+  /// The commands that [#awaitLeader] has under way, by partition. Each says if it was answered.
+  private final Map<Integer, FutureTask<Boolean>> probes = new ConcurrentHashMap<>();
 
   /// @param local this node's own replica of a partition
   LeaderForwarder(Topology topology, Peers peers, IntFunction<Optional<HostedPartition>> local) {
@@ -82,6 +89,43 @@ final class LeaderForwarder {
       leaderless.add(partition);
     } while (selector.awaitNextRound(Timeouts.PARTITION_RETRY_PAUSE, deadline));
     return PartitionReply.of(Kind.UNKNOWN, reason);
+  }
+
+  /// Waits until a partition that seems to have no leader answers. Those who wait share one command,
+  /// which must change nothing.
+  ///
+  /// @return false if the deadline passed first
+  boolean awaitLeader(PartitionCommand probe, Deadline deadline) throws InterruptedException {
+    int partition = probe.partition();
+    while (leaderless.contains(partition) || hasLostMajority(partition)) {
+      if (deadline.passed()) {
+        return false;
+      }
+      var own = new FutureTask<>(() -> submit(probe, deadline).kind() != Kind.UNKNOWN);
+      FutureTask<Boolean> shared = probes.computeIfAbsent(partition, _ -> own);
+      try {
+        // Only the first to call this runs it.
+        shared.run();
+        if (shared.get(deadline.timeLeft().toNanos(), TimeUnit.NANOSECONDS)) {
+          return true;
+        }
+      } catch (TimeoutException _) {
+        return false;
+      } catch (ExecutionException failure) {
+        throw new IllegalStateException(failure.getCause());
+      } finally {
+        if (shared.isDone()) {
+          probes.remove(partition, shared);
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean hasLostMajority(int partition) {
+    List<Member> replicas = topology.map().replicas(partition);
+    return 2 * replicas.stream().map(Member::id).filter(peers.detector()::hasFailed).count()
+        > replicas.size();
   }
 
   private List<String> likeliestFirst(int partition) {

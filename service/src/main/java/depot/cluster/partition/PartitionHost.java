@@ -58,6 +58,9 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   private static final PartitionReply NO_ROOM =
       PartitionReply.of(Kind.BUSY, "this node has too many batches in flight");
 
+  /// No load has this hash.
+  private static final LoadQuery NO_LOAD = new LoadQuery("", "", "none", "");
+
   private final Topology topology;
   private final Path scratch;
   private final InstantSource clock;
@@ -176,6 +179,18 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   /// The refusal that a batch would get now, if any, so that it need not be parsed first.
   public Optional<PartitionReply> earlyRefusal(int partition) {
     return admission.hasRoom(partition) ? Optional.empty() : Optional.of(NO_ROOM);
+  }
+
+  /// Waits for the leader of a partition that is known to lack one. A batch does so before it takes
+  /// memory or is admitted, which would keep out those of other partitions.
+  ///
+  /// @return the refusal, if there is still no leader
+  public Optional<PartitionReply> awaitLeader(int partition, Duration timeout)
+      throws InterruptedException {
+    var probe = new PartitionCommand.ListLoads(partition, NO_LOAD);
+    return forwarder.awaitLeader(probe, Timeouts.after(timeout))
+        ? Optional.empty()
+        : Optional.of(PartitionReply.of(Kind.UNKNOWN, "it has no leader"));
   }
 
   /// Has the partition's leader save a batch, from any node. Never answers [Kind#NOT_LEADER].

@@ -122,13 +122,14 @@ public final class PartitionRoutes {
 
   /// For a batch that was saved before, here or in a backup's cluster, and so meets no objection.
   ///
-  /// @throws ProblemException 429, before the body is read, if the node has no room for the batch
-  Batch batch(HttpCall call, int partition, String id) {
+  /// @throws ProblemException 429, before the body is read, if the node has no room for the batch;
+  ///   503 if the partition stays without a leader
+  Batch batch(HttpCall call, int partition, String id) throws InterruptedException {
     return batch(call, partition, id, Optional.empty(), _ -> {});
   }
 
   /// @param onObjection is given each refusal that holds only if the batch is new
-  Batch batch(HttpCall call, int partition, String id, Consumer<ProblemException> onObjection) {
+  Batch batch(HttpCall call, int partition, String id, Consumer<ProblemException> onObjection) throws InterruptedException {
     return batch(call, partition, id, allowedArea, onObjection);
   }
 
@@ -137,7 +138,11 @@ public final class PartitionRoutes {
       int partition,
       String id,
       Optional<Area> area,
-      Consumer<ProblemException> onObjection) {
+      Consumer<ProblemException> onObjection) throws InterruptedException {
+    Optional<PartitionReply> noLeader = host.awaitLeader(partition, Timing.CLIENT_COMMIT);
+    if (noLeader.isPresent()) {
+      throw tryAgain(503, partition, noLeader.get());
+    }
     Optional<PartitionReply> refusal = host.earlyRefusal(partition);
     if (refusal.isPresent()) {
       throw tryAgain(429, partition, refusal.get());
@@ -262,6 +267,9 @@ public final class PartitionRoutes {
               410,
               "partition %s has merged version %s into later ones; only recent plans can be checked"
                   .formatted(partition, version));
+      case DropExporter.Outcome.Silent() ->
+          throw new ProblemException(
+              503, "no replica of partition %s answers".formatted(partition));
       case DropExporter.Outcome.Unavailable() -> {
         long current = pin(partition);
         throw new ProblemException(

@@ -6,8 +6,13 @@ import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.Member;
 import depot.cluster.partition.PartitionReply.Kind;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.RpcEndpoint;
+import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcMethod;
+import depot.cluster.rpc.RpcTransport;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -17,6 +22,8 @@ import depot.plan.Coverage;
 import depot.query.PartitionSnapshot;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
+import depot.server.api.PartitionRoutes;
+import depot.server.api.RouteFixture;
 import depot.store.BatchPart;
 import depot.store.StoreSettings;
 import depot.store.UnknownFormatException;
@@ -335,6 +342,62 @@ class PartitionHostTest {
 
     var close = new PartitionCommand.CloseLoad(0, "a");
     assertThat(group.applied).containsExactly(close, new PartitionCommand.Strict(close));
+  }
+
+  /// The first body is no CSV, so a route that had taken it into memory would answer 400.
+  @Test
+  void aBatchForAPartitionWithNoLeaderWaitsUnreadUntilThereIsOne() throws Exception {
+    group.leader = "n3";
+    assertThat(outsider().save(0, batch("a", 1), Duration.ofMillis(100)).kind())
+        .isEqualTo(Kind.UNKNOWN);
+    var routes =
+        new PartitionRoutes(
+            network.topologyOf("n3"), outsider(), exporters.get(3), _ -> "", List.of());
+    try (var node = new RouteFixture(routes::addTo)) {
+      var refused = node.putCsv("/v1/partitions/0/batches/b", "?".repeat(1 << 20)).join();
+      assertThat(refused.statusCode()).isEqualTo(503);
+
+      var waiting = node.putCsv("/v1/partitions/0/batches/b", "x,y\n1,2\n");
+      group.leader = "n1";
+      assertThat(waiting.join().statusCode()).isEqualTo(200);
+    }
+  }
+
+  /// Each call is given up, and does not run to its timeout.
+  @Test
+  void aReadDoesNotWaitOutFrozenReplicas() throws Exception {
+    save("a", 5);
+    var timedOut = new AtomicLong();
+    RpcTransport usual = network.transportOf("n3");
+    var watched =
+        new RpcTransport() {
+          @Override
+          public byte[] send(RpcEndpoint to, String method, byte[] request, Duration timeout)
+              throws RpcException {
+            boolean isRead = method.startsWith("partition.");
+            try {
+              return usual.send(to, method, request, isRead ? timeout.multipliedBy(5) : timeout);
+            } catch (RpcException failure) {
+              timedOut.addAndGet(isRead && !Thread.currentThread().isInterrupted() ? 1 : 0);
+              throw failure;
+            }
+          }
+
+          @Override
+          public void handle(String method, Handler<byte[], byte[]> handler) {}
+        };
+    var peers =
+        new Peers(
+            "n3", watched, id -> network.member(id).map(Member::endpoint), () -> {}, System::nanoTime);
+    var exporter = new DropExporter(network.topologyOf("n3"), peers, outsider());
+    network.paused.addAll(List.of("n0", "n1"));
+
+    assertThat(exporter.page(0, 1, new double[0])).isInstanceOf(DropExporter.Outcome.Page.class);
+    network.paused.add("n2");
+    assertThat(exporter.digest(0, 1, 1)).isEmpty();
+    assertThat(exporter.receipts(0, 1, Optional.empty())).isEmpty();
+
+    assertThat(timedOut).hasValue(0);
   }
 
   private PartitionHost outsider() {
