@@ -212,6 +212,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [The density gave drops away, and left partitions out](density-gave-drops-away.md) | KN3, RQ13 |
 | [Batches for an unavailable partition kept out the others](batches-for-a-leaderless-partition.md) | TR4 |
 | [Reads waited 3 s for each frozen replica](reads-waited-for-frozen-replicas.md) | PC1 |
+| [Another user's cluster.json was believed](foreign-cluster-file.md) | Suspected in the review of security |
 
 ### Commands and builds
 

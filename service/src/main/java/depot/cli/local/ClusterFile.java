@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -106,12 +108,30 @@ public record ClusterFile(String space, int partitions, List<String> shared, Lis
     return directory.resolve("cluster.json");
   }
 
-  /// @throws IllegalArgumentException if the directory holds no cluster
+  /// The file holds commands to run and processes to end, so one that another user has put in a
+  /// shared directory must not be believed. A new file shows who this process is, even where its
+  /// user has no name.
+  private static void requireOwnFile(Path file) throws IOException {
+    Path own = Files.createTempFile("depot-owner", "");
+    try {
+      UserPrincipal owner = Files.getOwner(file, LinkOption.NOFOLLOW_LINKS);
+      if (!owner.equals(Files.getOwner(own))) {
+        throw new IllegalArgumentException(
+            "%s belongs to the user %s, and holds commands. Run this as that user, or choose another directory"
+                .formatted(file, owner.getName()));
+      }
+    } finally {
+      Files.delete(own);
+    }
+  }
+
+  /// @throws IllegalArgumentException if the directory holds no cluster, or another user's
   public static ClusterFile read(Path directory) throws IOException {
     if (!Files.exists(file(directory))) {
       throw new IllegalArgumentException(
           "there is no cluster in %s: no cluster.json".formatted(directory));
     }
+    requireOwnFile(file(directory));
     try {
       return Optional.ofNullable(
               JSON.readValue(Files.readAllBytes(file(directory)), ClusterFile.class))
