@@ -213,6 +213,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [Batches for an unavailable partition kept out the others](batches-for-a-leaderless-partition.md) | TR4 |
 | [Reads waited 3 s for each frozen replica](reads-waited-for-frozen-replicas.md) | PC1 |
 | [Another user's cluster.json was believed](foreign-cluster-file.md) | Suspected in the review of security |
+| [Plans show drops, and other disclosures that stay](plans-show-drops.md) | SE7, KL27, KL28 |
 
 ### Commands and builds
 
