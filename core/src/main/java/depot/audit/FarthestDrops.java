@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /// The state of one audit in one partition: for each site and sector, the farthest drop so far.
 /// Sectors are the orthants around a site, each halved again when there are two axes.
 final class FarthestDrops {
-  /// Beyond this many sites times sectors, neighbouring sectors are joined. A finding takes up to 57
-  /// bytes, and a whole result must fit in one message between nodes.
+  /// Beyond this many sites times sectors, neighbouring sectors are joined. A finding takes up to
+  /// 57 bytes, and a whole result must fit in one message between nodes.
   private static final int MAX_FINDINGS = 1 << 19;
 
   private final Points sites;

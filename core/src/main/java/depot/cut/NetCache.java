@@ -45,8 +45,8 @@ public final class NetCache {
   /// With fewer drops than this in a cell, more drops would still occupy many more cells.
   private static final int MIN_DROPS_PER_CELL = 8;
 
-  /// The nets are in no plan's share of the heap, so they may take only this fraction of it. That is
-  /// twice the largest net of a plan that has all of it.
+  /// The nets are in no plan's share of the heap, so they may take only this fraction of it. That
+  /// is twice the largest net of a plan that has all of it.
   private static final int HEAP_DIVISOR = 16;
 
   private final long maxCoordinates;

@@ -91,8 +91,8 @@ final class LeaderForwarder {
     return PartitionReply.of(Kind.UNKNOWN, reason);
   }
 
-  /// Waits until a partition that seems to have no leader answers. Those who wait share one command,
-  /// which must change nothing.
+  /// Waits until a partition that seems to have no leader answers. Those who wait share one
+  /// command, which must change nothing.
   ///
   /// @return false if the deadline passed first
   boolean awaitLeader(PartitionCommand probe, Deadline deadline) throws InterruptedException {

@@ -388,7 +388,11 @@ class PartitionHostTest {
         };
     var peers =
         new Peers(
-            "n3", watched, id -> network.member(id).map(Member::endpoint), () -> {}, System::nanoTime);
+            "n3",
+            watched,
+            id -> network.member(id).map(Member::endpoint),
+            () -> {},
+            System::nanoTime);
     var exporter = new DropExporter(network.topologyOf("n3"), peers, outsider());
     network.paused.addAll(List.of("n0", "n1"));
 

@@ -74,7 +74,10 @@ class KnownDisclosuresTest {
         KnownBug.expectFailure(
             "KL27",
             "the call's headers",
-            () -> assertThat(String.join("\n", headers)).as("the call's headers").doesNotContain(secret));
+            () ->
+                assertThat(String.join("\n", headers))
+                    .as("the call's headers")
+                    .doesNotContain(secret));
       }
     }
   }
