@@ -11,4 +11,4 @@ Otherwise `missing` is empty, and the reason says what was too slow. A partial p
 
 **Cost.** A partition that fails in a question's last two seconds may be named only in `detail`. One whose replicas are so starved that they miss pins for that long still counts as unavailable.
 
-**Tests.** `PinsBehindUnavailablePartitionsTest.aPinThatBeganBeforeThePartitionsWerePlacedFindsThem`, `FailingDropsTest.aPartitionThatIsOnlySlowIsNeitherNamedNorLeftOut`, `FailingDropsTest.aPinWithNoTimeLeftNamesOnlyPartitionsThatAreKnownToBeAway`.
+**Tests.** `PinsBehindUnavailablePartitionsTest.aPinThatBeganBeforeThePartitionsWerePlacedFindsThem`, `FailingDropsTest.aPartitionThatIsOnlySlowIsNeitherNamedNorLeftOut`, `FailingDropsTest.aPinThatIsCancelledSaysNothingOfASlowPartition`, `FailingDropsTest.aPinWithNoTimeLeftNamesOnlyPartitionsThatAreKnownToBeAway`.

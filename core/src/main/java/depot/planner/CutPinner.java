@@ -61,9 +61,10 @@ final class CutPinner {
     return unavailable;
   }
 
-  private List<Integer> seenAway(Cut cut) {
+  private List<Integer> seenAway(Cut cut, double waitedSeconds) {
     var away = new HashSet<>(drops.absentFor(MIN_OUTAGE_SECONDS));
-    away.addAll(unanswered);
+    // These have just missed a query too, so a shorter pin is enough, but not one that never began.
+    away.addAll(waitedSeconds >= MIN_OUTAGE_SECONDS / 2 ? unanswered : failedOnce);
     away.addAll(unavailable);
     away.addAll(knownMissing);
     return cut.missing().stream().filter(away::contains).toList();
@@ -107,7 +108,7 @@ final class CutPinner {
     Deadline wait = limit.deadline().fromNow(seconds);
     Cut cut = pinWithin(seconds);
     boolean cutShort = limit.passed() && wait.secondsElapsed() < MIN_OUTAGE_SECONDS;
-    unavailable = cutShort ? seenAway(cut) : cut.missing();
+    unavailable = cutShort ? seenAway(cut, wait.secondsElapsed()) : cut.missing();
     return cut;
   }
 

@@ -111,6 +111,24 @@ class FailingDropsTest {
             });
   }
 
+  /// A cluster cancels an overdue question, and the pin of its next attempt then reaches nobody.
+  @Test
+  void aPinThatIsCancelledSaysNothingOfASlowPartition() {
+    silent.add(2);
+    beforeSurvey = _ -> nanos += 10_000_000_000L;
+    beforePin = pin -> unpinned.addAll(pin == 1 ? List.of() : List.of(0, 1, 2));
+    PlanOutcome outcome =
+        new Planner(new Scripted(), publisher, memory, 1 << 30, () -> Instant.EPOCH, 1)
+            .answer(
+                Question.of(9, 0),
+                Deadline.after(0, () -> nanos).orWhen(() -> pins > 1),
+                null,
+                _ -> {});
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            PlanOutcome.Unavailable.class, refusal -> assertThat(refusal.missing()).isEmpty());
+  }
+
   /// The question has waited for a planner, and has only a second left for its first pin.
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
