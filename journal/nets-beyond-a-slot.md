@@ -2,7 +2,7 @@
 
 KN4.
 
-**Seen.** On nodes of 2 GiB with 8 million drops in four dimensions, six one-round questions for 100,000 sites ended the planners with `OutOfMemoryError`.
+**Seen.** On nodes of 2 GiB with 8 million drops in four dimensions, six one-round questions for 100,000 sites ended the planners for lack of heap.
 
 **Cause.** `OneRoundStrategy` fetched up to four million cells, whatever its slot's share of the heap. By reading, `NetCache` could also keep 256 MB outside all the shares.
 

@@ -2,7 +2,7 @@
 
 SE4, SE9.
 
-**Seen.** 489 unread pictures of the density ended a node with `OutOfMemoryError`. 22 unread plans made every other token's read a 429, and twelve unfinished questions filled the disk for bodies.
+**Seen.** 489 unread pictures of the density ended a node for lack of heap. 22 unread plans made every other token's read a 429, and twelve unfinished questions filled the disk for bodies.
 
 **Cause.** Only plans and pages of drops were charged until sent, and no budget was divided among callers.
 
