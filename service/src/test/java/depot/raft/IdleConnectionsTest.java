@@ -12,8 +12,8 @@ class IdleConnectionsTest {
   /// Half as many again as the replication port keeps.
   private static final int FLOOD = 768;
 
-  /// Less than the two minutes after which any idle connection is closed.
-  private static final int TIMEOUT_MILLIS = 60_000;
+  /// Well under the minute after which a silent connection is probed, and then closed anyway.
+  private static final int TIMEOUT_MILLIS = 30_000;
 
   @Test
   void theOldestConnectionsWithNoSecretAreClosedAndTheGroupGoesOn(@TempDir Path root)
