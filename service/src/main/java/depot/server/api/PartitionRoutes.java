@@ -129,7 +129,8 @@ public final class PartitionRoutes {
   }
 
   /// @param onObjection is given each refusal that holds only if the batch is new
-  Batch batch(HttpCall call, int partition, String id, Consumer<ProblemException> onObjection) throws InterruptedException {
+  Batch batch(HttpCall call, int partition, String id, Consumer<ProblemException> onObjection)
+      throws InterruptedException {
     return batch(call, partition, id, allowedArea, onObjection);
   }
 
@@ -138,7 +139,8 @@ public final class PartitionRoutes {
       int partition,
       String id,
       Optional<Area> area,
-      Consumer<ProblemException> onObjection) throws InterruptedException {
+      Consumer<ProblemException> onObjection)
+      throws InterruptedException {
     Optional<PartitionReply> noLeader = host.awaitLeader(partition, Timing.CLIENT_COMMIT);
     if (noLeader.isPresent()) {
       throw tryAgain(503, partition, noLeader.get());
