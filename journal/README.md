@@ -212,6 +212,20 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 
 | Entry | Ids |
 |---|---|
+| [Twenty connections silenced a node](requests-on-platform-threads.md) | SE1 |
+| [The cache of results filled the heap](cache-held-segments.md) | TR2 |
+| [An audit was too long for a message](audit-too-long-for-a-message.md) | TR3 |
+| [Unavailable partitions kept healthy ones from being pinned](pins-behind-unavailable-partitions.md) | TR1 |
+| [Refusals named healthy partitions as missing](healthy-partitions-named-as-missing.md) | PC5, KN5 |
+| [An outage was remembered after its end](outage-remembered-after-its-end.md) | PC6 |
+| [One-round plans ended their planners](nets-beyond-a-slot.md) | KN4 |
+| [One token could hold all of a node](one-token-held-a-node.md) | SE4, SE9 |
+| [Idle connections took a node's file descriptors](idle-replication-connections.md) | SE6, KL27 |
+| [The density gave drops away, and left partitions out](density-gave-drops-away.md) | KN3, RQ13 |
+| [Batches for an unavailable partition kept out the others](batches-for-a-leaderless-partition.md) | TR4 |
+| [Reads waited 3 s for each frozen replica](reads-waited-for-frozen-replicas.md) | PC1 |
+| [Another user's cluster.json was believed](foreign-cluster-file.md) | Suspected in the review of security |
+| [Plans show drops, and other disclosures that stay](plans-show-drops.md) | SE7, KL27, KL28 |
 
 ### Commands and builds
 
