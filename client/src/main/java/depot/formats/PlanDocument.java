@@ -14,6 +14,7 @@ import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.SiteLabel;
 import depot.plan.SuspectSite;
+import depot.verify.Verifier;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -71,6 +72,8 @@ record PlanDocument(
     Optional<List<JsonNode>> smallerPlans) {
   /// The factor may be rounded up, to as few as four decimals.
   private static final double FACTOR_ROUNDING = 1e-4;
+
+  private static final int MAX_FALSE_FIELDS_LISTED = 3;
 
   /// Smaller plans have these from the plan that holds them, which gets them when it is published.
   private static final List<String> SHARED_FIELDS = List.of("id", "publishedAt");
@@ -223,9 +226,7 @@ record PlanDocument(
       if (!(tree instanceof ObjectNode fields) || smaller.size() + 1 == Question.MAX_VALUES_OF_K) {
         throw new IllegalArgumentException("smallerPlans must be a short list of plans");
       }
-      ObjectNode whole = fields.deepCopy().put("id", id);
-      publishedAt.ifPresent(at -> whole.put("publishedAt", at.toString()));
-      PlanDocument document = JsonValue.field("smallerPlans", whole).bind(PlanDocument.class);
+      PlanDocument document = smallerDocument(fields);
       smaller.add(document.toPlan(certificates, candidates, document.k, List.of()));
     }
     return toPlan(certificates, candidates, 0, smaller);
@@ -276,6 +277,67 @@ record PlanDocument(
   Optional<List<SuspectSite>> toSuspects() {
     return suspects.map(
         all -> IntStream.range(0, all.size()).mapToObj(i -> toSuspect(i, all.get(i))).toList());
+  }
+
+  /// What is false among the fields that a [Plan] does not hold, and so no [Verifier] sees.
+  ///
+  /// @param plan what [#toPlan] made of this document
+  List<String> falseStatements(Plan plan) {
+    var faults = new ArrayList<String>();
+    PlanDocument actual = of(plan.forEachK().getLast());
+    if (question.isPresent()) {
+      compare("name", name, actual.name, faults);
+      compare("exact", exact, Optional.of(!plan.question().oneRound()), faults);
+      compare(
+          "question.space",
+          question.map(json -> json.get("space")).map(json -> json.asString("")),
+          Optional.of(space),
+          faults);
+    }
+    compare(
+        "certificate.kernels",
+        certificate.flatMap(CertificateEntry::kernels),
+        Optional.of(plan.certificate().discs().kernelTables() != null),
+        faults);
+    compare("leastSites", leastSites, actual.leastSites, faults);
+    for (int site = 0; site < sites.size() && faults.size() < MAX_FALSE_FIELDS_LISTED; site++) {
+      SiteEntry stated = sites.get(site);
+      SiteEntry own = actual.sites.get(site);
+      String path = "sites[%s].".formatted(site);
+      compare(path + "name", stated.name, own.name, faults);
+      compare(path + "nearestDrop", stated.nearestDrop, own.nearestDrop, faults);
+      compare(path + "town", stated.town, own.town, faults);
+      compare(path + "townDistance", stated.townDistance, own.townDistance, faults);
+    }
+    toSuspects().ifPresent(stated -> faults.addAll(Verifier.checkSuspects(plan, stated)));
+    for (int i = 0; i < plan.smallerPlans().size(); i++) {
+      Plan smaller = plan.smallerPlans().get(i);
+      JsonNode tree = smallerPlans.orElseThrow().get(i);
+      var own = new ArrayList<>(smallerDocument((ObjectNode) tree).falseStatements(smaller));
+      String published = publishedAt.map(Instant::toString).orElse("");
+      if (tree.has("smallerPlans")
+          || (tree.has("id") && !tree.get("id").toString().equals(Long.toString(id)))
+          || (tree.has("publishedAt") && !tree.get("publishedAt").asString("").equals(published))) {
+        own.add("the plan has an id, a time of publication or smaller plans of its own");
+      }
+      own.forEach(fault -> faults.add("for k = %s, %s".formatted(smaller.k(), fault)));
+    }
+    return faults;
+  }
+
+  /// A field that is left out states nothing.
+  private static <T> void compare(
+      String path, Optional<T> stated, Optional<T> actual, List<String> faults) {
+    if (stated.isPresent() && !stated.equals(actual)) {
+      String expected = actual.map(Object::toString).orElse("absent");
+      faults.add(String.valueOf(mustBe(path, expected, stated.get()).getMessage()));
+    }
+  }
+
+  private PlanDocument smallerDocument(ObjectNode fields) {
+    ObjectNode whole = fields.deepCopy().put("id", id);
+    publishedAt.ifPresent(at -> whole.put("publishedAt", at.toString()));
+    return JsonValue.field("smallerPlans", whole).bind(PlanDocument.class);
   }
 
   private static SuspectEntry entryOf(Plan plan, SuspectSite suspect) {

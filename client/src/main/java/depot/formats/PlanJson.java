@@ -104,6 +104,19 @@ public final class PlanJson {
     }
   }
 
+  /// What is false among a document's fields that its [Plan] does not hold, such as the towns and
+  /// the suspects. Checking them needs no drops.
+  ///
+  /// @param plan as it was read from the document
+  /// @throws BadInputException as for [#suspects]
+  public static List<String> falseStatements(byte[] planJson, Plan plan) {
+    try {
+      return parse(planJson).falseStatements(plan);
+    } catch (IllegalArgumentException e) {
+      throw new BadInputException(PlanFiles.PLAN, String.valueOf(e.getMessage()));
+    }
+  }
+
   private static PlanDocument parse(byte[] planJson) {
     return JsonValue.parse(planJson).bind(PlanDocument.class);
   }

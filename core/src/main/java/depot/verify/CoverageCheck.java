@@ -63,12 +63,29 @@ final class CoverageCheck {
       long leftOut = leftOutByPartition.getOrDefault(partition, 0L);
       long stated = plan.leftOut().getOrDefault(partition, 0L);
       errors.require(
+          entry.version() > 0 || seen + leftOut == 0,
+          "partition %s has drops, so it is not at version 0",
+          partition);
+      errors.require(
           leftOut == stated,
           "partition %s has %s drops left out, not %s",
           partition,
           leftOut,
           stated);
     }
+    errors.require(
+        plan.coverage().partitions().containsAll(plan.leftOut().keySet()),
+        "drops are said to be left out of the partitions %s, which are not all covered",
+        plan.leftOut().keySet());
+    errors.require(
+        missing.isEmpty() || plan.question().allowPartial(),
+        "the partitions %s are missing, but the question allows no partial plan",
+        plan.missing());
+    errors.require(
+        missing.size() == plan.missing().size()
+            && missing.stream().allMatch(partition -> partition >= 0 && isInScope(partition)),
+        "the missing partitions %s are not different partitions of the plan's scope",
+        plan.missing());
     unaccounted.forEach(partition ->
         errors.require(false, "partition %s is neither covered nor listed as missing", partition));
   }

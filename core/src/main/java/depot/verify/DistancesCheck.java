@@ -60,6 +60,13 @@ final class DistancesCheck {
     if (stated == null || drops == 0) {
       return;
     }
+    // A mean that has no error is from all the drops, unless every distance is zero.
+    boolean fromAll = stated.mean().error() == 0 && sum > 0;
+    errors.require(
+        stated.sampled() >= (fromAll ? drops : 1) && stated.sampled() <= drops,
+        "the distances cannot be from %s of the %s drops",
+        stated.sampled(),
+        drops);
     double mean = sum / (double) drops;
     errors.require(
         Math.abs(mean - stated.mean().value()) <= stated.mean().error() + tolerance,

@@ -5,6 +5,8 @@ import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Siting;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /// Checks that a plan's sites are what its question allows, and that it has the factor or the
@@ -12,11 +14,19 @@ import java.util.stream.IntStream;
 record QuestionConformanceCheck(Plan plan) {
   void report(VerificationErrors errors) {
     checkSites(errors);
-    switch (plan.question().kind()) {
-      case PLAN -> {
-        checkFactor(errors);
-        checkMoves(errors);
-      }
+    checkSmallerPlans(errors);
+    new MovementCheck(plan).report(errors);
+    Question.Kind kind = plan.question().kind();
+    errors.require(
+        kind == Question.Kind.FEWEST ? plan.leastSites() >= 0 : plan.leastSites() == 0,
+        "nothing proves that it takes %s sites",
+        plan.leastSites());
+    errors.require(
+        kind == Question.Kind.PLAN || plan.lowerBound() == 0,
+        "the question has no k, so nothing proves the bound %s",
+        plan.lowerBound());
+    switch (kind) {
+      case PLAN -> checkFactor(errors);
       case FEWEST -> checkLeastSites(errors);
       case SCORE ->
           errors.require(plan.k() == 0, "a score has %s sites that were not given", plan.k());
@@ -26,6 +36,9 @@ record QuestionConformanceCheck(Plan plan) {
   private void checkSites(VerificationErrors errors) {
     Question question = plan.question();
     Points added = plan.newSites();
+    plan.sites()
+        .firstError()
+        .ifPresent(error -> errors.require(false, "a site is invalid: %s", error));
     errors.require(
         !plan.sites().isEmpty() && added.size() <= plan.k(),
         "there are %s sites for k = %s",
@@ -59,28 +72,35 @@ record QuestionConformanceCheck(Plan plan) {
         guarantee);
   }
 
-  /// Only a question that gives the starting sites can be checked.
-  private void checkMoves(VerificationErrors errors) {
+  /// Each is verified by itself, so what is left is that they belong together.
+  private void checkSmallerPlans(VerificationErrors errors) {
     Question question = plan.question();
-    Points from = question.from();
-    if (from == null || question.maxMoved() >= plan.k() || from.space() != plan.space()) {
-      return;
-    }
-    var ruler = new ReferenceGeometry(plan.space());
-    var start =
-        new VantagePointTree(
-            ruler.vectors(question.fixedIn(plan.space()).concat(from)), 2 * ruler.chordError());
-    var near = start.new Search(ruler.vectors(plan.sites()));
-    double chord = ruler.chord(plan.radius() / 10);
-    long moved =
-        IntStream.range(0, plan.sites().size())
-            .filter(site -> near.within(site, chord).length == 0)
-            .count();
+    List<Integer> ks = plan.smallerPlans().stream().map(one -> one.question().k()).toList();
     errors.require(
-        moved <= question.maxMoved(),
-        "%s sites have moved, but at most %s may",
-        moved,
-        question.maxMoved());
+        question.smallerKs().isEmpty() || question.smallerKs().equals(ks),
+        "the question asks for k = %s too, but the smaller plans are for %s",
+        question.smallerKs(),
+        ks);
+    int previous = 0;
+    for (Plan one : plan.smallerPlans()) {
+      Question asked = one.question();
+      errors.require(
+          previous < asked.k() && asked.k() < question.k(),
+          "the smaller plans' k = %s do not ascend to %s",
+          ks,
+          question.k());
+      previous = asked.k();
+      errors.require(
+          asked.siting().equals(question.siting())
+              && Objects.equals(asked.fixed(), question.fixed())
+              && asked.scope().equals(question.scope())
+              && one.id() == plan.id()
+              && one.issuedAt().equals(plan.issuedAt())
+              && one.coverage().equals(plan.coverage())
+              && one.missing().equals(plan.missing()),
+          "the plan for k = %s is of another question or cut",
+          asked.k());
+    }
   }
 
   private void checkLeastSites(VerificationErrors errors) {

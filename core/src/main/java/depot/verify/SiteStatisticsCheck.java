@@ -34,6 +34,11 @@ record SiteStatisticsCheck(
       double most = own == null ? stated.radii()[site] : own.nearest();
       double tolerance = NEAREST_TOLERANCE_RADII * stated.radii()[site];
       errors.require(
+          stated.drops()[site] > 0 || nearest[site] == 0,
+          "site %s serves no drop, but is said to be %s from the nearest of them",
+          site,
+          nearest[site]);
+      errors.require(
           stated.drops()[site] == 0
               || (nearest[site] >= least[site] - tolerance && nearest[site] <= most + tolerance),
           "site %s is said to be %s from its nearest drop, but is %s",

@@ -8,6 +8,7 @@ import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.Siting;
 import depot.plan.SuspectSite;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,8 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /// Checks every statement of a plan against the raw drops, which it sees once and does not keep.
+/// That includes the plans for any smaller values of k. The drops cannot show how a plan was made:
+/// its id, times, steps and versions, its sites' labels, or the sites of an earlier plan.
 ///
 /// Give it all the drops, in any order and from any number of threads, and then call [#finish].
 public final class Verifier {
@@ -42,6 +45,10 @@ public final class Verifier {
   private final CertificateCheck certificate;
   private final DistancesCheck distances;
 
+  /// One for each of the plan's smaller values of k. They see only the drops that are given as
+  /// such, and no [PartialVerification].
+  private final List<Verifier> smaller;
+
   /// A pool of counters, which grows to one for each concurrent caller.
   private final Queue<NearestSiteCounts> idleCounters = new ConcurrentLinkedQueue<>();
 
@@ -58,6 +65,7 @@ public final class Verifier {
   private Verifier(Plan plan, boolean checksDiscs) {
     this.plan = plan;
     this.checksDiscs = checksDiscs;
+    smaller = plan.smallerPlans().stream().map(one -> new Verifier(one, checksDiscs)).toList();
     geometry = new ReferenceGeometry(plan.space());
     sites =
         new VantagePointTree(
@@ -149,6 +157,13 @@ public final class Verifier {
     checkRadius(radius, errors);
     Plan.SiteStatistics statistics = plan.statistics();
     if (statistics != null && !plan.sites().isEmpty()) {
+      errors.require(
+          statistics.drops().length == plan.sites().size()
+              && statistics.radii().length == plan.sites().size()
+              && (statistics.nearest() == null
+                  || statistics.nearest().length == plan.sites().size()),
+          "there are figures for more or fewer than the %s sites",
+          plan.sites().size());
       checkFarthestDrop(statistics, errors);
       new SiteStatisticsCheck(statistics, groups).report(errors);
       distances.report(
@@ -162,10 +177,14 @@ public final class Verifier {
     checkRows(errors);
     new QuestionConformanceCheck(plan).report(errors);
     certificate.objections(threads).forEach(objection -> errors.require(false, "%s", objection));
+    var faults = new ArrayList<>(errors.lines());
+    for (Verifier one : smaller) {
+      one.finish(partitions, threads)
+          .faults()
+          .forEach(fault -> faults.add("for k = %s, %s".formatted(one.plan.k(), fault)));
+    }
     return new VerificationResult(
-        coverage.dropCounts().values().stream().mapToLong(drops -> drops).sum(),
-        radius,
-        errors.lines());
+        coverage.dropCounts().values().stream().mapToLong(drops -> drops).sum(), radius, faults);
   }
 
   /// The errors in the suspects that a plan's document lists. They follow from the plan, so it does
@@ -197,6 +216,7 @@ public final class Verifier {
   }
 
   private void accept(int partition, Points places, IntToLongFunction counts) {
+    smaller.forEach(one -> one.accept(partition, places, counts));
     if (!includes(partition, places)) {
       return;
     }

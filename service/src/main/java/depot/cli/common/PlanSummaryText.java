@@ -70,9 +70,11 @@ public final class PlanSummaryText {
       lines.addAll(service(plan, service));
     }
     if (plan.sites().size() - plan.fixedSites() < plan.k()) {
-      lines.add(
-          "  sites        fewer than the %,d asked for, since more would not shorten the radius"
-              .formatted(plan.k()));
+      String reason =
+          plan.radius() == 0
+              ? ", since more would not shorten the radius"
+              : plan.question().maxMoved() < plan.k() ? ", under the limit on moves" : "";
+      lines.add("  sites        fewer than the %s asked for%s".formatted(number(plan.k()), reason));
     }
     lines.addAll(suspects(plan));
     return lines;
@@ -199,6 +201,11 @@ public final class PlanSummaryText {
     return count(sites, plan.fixedSites() > 0 ? "new " + kind : kind);
   }
 
+  /// Qualifies a lower bound that need not hold for sites that may stand anywhere.
+  public static String atDrops(Plan plan) {
+    return plan.question().siting() instanceof Siting.AtDrops ? " at drops" : "";
+  }
+
   private static String sites(Plan plan) {
     String added = added(plan, plan.sites().size() - plan.fixedSites());
     if (plan.question().kind() == Question.Kind.SCORE) {
@@ -217,15 +224,16 @@ public final class PlanSummaryText {
     return switch (plan.question().kind()) {
       case PLAN ->
           List.of(
-              "  lower bound  %-12s no plan does better, by a certificate of %s"
-                  .formatted(bound(plan.space(), plan.lowerBound()), rows),
+              "  lower bound  %-12s no plan%s does better, by a certificate of %s"
+                  .formatted(bound(plan.space(), plan.lowerBound()), atDrops(plan), rows),
               "  factor       " + shorten(plan.factor(), RoundingMode.UP));
       case FEWEST ->
           List.of(
-              "  lower bound  %-12s no fewer reach %s, by a certificate of %s"
+              "  lower bound  %-12s no fewer%s reach %s, by a certificate of %s"
                   .formatted(
                       count(plan.leastSites(), "site"),
-                      radius(plan.space(), plan.question().radius()),
+                      atDrops(plan),
+                      bound(plan.space(), plan.question().radius()),
                       rows));
       case SCORE -> List.of();
     };

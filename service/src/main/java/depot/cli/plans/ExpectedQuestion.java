@@ -68,7 +68,7 @@ final class ExpectedQuestion {
   /// The options that would check the parts of a question that were taken from the plan itself.
   List<String> missingFor(Question asked) {
     var options = new ArrayList<String>();
-    if (sites == null && asked.siting() instanceof Siting.Among) {
+    if (sites == null && !(asked.siting() instanceof Siting.Anywhere)) {
       options.add("--sites");
     }
     if (fixed == null && asked.fixed() != null) {

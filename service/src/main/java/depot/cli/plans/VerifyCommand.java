@@ -10,7 +10,6 @@ import depot.formats.BadInputException;
 import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
 import depot.plan.Plan;
-import depot.plan.SuspectSite;
 import depot.verify.VerificationResult;
 import depot.verify.Verifier;
 import java.io.IOException;
@@ -19,7 +18,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +34,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Checks a plan against the raw drops, with none of the planner's code.",
       "With --url, also against the cluster's archive and the digests of its versions, and says how far each version lags.",
-      "Exits with 0 if all that the plan says is true, and with 1 if not."
+      "Exits with 0 if all that the plan says is true, with 3 if it is true but partial, and with 1 if not."
     },
     mixinStandardHelpOptions = true,
     sortOptions = false)
@@ -82,10 +80,11 @@ public final class VerifyCommand implements Callable<Integer> {
       Path directory, ExpectedQuestion expected, PlanSource source, int threads, Terminal terminal)
       throws IOException {
     Plan plan;
-    Optional<List<SuspectSite>> suspects;
+    List<String> falseFields;
     try {
       plan = PlanFiles.read(directory);
-      suspects = PlanJson.suspects(Files.readAllBytes(directory.resolve(PlanFiles.PLAN)));
+      falseFields =
+          PlanJson.falseStatements(Files.readAllBytes(directory.resolve(PlanFiles.PLAN)), plan);
     } catch (BadInputException malformed) {
       return reject(List.of(String.valueOf(malformed.getMessage())), terminal);
     }
@@ -108,28 +107,39 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     VerificationResult verdict = verifier.finish(partitions, threads);
     faults.addAll(verdict.faults());
-    suspects.ifPresent(stated -> faults.addAll(Verifier.checkSuspects(plan, stated)));
+    faults.addAll(falseFields);
     for (String file : PlanFiles.mismatchedSiteFiles(plan, directory)) {
       faults.add("%s does not agree with %s".formatted(file, PlanFiles.PLAN));
+    }
+    for (Plan smaller : plan.smallerPlans()) {
+      for (String file :
+          PlanFiles.mismatchedSiteFiles(smaller, directory.resolve("" + smaller.k()))) {
+        faults.add("%s/%s does not agree with %s".formatted(smaller.k(), file, PlanFiles.PLAN));
+      }
     }
     if (!faults.isEmpty()) {
       return reject(faults, terminal);
     }
-    terminal.result(
-        "Verified: each of %s is within %s of a site%s"
-            .formatted(
-                PlanSummaryText.count(verdict.drops(), "drop"),
-                PlanSummaryText.radius(plan.space(), plan.radius()),
-                proved(plan)));
+    for (Plan one : plan.forEachK()) {
+      terminal.result(
+          "Verified: each of %s is within %s of a site%s"
+              .formatted(
+                  PlanSummaryText.count(verdict.drops(), "drop"),
+                  PlanSummaryText.radius(one.space(), one.radius()),
+                  proved(one)));
+    }
     PlanSummaryText.scope(plan).forEach(terminal::result);
     if (!plan.complete()) {
       terminal.result("PARTIAL: the plan says nothing of the partitions " + plan.missing());
     }
     notes.forEach(terminal::result);
-    if (!plan.smallerPlans().isEmpty()) {
+    if (source instanceof FilePlanSource) {
       terminal.result(
-          "Not checked: the plans for k = %s in smallerPlans. Verify each in its own directory"
-              .formatted(plan.smallerPlans().stream().map(it -> it.question().k()).toList()));
+          "Not checked: what files of drops cannot show, which is the plan's id, options, times, steps,"
+              + " versions and loads, and its sites' ids and names"
+              + (plan.movement() != null && plan.question().from() == null
+                  ? ", and their moves since an earlier plan"
+                  : ""));
     }
     List<String> options = expected.missingFor(plan.question());
     if (!options.isEmpty()) {
@@ -137,22 +147,24 @@ public final class VerifyCommand implements Callable<Integer> {
           "Not checked: that the plan's question is yours. Give your own files with "
               + String.join(", ", options));
     }
-    return ExitCode.DONE;
+    return plan.complete() ? ExitCode.DONE : ExitCode.PARTIAL;
   }
 
   private static String proved(Plan plan) {
     return switch (plan.question().kind()) {
       case PLAN ->
-          ", and no %s can do better than %s"
+          ", and no %s%s can do better than %s"
               .formatted(
                   PlanSummaryText.added(plan, plan.k()),
+                  PlanSummaryText.atDrops(plan),
                   PlanSummaryText.bound(plan.space(), plan.lowerBound()));
       case FEWEST ->
-          ", by %s, and it takes at least %s to reach %s"
+          ", by %s, and it takes at least %s%s to reach %s"
               .formatted(
                   PlanSummaryText.added(plan, plan.k()),
                   String.format(Locale.ROOT, "%,d", plan.leastSites()),
-                  PlanSummaryText.radius(plan.space(), plan.question().radius()));
+                  PlanSummaryText.atDrops(plan),
+                  PlanSummaryText.bound(plan.space(), plan.question().radius()));
       case SCORE -> "";
     };
   }

@@ -173,7 +173,7 @@ class HandOffTest {
   }
 
   @Test
-  void verifySaysThatItHasNotCheckedTheSmallerPlansInADocument() throws IOException {
+  void verifyChecksTheSmallerPlansInADocument() throws IOException {
     Path stops = write("stops.csv", STOPS);
     JsonMapper mapper = JsonMapper.shared();
     depot("plan", stops, "-k=1,2", "--seconds=0", "--out", out()).exits(0);
@@ -183,7 +183,13 @@ class HandOffTest {
     Files.copy(out().resolve("2/certificate.csv"), out().resolve("certificate.csv"));
 
     assertThat(depot("verify", out(), stops).exits(0).out())
-        .contains("Not checked: the plans for k = [1]");
+        .contains("no 1 site can do better", "no 2 sites can do better");
+
+    ((ObjectNode) json.at("/smallerPlans/0/sites/0")).put("drops", 1);
+    ((ObjectNode) json.at("/smallerPlans/0")).remove("demand");
+    mapper.writeValue(out().resolve("plan.json"), json);
+    assertThat(depot("verify", out(), stops).exits(1).out())
+        .contains("for k = 1, the sites' drops");
   }
 
   @Test
