@@ -44,5 +44,4 @@ Limits that remain:
 
 - Drops in random order are kept until their area is full. With δ = L/50, the peak was 14,000 drops of 32 bytes for each L² of the discs' area. It grows as (L/δ)².
 - A disc whose whole rim is within the required margin of failing took 2.7 s on its own.
-- On the plane, regions are no smaller than 8 units in the last place. So a hole with only the required margin may be rejected beyond about 3·10⁸ L from the origin (from reading).
 - Partial verifications carry nothing about holes. The verifier that merges them must see the drops again, for the discs alone.

@@ -148,11 +148,38 @@ final class AllCentresBallCheck {
         found =
             new OverweightBall(
                 nameNearest(region), minWeight > local.atPoint() ? minWeight : maxWeight);
-      } else if (end - to > SubsetEnumeration.MAX_ROWS
-          || region.boundingRadius() > maxEnumerationRadius
-          || mayOutweigh(to, end, allowed - minWeight)) {
+      } else if (region.boundingRadius() > maxEnumerationRadius
+          || (end - to > SubsetEnumeration.MAX_ROWS
+              ? maxWeight - excludedWeight(to, end) > allowed
+              : mayOutweigh(to, end, allowed - minWeight))) {
         split(region, to, end, minWeight, local.discs());
       }
+    }
+
+    /// Some weight of the rows at `[from, to)` that no ball holds. It pairs off the weights of rows
+    /// that are over a diameter apart, since a ball misses one of each pair. That decides the thin
+    /// lens between two clumps of rows. It stops at a row that is far from none, as most are.
+    private long excludedWeight(int from, int to) {
+      double diameterSquared = 4 * radius * radius * (1 + ReferenceGeometry.RELATIVE_ERROR);
+      var paired = new long[to - from];
+      long excluded = 0;
+      boolean anyFar = true;
+      for (int a = from; a < to && anyFar; a++) {
+        anyFar = paired[a - from] == weights[stack[a]];
+        for (int b = from; b < to && paired[a - from] < weights[stack[a]]; b++) {
+          if (ReferenceGeometry.squaredChord(vectors, stack[a], vectors, stack[b])
+              > diameterSquared) {
+            long pair =
+                Math.min(
+                    weights[stack[a]] - paired[a - from], weights[stack[b]] - paired[b - from]);
+            paired[a - from] += pair;
+            paired[b - from] += pair;
+            excluded += pair;
+            anyFar = true;
+          }
+        }
+      }
+      return excluded;
     }
 
     private boolean mayOutweigh(int from, int to, long spareWeight) {

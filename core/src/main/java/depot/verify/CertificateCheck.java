@@ -7,6 +7,7 @@ import depot.plan.Siting;
 import depot.verify.ScaledDiscs.InvalidDiscException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -156,12 +157,28 @@ public final class CertificateCheck {
       return findCloseWitnesses();
     }
     Optional<OverweightBall> ball =
-        new AllCentresBallCheck(certificate, scaled, rowTotal, discTotal, k).run(threads);
+        new AllCentresBallCheck(withEqualRowsMerged(), scaled, rowTotal, discTotal, k).run(threads);
     boolean small =
         certificate.rows().space() == Space.GEO && certificate.lowerBound() < SMALL_BOUND_METRES;
     return ball.isPresent() && small && scaled.count() == 0
         ? findOverweightBallInTangentPlanes(scaled)
         : ball;
+  }
+
+  /// No halving separates equal rows, so they could stay too many to enumerate.
+  private Certificate withEqualRowsMerged() {
+    var weightByRow = new LinkedHashMap<Points, Long>();
+    for (int row = 0; row < certificate.rows().size(); row++) {
+      weightByRow.merge(certificate.rows().select(row), certificate.weights()[row], Long::sum);
+    }
+    var rows = new Points.Builder(certificate.rows().space());
+    weightByRow.keySet().forEach(row -> rows.add(row, 0));
+    return new Certificate(
+        rows.build(),
+        weightByRow.values().stream().mapToLong(weight -> weight).toArray(),
+        certificate.lowerBound(),
+        certificate.discs(),
+        certificate.centres());
   }
 
   private CandidateBallCheck candidateBalls(ScaledDiscs scaled) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -32,13 +33,23 @@ final class DiscSolidityCheck {
   /// regions need be no smaller than a quarter of that.
   private static final double MIN_REGION_PER_BOUND = 2.5e-7;
 
+  /// Within this many bounds of its origin, a tree's regions can be halved exactly down to their
+  /// least size.
+  private static final double TREE_WIDTH_BOUNDS = 0x1p24;
+
+  /// The regions about one origin, to which the vectors of its discs and drops are relative.
+  private record Tree(double[] origin, RegionNode root) {}
+
   private final ScaledDiscs discs;
   private final ReferenceGeometry geometry;
+
+  /// Each is relative to the origin of its tree.
   private final double[] centres;
+
   private final double[] solidChords;
   private final double[] holeChords;
   private final double minRegionRadius;
-  private final RegionNode root;
+  private final List<Tree> trees = new ArrayList<>();
 
   DiscSolidityCheck(ScaledDiscs discs, double lowerBound) {
     this.discs = discs;
@@ -49,32 +60,79 @@ final class DiscSolidityCheck {
         IntStream.of(all).mapToDouble(it -> geometry.chord(discs.solidRadius(it))).toArray();
     holeChords = IntStream.of(all).mapToDouble(it -> geometry.chord(discs.hole(it))).toArray();
     minRegionRadius = MIN_REGION_PER_BOUND * lowerBound;
-    CentreRegion everywhere =
-        geometry.space() == Space.GEO
-            ? LatLonRectangle.globe(0)
-            : EuclideanBox.aboutOrigin(
-                Arrays.stream(centres).map(Math::abs).max().orElse(0) + discs.maxSupportRadius(),
-                0);
-    root = new RegionNode(new RegionClaims(everywhere, all));
+    if (geometry.space() == Space.GEO) {
+      var globe = new RegionNode(new RegionClaims(LatLonRectangle.globe(0), all));
+      trees.add(new Tree(new double[2], globe));
+      return;
+    }
+    // A power of two, so that the origins are exact, and so is a step from one to anything near it.
+    double width =
+        Math.scalb(
+            1.0,
+            Math.getExponent(
+                Math.max(TREE_WIDTH_BOUNDS * lowerBound, 16 * discs.maxSupportRadius())));
+    var discsByOrigin = new LinkedHashMap<List<Double>, List<Integer>>();
+    for (int disc : all) {
+      var origin = new ArrayList<Double>();
+      for (int axis = 0; axis < 2; axis++) {
+        int at = disc * ReferenceGeometry.STRIDE + axis;
+        double multiple = Math.rint(centres[at] / width);
+        origin.add(Math.abs(multiple) < 2 ? 0 : multiple * width);
+        centres[at] -= origin.getLast();
+      }
+      discsByOrigin.computeIfAbsent(origin, _ -> new ArrayList<>()).add(disc);
+    }
+    double halfWidth =
+        Arrays.stream(centres).map(Math::abs).max().orElse(0) + discs.maxSupportRadius();
+    discsByOrigin.forEach((origin, own) -> {
+      var claims =
+          new RegionClaims(
+              EuclideanBox.aboutOrigin(halfWidth, 0), own.stream().mapToInt(it -> it).toArray());
+      trees.add(new Tree(new double[] {origin.get(0), origin.get(1)}, new RegionNode(claims)));
+    });
   }
 
   /// Takes the vectors of some drops.
   void accept(double[] vectors) {
-    root.add(vectors, IntStream.range(0, vectors.length / ReferenceGeometry.STRIDE).toArray());
+    int[] all = IntStream.range(0, vectors.length / ReferenceGeometry.STRIDE).toArray();
+    for (Tree tree : trees) {
+      tree.root.add(relativeTo(tree.origin, vectors), all);
+    }
   }
 
   /// A disc that the drops do not fill, once all of them have been seen.
   Optional<String> objection() {
-    return Optional.ofNullable(root.findGap())
-        .map(gap ->
+    for (Tree tree : trees) {
+      RegionClaims gap = tree.root.findGap();
+      if (gap != null) {
+        String point =
+            geometry.space() == Space.GEO
+                ? gap.region.middleText()
+                : List.of(tree.origin[0] + gap.middle[0], tree.origin[1] + gap.middle[1])
+                    .toString();
+        return Optional.of(
             "%s is not solid: no covered drop is within its hole of %s of the point %s"
-                .formatted(
-                    discs.name(gap.discs[0]), discs.hole(gap.discs[0]), gap.region.middleText()));
+                .formatted(discs.name(gap.discs[0]), discs.hole(gap.discs[0]), point));
+      }
+    }
+    return Optional.empty();
   }
 
   /// How many drops the leaves hold. Call it only while no drops are being added.
   long heldDrops() {
-    return root.heldDrops();
+    return trees.stream().mapToLong(tree -> tree.root.heldDrops()).sum();
+  }
+
+  private static double[] relativeTo(double[] origin, double[] vectors) {
+    if (origin[0] == 0 && origin[1] == 0) {
+      return vectors;
+    }
+    double[] moved = vectors.clone();
+    for (int at = 0; at < moved.length; at += ReferenceGeometry.STRIDE) {
+      moved[at] -= origin[0];
+      moved[at + 1] -= origin[1];
+    }
+    return moved;
   }
 
   /// What the discs claim about one region.

@@ -26,8 +26,12 @@ final class TieAssignment {
     }
   }
 
+  /// A site's place in the group that is numbered `number`.
+  private record Membership(TiedDrops group, int number, int index) {}
+
   private final long[] spareCapacity;
-  private final Map<Integer, List<TiedDrops>> groupsBySite = new HashMap<>();
+  private int groups;
+  private final Map<Integer, List<Membership>> groupsBySite = new HashMap<>();
 
   TieAssignment(long[] statedDrops) {
     spareCapacity = statedDrops.clone();
@@ -37,7 +41,12 @@ final class TieAssignment {
   /// assigned before.
   boolean place(List<Integer> sites, long drops) {
     var group = new TiedDrops(sites, new long[sites.size()]);
-    sites.forEach(site -> groupsBySite.computeIfAbsent(site, _ -> new ArrayList<>()).add(group));
+    for (int index = 0; index < sites.size(); index++) {
+      groupsBySite
+          .computeIfAbsent(sites.get(index), _ -> new ArrayList<>())
+          .add(new Membership(group, groups, index));
+    }
+    groups++;
     long left = drops;
     while (left > 0) {
       Move last = findAugmentingPath(group);
@@ -51,22 +60,33 @@ final class TieAssignment {
 
   private @Nullable Move findAugmentingPath(TiedDrops group) {
     var reached = new HashSet<Integer>();
+    // A group offers the same sites whichever of them it is reached from.
+    var expanded = new HashSet<Integer>();
     var frontier = new ArrayDeque<Move>();
     for (int to = 0; to < group.sites.size(); to++) {
+      reached.add(group.sites.get(to));
       frontier.add(new Move(group, -1, to, null));
     }
-    while (!frontier.isEmpty()) {
-      Move move = frontier.remove();
+    for (Move move : frontier) {
       if (spareCapacity[move.site()] > 0) {
         return move;
       }
-      if (!reached.add(move.site())) {
-        continue;
-      }
-      for (TiedDrops other : groupsBySite.getOrDefault(move.site(), List.of())) {
-        int from = other.sites.indexOf(move.site());
-        for (int to = 0; other.held[from] > 0 && to < other.sites.size(); to++) {
-          frontier.add(new Move(other, from, to, move));
+    }
+    while (!frontier.isEmpty()) {
+      Move move = frontier.remove();
+      for (Membership member : groupsBySite.getOrDefault(move.site(), List.of())) {
+        TiedDrops other = member.group;
+        if (other.held[member.index] == 0 || !expanded.add(member.number)) {
+          continue;
+        }
+        for (int to = 0; to < other.sites.size(); to++) {
+          if (reached.add(other.sites.get(to))) {
+            var next = new Move(other, member.index, to, move);
+            if (spareCapacity[next.site()] > 0) {
+              return next;
+            }
+            frontier.add(next);
+          }
         }
       }
     }
