@@ -15,6 +15,8 @@ import java.util.SplittableRandom;
 /// A drop has no weight, and costs no time, until it is the farthest uncovered one of its bucket.
 final class BreakoutWorker {
   private static final int MAX_NEARBY_SITES = 4;
+  private static final int MIN_OPERATIONS_PER_STEP = 8_000;
+  private static final int OPERATIONS_PER_BUCKET = 12;
 
   /// If no move gains, the target's weight rises by this, and by this share of the best move's
   /// deficit.
@@ -31,6 +33,7 @@ final class BreakoutWorker {
   private final SplittableRandom random;
   private final LocalCoverage local;
   private final IntList openBuckets = new IntList();
+  private long bucketsCharged;
 
   private record SiteMove(int site, double[] from, double[] to, long gain) {}
 
@@ -44,6 +47,14 @@ final class BreakoutWorker {
   /// The buckets that this thread must close.
   IntList openBuckets() {
     return openBuckets;
+  }
+
+  /// The work of the step that has just ended. A ball holds very many buckets if k is small, or if
+  /// it is near a pole, where the cells are narrow.
+  long takeOperations() {
+    long buckets = local.bucketsRead() - bucketsCharged;
+    bucketsCharged += buckets;
+    return Math.max(MIN_OPERATIONS_PER_STEP, OPERATIONS_PER_BUCKET * buckets);
   }
 
   /// Works on one open bucket, and says whether it evaluated moves.

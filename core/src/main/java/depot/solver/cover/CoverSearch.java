@@ -21,7 +21,6 @@ import java.util.function.BooleanSupplier;
 /// The weights record where there are too few sites. They are kept when the radius changes, and
 /// decay as the search goes on.
 public final class CoverSearch {
-  private static final int OPERATIONS_PER_STEP = 8_000;
   private static final int STEPS_PER_ROUND = 400;
   private static final int STEPS_PER_STOP_CHECK = 8;
   private static final int SITES_PER_LOW_LOSS_SITE = 64;
@@ -98,10 +97,10 @@ public final class CoverSearch {
         slot -> {
           BreakoutWorker thread = workers.get(slot);
           for (int step = 1; thread.openBuckets().size() > 0 && !over.get(); step++) {
-            loop.countWork(OPERATIONS_PER_STEP);
             if (thread.step(lowLossSites, policy)) {
               evaluations.increment();
             }
+            loop.countWork(thread.takeOperations());
             if (step == STEPS_PER_ROUND
                 || (step % STEPS_PER_STOP_CHECK == 0 && stop.getAsBoolean())) {
               over.set(true);

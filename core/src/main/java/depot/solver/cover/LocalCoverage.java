@@ -19,6 +19,8 @@ final class LocalCoverage {
   /// For each site, its index in [#owned], or -1.
   private final int[] slots;
 
+  private long bucketsRead;
+
   LocalCoverage(CoverState cover) {
     this.cover = cover;
     slots = new int[cover.siteCount()];
@@ -32,6 +34,7 @@ final class LocalCoverage {
     owners.clear();
     uncovered.clear();
     cover.drops().bucketsNear(centre, chord, near);
+    bucketsRead += near.size();
     for (int i = 0; i < near.size(); i++) {
       DropBucket bucket = cover.drops().bucket(near.get(i));
       BucketCounters counters = cover.counters(near.get(i));
@@ -46,6 +49,11 @@ final class LocalCoverage {
       }
     }
     owners.sortBy(site -> Vec.squaredChord(cover.site(site), centre));
+  }
+
+  /// In all the balls so far.
+  long bucketsRead() {
+    return bucketsRead;
   }
 
   /// The sites that alone cover some weighted drop here, nearest first.

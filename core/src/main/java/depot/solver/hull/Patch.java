@@ -107,10 +107,16 @@ final class Patch {
         new HalfSpace(
             firstIsWider ? first : second,
             positions[(int) (shareBelow * positions.length)] + random.nextDouble(-0.1, 0) * radius);
-    // A site exactly on the cut would belong to neither side.
-    return sites.stream().anyMatch(site -> cut.depth(site.frame) == 0)
-        ? cutAcross(sites, shareBelow, radius, random)
-        : cut;
+    // A site exactly on the cut would belong to neither side. Far from the origin, the random shift
+    // may always be lost in rounding.
+    while (holdsAny(cut, sites)) {
+      cut = new HalfSpace(cut.normal, Math.nextDown(cut.offset));
+    }
+    return cut;
+  }
+
+  private static boolean holdsAny(HalfSpace cut, List<Site> sites) {
+    return sites.stream().anyMatch(site -> cut.depth(site.frame) == 0);
   }
 
   private static double[] sortedPositions(List<Site> sites, double[] direction) {

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import depot.geometry.Points;
 import depot.geometry.Shapes;
+import depot.geometry.Space;
 import depot.plan.Siting;
 import depot.spatial.ZOrder;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class FarthestFirstTest {
   @Property(seed = "1", tries = 100)
@@ -37,5 +39,20 @@ class FarthestFirstTest {
     assertThat(Shapes.radius(points, moved))
         .isLessThanOrEqualTo(Shapes.radius(points, sites) * (1 + 1e-6));
     assertThat(!atDrops || Shapes.radius(moved, points) == 0).isTrue();
+  }
+
+  /// A plan's sites come in the order of their picks, in which no run of them lies close together.
+  @Test
+  void theWorkForEachPickDoesNotGrowWithPointsThatAreOutOfOrder() {
+    int count = 20_000;
+    var points =
+        new Points(Space.EUCLIDEAN_2, new SplittableRandom(1).doubles(2L * count).toArray());
+    var traversal = FarthestFirst.over(points, () -> false);
+
+    Points picks = traversal.pick(Points.of(points.space()), count, 0);
+
+    assertThat(picks.size()).isEqualTo(count);
+    assertThat(picks.at(0)).isEqualTo(points.at(0));
+    assertThat(traversal.leavesRead()).isLessThan(10L * count);
   }
 }

@@ -1,0 +1,13 @@
+# Some questions took time in k²
+
+PL2, PL3.
+
+**How it showed.** With 100,000 sites at drops on a map, or from given sites or candidates, a healthy cluster refused the question at its deadline.
+
+**Cause.** An audit measured a drop within a metre of its site against all the sites. And `FarthestFirst` skips boxes only in Z-order, but was given sites in the order of their picks.
+
+**Fix.** The audit asks a k-d tree. `FarthestFirst` sorts over 2,048 points, and keeps its first pick.
+
+**Cost.** None.
+
+**Test.** `DropsAtSitesTest` and `FarthestFirstTest.theWorkForEachPickDoesNotGrowWithPointsThatAreOutOfOrder` count the work.
