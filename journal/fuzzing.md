@@ -86,6 +86,6 @@ and a counting audit of 2,000 sites from 0.121 and 0.123 to 0.127 and 0.127.
 - Inputs are at most 16 KB, so the cutting of CSV into blocks of 4 MB is left to `DropFilesTest`.
 - Allocation is counted on the calling thread alone. Hardwood decodes pages on its own threads, where a Parquet file whose footer and page headers lie *consistently*
   can still take memory up to the heap. Only the command line reads Parquet, never a node. Its target is also slow, and its coverage was still growing.
-- A forged segment with places out of order is caught by `check` and in a net's result, but not by a merge or an audit, which trust the checksums.
+- A forged segment with places out of order is caught by `check`, by a merge and in a net's result, but not by an audit, which trusts the checksums.
 - Not fuzzed: what Jetty, gRPC and Ratis parse themselves; the client's reading of a node's short replies; a node's request to a peer for a page of drops; the rows of
   a backup, which a SHA-256 guards.

@@ -58,11 +58,19 @@ final class LoserTree {
         places.next()
             ? NestedGrid.splitLevel(previous, 0, places.coordinates(), places.offset(), axes)
             : -1;
+    if (level >= 0 && (level == NestedGrid.NEVER || !isAfterPrevious(places, level))) {
+      throw new DamagedSegmentException("a place is out of order");
+    }
     int entry = entry(level, cursor);
     for (int match = (cursors.length + cursor) / 2; match > 0; match /= 2) {
       entry = play(match, entry, losers[match]);
     }
     winner = entry;
+  }
+
+  private boolean isAfterPrevious(PlaceCursor places, int level) {
+    int axis = (level - 1) % axes;
+    return previous[axis] < places.coordinates()[places.offset() + axis];
   }
 
   private int build(int match) {

@@ -8,6 +8,7 @@ import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.spatial.ZOrder;
+import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -109,5 +110,22 @@ class SegmentTest {
       }
     }
     return drops.build();
+  }
+
+  /// Its checksums are right, as they would be after a fault of the writer.
+  @Test
+  void aMergeRefusesASegmentWhosePlacesAreOutOfOrder() {
+    var bytes = new ByteArrayOutputStream();
+    var writer =
+        new SegmentWriter(Space.EUCLIDEAN_2, (chunk, length) -> bytes.write(chunk, 0, length));
+    for (double x : new double[] {1, 3, 2, 4}) {
+      writer.add(new double[] {x, 1}, 0, 1);
+    }
+    writer.finish();
+    Segment forged = Segment.open(MemorySegment.ofArray(bytes.toByteArray()));
+
+    assertThatThrownBy(() -> Segment.of(Space.EUCLIDEAN_2, List.of(forged)))
+        .isInstanceOf(DamagedSegmentException.class)
+        .hasMessageContaining("out of order");
   }
 }
