@@ -20,3 +20,4 @@ small, and we did not reduce this one to a test case for the JDK.
 could as well hand back the *other* object, and that would be a wrong radius with no error. So we did both: the walk
 branches instead of choosing, and every JVM that we start turns the optimisation off. First plans
 took 0.90 to 1.06 s with all escape analysis off and 1.00 s with it on, so the optimisation gains us nothing.
+Any other JVM [is refused](unsafe-jvm.md).

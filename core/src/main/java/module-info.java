@@ -4,6 +4,7 @@
 /// Only the exported packages are meant for users. The client and the service use the others too,
 /// so they load this jar from the class path.
 module depot.core {
+  requires jdk.management;
   requires static org.jspecify;
 
   exports depot;

@@ -29,11 +29,38 @@ class LibraryIT {
             .matcher(Files.readString(ROOT.resolve("README.md")));
     assertThat(example.find()).as("the README has an example in Java").isTrue();
 
-    Result result = launch(example.group(1));
+    var command =
+        Pattern.compile("Run it with `java ([^`]*)`")
+            .matcher(Files.readString(ROOT.resolve("README.md")));
+    assertThat(command.find()).as("the README says how to run it").isTrue();
+    Files.writeString(directory.resolve("Example.java"), example.group(1));
+
+    Result result =
+        run(
+            "java",
+            Pattern.compile(" ")
+                .splitAsStream("-Duser.language=en " + command.group(1))
+                .map(word -> word.startsWith("core/") ? ROOT.resolve(word).toString() : word)
+                .toArray(String[]::new));
 
     assertThat(result.output())
         .matches("50 sites reach .* km, within a factor of 1\\.\\d+ .*\n\\[]\n");
     assertThat(result.exitCode()).isZero();
+  }
+
+  @Test
+  void aJvmWithTheCompilersFaultIsRefusedUnlessItIsSaidToBeRepaired() throws Exception {
+    Files.writeString(
+        directory.resolve("Example.java"),
+        "import module depot.core; void main() { KCenter.of(Points.of(Space.GEO, 0, 0)); }");
+    String path = "--module-path=" + jarOf(KCenter.class);
+
+    Result refused = run("java", path, "--add-modules=depot.core", "Example.java");
+    Result waived =
+        run("java", "-Ddepot.jitRepaired=true", path, "--add-modules=depot.core", "Example.java");
+
+    assertThat(refused.output()).contains("IllegalStateException", "-XX:-ReduceAllocationMerges");
+    assertThat(waived).isEqualTo(new Result(0, ""));
   }
 
   @Test

@@ -78,9 +78,42 @@ final class PolygonEdgeIndex {
     return Math.abs(lower + side(edge, left, top) + side(edge, right, top)) < 4;
   }
 
+  /// Gives the edges after this one whose boxes meet its box. Edges are numbered ring by ring.
+  void forLaterEdgesNear(int edge, IntConsumer action) {
+    forLaterEdgesNear(1, edge, action);
+  }
+
+  private void forLaterEdgesNear(int node, int edge, IntConsumer action) {
+    int at = 4 * node;
+    int own = 4 * (leaves + edge);
+    if (boxes[at] > boxes[own + 2]
+        || boxes[at + 1] > boxes[own + 3]
+        || boxes[at + 2] < boxes[own]
+        || boxes[at + 3] < boxes[own + 1]) {
+      return;
+    }
+    if (node < leaves) {
+      forLaterEdgesNear(2 * node, edge, action);
+      forLaterEdgesNear(2 * node + 1, edge, action);
+    } else if (node - leaves > edge) {
+      action.accept(node - leaves);
+    }
+  }
+
+  /// The x and y at which an edge begins, for `end` 0, or ends, for 1.
+  List<Double> end(int edge, int end) {
+    return List.of(ends[4 * edge + 2 * end] + 0.0, ends[4 * edge + 2 * end + 1] + 0.0);
+  }
+
+  /// Whether a point is in an edge's box.
+  boolean isInBox(int edge, double x, double y) {
+    int at = 4 * (leaves + edge);
+    return boxes[at] <= x && x <= boxes[at + 2] && boxes[at + 1] <= y && y <= boxes[at + 3];
+  }
+
   /// 1 if the point is left of the edge, -1 if right, 0 if in line. Doubles decide unless the
   /// determinant is within Shewchuk's bound on its error, 3.4e-16 of its terms.
-  private int side(int edge, double x, double y) {
+  int side(int edge, double x, double y) {
     int at = 4 * edge;
     double first = (ends[at + 2] - ends[at]) * (y - ends[at + 1]);
     double second = (ends[at + 3] - ends[at + 1]) * (x - ends[at]);

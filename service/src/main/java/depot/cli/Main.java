@@ -22,6 +22,7 @@ import depot.cli.plans.AssignCommand;
 import depot.cli.plans.PlanCommand;
 import depot.cli.plans.ScoreCommand;
 import depot.cli.plans.VerifyCommand;
+import depot.planner.JitFault;
 import depot.runtime.Release;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -65,6 +66,11 @@ public final class Main {
   public static void main(String[] arguments) {
     // Numbers go into names and files, so they must not take a locale's digits or marks.
     Locale.setDefault(Locale.ROOT);
+    JitFault.objection()
+        .ifPresent(objection -> {
+          System.err.println("depot: " + objection);
+          System.exit(ExitCode.FAILED);
+        });
     System.exit(
         run(
             new PrintWriter(System.out, true, UTF_8),

@@ -23,6 +23,8 @@ class DemoIT {
     Process demo =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:-ReduceAllocationMerges",
                 "-Djava.io.tmpdir=" + temporary,
                 "-jar",
                 Path.of(System.getProperty("depot.root"), "service/target/depot.jar").toString(),
