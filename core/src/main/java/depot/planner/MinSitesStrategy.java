@@ -79,6 +79,7 @@ final class MinSitesStrategy implements PlanStrategy {
     Certificate proof = last.certificate();
     return SiteEvaluation.exact(
             cut, sites, new Certificate(proof.rows(), proof.weights(), 0), tally)
+        .withoutUselessSites(fixed.size(), Points.of(fixed.space()))
         .withLeastSites(last.leastSites());
   }
 

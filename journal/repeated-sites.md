@@ -1,0 +1,13 @@
+# A plan listed one place as several depots
+
+PL4.
+
+**How it showed.** Under a limit on moves, 250 sites stood at 208 places. A candidate was chosen twice. Other plans had sites that served no drop.
+
+**Cause.** A search leaves the sites that it has no use for on top of others, and recentring can take all of a site's drops. The sites were published as they were.
+
+**Fix.** `Searches` removes repeats, so that they can be put to use. After the final audit, `SiteEvaluation` merges any that are left, and leaves out new sites that serve nothing, unless they stand for given ones.
+
+**Cost.** A plan may show fewer than k sites, with the same radius.
+
+**Test.** `DistinctSitesTest`.
