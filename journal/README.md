@@ -195,6 +195,22 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 
 | Entry | Ids |
 |---|---|
+| [The library trusted an earlier plan of other drops](earlier-plan-of-other-drops.md) | PL1 |
+| [The verifier passed over some statements](verifying-every-statement.md) | IN10, PL5, KN6 |
+| [Three sentences about a plan were false](true-sentences.md) | IN4, IN22 |
+| [The library and the bare jar ran with the compiler's fault](unsafe-jvm.md) | OP1 |
+| [The library took any polygon](polygons-in-the-library.md) | PL6, KL9 |
+| [A merge took places that were out of order](segment-out-of-order.md) | KL9 |
+| [A plan listed one place as several depots](repeated-sites.md) | PL4 |
+| [More sites moved than were allowed](moves-at-nanometres.md) | PL8 |
+| [A fixed depot took a candidate's id](id-of-a-candidate.md) | PL7 |
+| [A true disc was rejected far from the origin](discs-far-from-the-origin.md) | KL10 |
+| [Several values of k were late or refused after a removal](curve-budgets.md) | RQ11, PC3, DI1 |
+| [The verifier did not end on repeated rows](repeated-rows.md) | IN16 |
+| [The verifier was very slow when many sites tied](many-tied-sites.md) | PL10 |
+| [Some questions took time in k²](work-in-k-squared.md) | PL2, PL3 |
+| [A reproducible plan took ninety times its seconds](counted-work-at-a-pole.md) | PL9 |
+| [A call of the library could not be stopped](interrupting-the-library.md) | KL26 |
 
 ### Callers and queries
 
