@@ -25,6 +25,10 @@ public final class PolygonTopology {
 
   private PolygonTopology(Polygon polygon) {
     rings = polygon.rings().stream().map(PolygonTopology::withoutRepeats).toList();
+    for (Points ring : rings) {
+      List<Double> start = List.of(ring.coordinate(0, 0), ring.coordinate(0, 1));
+      require(ring.size() >= 4, "a ring has fewer than three corners", start);
+    }
     edges = new PolygonEdgeIndex(List.of(new Polygon(rings)));
     ringOfEdge =
         IntStream.range(0, rings.size())
