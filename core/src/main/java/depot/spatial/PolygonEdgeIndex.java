@@ -2,7 +2,7 @@ package depot.spatial;
 
 import depot.geometry.Points;
 import depot.geometry.Polygon;
-import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -122,13 +122,27 @@ final class PolygonEdgeIndex {
       return first > second ? 1 : -1;
     }
     onEdgeTests.accept(EXACT_TEST_COST);
-    return minus(ends[at + 2], ends[at])
-        .multiply(minus(y, ends[at + 1]))
-        .compareTo(minus(ends[at + 3], ends[at + 1]).multiply(minus(x, ends[at])));
+    BigInteger[] exact = inCommonUnit(ends[at], ends[at + 1], ends[at + 2], ends[at + 3], x, y);
+    return exact[2]
+        .subtract(exact[0])
+        .multiply(exact[5].subtract(exact[1]))
+        .compareTo(exact[3].subtract(exact[1]).multiply(exact[4].subtract(exact[0])));
   }
 
-  private static BigDecimal minus(double a, double b) {
-    return new BigDecimal(a).subtract(new BigDecimal(b));
+  /// Numbers as whole multiples of one power of two. In decimal, small ones have hundreds of
+  /// digits.
+  private static BigInteger[] inCommonUnit(double... values) {
+    int least = Double.MAX_EXPONENT;
+    for (double value : values) {
+      least = value == 0 ? least : Math.min(least, Math.getExponent(value));
+    }
+    var multiples = new BigInteger[values.length];
+    for (int i = 0; i < values.length; i++) {
+      int exponent = Math.getExponent(values[i]);
+      long significand = (long) Math.scalb(values[i], Double.PRECISION - 1 - exponent);
+      multiples[i] = BigInteger.valueOf(significand).shiftLeft(exponent - least);
+    }
+    return multiples;
   }
 
   private void buildBoxes() {

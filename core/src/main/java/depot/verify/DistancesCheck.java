@@ -11,6 +11,11 @@ final class DistancesCheck {
   /// Of the radius, for rounding.
   private static final double TOLERANCE = 1e-6;
 
+  private static final int MIN_MEAN_SAMPLE = 8_192;
+
+  /// A true sample is farther from its mean size with a chance of under one in 10¹³.
+  private static final int MAX_SAMPLE_DEVIATIONS = 8;
+
   private final @Nullable Distances stated;
   private final double tolerance;
   private final double[] ends;
@@ -60,10 +65,12 @@ final class DistancesCheck {
     if (stated == null || drops == 0) {
       return;
     }
-    // A mean that has no error is from all the drops, unless every distance is zero.
-    boolean fromAll = stated.mean().error() == 0 && sum > 0;
+    // The mean is from all the drops exactly if it has no error, unless every distance is zero.
+    boolean exact = stated.mean().error() == 0;
     errors.require(
-        stated.sampled() >= (fromAll ? drops : 1) && stated.sampled() <= drops,
+        stated.sampled() == drops
+            ? exact
+            : (!exact || sum == 0) && isLikelySample(stated.sampled(), drops),
         "the distances cannot be from %s of the %s drops",
         stated.sampled(),
         drops);
@@ -83,5 +90,13 @@ final class DistancesCheck {
           stated.percentiles().get(i).error(),
           stated.percentiles().get(i).value());
     }
+  }
+
+  /// Each drop is sampled with a chance that is a power of two, the least that makes for 8,192 on
+  /// average. The variance of the count is at most its mean.
+  private static boolean isLikelySample(int sampled, long drops) {
+    long stride = Long.highestOneBit(drops / MIN_MEAN_SAMPLE);
+    double mean = (double) drops / (double) stride;
+    return stride > 1 && Math.abs(sampled - mean) <= MAX_SAMPLE_DEVIATIONS * Math.sqrt(mean);
   }
 }

@@ -158,13 +158,15 @@ class RandomDiscsTest {
     assertThat(check.objection()).isEmpty();
   }
 
-  /// The widest hole of a 1 by 3 lattice is √2.5. Far out, doubles are coarser than the claim's margin.
+  /// The widest hole of a 1 by 3 lattice is √2.5. Far out, doubles are coarser than the claim's
+  /// margin.
   @Test
   void aHoleIsJudgedAsFinelyFarFromTheOriginAsNearIt() throws InvalidDiscException {
     for (double offset : new double[] {0, 1e13, -3e14}) {
       var lattice = new Points.Builder(Space.EUCLIDEAN_2);
       for (int at = 0; at < 900; at++) {
-        lattice.add(new double[] {offset + Math.floorDiv(at, 30) - 15, offset + 3 * (at % 30 - 15)}, 0);
+        lattice.add(
+            new double[] {offset + Math.floorDiv(at, 30) - 15, offset + 3 * (at % 30 - 15)}, 0);
       }
       double[] vectors = new ReferenceGeometry(Space.EUCLIDEAN_2).vectors(lattice.build());
       for (double margin : new double[] {5e-6, -5e-6}) {

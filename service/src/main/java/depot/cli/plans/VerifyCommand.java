@@ -136,7 +136,7 @@ public final class VerifyCommand implements Callable<Integer> {
     if (source instanceof FilePlanSource) {
       terminal.result(
           "Not checked: what files of drops cannot show, which is the plan's id, options, times, steps,"
-              + " versions and loads, and its sites' ids and names"
+              + " versions and loads, the exact size of any sample, and its sites' ids and names"
               + (plan.movement() != null && plan.question().from() == null
                   ? ", and their moves since an earlier plan"
                   : ""));
