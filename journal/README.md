@@ -211,6 +211,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [Some questions took time in k²](work-in-k-squared.md) | PL2, PL3 |
 | [A reproducible plan took ninety times its seconds](counted-work-at-a-pole.md) | PL9 |
 | [A call of the library could not be stopped](interrupting-the-library.md) | KL26 |
+| [Tiny drops along a polygon's edge held up a plan](drops-along-an-edge.md) | |
 
 ### Callers and queries
 

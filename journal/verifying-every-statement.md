@@ -6,7 +6,7 @@ IN10, PL5, KN6.
 
 **Cause.** Nothing tied the fields of a plan to the checks, and reading `plan.json` dropped the fields that a `Plan` does not hold.
 
-**Fix.** `Verifier` checks each k, the movement (`MovementCheck`) and the rest. `PlanJson.falseStatements` checks what only the document has. What files of drops cannot show, such as the plan's times, is printed as not checked.
+**Fix.** `Verifier` checks each k, the movement (`MovementCheck`) and the rest. `PlanJson.falseStatements` checks what only the document has. What files of drops cannot show, such as the plan's times, is printed as not checked. The size of a random sample must be within eight standard deviations of its mean.
 
 **Cost.** A true partial plan now gives exit code 3, as it does from `depot plan`. A document with several values of k takes a check for each.
 
