@@ -46,9 +46,10 @@ record DraftPlan(
   /// Farthest-first on some of the cut's drops. No audit has seen the result yet.
   static DraftPlan solve(Problem problem, Points working, Cut cut) {
     GreedySolution greedy = GreedySolution.on(working, problem, cut::isCancelled);
+    var recentring = new Recentring(working, problem.siting(), cut::isCancelled);
     Points sites =
-        new Recentring(working, problem.siting(), cut::isCancelled)
-            .improve(problem.fixed(), greedy.sites());
+        recentring.withIdleSitesMoved(
+            problem.fixed(), recentring.improve(problem.fixed(), greedy.sites()));
     return new DraftPlan(problem, sites, greedy.certificate(), cut.coverage(), false);
   }
 
@@ -60,7 +61,10 @@ record DraftPlan(
         net.error() > 0 && problem.siting() instanceof Siting.Anywhere
             ? NestedGrid.middles(net.points(), NestedGrid.levelFor(problem.space(), net.error()))
             : net.points();
-    Points sites = greedy.recentred(working, problem, cut::isCancelled);
+    Points sites =
+        new Recentring(working, problem.siting(), cut::isCancelled)
+            .withIdleSitesMoved(
+                problem.fixed(), greedy.recentred(working, problem, cut::isCancelled));
     return new DraftPlan(problem, sites, greedy.certificate(), cut.coverage(), false);
   }
 

@@ -19,6 +19,12 @@ public final class Recentring {
   private static final int PASSES = 2;
   private static final int STEPS = 16;
 
+  /// A round leaves about half as many sites idle as the one before.
+  private static final int MAX_IDLE_ROUNDS = 32;
+
+  /// With more points for each site, one is too rarely idle to be worth a pass over them all.
+  private static final long MAX_POINTS_PER_SITE_FOR_IDLE = 16;
+
   private final Points points;
   private final Space space;
   private final Vectors vectors;
@@ -49,6 +55,31 @@ public final class Recentring {
       all = pass(all, fixed.size());
     }
     return all.select(IntStream.range(fixed.size(), all.size()).toArray());
+  }
+
+  /// Recentring can leave a site with no point nearest to it. This moves such sites to the points
+  /// that are worst served, which may leave a few others idle for the next round.
+  public Points withIdleSitesMoved(Points fixed, Points sites) {
+    if (siting instanceof Siting.Among
+        || points.size() > MAX_POINTS_PER_SITE_FOR_IDLE * sites.size()) {
+      return sites;
+    }
+    Points current = sites;
+    for (int round = 0; round < MAX_IDLE_ROUNDS; round++) {
+      int[][] members = members(fixed.concat(current));
+      Points serving =
+          current.select(
+              IntStream.range(0, current.size())
+                  .filter(site -> members[fixed.size() + site].length > 0)
+                  .toArray());
+      int idle = current.size() - serving.size();
+      if (idle == 0) {
+        break;
+      }
+      current =
+          serving.concat(FarthestFirst.traverse(points, fixed.concat(serving), idle, 0, cancelled));
+    }
+    return current;
   }
 
   /// An upper bound on the distance from any of the points to its nearest site.
