@@ -57,7 +57,9 @@ public enum FaultSchedule {
   LOST_FOR_GOOD(Procedures::lostForGood),
   MACHINE_REPLACEMENT(Procedures::machineReplacement),
   DRAIN_AND_ACTIVATE(Procedures::drainAndActivate),
-  BACKUP_AND_RESTORE(Procedures::backupAndRestore);
+  BACKUP_AND_RESTORE(Procedures::backupAndRestore),
+  // Not among those that seeds take in turn, since one more would change the rounds of every seed.
+  STALLED_LINKS(StalledLinkSchedules::recoverInTurn);
 
   interface Script {
     void play(FaultContext context) throws IOException, InterruptedException;
@@ -71,7 +73,7 @@ public enum FaultSchedule {
   }
 
   public static List<FaultSchedule> faults() {
-    return List.copyOf(EnumSet.complementOf(EnumSet.range(ROLLING_RESTART, BACKUP_AND_RESTORE)));
+    return List.copyOf(EnumSet.range(STORM, REMOVALS));
   }
 
   /// The operator's procedures, and the two faults for which the procedure is to start the nodes

@@ -24,16 +24,19 @@ public final class FaultyNetwork implements AutoCloseable {
     private final List<FaultyMachine> to;
     private final Ports ports;
     private final FaultyLink link;
+    private final boolean byCaller;
 
     private Impairment(
         Collection<FaultyMachine> from,
         Collection<FaultyMachine> to,
         Ports ports,
-        FaultyLink link) {
+        FaultyLink link,
+        boolean byCaller) {
       this.from = List.copyOf(from);
       this.to = List.copyOf(to);
       this.ports = ports;
       this.link = link;
+      this.byCaller = byCaller;
     }
 
     /// Loses what is held up on these links, as when connections time out before a cut ends.
@@ -77,10 +80,14 @@ public final class FaultyNetwork implements AutoCloseable {
   /// Impairs what the first machines send to the second: their requests, and their replies.
   public synchronized Impairment impair(
       Collection<FaultyMachine> from, Collection<FaultyMachine> to, Ports ports, FaultyLink link) {
-    var impairment = new Impairment(from, to, ports, link);
-    impairments.add(impairment);
-    refresh();
-    return impairment;
+    return add(new Impairment(from, to, ports, link, false));
+  }
+
+  /// Holds the requests and the replies on the replication connections that one machine makes to
+  /// another. Those made the other way go on.
+  public synchronized Impairment stall(FaultyMachine caller, FaultyMachine callee) {
+    return add(
+        new Impairment(List.of(caller), List.of(callee), Ports.REPLICATION, FaultyLink.CUT, true));
   }
 
   /// Resets the connections that one machine has made to another.
@@ -97,8 +104,8 @@ public final class FaultyNetwork implements AutoCloseable {
   /// A stopped machine is called directly, so that callers are refused as they really would be.
   synchronized void refresh() {
     for (Route route : routes) {
-      route.relay.outward.link = link(route.caller, route.callee, route.ports);
-      route.relay.inward.link = link(route.callee, route.caller, route.ports);
+      route.relay.outward.link = link(route, route.caller, route.callee);
+      route.relay.inward.link = link(route, route.callee, route.caller);
       boolean direct = route.relay.sound() && !route.callee.switchedOn();
       route.caller.controls().detour(route.port, direct ? 0 : route.relay.entrancePort());
     }
@@ -109,6 +116,12 @@ public final class FaultyNetwork implements AutoCloseable {
     for (Route route : routes()) {
       route.relay.close();
     }
+  }
+
+  private synchronized Impairment add(Impairment impairment) {
+    impairments.add(impairment);
+    refresh();
+    return impairment;
   }
 
   private synchronized void lift(Predicate<Impairment> which) {
@@ -127,9 +140,12 @@ public final class FaultyNetwork implements AutoCloseable {
     }
   }
 
-  private FaultyLink link(FaultyMachine sender, FaultyMachine receiver, Ports ports) {
+  private FaultyLink link(Route route, FaultyMachine sender, FaultyMachine receiver) {
     return impairments.reversed().stream()
-        .filter(impairment -> impairment.touches(sender, receiver, ports))
+        .filter(impairment ->
+            impairment.byCaller
+                ? impairment.touches(route.caller, route.callee, route.ports)
+                : impairment.touches(sender, receiver, route.ports))
         .map(impairment -> impairment.link)
         .findFirst()
         .orElse(FaultyLink.SOUND);
