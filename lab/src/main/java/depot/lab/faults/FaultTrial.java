@@ -65,7 +65,7 @@ record FaultTrial(
     History history;
     try (var log = new PrintWriter(Files.newBufferedWriter(home.resolve("faults.log")), true);
         var rig = new FaultyCluster(home, commands, seed);
-        var clients = new RecordingClient(rig::urls, Optional.empty());
+        var clients = RecordingClient.onRealClocks(rig::urls, Optional.empty());
         var traffic = new ClientTraffic(clients, space, partitions, rates, seed)) {
       log.println(this);
       faultLog = new FaultLog(remark -> note(log, clients, remark));

@@ -68,7 +68,7 @@ public final class TrafficCommand implements Callable<Integer> {
     var violations = new ArrayList<Violation>();
     History history;
     try (var operator = new ClusterConnection(urls, secret, Duration.ofSeconds(5));
-        var clients = new RecordingClient(() -> urls, secret);
+        var clients = RecordingClient.onRealClocks(() -> urls, secret);
         var traffic = trafficFor(ClusterStatus.fetch(operator), clients);
         var _ = wrongClocks ? clients.distrustClocks() : null) {
       traffic.start();

@@ -5,21 +5,25 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 
 /// All that clients saw of a cluster that began empty.
 ///
 /// @param began the time of day at microsecond 0
+/// @param drift of the time of day since then; null in a file from before it was recorded
 /// @param wrongClocks when some node's time of day could not be trusted
 public record History(
     Space space,
     int partitions,
     Instant began,
+    ClockDrift drift,
     List<Span> wrongClocks,
     List<HttpExchangeRecord> exchanges) {
 
   public record Span(long fromMicros, long toMicros) {}
 
   public History {
+    drift = Objects.requireNonNullElse(drift, ClockDrift.NONE);
     wrongClocks = List.copyOf(wrongClocks);
     exchanges =
         exchanges.stream()
@@ -32,11 +36,13 @@ public record History(
         .allMatch(wrong -> wrong.toMicros < fromMicros || toMicros < wrong.fromMicros);
   }
 
-  long microsAt(Instant time) {
-    return Duration.between(began, time).toNanos() / 1_000;
+  /// The first moment, from `fromMicros` on, at which the clients' time of day may have been
+  /// `time`.
+  long earliestMicrosAt(Instant time, long fromMicros) {
+    return drift.earliestMicrosAt(Duration.between(began, time).toNanos() / 1_000, fromMicros);
   }
 
   History withExchanges(List<HttpExchangeRecord> others) {
-    return new History(space, partitions, began, wrongClocks, others);
+    return new History(space, partitions, began, drift, wrongClocks, others);
   }
 }

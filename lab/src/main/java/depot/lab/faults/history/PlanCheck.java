@@ -30,7 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
 /// Checks one plan against the batches that its versions name.
 final class PlanCheck {
   /// How far a node's time of day may be from the clients' when no clock is being tampered with.
-  private static final long CLOCK_ERROR_MICROS = 100_000;
+  private static final Duration CLOCK_ERROR = Duration.ofMillis(100);
 
   private static final Duration MAX_CUT_AGE = Duration.ofSeconds(5);
 
@@ -194,7 +194,7 @@ final class PlanCheck {
   /// The plan was issued after it was asked for and, if clocks were right, when it says.
   private long issuedMicros() {
     return history.clocksWereRight(askedMicros, firstSeen.endedMicros())
-        ? Math.max(askedMicros, history.microsAt(plan.issuedAt()) - CLOCK_ERROR_MICROS)
+        ? history.earliestMicrosAt(plan.issuedAt().minus(CLOCK_ERROR), askedMicros)
         : askedMicros;
   }
 }

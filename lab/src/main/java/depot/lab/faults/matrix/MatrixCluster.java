@@ -53,7 +53,7 @@ final class MatrixCluster implements AutoCloseable {
       throws IOException, InterruptedException {
     rig = build.startCluster(directory, partitionCount, traced);
     log = new PrintWriter(Files.newBufferedWriter(directory.resolve("faults.log")), true);
-    clients = new RecordingClient(rig::urls, Optional.empty());
+    clients = RecordingClient.onRealClocks(rig::urls, Optional.empty());
     catalog = new TrackedCatalog(clients, rig.machines());
     partitions =
         IntStream.range(0, partitionCount).mapToObj(p -> new TrackedPartition(clients, p)).toList();

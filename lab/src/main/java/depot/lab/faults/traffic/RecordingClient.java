@@ -3,6 +3,7 @@ package depot.lab.faults.traffic;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import depot.geometry.Space;
+import depot.lab.faults.history.ClockDrift;
 import depot.lab.faults.history.History;
 import depot.lab.faults.history.HttpExchangeRecord;
 import java.io.Closeable;
@@ -23,6 +24,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -30,6 +32,7 @@ import java.util.random.RandomGenerator;
 /// hides no failure and avoids no node.
 public final class RecordingClient implements AutoCloseable {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(150);
+  private static final Duration CLOCK_READING_INTERVAL = Duration.ofMillis(10);
 
   /// @param body CSV, or a JSON object
   public record Request(String method, String target, String body, Duration timeout) {
@@ -47,14 +50,24 @@ public final class RecordingClient implements AutoCloseable {
   private final long beganNanos = System.nanoTime();
   private final Queue<HttpExchangeRecord> exchanges = new ConcurrentLinkedQueue<>();
   private final Queue<History.Span> wrongClocks = new ConcurrentLinkedQueue<>();
+  private final ClockDrift.Recorder drift = new ClockDrift.Recorder();
   private final Map<String, String> responses = new ConcurrentHashMap<>();
   private final Supplier<List<URI>> nodes;
   private final Set<URI> silent = ConcurrentHashMap.newKeySet();
   private final Optional<String> secret;
+  private volatile boolean closed;
 
   public RecordingClient(Supplier<List<URI>> nodes, Optional<String> secret) {
     this.nodes = nodes;
     this.secret = secret;
+  }
+
+  /// A client that also records how the host's two clocks drift apart. Those of the simulation
+  /// never do, and another thread there would change what every seed does.
+  public static RecordingClient onRealClocks(Supplier<List<URI>> nodes, Optional<String> secret) {
+    var client = new RecordingClient(nodes, secret);
+    Thread.ofPlatform().daemon().name("clock-drift").start(client::readClocks);
+    return client;
   }
 
   public long nowMicros() {
@@ -129,12 +142,25 @@ public final class RecordingClient implements AutoCloseable {
   }
 
   public History history(Space space, int partitions) {
-    return new History(space, partitions, began, List.copyOf(wrongClocks), List.copyOf(exchanges));
+    return new History(
+        space, partitions, began, drift.drift(), List.copyOf(wrongClocks), List.copyOf(exchanges));
   }
 
   @Override
   public void close() {
+    closed = true;
     http.shutdownNow();
+  }
+
+  /// A stall between the two readings overstates the drift, which can only make a plan seem
+  /// earlier, and only until the next reading.
+  private void readClocks() {
+    while (!closed) {
+      long micros = nowMicros();
+      long timeOfDayMicros = Duration.between(began, Instant.now()).toNanos() / 1_000;
+      drift.add(new ClockDrift.Reading(micros, timeOfDayMicros - micros));
+      LockSupport.parkNanos(CLOCK_READING_INTERVAL.toNanos());
+    }
   }
 
   private HttpRequest build(URI node, Request request) {

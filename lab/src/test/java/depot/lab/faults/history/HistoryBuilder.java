@@ -23,6 +23,7 @@ final class HistoryBuilder {
   private static final Space PLANE = Space.EUCLIDEAN_2;
   private static final long SECOND = 1_000_000;
 
+  final ClockDrift.Recorder drift = new ClockDrift.Recorder();
   final List<History.Span> wrongClocks = new ArrayList<>();
   private final List<HttpExchangeRecord> exchanges = new ArrayList<>();
 
@@ -105,8 +106,17 @@ final class HistoryBuilder {
     return this;
   }
 
+  /// Reads the clocks every 10 ms for a minute. The time of day jumps at the given moment.
+  HistoryBuilder clockJumps(double atSeconds, double bySeconds) {
+    for (long micros = 0; micros < 60 * SECOND; micros += 10_000) {
+      long ahead = micros < atSeconds * SECOND ? 0 : Math.round(bySeconds * SECOND);
+      drift.add(new ClockDrift.Reading(micros, ahead));
+    }
+    return this;
+  }
+
   History history() {
-    return new History(PLANE, 2, Instant.EPOCH, wrongClocks, exchanges);
+    return new History(PLANE, 2, Instant.EPOCH, drift.drift(), wrongClocks, exchanges);
   }
 
   List<Promise> broken() {

@@ -15,10 +15,12 @@ import depot.plan.Plan;
 import depot.plan.SolidDiscs;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -108,6 +110,33 @@ class HistoryCheckerTest {
 
     story.wrongClocks.add(new History.Span(1, 2));
     assertThat(story.broken()).isEmpty();
+  }
+
+  /// The batch that the plan lacks is acknowledged at 2.5 s, and the clock may be 0.1 s wrong.
+  @ParameterizedTest
+  @CsvSource({
+    // when the time of day jumps, by how much, the plan's issuedAt, and whether that is too late
+    "1, 0, 2.59, false",
+    "1, 0, 2.61, true",
+    "1, 56, 58.59, false",
+    "1, 56, 58.61, true",
+    "1, 0.74, 3.33, false",
+    "1, 0.74, 3.35, true",
+    "1, -0.7, 1.89, false",
+    "1, -0.7, 1.91, true",
+    "2.8, 56, 2.61, true",
+    "2.8, 56, 30, true",
+    "2.8, -2, 2.61, true",
+    "2.8, -2, 1.5, false"
+  })
+  void aPlansTimeOfIssueIsReadByTheClockOfThatMoment(
+      double jumpSeconds, double bySeconds, double issuedSeconds, boolean late) {
+    String issuedAt = Instant.ofEpochMilli(Math.round(issuedSeconds * 1_000)).toString();
+    ObjectNode plan = PlanJson.toTree(story.plan(1, 1, 2));
+    plan.put("issuedAt", issuedAt).put("publishedAt", issuedAt);
+    story.ask(plan).askedLongAgo().clockJumps(jumpSeconds, bySeconds);
+
+    assertThat(story.broken()).isEqualTo(late ? List.of(INCLUDED) : List.of());
   }
 
   @Test
@@ -226,7 +255,7 @@ class HistoryCheckerTest {
 
   @Test
   void aSavedHistoryComesBackTheSame(@TempDir Path directory) throws IOException {
-    History history = story.ask(sound).get("latest", sound).history();
+    History history = story.ask(sound).get("latest", sound).clockJumps(1, 2).history();
     HistoryFile.write(history, directory.resolve("history"));
     assertThat(HistoryFile.read(directory.resolve("history"))).isEqualTo(history);
   }
