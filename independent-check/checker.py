@@ -1,4 +1,4 @@
-"""Holds a record against PROMISES.md. Missed time limits are reported apart from breaches."""
+"""Holds a record against the promises in README.md."""
 import multiprocessing
 import os
 from collections import Counter, defaultdict
@@ -9,6 +9,8 @@ import plan_rules
 import question_rules
 from history import History
 from recompute import Recomputation
+
+SLACK_SECONDS = 1
 
 inherited_history = None
 
@@ -39,8 +41,34 @@ def probes_get_their_answers(history):
             yield probe["promise"], f"{probe['what']}: wanted {probe['wanted']}, got {probe['got']} {probe['detail']}"
 
 
+def deadlines_are_kept(history):
+    """They are held against a node only while it answers its probes, since a paused one can answer nothing."""
+    def responsive(reply):
+        return not any(stall["url"] == reply["url"] and stall["start"] < reply["end"] and reply["start"] < stall["end"]
+                       for stall in history.kinds["stall"])
+
+    for whole in history.kinds["whole"]:
+        if whole["seconds"] > 60:
+            yield "T1", f"whole {whole['seconds']:.0f} s after {whole['after']}, at load average {whole['load']:.0f}"
+    for post in history.kinds["post"]:
+        late = post["end"] - post["start"] - post["question"]["seconds"]
+        if late > 10 + SLACK_SECONDS and responsive(post):
+            yield "T3", f"{post['url']} at {post['start']} answered {post['status']}, {late:.1f} s after the question's seconds"
+        if post["status"] == 201 and not post["sent_headers"]:
+            age = post["end"] - plan_rules.issued(post["body"]) - history.skew
+            if age > 5 + SLACK_SECONDS and responsive(post):
+                yield "T4", f"plan {post['body']['id']} came {age:.1f} s after its cut"
+
+
+def delays(history):
+    """Faults may delay a plan up to its deadline, and a run is never without them. So these are figures, and no breach."""
+    for post in history.replies("post", 201):
+        if post["question"]["seconds"] and (late := post["end"] - post["start"] - post["question"]["seconds"]) > 3.5:
+            yield "T2", f"plan {post['body']['id']} came {late:.1f} s late"
+
+
 RULES = [*batch_rules.RULES, *plan_rules.RULES, *question_rules.RULES, *operation_rules.RULES, errors_are_problems,
-         the_cluster_recovers, probes_get_their_answers]
+         the_cluster_recovers, probes_get_their_answers, deadlines_are_kept]
 
 
 def recompute(history, plan):
@@ -54,21 +82,6 @@ def recompute(history, plan):
 
 def recompute_in_child(plan):
     return recompute(inherited_history, plan)
-
-
-def delays(history):
-    for whole in history.kinds["whole"]:
-        if whole["seconds"] > 60:
-            yield "T1", f"whole {whole['seconds']:.0f} s after {whole['after']}, at load average {whole['load']:.0f}"
-    for post in history.kinds["post"]:
-        late = post["end"] - post["start"] - post["question"]["seconds"]
-        if post["status"] == 201 and late > 3.5 and post["question"]["seconds"]:
-            yield "T2", f"plan {post['body']['id']} came {late:.1f} s late"
-        if post["status"] == 503 and late > 13.5:
-            yield "T3", f"a refusal came {late:.1f} s after its seconds: {post['body']['detail']}"
-        if post["status"] == 201 and not post["sent_headers"]:
-            if (age := post["end"] - plan_rules.issued(post["body"])) > 5:
-                yield "T4", f"plan {post['body']['id']} came {age:.1f} s after its cut"
 
 
 def traits(plan):

@@ -55,7 +55,8 @@ class Run:
         if not self.options.no_commands:
             ingester = Ingester(self.cluster, self.record, writers, self.partitions - 1, self.options.dir / "files")
             steps += [ingester.step, self.backups.step]
-        return steps + [Strangers(self.cluster, self.record, self.drops).step] * bool(self.cluster.access.tokens)
+        steps += [Strangers(self.cluster, self.record, self.drops).step] * bool(self.cluster.access.tokens)
+        return steps + [partial(self.probe_node, index) for index in range(len(self.cluster.nodes) + 1)]
 
     def under_traffic(self, strike):
         probes.empty_cluster(self.cluster, self.record, self.writers, self.planners, self.random("probes"))
@@ -72,6 +73,13 @@ class Run:
 
     def read_node(self, index, random):
         self.planners.read_latest(self.cluster.nodes[index % len(self.cluster.nodes)].url, random)
+
+    def probe_node(self, index, _):
+        """Notes when a node, or this program, is too slow for a deadline to be held against it."""
+        reply = exchange(self.cluster.nodes[index % len(self.cluster.nodes)].url, "GET", "/healthz", timeout=1)
+        time.sleep(0.2)
+        if reply["status"] != 200 or time.time() - reply["start"] > 0.7:
+            self.record.note("stall", url=reply["url"], start=reply["start"], end=time.time())
 
     def repeat(self, step, random):
         try:
@@ -116,6 +124,7 @@ class LocalRun(Run):
             self.read_back()
             if self.options.secure:
                 strangers = Strangers(self.cluster, self.record, self.drops)
+                strangers.try_every_route(self.random("routes"))
                 strangers.try_certificates(self.options.dir)
                 strangers.look_for_leaks()
             if not self.options.no_commands:

@@ -54,6 +54,10 @@ class SlyForger(Forger):
                          and self.history.question_of(plan).keys() == {"k", "seconds", "threads", "epsilon"})
         yield "Q7", "a 422 for a question that has an answer", self.refused(422)
         yield "Q7", "a 400 for a good question", self.refused(400)
+        yield "T1", "a recovery of over a minute", self.added(self.history.kinds["whole"][0], seconds=61)
+        post = self.history.replies("post", 201)[0] | {"url": "forged", "sent_headers": {}}
+        yield "T3", "a reply after its deadline", self.added(post, start=post["end"] - post["question"]["seconds"] - 12)
+        yield "T4", "a plan that came long after its cut", self.added(post, end=issued(post["body"]) + self.history.skew + 7)
         yield "Q8", "a plan issued after its withdrawal", self.added(
             {"kind": "withdraw"}, status=204, path="", question=self.plan["question"], end=issued(self.plan) - self.history.skew - 0.01)
         yield "O6", "a version with two digests", self.added(self.history.replies("post", 201)[0], body=self.plan | {

@@ -26,6 +26,10 @@ class Strangers:
                 ("POST", "/v1/partitions/0/loads/stranger/close", b"", ["ingest"]),
                 ("GET", "/v1/partitions/0/receipts?version=0", None, ["plan"]),
                 ("POST", "/v1/partitions/0/loads/stranger/receipts", b"", ["admin"]),
+                ("POST", "/v1/partitions/0/loads/stranger/manifests", b"[]", ["admin"]),
+                ("POST", "/v1/partitions/0/batches/stranger/retract", batch, ["admin"]),
+                ("PUT", "/v1/partitions/0/erasures/stranger", b"{}", ["admin"]),
+                ("DELETE", "/v1/plans/1", None, ["admin"]),
                 ("GET", "/v1/partitions/2/drops", None, ["plan"]),
                 ("POST", "/v1/plans", '{"k": 1, "seconds": 0}', ["plan", "admin"]),
                 ("DELETE", "/v1/requests/a", None, ["plan", "admin"]),
@@ -37,7 +41,15 @@ class Strangers:
                 *(("GET", path, None, ANYONE) for path in ("/healthz", "/readyz", "/"))]
 
     def step(self, random):
-        (method, path, body, opens), token = random.choice(self.routes(random)), random.choice(ANYONE)
+        self.attempt(*random.choice(self.routes(random)), random.choice(ANYONE))
+        time.sleep(0.15)
+
+    def try_every_route(self, random):
+        for route in self.routes(random):
+            for token in ANYONE:
+                self.attempt(*route, token)
+
+    def attempt(self, method, path, body, opens, token):
         if token in opens and method != "GET":
             return
         value = self.access.tokens.get(token, self.access.tokens["admin"][:-1] + "!")
@@ -45,7 +57,6 @@ class Strangers:
         reply = exchange(self.cluster.any_url(), method, path, body, timeout=3, headers={
             "Content-Type": "text/csv", "Authorization": None if token == "no token" else f"Bearer {value}"})
         self.record.note("stranger", **reply | ({"body": ""} if reply["status"] == 200 else {}), token=token, refusals=refusals)
-        time.sleep(0.15)
 
     def try_certificates(self, directory):
         """Each refusal has its control: the same call with the cluster's own certificate."""

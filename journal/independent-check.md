@@ -2,7 +2,7 @@
 
 **Problem.** Those who wrote the code also wrote its tests, and would read a promise the same wrong way in both. So
 `independent-check/` was written from the documents and a running cluster, without reading the code or its tests.
-[PROMISES.md](../independent-check/PROMISES.md) lists what it checks, and what it does not.
+[Its README](../independent-check/README.md) lists what it checks, and what it does not.
 
 ## The runs
 
@@ -116,6 +116,41 @@ on one that is paused or destroyed. The 146 s was at a load average of 911, whil
 The last two rows are seeds that had missed the 60 s rule, or had no clean trial, on starved cores. Each was run once more, on later code. That fits starvation as the cause,
 and does not show that a starved cluster recovers in time. `lab/run sabotage --seed 211` found all seven planted bugs at 2d1703f, once one of them had been
 made to fit a renamed method.
+
+## One tool, and the faults behind the known bugs
+
+The check had found none of the ways to lose data that readings of the code later did. It only cut links, and had no removals, wrong clocks or hostile callers. It now has [twelve scenarios](../independent-check/README.md#scenarios)
+under one command, with a second recorder for removals, and [a numbered list of the promises](../independent-check/promises.md). A late recovery, refusal or reply is now a breach.
+
+Every run follows, on five cores that a second cluster or a build mostly shared. "Trial" is 80a66a99 with the first, trial fixes of replication. The runs on 80a66a99 show that the check finds what is known.
+
+| Scenario | Code | Seed | Batches | Plans | Result |
+|---|---|---|---|---|---|
+| `mixed`, before it joined the tool | 80a66a99 | 101 | 1,377 | 106 | Held |
+| `stalls` | 80a66a99 | 201 | 1,500 | 115 | **A batch lost (RA1),** at the first try of the worst order |
+| `seeds` | 80a66a99 | 203 | 235 | 15 | **A second cluster, and every batch lost (RA7)** |
+| `hostile` | 80a66a99 | 201 | 618 | 58 | **ST1, ST12, SE2, SE3, SE10, KL5,** and a purge that did not end beside a dead node |
+| `clocks` | 80a66a99 | 201 | 1,188 | 82 | Held: with a retention of 90 days, no expiry ran in time. The scenario now has 400 s, and a fixed order of wrong clocks |
+| `clocks` | 80a66a99 | 206 | 1,064 | 66 | **Named plans deleted (RQ1)** |
+| `moves` | 80a66a99 | 204 | 1,744 | 72 | **A move that did not end,** probably RA2 |
+| `removals` | 80a66a99 | 204 | 829 | 28 | **PC7** |
+| `crowded` | 80a66a99 | 203 | 1,364 | 7 | **TR1, RQ13** |
+| `secured` | 80a66a99 | 205 | 968 | 152 | Held. Its random callers missed SE7, so it now tries every token on every route too |
+| `procedures` | 80a66a99 | 206 | 12,573 | 1,200 | No breach, with recoveries of up to 55 s. Stopped during the forgeries |
+| `upgrade` | 80a66a99 to 10192de1 | 202 | 2,016 | 126 | Held, from level 2 to 3 |
+| `stalls` | Trial | 207 | 763 | 49 | Nothing lost, but no round reached the worst order, so it now waits longer for that. **PC1, and a recovery of 70 s (KN1):** a restarted follower of the catalog took 22 s to apply 737 entries |
+| `seeds` | Trial | 207 | | | Stopped before its fault, to free the cores |
+| `moves` | Trial | 208 | 1,706 | 47 | Held |
+| `stalls` | Trial | 209 | 467 | 46 | Held. Two of four rounds reached the worst order |
+| `hostile` | a0726b4f | 210 | 640 | 38 | **[IC1](refused-twice.md), which is new. A purge did not end in 40 s,** though PC7 is mended: it waited for earlier checkpoints, and took 22 s at rest |
+| `upgrade --nodes 3 --seconds 1` | 80a66a99 to a0726b4f | 210 | 1,188 | 72 | Nothing lost. **IC1** |
+| `removals` | a0726b4f | 212 | 928 | 27 | **PC3 and PC5,** which were not yet mended. **Again a purge did not end in 40 s** |
+| `secured --seconds 1 --no-commands` | a0726b4f | 213 | 245 | 30 | Held, with every token on every route. It was too short for a fault |
+
+`zones` has not run, nor has `mixed` since it joined the tool.
+
+The fault suite's new round, `lab/run faults --one --seed 7 --rounds stalled-links`, ran twice on 10192de1, which has RA1. It first released the append before the second candidate stood, and found nothing in six turns.
+With that timing corrected it **lost a batch in its first turn** (`SAVED_ONCE`).
 
 ## The check's own mistakes
 

@@ -1,0 +1,106 @@
+"""The nodes' processes, and the clocks, disks and links that they are given."""
+import argparse
+import itertools
+import json
+import mmap
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+from types import SimpleNamespace
+
+from relay import HELD
+
+FIRST_GROUP = 20000  # each node runs under a group id of its own, by which nftables tells the senders apart
+HERE = Path(__file__).resolve().parent
+
+ARGS = argparse.Namespace()  # the options
+SETUP = SimpleNamespace()  # what follows from them: the scratch directory, the launcher in use, and so on
+NODES = []
+
+
+def shared_bytes(path, size):
+    with open(path, "w+b") as file:
+        file.truncate(size)
+        return mmap.mmap(file.fileno(), size)
+
+
+class Node:
+    def __init__(self, entry, index):
+        self.id, self.dir, self.log, self.command = entry["id"], Path(entry["dir"]), entry["log"], entry["command"]
+        self.url, self.zone, self.roles = entry["url"], entry["zone"], entry["roles"]
+        self.port, self.raft_port, self.group = int(self.url.rsplit(":", 1)[1]), entry["raftPort"], FIRST_GROUP + index
+        self.process, self.copy = None, None
+        self.controls_file = SETUP.work / f"{self.id}.controls"
+        self.controls = shared_bytes(self.controls_file, 16 + 2 * 65536)  # see shim.c
+
+    def start(self):
+        if not self.process:
+            environment = os.environ | {"LD_PRELOAD": str(SETUP.work / "shim.so"), "SHIM_CONTROLS": str(self.controls_file)}
+            with open(self.log, "a") as log:
+                self.process = subprocess.Popen(self.command, stdout=log, stderr=log, env=environment,
+                                                group=self.group if SETUP.cuts else None)
+
+    def kill(self, how=signal.SIGKILL):
+        process, self.process = self.process, None
+        if process:
+            process.send_signal(how)
+            process.send_signal(signal.SIGCONT)
+            process.wait()
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self):
+        if self.process:
+            self.process.send_signal(signal.SIGCONT)
+
+    def set_option(self, name, value):
+        self.command[self.command.index(name) + 1] = str(value)
+
+    def offset_clock(self, seconds):
+        memoryview(self.controls)[:16].cast("q")[0] = seconds
+
+    def delay_syncs(self, seconds):
+        memoryview(self.controls)[:16].cast("q")[1] = int(seconds * 1e6)
+
+    def detour(self, port, entrance):
+        memoryview(self.controls)[16:].cast("H")[port] = entrance
+
+
+class Links:
+    """A link is the replication connections that one node makes to another, with the replies on them."""
+
+    def __init__(self):
+        self.pairs = list(itertools.permutations(NODES, 2))
+        self.controls = shared_bytes(SETUP.work / "links", len(self.pairs))
+        ports = [str(callee.raft_port) for _, callee in self.pairs]
+        self.relay = subprocess.Popen([sys.executable, HERE / "relay.py", SETUP.work / "links", *ports],
+                                      stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.entrances = dict(zip(self.pairs, map(int, self.relay.stdout.readline().split())))
+        for (caller, callee), entrance in self.entrances.items():
+            caller.detour(callee.raft_port, entrance)
+
+    def hold(self, *pairs):
+        for pair in pairs:
+            self.controls[self.pairs.index(pair)] = HELD
+
+    def release(self, *pairs, delay=0.0):
+        for pair in pairs:
+            self.controls[self.pairs.index(pair)] = round(delay * 100)
+
+
+def build_shim():
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", HERE / "shim.c", "-o", SETUP.work / "shim.so", "-ldl"], check=True)
+
+
+def found(launcher, folder):
+    """Has `depot up` found a cluster, and stops it. Returns its nodes as cluster.json has them."""
+    options = ["--space", ARGS.space, "--nodes", ARGS.nodes, "--zones", ARGS.zones, "--partitions", ARGS.partitions,
+               "--port", ARGS.port, "--", "--repair-after", ARGS.repair_after, *["--plan-retention-days", ARGS.retention / 86400] * bool(ARGS.retention)]
+    try:
+        subprocess.run([launcher, "up", "--dir", folder, *map(str, options)], stdout=subprocess.DEVNULL, check=True)
+    finally:
+        subprocess.run([launcher, "down", "--dir", folder], capture_output=True)
+    return json.loads((folder / "cluster.json").read_text())["nodes"]

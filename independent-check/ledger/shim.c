@@ -1,0 +1,70 @@
+/* Preloaded into each node: a wrong time of day, slow syncs, and connections that go through a relay.
+   The file that SHIM_CONTROLS names has the settings, which nodes.py changes while the node runs. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/time.h>
+#include <time.h>
+#include <unistd.h>
+
+#define NEXT(name)              \
+  static __typeof__(name) *next; \
+  if (!next) next = dlsym(RTLD_NEXT, #name)
+
+struct controls {
+  int64_t clock_offset_seconds;
+  int64_t sync_delay_micros;
+  uint16_t detours[65536]; /* by port; 0 for none */
+};
+
+static struct controls none;
+static volatile struct controls *controls = &none;
+
+__attribute__((constructor)) static void map_controls(void) {
+  int file = open(getenv("SHIM_CONTROLS"), O_RDONLY | O_CLOEXEC);
+  controls = mmap(NULL, sizeof none, PROT_READ, MAP_SHARED, file, 0);
+  if (controls == MAP_FAILED) abort();
+  close(file);
+}
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+  NEXT(clock_gettime);
+  int result = next(clock, time);
+  if (!result && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) time->tv_sec += controls->clock_offset_seconds;
+  return result;
+}
+
+int gettimeofday(struct timeval *time, void *zone) {
+  NEXT(gettimeofday);
+  int result = next(time, zone);
+  if (!result) time->tv_sec += controls->clock_offset_seconds;
+  return result;
+}
+
+int fsync(int file) {
+  NEXT(fsync);
+  if (controls->sync_delay_micros) usleep(controls->sync_delay_micros);
+  return next(file);
+}
+
+int fdatasync(int file) {
+  NEXT(fdatasync);
+  if (controls->sync_delay_micros) usleep(controls->sync_delay_micros);
+  return next(file);
+}
+
+int connect(int socket, __CONST_SOCKADDR_ARG target, socklen_t length) {
+  NEXT(connect);
+  struct sockaddr_in6 copy; /* The port is at the same place in both families. */
+  int family = target.__sockaddr__->sa_family;
+  if ((family != AF_INET && family != AF_INET6) || length > sizeof copy) return next(socket, target, length);
+  memcpy(&copy, target.__sockaddr__, length);
+  uint16_t detour = controls->detours[ntohs(copy.sin6_port)];
+  if (detour) copy.sin6_port = htons(detour);
+  return next(socket, (struct sockaddr *)&copy, length);
+}

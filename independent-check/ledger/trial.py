@@ -1,0 +1,229 @@
+"""Records what clients of a real cluster send and get back under faults, and has judge.py check it. Start it through `../run`.
+
+The seed fixes the drops, the questions and the order of the faults, but not the timing.
+Exits with 0 if every promise held, 1 on a breach, and 2 if the check itself failed.
+"""
+import argparse
+import itertools
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import attacks
+import hard_rounds
+import judge
+import rounds
+from attacks import forge_receipt, slipper
+from exchanges import COMMANDS, EVENTS, LOADS, OPS, OVER, PLANS, STOP, command, expect, insist, note, now
+from hard_rounds import until
+from judge import QUIET_AREA
+from nodes import ARGS, HERE, Links, NODES, Node, SETUP, build_shim, found
+from planners import archive, archivist, asker, clock, curve, export, exporter, keep_plan, probe, reader, watcher
+from rounds import copy_disk, cure, healthy, lose, nft, revive, serves, status
+from writers import (MAX_TICKERS, backer, batch, commander, eraser, loader, marks_on_disk, patcher, purge, purger, roamer, send, spec,
+    strip, ticker, together)
+
+ROUNDS = {name[6:]: function for module in (rounds, hard_rounds, attacks) for name, function in vars(module).items() if name.startswith("round_")}
+USUAL_ROUNDS = [name[6:] for name in vars(rounds) if name.startswith("round_")]
+
+
+def faults(rng, names, end):
+    """Plays the rounds in a random order, again and again until `end`, and at least one. Returns whether the cluster recovered from each."""
+    shuffled = itertools.chain.from_iterable(rng.sample(names, len(names)) for _ in itertools.count())
+    for count, name in enumerate(shuffled):
+        if count and now() > end:
+            return True
+        start = note("round", name=name)["start"]
+        ROUNDS[name](rng), cure()
+        cured, late = now(), None
+        if not (recovered := healthy(60) and serves(NODES, max(12, cured + 60 - now()))):
+            late, recovered = status(), healthy(90)
+        note("recovery", start=cured, name=name, recovered=recovered, status=late)
+        print(f"{name}: {cured - start:.0f} s of faults, and {now() - cured:.0f} s to recover" + "; it did not" * (not recovered), flush=True)
+        if not recovered:
+            return False
+        if rng.random() < 0.5:
+            copy_disk(rng.choice(NODES))
+        start = now()
+        time.sleep(rng.uniform(1, 5)), note("calm", start=start)
+
+
+def resend_acknowledged():
+    """Of a cluster that has not recovered, we can still ask whether it has lost a batch."""
+    keys = {event["key"] for event in list(EVENTS) if event["kind"] == "write" and event["status"] == 200}
+    end = now() + 30
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(lambda key: now() < end and send(OPS[key], seconds=3), sorted(keys)))
+
+
+def settle():
+    """At rest: every operation that was begun is sent again, and everything is read back, before and after a purge."""
+    begun = {key for event in list(EVENTS) for key in ([event["key"]] if event["kind"] == "write" else event.get("keys", []))}
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(lambda op: send(op, seconds=20), [op for key, op in OPS.items() if key in begun]))
+    time.sleep(6), archive(insist)
+    note("at rest"), healthy(30)
+    insist("final status", "GET", "/v1/status"), insist("final requests", "GET", "/v1/requests")
+    if ARGS.purge:
+        purge(90)
+        note("control", found=marks_on_disk([SETUP.control["key"]]))
+    for p in range(ARGS.partitions):
+        export(p, how=insist), insist("final loads", "GET", f"/v1/loads?partition={p}", p=p)
+    insist("final list", "GET", "/v1/plans?limit=1000", keep=lambda body: [plan["id"] for plan in body["plans"]])
+    for number in range(1, max(PLANS, default=0) + 1):
+        insist("fetch", "GET", f"/v1/plans/{number}", keep=keep_plan, seconds=10, final=True)
+
+
+def refound():
+    for node in NODES:
+        node.kill(), shutil.rmtree(node.dir)
+    note("refounded"), revive(*NODES), healthy(90)
+
+
+def restore_with_mishaps(rng, folder):
+    """First with one bit of a count flipped in backup.json. Then the command and a node are killed once drops arrive."""
+    index = folder / "backup.json"
+    text = index.read_text()
+    at = rng.choice(list(re.finditer(r'"drops"\s*:\s*\d+?[13579]\d*', text)) or [re.search(r'"drops"\s*:\s*\d+', text)])
+    at = max((place for place in range(*at.span()) if text[place] in "13579"), default=at.end() - 1)
+    index.write_text(text[:at] + chr(ord(text[at]) ^ 1) + text[at + 1:])
+    done, held = command("restore", folder, bad_input=True), status().get("drops")
+    index.write_text(text)
+    if not expect(done["code"] in (1, 2) and not held, 24, f"a backup with a flipped bit gave exit code {done['code']}, and {held} drops"):
+        refound()
+    with subprocess.Popen([SETUP.launcher, "restore", folder, "--url", NODES[0].url], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as first:
+        until(lambda: first.poll() is not None or status().get("drops"), 60, 0.01)
+        first.kill()
+    lose(rng, rng.choice(NODES), ways=["kill"]), cure(), healthy(90)
+    return command("restore", folder, "--resume")
+
+
+def restore(rng):
+    """Empties every disk, restores a backup that was taken under traffic, and sends everything again in its first order."""
+    backups = [event for event in EVENTS if event["kind"] == "backup" and event["cut"]]
+    if not backups:
+        return
+    first = judge.Judge(EVENTS)
+
+    def raced(backup):
+        """How many of its loads changed while it was taken."""
+        return sum(entry["savedRows"] != first.saved_rows(LOADS["/v1/partitions/{partition}/loads/{id}".format(**entry)], backup["cut"][entry["partition"]]["version"])
+                   for entry in backup["loads"]) + rng.random()
+    backup = max(backups, key=raced)
+    refound()
+    folder = SETUP.work / backup["folder"]
+    done = restore_with_mishaps(rng, folder) if ARGS.hostile else command("restore", folder)
+    if note("restored", cut=backup["cut"], taken=backup["start"], code=done["code"])["code"] == 0:
+        def again(ledger):
+            export(ledger.p, how=insist, kind="restored export"), insist("restored loads", "GET", f"/v1/loads?partition={ledger.p}", p=ledger.p)
+            for op in ledger.order:
+                if op.get("load") and op["does"] == "save":
+                    insist(None, "PUT", op["load"], LOADS[op["load"]]["manifest"], seconds=20)
+                send(op, kind="resend", seconds=20)
+            export(ledger.p, how=insist, kind="resent export")
+        together(*[lambda ledger=ledger: again(ledger) for ledger in first.ledgers])
+        if ARGS.hostile:
+            forge_receipt()
+
+
+def spawn(task, *arguments, until=STOP):
+    def loop(rng=random.Random(f"{ARGS.seed} {task.__name__} {len(threading.enumerate())}")):
+        while not until.is_set():
+            try:
+                task(rng, *arguments)
+            except Exception:
+                note("recorder failed", trace=traceback.format_exc()), time.sleep(1)
+    (thread := threading.Thread(target=loop, daemon=True)).start()
+    return thread
+
+
+def record():
+    rng = random.Random(ARGS.seed)
+    build_shim()
+    if ARGS.old:
+        SETUP.programs = {entry["id"]: entry["command"][:entry["command"].index("node")] for entry in found(ARGS.depot, SETUP.work / "new")}
+    NODES.extend(Node(entry, index) for index, entry in enumerate(found(SETUP.launcher, SETUP.work / "c")))
+    if "seeds" in ARGS.rounds.split(","):
+        for node in NODES:  # Three seeds, which could found a cluster that takes batches by themselves.
+            node.set_option("--seeds", ",".join(f"127.0.0.1:{seed.port}" for seed in NODES[:3]))
+            node.set_option("--nodes", 3)
+    if {"stall", "vote"} & set(ARGS.rounds.split(",")):
+        SETUP.links = Links()
+        os.environ["DEPOT_LIBRARY_LOG"] = "info"
+    note("run", **vars(ARGS)), revive(*NODES)
+    assert healthy(90), "the cluster did not start"
+    for p in range(ARGS.partitions):
+        send(batch(p, spec(rng, ARGS.drops // ARGS.partitions, strip(p))), timeout=30)
+    SETUP.control = batch(0, spec(rng, 5, QUIET_AREA, marked=True))
+    send(SETUP.control), copy_disk(rng.choice(NODES))
+    for node in NODES:
+        spawn(probe, node, until=OVER)
+    spawn(clock, until=OVER)
+    clients = [spawn(ticker, p) if ARGS.partitions <= MAX_TICKERS else spawn(roamer) for p in range(min(ARGS.partitions, MAX_TICKERS))]
+    clients += [spawn(reader, node) for node in NODES]
+    clients += map(spawn, [asker] * ARGS.askers + [patcher, eraser, loader, commander, backer, exporter, archivist, watcher] + [purger] * ARGS.purge)
+    clients += [spawn(asker, curve) for _ in range(ARGS.curves)] + [spawn(slipper) for _ in range(ARGS.hostile)]
+    time.sleep(8)
+    recovered = (not ARGS.old or faults(rng, ["upgrade"], 0)) and faults(rng, ARGS.rounds.split(","), now() + ARGS.seconds)
+    STOP.set()
+    if recovered:
+        [client.join(200) for client in clients], settle(), restore(rng)
+    else:
+        resend_acknowledged()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    for name, default, meaning in [
+        ("depot", str(HERE.parent.parent / "depot"), "the launcher to test"), ("old", "", "a launcher to upgrade from"),
+        ("seed", 1, ""), ("seconds", 100, "of faults"), ("port", 12000, "the first"), ("nodes", 5, ""), ("zones", 1, ""), ("partitions", 4, ""),
+        ("space", "geo", ""), ("drops", 240000, "at the start: 240,000 are dense enough for solid discs, and 48 leave about k places"),
+        ("repair-after", 15, ""), ("retention", 0, "of named plans, in seconds"), ("askers", 3, "clients that ask for plans"),
+        ("curves", 0, "clients that ask for eight k at once"), ("removals", 1.0, "scales their rate"), ("pace", 1.0, "scales the questions' seconds"),
+        ("purge", 1, "0 for none"), ("hostile", 0, "1 to misspell dry runs, and to damage, interrupt and abuse the restore"),
+        ("rounds", ",".join(USUAL_ROUNDS), "of " + ", ".join(ROUNDS)), ("dir", "", "for the record and the logs"),
+    ]:
+        parser.add_argument("--" + name, type=type(default), default=default, help=f"{meaning} (default: {default!r})")
+    parser.parse_args(namespace=ARGS)
+    SETUP.cuts, SETUP.links, SETUP.launcher = "HISTORY_NAMESPACE" in os.environ, None, ARGS.old or ARGS.depot
+    SETUP.tiny = ARGS.drops < 1000  # erasures then leave about k places, or none
+    if not SETUP.cuts and shutil.which("nft") and subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode == 0:
+        os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], os.environ | {"HISTORY_NAMESPACE": "1"})
+    if SETUP.cuts:
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        nft("add table inet depot", "add chain inet depot out { type filter hook output priority 0; }")
+    else:
+        print("The network is not cut: that needs root and nft.")
+    os.environ.setdefault("JDK_JAVA_OPTIONS", "-XX:MaxRAM=2g")
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    SETUP.work = Path(tempfile.mkdtemp(prefix="ledger-"))
+    try:
+        record()
+    except Exception:
+        traceback.print_exc(), sys.exit(2)
+    finally:
+        STOP.set(), OVER.set(), [node.kill() for node in NODES]
+        events = list(EVENTS)
+        for process in COMMANDS:
+            process.kill()
+        if ARGS.dir:
+            os.makedirs(ARGS.dir, exist_ok=True), [shutil.copy(node.log, ARGS.dir) for node in NODES]
+            Path(ARGS.dir, "record.jsonl").write_text("".join(json.dumps(event) + "\n" for event in events))
+        shutil.rmtree(SETUP.work, ignore_errors=True)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    sys.exit(judge.report(events))
+
+
+if __name__ == "__main__":
+    main()
