@@ -270,3 +270,4 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | Entry | Ids |
 |---|---|
 | [The fault suite's two clocks](fault-suite-clocks.md) | KN10 |
+| [A request that is refused twice is forgotten](refused-twice.md) | IC1, open |
