@@ -96,7 +96,7 @@ public enum PlantedBug {
   RETRACTION_IGNORES_ERASURES(
       FaultSchedule.REMOVALS,
       Set.of(Promise.EXACT),
-      new BytecodeEdit.Call("depot.store.Remover", "retractSaved", "erasedAfter", "nothingAfter")),
+      new BytecodeEdit.Call("depot.store.Remover", "retractSaved", "notErasedAfter", "allDrops")),
   /// Now and then a merge keeps a child's coverage and forgets its summary. The planner's own check
   /// of the counts would refuse such a plan, so it is silenced here and below.
   DROPPED_SUMMARY(

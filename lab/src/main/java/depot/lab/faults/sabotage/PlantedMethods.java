@@ -6,6 +6,7 @@ import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.rpc.JsonCodec;
+import depot.index.Segment;
 import depot.query.PartitionQuery;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
@@ -44,8 +45,8 @@ public final class PlantedMethods {
     return List.of();
   }
 
-  public static List<?> nothingAfter(Object table, long version) {
-    return List.of();
+  public static Segment allDrops(Object table, long version, Segment drops) {
+    return drops;
   }
 
   public static Thread startIdle(Thread.Builder builder, Runnable task) {
