@@ -63,8 +63,18 @@ public interface Replica {
   /// Asks for a checkpoint soon, so that the last one stops holding on to files. Returns at once.
   void requestCheckpoint();
 
-  /// Which of its files may still hold a command up to an index, or a state from before its latest
-  /// checkpoint, in words. They go by themselves, once a checkpoint is past them and no member
+  /// The serial numbers of the finished checkpoints on a disk, which rise with each.
+  ///
+  /// @param writing whether another is being written
+  record Checkpoints(long oldest, long latest, boolean writing) {}
+
+  /// An earlier checkpoint goes by itself, some seconds after the next.
+  default Checkpoints checkpoints() throws IOException {
+    return new Checkpoints(0, 0, false);
+  }
+
+  /// Which of its files, other than [#checkpoints], may still hold a command up to an index or an
+  /// earlier state, in words. They go by themselves, once a checkpoint is past them and no member
   /// needs them. A replica with no files has none.
   default Optional<String> oldFiles(long index) throws IOException {
     return Optional.empty();

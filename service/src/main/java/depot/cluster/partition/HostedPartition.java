@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
@@ -125,9 +126,18 @@ record HostedPartition(
     if (!machine.use(store -> Optional.of(store.purge(point.removal()))).orElse(false)) {
       return Optional.of("runs that are still to be rewritten");
     }
+    Map<Long, Long> purgedSerials = machine.purgedSerials();
     if (!machine.isPurgedInCheckpoint(point.removal())) {
       replica.requestCheckpoint();
       return Optional.of("its checkpoint");
+    }
+    // A busy replica always has several checkpoints. Only those before a purged one matter.
+    Replica.Checkpoints onDisk = replica.checkpoints();
+    if (!onDisk.writing()) {
+      purgedSerials.putIfAbsent(point.removal(), onDisk.latest());
+    }
+    if (onDisk.oldest() < purgedSerials.getOrDefault(point.removal(), Long.MAX_VALUE)) {
+      return Optional.of("an earlier checkpoint");
     }
     return replica.oldFiles(point.logIndex());
   }

@@ -22,8 +22,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
@@ -63,6 +65,8 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   /// follows the last entry of a purge.
   private volatile long purgedInCheckpoint;
 
+  private volatile Map<Long, Long> purgedSerials = new ConcurrentHashMap<>();
+
   /// Has no state until it is restored.
   ///
   /// @param onDamage must have this replica restored from a peer
@@ -86,7 +90,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
     close();
     try {
       damaged = false;
-      purgedInCheckpoint = 0;
+      forgetPurgedCheckpoints();
       checkpointed = names(checkpoint);
       store = new PartitionStore(partition, space, checkpoint, scratch, settings, clock);
     } catch (UnknownFormatException unknown) {
@@ -204,6 +208,17 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
     }
   }
 
+  /// By removal, the serial of a checkpoint from which on all lack its drops, for the purge to fill
+  /// in. Take the map before asking [#isPurgedInCheckpoint]: it is replaced when that starts anew.
+  Map<Long, Long> purgedSerials() {
+    return purgedSerials;
+  }
+
+  private void forgetPurgedCheckpoints() {
+    purgedInCheckpoint = 0;
+    purgedSerials = new ConcurrentHashMap<>();
+  }
+
   boolean isPurgedInCheckpoint(long removal) {
     return purgedInCheckpoint >= removal;
   }
@@ -253,7 +268,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
           current -> Optional.of(answer(current.erase(id, polygons, dryRun, rules)));
       case PartitionCommand.Purge _ ->
           current -> {
-            purgedInCheckpoint = 0;
+            forgetPurgedCheckpoints();
             return Optional.of(new PartitionReply(Kind.DONE, current.beginPurge(rules), 0, 0, ""));
           };
       case PartitionCommand.OpenLoad(int _, var manifest) ->

@@ -458,6 +458,11 @@ public final class ReplicaLifecycle implements Replica {
   }
 
   @Override
+  public Checkpoints checkpoints() throws IOException {
+    return replicaDir.checkpoints();
+  }
+
+  @Override
   public Optional<String> oldFiles(long index) throws IOException {
     return replicaDir.oldFiles(index);
   }

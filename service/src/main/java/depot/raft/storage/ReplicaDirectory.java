@@ -3,6 +3,7 @@ package depot.raft.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.raft.RaftMember;
+import depot.raft.Replica;
 import depot.store.DurableFiles;
 import depot.store.UnknownFormatException;
 import java.io.IOException;
@@ -132,11 +133,17 @@ public record ReplicaDirectory(UUID cluster, String group, Path directory) {
     return directory.toFile().getUsableSpace();
   }
 
+  /// Looks for an unfinished checkpoint first, so that one that ends meanwhile is not missed.
+  public Replica.Checkpoints checkpoints() throws IOException {
+    boolean writing = Files.exists(directory.resolve("unfinished"));
+    List<Checkpoint> all = Checkpoint.all(directory);
+    return all.isEmpty()
+        ? new Replica.Checkpoints(0, 0, writing)
+        : new Replica.Checkpoints(all.getFirst().serial(), all.getLast().serial(), writing);
+  }
+
   /// See [depot.raft.Replica#oldFiles].
   public Optional<String> oldFiles(long index) throws IOException {
-    if (Files.exists(directory.resolve("unfinished")) || Checkpoint.all(directory).size() > 1) {
-      return Optional.of("an earlier checkpoint");
-    }
     if (LogFile.all(log()).stream().anyMatch(file -> file.first() <= index)) {
       return Optional.of("an earlier file of its log");
     }

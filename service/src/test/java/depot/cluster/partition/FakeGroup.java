@@ -9,10 +9,12 @@ import depot.raft.ReplicaStatus.Phase;
 import depot.raft.StateMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -38,6 +40,8 @@ final class FakeGroup {
   /// Entries that every log holds and none has applied. With none, two replicas can confirm a pin.
   volatile int uncommitted = 1;
 
+  volatile Replica.Checkpoints checkpoints = new Replica.Checkpoints(0, 0, false);
+
   final List<PartitionCommand> applied = new CopyOnWriteArrayList<>();
   private final Map<String, StateMachine> machines = new TreeMap<>();
 
@@ -49,6 +53,10 @@ final class FakeGroup {
     }
     machines.put(node, machine);
     return new Member(node);
+  }
+
+  void checkpoint(String node, Path directory) throws IOException {
+    Objects.requireNonNull(machines.get(node)).checkpoint(Files.createDirectory(directory));
   }
 
   private synchronized RaftReply commit(byte[] command) {
@@ -122,6 +130,11 @@ final class FakeGroup {
 
     @Override
     public void requestCheckpoint() {}
+
+    @Override
+    public Checkpoints checkpoints() {
+      return checkpoints;
+    }
 
     @Override
     public void announceCommits() {}

@@ -25,6 +25,7 @@ import depot.raft.Replica;
 import depot.server.api.PartitionRoutes;
 import depot.server.api.RouteFixture;
 import depot.store.BatchPart;
+import depot.store.PartitionStore;
 import depot.store.StoreSettings;
 import depot.store.UnknownFormatException;
 import java.io.IOException;
@@ -107,6 +108,29 @@ class PartitionHostTest {
 
     assertThat(hosts.getFirst().purge(point)).contains("a replica that has not started");
     assertThat(outsider().purge(point)).isEmpty();
+  }
+
+  @Test
+  void aPurgeWaitsForTheCheckpointsBeforeItsOwnAndForNoLaterOne() throws Exception {
+    PartitionHost host = hosts.getFirst();
+    var point = new PurgePoint(0, PartitionStore.REMOVED_IN_LOG_ONLY, 0);
+    save("a", 5);
+    await().atMost(TIMEOUT).until(() -> host.purge(point), Optional.of("its checkpoint")::equals);
+    group.checkpoint("n0", root.resolve("purged"));
+
+    group.checkpoints = new Replica.Checkpoints(1, 1, true);
+    assertThat(host.purge(point)).contains("an earlier checkpoint");
+    group.checkpoints = new Replica.Checkpoints(1, 2, false);
+    assertThat(host.purge(point)).contains("an earlier checkpoint");
+    group.checkpoints = new Replica.Checkpoints(2, 4, true);
+    assertThat(host.purge(point)).isEmpty();
+
+    // Another purge may have more to delete, such as the parts of an unfinished batch.
+    outsider().beginPurge(0, TIMEOUT);
+    await().atMost(TIMEOUT).until(() -> host.purge(point), Optional.of("its checkpoint")::equals);
+    group.checkpoint("n0", root.resolve("purged-again"));
+    group.checkpoints = new Replica.Checkpoints(4, 5, false);
+    assertThat(host.purge(point)).contains("an earlier checkpoint");
   }
 
   @Test
