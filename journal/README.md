@@ -174,8 +174,9 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A refusal kept an erased drop in the catalog](refusal-names-drop.md) | ST4 |
 | [A cancelled request ran on, and filled the disks](cancelled-request-runs-on.md) | RQ3 |
 | [A refusal outlived its time, in the catalog and in browsers](asked-again.md) | RQ13 |
+| [A waiting client got a plan whose cut was half a minute old](stale-plan-handed-over.md) | RQ12 |
 | [The catalog knew too little of the schedule's requests](nightly-request-ends.md) | PC2, KN9, SE11 |
-| [Open: a plan whose entry commits late](late-commit.md) | RQ12, KL15, KL19 |
+| [Open: a plan whose entry commits late](late-commit.md) | KL15, KL19 |
 
 ### Files and clients
 

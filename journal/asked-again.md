@@ -8,5 +8,8 @@
 
 **Cost.** The entry `Withdraw`, at format level 3. Below it, the request is reopened and closed again, in two commits.
 
-**Tests.** `AsynchronousDeadlineTest.aRefusedRequestThatIsCancelledIsNotTriedAfresh`, `AsynchronousDeadlineTest.aRefusedRequestThatIsAskedAgainIsNotShownAsRefusedWhileItRuns`,
+**A bug of this fix.** Below level 3, a second cancellation reopened the request for a moment, after the first had been answered. A withdrawal is no longer reopened.
+
+**Tests.** `PlanJobRunnerTest.belowLevel3ASecondCancellationDoesNotReopenTheRequest`,
+`AsynchronousDeadlineTest.aRefusedRequestThatIsCancelledIsNotTriedAfresh`, `AsynchronousDeadlineTest.aRefusedRequestThatIsAskedAgainIsNotShownAsRefusedWhileItRuns`,
 `PlanRoutesTest.noCacheMayKeepAProblem`.

@@ -9,5 +9,9 @@ asks every two seconds. After four bodies that were not listed, whatever the cau
 
 **Cost.** A commit every two seconds for each running plan, and an optional field in replies.
 
-**Tests.** `PlanJobRunnerTest.aWithdrawnRequestEndsAtItsFirstReservationAndStoresNothing`, `PlanJobRunnerTest.aPlannerThatMissedAWithdrawalStopsThoughItIsFarFromPublishing`,
+**A bug of this fix.** A planner that found its request closed passed on the refusal in its note. If the catalog had been too slow to reopen a key that was asked again, that was an old 422 or an old list of missing
+partitions. Only a withdrawal is passed on now, and anything else is a 503.
+
+**Tests.** `PlanJobRunnerTest.aRequestThatIsStillClosedIsNotGivenTheReasonOfAnEarlierRefusal`,
+`PlanJobRunnerTest.aWithdrawnRequestEndsAtItsFirstReservationAndStoresNothing`, `PlanJobRunnerTest.aPlannerThatMissedAWithdrawalStopsThoughItIsFarFromPublishing`,
 `PlanJobRunnerTest.aPlanUnderANameThatWasReservedMeanwhileIsTriedOnce`.

@@ -11,4 +11,6 @@ of the schedule are never forgotten, so no other note counts against it.
 **Cost.** About 150 bytes in the catalog for each date that was cancelled or deleted, for good. Deleting a plan takes one or two more commits. `GET` still answers 404 between two
 attempts.
 
+**A bug of this fix.** Any date of the past could be cancelled, and its note was kept for ever, so an administrator could fill the catalog. Dates before 2020 are now unknown.
+
 **Tests.** `AsynchronousDeadlineTest.theSchedulesRequestCanBeCancelledBetweenTwoAttempts`, `AsynchronousDeadlineTest.aDateWhosePlanWasDeletedGetsNoOther`, `CancellationFloodTest`.

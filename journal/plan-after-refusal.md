@@ -10,5 +10,8 @@ recorded in the catalog first whenever another planner or follower may still hav
 
 **Cost.** An asynchronous question's search begins one commit of the catalog later.
 
-**Tests.** `AsynchronousDeadlineTest.aRequestThatIsRefusedBecauseNoPlannerAnswersGetsNoPlan`,
+**A bug of this fix.** That second call was sent beside the 202, so a node that died at once took the request with it. It now comes before the 202, and the planner answers it without delay.
+
+**Tests.** `AsynchronousDeadlineTest.aRequestIsPlannedThoughItsNodeDiesAsSoonAsItHasAcceptedIt`,
+`AsynchronousDeadlineTest.aRequestThatIsRefusedBecauseNoPlannerAnswersGetsNoPlan`,
 `AsynchronousDeadlineTest.aPlainRequestGetsNoPlanFromItsFirstPlannerOnceItsSecondHasRefused`.

@@ -6,7 +6,9 @@
 
 **Fix.** The note and the log get the text without the drop and its distance. Only a client that waits is told them.
 
-**Cost.** An asynchronous client must ask again to learn the drop. A note that an earlier release stored is no longer served with its drop, but stays in the catalog's files until
-it is forgotten.
+**Cost.** An asynchronous client must ask again to learn the drop.
 
-**Tests.** `AsynchronousDeadlineTest.theCatalogKeepsNoDropThatARefusalNames`.
+**Notes of an earlier release** still stayed on disk after a purge that exited 0. Now `BeginLevel3` takes the drops out of the chain's notes. In a purge each node searches the files of its replica of the catalog
+for such a refusal, and if it finds one, pads the log until a checkpoint has replaced them. Below level 3 that purge fails, and says to finish the upgrade.
+
+**Tests.** `AsynchronousDeadlineTest.theCatalogKeepsNoDropThatARefusalNames`, `OldRefusalsTest`.

@@ -37,6 +37,9 @@ public final class FakeNetwork implements ClusterMap {
   public final Set<String> dead = ConcurrentHashMap.newKeySet();
   public final Set<String> draining = ConcurrentHashMap.newKeySet();
 
+  /// No longer members, though the map still knows them.
+  public final Set<String> removed = ConcurrentHashMap.newKeySet();
+
   /// Calls to these wait, and are answered if the node wakes in time.
   public final Set<String> paused = ConcurrentHashMap.newKeySet();
 
@@ -181,12 +184,12 @@ public final class FakeNetwork implements ClusterMap {
 
   @Override
   public List<Member> members() {
-    return members;
+    return members.stream().filter(member -> !removed.contains(member.id())).toList();
   }
 
   @Override
   public List<Member> membersWith(NodeRole role) {
-    return members.stream()
+    return members().stream()
         .filter(member -> member.has(role) && !draining.contains(member.id()))
         .toList();
   }

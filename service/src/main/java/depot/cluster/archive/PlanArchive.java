@@ -30,10 +30,17 @@ import org.jspecify.annotations.Nullable;
 /// on three machines.
 public final class PlanArchive {
 
-  /// The final note of a withdrawn request, as the package `jobs` reads it.
+  /// What the final note of a withdrawn request has, as the package `jobs` writes and reads it.
+  private static final String WITHDRAWN = "\"state\":{\"state\":\"withdrawn\"}";
+
   private static final String SCHEDULED_PLAN_DELETED =
       "{\"question\":{\"json\":\"\",\"seconds\":0.0,\"requester\":\"schedule\"},"
-          + "\"askedAtMillis\":0,\"state\":{\"state\":\"withdrawn\"}}";
+          + "\"askedAtMillis\":0," + WITHDRAWN + "}";
+
+  /// More than a replica logs between two checkpoints, and a file of its log besides.
+  private static final int PADDING_BYTES = 21 << 20;
+
+  private static final int PADDING_COMMAND_BYTES = 256 << 10;
 
   private record CachedFront(String key, PlanBody front) {}
 
@@ -179,6 +186,21 @@ public final class PlanArchive {
     return level3Begun;
   }
 
+  /// Takes the drops out of the notes that an earlier release stored. Then it writes enough to the
+  /// catalog's log for every replica to take a checkpoint, and to begin a new file before that.
+  public void removeDropsFromNotes() throws ArchiveUnavailableException {
+    if (!isAtLevel3()) {
+      throw new ArchiveUnavailableException(
+          "the catalog has a refusal that names a drop, which only format level 3 can remove."
+              + " Upgrade every node, and purge again");
+    }
+    chain.submit(new PlanChainCommand.BeginLevel3(), Timing.CLIENT_COMMIT);
+    var padding = new PlanChainCommand.Trace("0".repeat(PADDING_COMMAND_BYTES), null);
+    for (int bytes = 0; bytes < PADDING_BYTES; bytes += PADDING_COMMAND_BYTES) {
+      chain.submit(padding, Timing.CLIENT_COMMIT);
+    }
+  }
+
   private List<PlanListing> listAll(Duration timeout) throws ArchiveUnavailableException {
     return chain
         .list(id -> new PlanChainCommand.Before(id, null, PlanChainClient.PAGE_PLANS), timeout)
@@ -225,14 +247,14 @@ public final class PlanArchive {
     return chain.submit(new PlanChainCommand.Close(request, note), Timing.CLIENT_COMMIT);
   }
 
-  /// The same as [#close], but this note replaces an earlier final one.
+  /// The same as [#close], but this note of a withdrawal replaces that of a refusal.
   public void closeForGood(String request, String note) throws ArchiveUnavailableException {
     if (isAtLevel3()) {
       chain.submit(new PlanChainCommand.Withdraw(request, note), Timing.CLIENT_COMMIT);
       return;
     }
     for (String last = close(request, note).note();
-        last != null && !last.equals(note);
+        last != null && !last.equals(note) && !last.contains(WITHDRAWN);
         last = close(request, note).note()) {
       reopen(request, last);
     }
@@ -299,11 +321,14 @@ public final class PlanArchive {
 
   /// Whether it is certain that no holder has the body, so that waiting for it is of no use.
   private boolean isLost(PlanListing plan) {
+    // A node that has left the cluster may never answer.
+    List<String> members =
+        topology.map().members().stream().map(Member::id).filter(plan.holders()::contains).toList();
     try {
       return Threads.awaitAtMost(
               Timing.Archive.LOSS_CHECK_TIMEOUT,
               RuntimeException.class,
-              () -> bodies.locate(plan.holders()).lost(plan))
+              () -> bodies.locate(members).lost(plan))
           .orElse(false);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

@@ -174,6 +174,7 @@ public final class PlanChain implements CatalogTable {
       listings.values().forEach(this::recordListingTime);
       notes.keepScheduledApart();
     }
+    notes.removeNamedDrops();
   }
 
   private void recordListingTime(PlanListing listing) {
@@ -270,8 +271,9 @@ public final class PlanChain implements CatalogTable {
     raiseFloors(publish.versions());
     newest(other -> Objects.equals(other.name(), header.name()))
         .ifPresent(old -> put(old.asSuperseded()));
+    LeaderTime cutBegan = listedAtNanos == null ? null : publish.ticket().cutBegan();
     recordListingTime(
-        put(new PlanListing(++newestId, publishedAt, header, publish.holders(), false)));
+        put(new PlanListing(++newestId, publishedAt, header, publish.holders(), false, 0, cutBegan)));
     if (header.isWholePlan() && header.name() != null) {
       latestIds.put(header.name(), newestId);
     }

@@ -1,8 +1,11 @@
 package depot.cluster.archive;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import depot.cluster.catalog.LeaderTime;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /// A published plan's entry in the chain.
 ///
@@ -10,13 +13,15 @@ import java.util.Objects;
 /// @param holders the nodes that have its body, or are about to
 /// @param superseded whether a newer plan has the same name; plans without one share a name
 /// @param revision how often its holders have changed
+/// @param cutBegan on the clock of the catalog's leader. Absent before format level 3
 public record PlanListing(
     long id,
     Instant publishedAt,
     PlanHeader header,
     List<String> holders,
     boolean superseded,
-    long revision) {
+    long revision,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LeaderTime cutBegan) {
   public PlanListing {
     Objects.requireNonNull(header, "header");
     Objects.requireNonNull(publishedAt, "publishedAt");
@@ -25,14 +30,14 @@ public record PlanListing(
 
   public PlanListing(
       long id, Instant publishedAt, PlanHeader header, List<String> holders, boolean superseded) {
-    this(id, publishedAt, header, holders, superseded, 0);
+    this(id, publishedAt, header, holders, superseded, 0, null);
   }
 
   PlanListing heldBy(List<String> nodes) {
-    return new PlanListing(id, publishedAt, header, nodes, superseded, revision + 1);
+    return new PlanListing(id, publishedAt, header, nodes, superseded, revision + 1, cutBegan);
   }
 
   PlanListing asSuperseded() {
-    return new PlanListing(id, publishedAt, header, holders, true, revision);
+    return new PlanListing(id, publishedAt, header, holders, true, revision, cutBegan);
   }
 }

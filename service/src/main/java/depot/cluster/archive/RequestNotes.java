@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// The [PlanChain]'s notes on requests, and which requests are closed to plans.
@@ -25,6 +26,8 @@ final class RequestNotes {
   /// A planner counts a request's age without the time that messages took, and without the credit
   /// that it gets for taking the request over.
   static final Duration AGE_MARGIN = Duration.ofSeconds(30);
+
+  private static final Pattern NAMED_DROP = Pattern.compile("the drop at \\[.* from the nearest");
 
   /// The final note of a request whose clients may have been told that there will be no plan.
   record FinalNote(String text, long closedAtNanos) {
@@ -65,6 +68,18 @@ final class RequestNotes {
 
   void keepScheduledApart() {
     scheduledApart = true;
+  }
+
+  /// An earlier release stored refusals with the drop that was out of reach.
+  void removeNamedDrops() {
+    open.replaceAll((_, text) -> withoutDrop(text));
+    closed.replaceAll((_, note) -> new FinalNote(withoutDrop(note.text()), note.closedAtNanos()));
+    closedChars = 0;
+    closed.forEach((request, note) -> closedChars += chars(request, note));
+  }
+
+  private static String withoutDrop(String text) {
+    return NAMED_DROP.matcher(text).replaceAll("a drop is too far from all of them");
   }
 
   private boolean isNeverForgotten(String request) {

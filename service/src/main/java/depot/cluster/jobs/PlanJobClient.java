@@ -179,7 +179,7 @@ final class PlanJobClient {
             >= limit;
   }
 
-  /// Lets the planner begin a request that this client has placed, and will not follow.
+  /// Lets the planner begin a request that this client has placed, and go on without it.
   void confirm(RequestState placed) {
     if (placed instanceof RequestState.Working working) {
       poll(working.planner(), PlanJobServer.Action.START, question.withoutLargeQuestion());

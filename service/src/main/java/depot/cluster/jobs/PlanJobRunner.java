@@ -136,10 +136,11 @@ public final class PlanJobRunner implements PlanJobServer.Work {
       outcome = new PlanOutcome.Unanswerable(publication.neverPublishable().get());
     } else if (publication.isClosed() && !(outcome instanceof PlanOutcome.Issued)) {
       log.info("Stopped work on request {}, which the catalog has closed", request);
+      // The reason in any other note may be that of an earlier attempt.
       return archive
           .tryTrace(request, Timing.CLIENT_READ)
           .flatMap(PlanRequests::stateIn)
-          .filter(RequestState.Refusal.class::isInstance)
+          .filter(RequestState.Withdrawn.class::isInstance)
           .orElse(
               new RequestState.Unavailable(
                   "the request was cancelled or refused meanwhile. Ask again", List.of()));

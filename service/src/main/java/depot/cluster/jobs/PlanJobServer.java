@@ -292,7 +292,12 @@ public final class PlanJobServer {
         jobs.remove(poll.request());
         return admit(poll);
       }
+      boolean unconfirmed = job.confirmed.getCount() > 0;
       job.confirm(poll);
+      if (unconfirmed && job.detaches(poll)) {
+        // The 202 waits for this reply.
+        return job.reply(job.status.read(), poll);
+      }
     }
     RequestState state = job.status.readAfter(Timeouts.within(deadline, Timeouts.LONG_POLL));
     return job.leases.isAbandoned() && !job.status.hasEnded()

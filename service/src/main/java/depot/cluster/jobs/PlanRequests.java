@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanChainReply;
+import depot.cluster.archive.PlanListing;
 import depot.cluster.archive.Requester;
 import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.Topology;
@@ -78,6 +79,12 @@ public final class PlanRequests {
 
   /// The last of the promised time is for writing the reply.
   private static final double REPLY_SECONDS = 0.08;
+
+  /// A waiting client is handed no plan whose cut is older: the five seconds within which the catalog
+  /// takes a plan, and as many for its commit and its way here.
+  private static final double MAX_HANDED_AGE_SECONDS = 10;
+
+  private static final int FIRST_SCHEDULED_YEAR = 2020;
 
   private static final RequestState AGE_UNKNOWN =
       new RequestState.Unavailable(
@@ -185,7 +192,7 @@ public final class PlanRequests {
               deadline,
               submission,
               () ->
-                  answer(
+                  answerWithCurrentPlan(
                       submission,
                       deadline,
                       status,
@@ -206,6 +213,49 @@ public final class PlanRequests {
       throws InterruptedException, ArchiveUnavailableException {
     Duration timeLeft = replyLimit(deadline, submission.question().seconds()).timeLeft();
     return Threads.awaitAtMost(timeLeft, ArchiveUnavailableException.class, work);
+  }
+
+  /// A plan's entry may commit long after the catalog's leader took it, and cannot be taken back. Its
+  /// client is then given the plan of a follow-up request, under the same deadline. The id of that
+  /// request is the same on every node, so all the clients under one key share its plan.
+  private SubmissionResult answerWithCurrentPlan(
+      Submission submission, Deadline deadline, JobStatus status, BooleanSupplier disconnected)
+      throws InterruptedException, ArchiveUnavailableException {
+    SubmissionResult result = answer(submission, deadline, status, disconnected);
+    while (submission.caller() != Requester.SCHEDULE
+        && result.state() instanceof RequestState.Published(PlanListing plan, _)) {
+      String followUp = submission.id() + "-after-" + plan.id();
+      if (!wentStale(plan, deadline, result.replayed())
+          && !(result.replayed()
+              && plan.superseded()
+              && archive.trace(followUp, null).first().isPresent())) {
+        break;
+      }
+      log.info("Plan {} was listed too late for its client, so {} follows", plan.id(), followUp);
+      var again =
+          new Submission(followUp, submission.repeatable(), submission.question(), submission.caller());
+      result = answer(again, deadline, status, disconnected);
+    }
+    return result;
+  }
+
+  /// Whether a plan's cut has grown too old while this client waited. One that was too old before
+  /// is a replay, which the client asked for.
+  private boolean wentStale(PlanListing plan, Deadline asked, boolean replayed) {
+    LeaderTime cutBegan = plan.cutBegan();
+    if (cutBegan == null) {
+      return false;
+    }
+    double waited = asked.secondsElapsed();
+    if (archive.ageOf(cutBegan).isEmpty() && !replayed && waited > MAX_HANDED_AGE_SECONDS) {
+      // The leader may be new.
+      var _ = archive.leaderTime(LOOKUP_TIMEOUT);
+    }
+    return archive
+        .ageOf(cutBegan)
+        .map(age -> age.toNanos() / 1e9)
+        .map(age -> age > MAX_HANDED_AGE_SECONDS && age <= waited + MAX_HANDED_AGE_SECONDS)
+        .orElse(!replayed && waited > MAX_HANDED_AGE_SECONDS);
   }
 
   private SubmissionResult answer(
@@ -300,6 +350,8 @@ public final class PlanRequests {
         }
         return new SubmissionResult(end, true);
       }
+      // Before the reply, since this node may die right after it.
+      client.confirm(state);
       state = follow(client, note).status().read();
     }
     return new SubmissionResult(state, replayed);
@@ -417,6 +469,8 @@ public final class PlanRequests {
     LocalDate lastBegun = LocalDate.ofInstant(calendar.instant(), ZoneOffset.MAX);
     return NightlyScheduler.dateOf(request)
         .filter(date -> !trace.scheduleNames().isEmpty() && !date.isAfter(lastBegun))
+        // The catalog keeps each for ever.
+        .filter(date -> date.getYear() >= FIRST_SCHEDULED_YEAR)
         .map(_ -> jobOf(0, Requester.SCHEDULE));
   }
 

@@ -2,6 +2,7 @@ package depot.cluster.purge;
 
 import depot.audit.AuditResult;
 import depot.cluster.archive.PlanArchive;
+import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.membership.LocalReplicas;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PurgePoint;
@@ -172,7 +173,11 @@ public final class NodePurge {
                 done.bodies(),
                 done.plans());
           }
-          return done;
+          Path catalog = groups.resolve(LocalReplicas.name(GroupAssignment.CATALOG));
+          // It counts as a deletion, since a new replica may have copied it meanwhile.
+          return OldRefusals.purge(catalog, archive)
+              ? new PlanArchive.Withdrawal(done.plans(), done.bodies() + 1)
+              : done;
         });
     Threads.virtual("purge-plans").start(work);
     return work;

@@ -1,5 +1,6 @@
 package depot.cluster.jobs;
 
+import static depot.cluster.archive.Requester.SCHEDULE;
 import static depot.cluster.archive.Requester.USER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,8 +12,10 @@ import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanListing;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.partition.PartitionAccess;
+import depot.cluster.rpc.Peers;
 import depot.cluster.tree.AggregationTree;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -59,27 +62,29 @@ class PlanJobRunnerTest {
   private final FakeNetwork network = new FakeNetwork(3, 1);
   private final FakeCatalog catalog = new FakeCatalog();
   private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final List<Peers> peers = new ArrayList<>();
   private final List<PlanArchive> archives = new ArrayList<>();
   private final List<PlanJobRunner> runners = new ArrayList<>();
   private final List<Segment> batches = new CopyOnWriteArrayList<>(List.of(batch(1)));
   private final AtomicLong skippedNanos = new AtomicLong();
+  private final AtomicLong stalledNanos = new AtomicLong();
   private volatile Function<byte[], Optional<byte[]>> log = this::commit;
 
   @BeforeEach
   void startNodes() {
     for (Member member : network.members()) {
       var topology = network.topologyOf(member.id());
-      var peers = network.peersOf(member.id());
+      peers.add(network.peersOf(member.id()));
       var archive =
           new PlanArchive(
               topology,
-              peers,
+              peers.getLast(),
               catalog.withLog((_, command, _) -> log.apply(command)),
               directory.resolve(member.id()),
               1 << 30);
       archives.add(archive);
       var tree =
-          new AggregationTree(topology, peers, new Batches(), threads, 1, 2, System::nanoTime);
+          new AggregationTree(topology, peers.getLast(), new Batches(), threads, 1, 2, System::nanoTime);
       runners.add(new PlanJobRunner(tree, archive, InstantSource.system()));
     }
   }
@@ -137,8 +142,48 @@ class PlanJobRunnerTest {
     assertThat(answer("a", QUICK.withMaxMoved(1))).isInstanceOf(RequestState.Published.class);
   }
 
+  /// The node that was asked may not have heard of the old refusal in time to reopen the request.
+  @Test
+  void aRequestThatIsStillClosedIsNotGivenTheReasonOfAnEarlierRefusal() throws Exception {
+    var old = new RequestState.Unanswerable("there are no drops to plan for");
+    var note = new PlanRequests.Note(PlanJob.of(QUICK, USER), 0, old);
+    archives.getLast().close("a", JsonMapper.shared().writeValueAsString(note));
+
+    assertThat(answer("a", QUICK)).isInstanceOf(RequestState.Unavailable.class);
+  }
+
+  /// The first cancellation has been answered, so the request must not be open for a moment.
+  @Test
+  void belowLevel3ASecondCancellationDoesNotReopenTheRequest() throws Exception {
+    network.setFormatLevel(FormatLevels.REMOVALS);
+    withdraw();
+    log = command -> is("reopen-request", command) ? Optional.empty() : commit(command);
+    var later = new PlanRequests.Note(PlanJob.of(QUICK, USER), 1, new RequestState.Withdrawn());
+
+    archives.getFirst().closeForGood("a", JsonMapper.shared().writeValueAsString(later));
+  }
+
   @Test
   void anEarlierPlanThatIsLostForGoodIsNotWaitedFor() throws Exception {
+    loseFirstPlan();
+
+    assertThat(planOf(answer("a", QUICK)).movement()).isNull();
+  }
+
+  /// Calls to a machine that is switched off end only at their timeout.
+  @Test
+  void norIsAHolderThatWasRemovedAndIsSilent() throws Exception {
+    loseFirstPlan();
+    network.removed.add("n2");
+    network.paused.add("n2");
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreException(ArchiveUnavailableException.class)
+        .until(() -> archives.getFirst().earlier(QUICK).isEmpty());
+  }
+
+  private void loseFirstPlan() throws Exception {
     String body = ((RequestState.Published) answer("first", QUICK)).plan().header().body();
     for (Member member : network.members()) {
       Path file = directory.resolve(member.id()).resolve(body);
@@ -151,33 +196,67 @@ class PlanJobRunnerTest {
     for (PlanArchive archive : archives) {
       archive.maintainIfDue();
     }
+  }
 
-    assertThat(planOf(answer("a", QUICK)).movement()).isNull();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWaitingClientIsNotHandedAPlanWhoseEntryCommittedLate(boolean underAnotherLeader)
+      throws Exception {
+    PlanRequests node = nodeWhoseFirstPlanCommitsLate(underAnotherLeader);
+    var submission = new PlanRequests.Submission("a", true, QUICK, USER);
+
+    PlanRequests.SubmissionResult first = node.answer(submission, () -> false);
+
+    Plan plan = planOf(first.state());
+    assertThat(plan.coverage().entries().getFirst().version()).as("the version covered").isEqualTo(2);
+    stall();
+    assertThat(planOf(node.answer(submission, () -> false).state()).id())
+        .as("the plan for the same key, later")
+        .isEqualTo(plan.id());
   }
 
   @Test
-  void aWaitingClientIsNotHandedAPlanWhoseEntryCommittedLate() throws Exception {
+  void aDateWhoseEntryCommittedLateGetsNoSecondPlan() throws Exception {
+    var night = new PlanRequests.Submission("nightly-2020-01-04", true, QUICK, SCHEDULE);
+
+    planOf(nodeWhoseFirstPlanCommitsLate(false).answer(night, () -> false).state());
+
+    assertThat(archives.getFirst().latest(null).newestId()).isOne();
+  }
+
+  private PlanRequests nodeWhoseFirstPlanCommitsLate(boolean underAnotherLeader) throws Exception {
+    assertThat(archives.getFirst().beginLevel3IfReached()).isTrue();
     var stalled = new AtomicBoolean();
     log =
         command -> {
           Optional<byte[]> reply = commit(command);
           if (is("publish", command) && !stalled.getAndSet(true)) {
-            catalog.advance(Duration.ofSeconds(30));
+            stall();
+            if (underAnotherLeader) {
+              catalog.replaceLeader();
+            }
             batches.add(batch(2));
             return Optional.empty();
           }
           return reply;
         };
+    var capacity = new PlannerCapacity(1, 1 << 30);
+    new PlanJobServer(
+            network.topologyOf("n0"), peers.getFirst(), capacity, runners.getFirst(), this::slowNanos)
+        .serve();
+    return new PlanRequests(
+        network.topologyOf("n0"),
+        peers.getFirst(),
+        archives.getFirst(),
+        () -> slowNanos() + stalledNanos.get(),
+        InstantSource.system());
+  }
 
-    Coverage covered = planOf(answer("a", QUICK)).coverage();
-
-    KnownBug.expectFailure(
-        "RQ12",
-        "the version covered",
-        () ->
-            assertThat(covered.entries().getFirst().version())
-                .as("the version covered")
-                .isEqualTo(2));
+  /// Half a minute passes, and the node that is asked reads the leader's clock as every node does.
+  private void stall() {
+    stalledNanos.addAndGet(Duration.ofSeconds(30).toNanos());
+    catalog.advance(Duration.ofSeconds(30));
+    assertThat(archives.getFirst().leaderTime(Duration.ZERO)).isPresent();
   }
 
   @Test
@@ -243,10 +322,13 @@ class PlanJobRunnerTest {
     return new String(command, UTF_8).startsWith("{\"command\":\"" + kind + '"');
   }
 
-  /// Its clock runs at a tenth of the speed, so that a slow machine refuses nothing.
+  /// Runs at a tenth of the speed, so that a slow machine refuses nothing.
+  private long slowNanos() {
+    return System.nanoTime() / 10 + skippedNanos.get();
+  }
+
   private RequestState answer(String request, Question question) {
-    Deadline deadline =
-        Deadline.after(question.seconds(), () -> System.nanoTime() / 10 + skippedNanos.get());
+    Deadline deadline = Deadline.after(question.seconds(), this::slowNanos);
     return runners
         .getFirst()
         .answer(

@@ -1,0 +1,115 @@
+package depot.cluster.purge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import depot.cluster.FakeNetwork;
+import depot.cluster.archive.FakeCatalog;
+import depot.cluster.archive.PlanArchive;
+import depot.cluster.catalog.FormatLevels;
+import depot.raft.Replica;
+import depot.raft.storage.Checkpoint;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OldRefusalsTest {
+  private static final String REFUSAL =
+      "no choice of sites reaches a radius of 5 m: the drop at [61.218056, -149.900278] is"
+          + " 2702095 m from the nearest";
+
+  @TempDir Path directory;
+  private final FakeNetwork network = new FakeNetwork(3, 1);
+  private final FakeCatalog catalog = new FakeCatalog();
+  private PlanArchive archive;
+  private Path replica;
+  private long loggedBytes;
+
+  /// The log's file goes as late as a real one may.
+  @BeforeEach
+  void start() throws IOException {
+    replica = Files.createDirectory(directory.resolve("catalog"));
+    FakeCatalog.Log log =
+        (table, command, timeout) -> {
+          loggedBytes += command.length;
+          if (loggedBytes > Checkpoint.MAX_REPLAY_BYTES + Replica.MAX_LOG_FILE_BYTES) {
+            trimLog();
+          }
+          return catalog.submit(table, command, timeout);
+        };
+    archive =
+        new PlanArchive(
+            network.topologyOf("n0"),
+            network.peersOf("n0"),
+            catalog.withLog(log),
+            directory.resolve("plans"),
+            0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " ", "  "})
+  void aRefusalIsFoundInTheLogAtAnyOffset(String before) throws IOException {
+    writeLog(before + REFUSAL);
+
+    assertThat(OldRefusals.areIn(replica)).isTrue();
+  }
+
+  @Test
+  void andInACheckpoint() throws IOException {
+    Files.writeString(Files.createDirectory(replica.resolve("7")).resolve("plans"), REFUSAL);
+
+    assertThat(OldRefusals.areIn(replica)).isTrue();
+  }
+
+  @Test
+  void aPurgeTakesTheDropOutOfTheNotesAndTheLog() throws Exception {
+    archive.close("closed", REFUSAL);
+    archive.close("reopened", REFUSAL);
+    archive.reopen("reopened", REFUSAL);
+    writeLog(REFUSAL);
+
+    assertThat(OldRefusals.purge(replica, archive)).isTrue();
+
+    assertThat(archive.trace("closed", null).note()).contains("5 m").doesNotContain("61.2", "2702");
+    writeLog(archive.trace("closed", null).note() + archive.trace("reopened", null).note());
+    assertThat(OldRefusals.areIn(replica)).isFalse();
+  }
+
+  @Test
+  void belowLevel3ThePurgeSaysWhatIsLeft() throws IOException {
+    network.setFormatLevel(FormatLevels.REMOVALS);
+    writeLog(REFUSAL);
+
+    assertThatThrownBy(() -> OldRefusals.purge(replica, archive))
+        .hasMessageContaining("Upgrade every node");
+  }
+
+  @Test
+  void withoutSuchARefusalNothingIsWritten() throws Exception {
+    writeLog("another entry");
+
+    assertThat(OldRefusals.purge(replica, archive)).isFalse();
+    assertThat(OldRefusals.purge(directory.resolve("absent"), archive)).isFalse();
+    assertThat(loggedBytes).isZero();
+  }
+
+  private void writeLog(String text) throws IOException {
+    Files.write(replica.resolve("log"), Base64.getEncoder().encode(text.getBytes(UTF_8)));
+  }
+
+  private void trimLog() {
+    try {
+      Files.deleteIfExists(replica.resolve("log"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
