@@ -175,6 +175,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A cancelled request ran on, and filled the disks](cancelled-request-runs-on.md) | RQ3 |
 | [A refusal outlived its time, in the catalog and in browsers](asked-again.md) | RQ13 |
 | [A waiting client got a plan whose cut was half a minute old](stale-plan-handed-over.md) | RQ12 |
+| [Quick requests pushed out the note of one that was still running](running-request-forgotten.md) | KL19 |
 | [The catalog knew too little of the schedule's requests](nightly-request-ends.md) | PC2, KN9, SE11 |
 | [Open: a plan whose entry commits late](late-commit.md) | KL15, KL19 |
 
@@ -271,4 +272,4 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | Entry | Ids |
 |---|---|
 | [The fault suite's two clocks](fault-suite-clocks.md) | KN10 |
-| [A request that is refused twice is forgotten](refused-twice.md) | IC1, open |
+| [A request that is refused twice is forgotten](refused-twice.md) | IC1 |

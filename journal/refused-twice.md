@@ -4,6 +4,6 @@
 
 **Cause.** It came with the fix of RQ13. Asking again reopens the request, whose old note then says nothing of it, and `PlanRequests.answer` notes a plain request's refusal only if a planner may still be at work.
 
-**Fix.** None yet. Noting the refusal whenever the request had a note should do.
+**Fix.** The refusal is noted whenever the request had a note. That costs such a `POST` one more commit.
 
-**Test.** `AsynchronousDeadlineTest.aRequestThatIsRefusedAgainCanStillBeFollowed`, which is expected to fail.
+**Test.** `AsynchronousDeadlineTest.aRequestThatIsRefusedAgainCanStillBeFollowed`.

@@ -35,7 +35,9 @@ public final class PlanArchive {
 
   private static final String SCHEDULED_PLAN_DELETED =
       "{\"question\":{\"json\":\"\",\"seconds\":0.0,\"requester\":\"schedule\"},"
-          + "\"askedAtMillis\":0," + WITHDRAWN + "}";
+          + "\"askedAtMillis\":0,"
+          + WITHDRAWN
+          + "}";
 
   /// More than a replica logs between two checkpoints, and a file of its log besides.
   private static final int PADDING_BYTES = 21 << 20;
@@ -305,12 +307,16 @@ public final class PlanArchive {
   /// The plan from which a question warm-starts, and takes the ids of its sites, if there is one
   /// and it is not lost for good.
   public Optional<Plan> earlier(Question question) throws ArchiveUnavailableException {
+    return earlier(question, Timing.Archive.WARM_START_TIMEOUT);
+  }
+
+  /// @param timeout for finding it, and again for reading it
+  public Optional<Plan> earlier(Question question, Duration timeout)
+      throws ArchiveUnavailableException {
     var earlier = new PlanChainCommand.Earlier(PlanHeader.subjectOf(question), question.name());
-    List<PlanListing> found = chain.submit(earlier, Timing.Archive.WARM_START_TIMEOUT).listings();
+    List<PlanListing> found = chain.submit(earlier, timeout).listings();
     try {
-      return found.isEmpty()
-          ? Optional.empty()
-          : Optional.of(read(found.getFirst(), Timing.Archive.WARM_START_TIMEOUT));
+      return found.isEmpty() ? Optional.empty() : Optional.of(read(found.getFirst(), timeout));
     } catch (ArchiveUnavailableException e) {
       if (isLost(found.getFirst())) {
         return Optional.empty();

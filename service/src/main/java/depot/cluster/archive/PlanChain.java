@@ -273,7 +273,13 @@ public final class PlanChain implements CatalogTable {
         .ifPresent(old -> put(old.asSuperseded()));
     LeaderTime cutBegan = listedAtNanos == null ? null : publish.ticket().cutBegan();
     recordListingTime(
-        put(new PlanListing(++newestId, publishedAt, header, publish.holders(), false, 0, cutBegan)));
+        put(
+            new PlanListing(
+                ++newestId, publishedAt, header, publish.holders(), false, 0, cutBegan)));
+    if (listedAtNanos != null) {
+      // The listing says what became of it. Its note would push out that of a request that runs.
+      notes.removeIfOpen(header.request());
+    }
     if (header.isWholePlan() && header.name() != null) {
       latestIds.put(header.name(), newestId);
     }

@@ -134,8 +134,8 @@ sealed interface PlanChainCommand {
 
   /// From here on the chain records, by its own clock, when it lists each named plan; those that it
   /// has already count from now. It also keeps the final notes of the schedule's requests apart:
-  /// see [RequestNotes]. New listings say when their cut began, and the notes lose the drops that an
-  /// earlier release named in them.
+  /// see [RequestNotes]. New listings say when their cut began, and replace their requests' open
+  /// notes; and the notes lose the drops that an earlier release named in them.
   @JsonTypeName("begin-level-3")
   record BeginLevel3() implements PlanChainCommand {
     @Override

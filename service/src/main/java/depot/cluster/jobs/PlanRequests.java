@@ -80,8 +80,8 @@ public final class PlanRequests {
   /// The last of the promised time is for writing the reply.
   private static final double REPLY_SECONDS = 0.08;
 
-  /// A waiting client is handed no plan whose cut is older: the five seconds within which the catalog
-  /// takes a plan, and as many for its commit and its way here.
+  /// A waiting client is handed no plan whose cut is older: the five seconds within which the
+  /// catalog takes a plan, and as many for its commit and its way here.
   private static final double MAX_HANDED_AGE_SECONDS = 10;
 
   private static final int FIRST_SCHEDULED_YEAR = 2020;
@@ -215,9 +215,9 @@ public final class PlanRequests {
     return Threads.awaitAtMost(timeLeft, ArchiveUnavailableException.class, work);
   }
 
-  /// A plan's entry may commit long after the catalog's leader took it, and cannot be taken back. Its
-  /// client is then given the plan of a follow-up request, under the same deadline. The id of that
-  /// request is the same on every node, so all the clients under one key share its plan.
+  /// A plan's entry may commit long after the catalog's leader took it, and cannot be taken back.
+  /// Its client is then given the plan of a follow-up request, under the same deadline. The id of
+  /// that request is the same on every node, so all the clients under one key share its plan.
   private SubmissionResult answerWithCurrentPlan(
       Submission submission, Deadline deadline, JobStatus status, BooleanSupplier disconnected)
       throws InterruptedException, ArchiveUnavailableException {
@@ -233,7 +233,8 @@ public final class PlanRequests {
       }
       log.info("Plan {} was listed too late for its client, so {} follows", plan.id(), followUp);
       var again =
-          new Submission(followUp, submission.repeatable(), submission.question(), submission.caller());
+          new Submission(
+              followUp, submission.repeatable(), submission.question(), submission.caller());
       result = answer(again, deadline, status, disconnected);
     }
     return result;
@@ -280,7 +281,7 @@ public final class PlanRequests {
       // The schedule asks again at once, and tells nobody that it was refused.
       if (isTriedAfresh(end)
           && asked.requester() != Requester.SCHEDULE
-          && (client.mayHaveStrayPlanner() || admission.isWorking())) {
+          && (client.mayHaveStrayPlanner() || admission.note().isPresent())) {
         RequestState last = close(submission.id(), asked, end);
         end = isTriedAfresh(last) ? end : last;
       }

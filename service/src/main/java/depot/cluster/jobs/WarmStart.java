@@ -8,6 +8,7 @@ import depot.plan.Question;
 import depot.planner.PlanPublisher;
 import depot.runtime.Timing;
 import depot.search.Deadline;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Optional;
@@ -40,14 +41,17 @@ final class WarmStart implements PlanPublisher {
     mustRestart = false;
     boolean again = !known;
     while (again) {
-      again = !tryToFind() && !timeout.passed() && !Thread.currentThread().isInterrupted();
+      again =
+          !tryToFind(Timing.Archive.WARM_START_TIMEOUT)
+              && !timeout.passed()
+              && !Thread.currentThread().isInterrupted();
     }
     return known;
   }
 
-  private boolean tryToFind() {
+  private boolean tryToFind(Duration timeout) {
     try {
-      earlier = archive.earlier(question).orElse(null);
+      earlier = archive.earlier(question, timeout).orElse(null);
       known = true;
       failure = "";
     } catch (ArchiveUnavailableException e) {
@@ -91,7 +95,8 @@ final class WarmStart implements PlanPublisher {
   @Override
   public Optional<Plan> publish(Plan plan) {
     if (!known && plan.complete()) {
-      mustRestart = tryToFind() && earlier != null;
+      // Nothing else is left to do, and a slow catalog may need longer than the first tries had.
+      mustRestart = tryToFind(Timing.CLIENT_COMMIT) && earlier != null;
       if (!known) {
         return Optional.empty();
       }

@@ -17,8 +17,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /// Purges a replica of the catalog of the refusals in which an earlier release named a drop. Any of
-/// them may name a removed one. The files are searched, since the log can have a note that the state
-/// has lost.
+/// them may name a removed one. The files are searched, since the log can have a note that the
+/// state has lost.
 final class OldRefusals {
   private static final String MARK = ": the drop at [";
 
@@ -54,7 +54,9 @@ final class OldRefusals {
     while (Files.isDirectory(replica)) {
       try (Stream<Path> paths = Files.walk(replica)) {
         for (Path path : paths.toList()) {
+          // To close a file gives up this process's lock on it.
           if (!Files.isDirectory(path)
+              && !path.toString().endsWith(".lock")
               && ENCODINGS.stream().anyMatch(Files.readString(path, ISO_8859_1)::contains)) {
             return true;
           }

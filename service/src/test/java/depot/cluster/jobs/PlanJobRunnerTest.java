@@ -68,6 +68,7 @@ class PlanJobRunnerTest {
   private final List<Segment> batches = new CopyOnWriteArrayList<>(List.of(batch(1)));
   private final AtomicLong skippedNanos = new AtomicLong();
   private final AtomicLong stalledNanos = new AtomicLong();
+  private volatile Duration lookUpTime = Duration.ZERO;
   private volatile Function<byte[], Optional<byte[]>> log = this::commit;
 
   @BeforeEach
@@ -79,12 +80,16 @@ class PlanJobRunnerTest {
           new PlanArchive(
               topology,
               peers.getLast(),
-              catalog.withLog((_, command, _) -> log.apply(command)),
+              catalog.withLog((_, command, timeout) ->
+                  is("earlier", command) && timeout.compareTo(lookUpTime) < 0
+                      ? Optional.empty()
+                      : log.apply(command)),
               directory.resolve(member.id()),
               1 << 30);
       archives.add(archive);
       var tree =
-          new AggregationTree(topology, peers.getLast(), new Batches(), threads, 1, 2, System::nanoTime);
+          new AggregationTree(
+              topology, peers.getLast(), new Batches(), threads, 1, 2, System::nanoTime);
       runners.add(new PlanJobRunner(tree, archive, InstantSource.system()));
     }
   }
@@ -140,6 +145,14 @@ class PlanJobRunnerTest {
     failLookUpsOfTheEarlierPlan(2);
 
     assertThat(answer("a", QUICK.withMaxMoved(1))).isInstanceOf(RequestState.Published.class);
+  }
+
+  /// Publishing would have waited that long for its own commit.
+  @Test
+  void aCatalogThatTakesFiveSecondsForTheLookUpRefusesNoPlan() throws Exception {
+    lookUpTime = Duration.ofSeconds(5);
+
+    assertThat(answer("a", Question.of(3, 0))).isInstanceOf(RequestState.Published.class);
   }
 
   /// The node that was asked may not have heard of the old refusal in time to reopen the request.
@@ -208,7 +221,9 @@ class PlanJobRunnerTest {
     PlanRequests.SubmissionResult first = node.answer(submission, () -> false);
 
     Plan plan = planOf(first.state());
-    assertThat(plan.coverage().entries().getFirst().version()).as("the version covered").isEqualTo(2);
+    assertThat(plan.coverage().entries().getFirst().version())
+        .as("the version covered")
+        .isEqualTo(2);
     stall();
     assertThat(planOf(node.answer(submission, () -> false).state()).id())
         .as("the plan for the same key, later")
@@ -242,7 +257,11 @@ class PlanJobRunnerTest {
         };
     var capacity = new PlannerCapacity(1, 1 << 30);
     new PlanJobServer(
-            network.topologyOf("n0"), peers.getFirst(), capacity, runners.getFirst(), this::slowNanos)
+            network.topologyOf("n0"),
+            peers.getFirst(),
+            capacity,
+            runners.getFirst(),
+            this::slowNanos)
         .serve();
     return new PlanRequests(
         network.topologyOf("n0"),
