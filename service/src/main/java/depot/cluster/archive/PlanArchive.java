@@ -39,8 +39,8 @@ public final class PlanArchive {
           + WITHDRAWN
           + "}";
 
-  /// More than a replica logs between two checkpoints, and a file of its log besides.
-  private static final int PADDING_BYTES = 21 << 20;
+  /// A file of the log, and the megabyte after which a replica soon takes a checkpoint.
+  private static final int PADDING_BYTES = 5 << 20;
 
   private static final int PADDING_COMMAND_BYTES = 256 << 10;
 

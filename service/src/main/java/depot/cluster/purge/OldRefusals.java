@@ -25,7 +25,7 @@ final class OldRefusals {
   /// A checkpoint has the text itself, and the log has it in base64, at any of three offsets.
   private static final List<String> ENCODINGS = List.of(MARK, base64(0), base64(1), base64(2));
 
-  /// The log is trimmed ten seconds after a checkpoint.
+  /// A checkpoint is due within 20 s, and the log is trimmed ten seconds after it.
   private static final Duration TRIM_TIMEOUT = Duration.ofMinutes(1);
 
   private static final Duration SEARCH_PAUSE = Duration.ofSeconds(1);

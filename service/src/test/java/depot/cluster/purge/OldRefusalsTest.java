@@ -9,7 +9,6 @@ import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.catalog.FormatLevels;
 import depot.raft.Replica;
-import depot.raft.storage.Checkpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -40,7 +39,7 @@ class OldRefusalsTest {
     FakeCatalog.Log log =
         (table, command, timeout) -> {
           loggedBytes += command.length;
-          if (loggedBytes > Checkpoint.MAX_REPLAY_BYTES + Replica.MAX_LOG_FILE_BYTES) {
+          if (loggedBytes > Replica.MAX_LOG_FILE_BYTES + (1 << 20)) {
             trimLog();
           }
           return catalog.submit(table, command, timeout);
