@@ -17,10 +17,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -197,7 +199,10 @@ public final class PlanArchive {
               + " Upgrade every node, and purge again");
     }
     chain.submit(new PlanChainCommand.BeginLevel3(), Timing.CLIENT_COMMIT);
-    var padding = new PlanChainCommand.Trace("0".repeat(PADDING_COMMAND_BYTES), null);
+    // Large entries are compressed.
+    var noise = new byte[PADDING_COMMAND_BYTES];
+    new SplittableRandom(0).nextBytes(noise);
+    var padding = new PlanChainCommand.Trace(Base64.getEncoder().encodeToString(noise), null);
     for (int bytes = 0; bytes < PADDING_BYTES; bytes += PADDING_COMMAND_BYTES) {
       chain.submit(padding, Timing.CLIENT_COMMIT);
     }

@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.zip.Deflater;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,7 +39,7 @@ class OldRefusalsTest {
     replica = Files.createDirectory(directory.resolve("catalog"));
     FakeCatalog.Log log =
         (table, command, timeout) -> {
-          loggedBytes += command.length;
+          loggedBytes += compressedBytes(command);
           if (loggedBytes > Replica.MAX_LOG_FILE_BYTES + (1 << 20)) {
             trimLog();
           }
@@ -102,6 +103,14 @@ class OldRefusalsTest {
 
   private void writeLog(String text) throws IOException {
     Files.write(replica.resolve("log"), Base64.getEncoder().encode(text.getBytes(UTF_8)));
+  }
+
+  private static int compressedBytes(byte[] command) {
+    try (var deflater = new Deflater()) {
+      deflater.setInput(command);
+      deflater.finish();
+      return deflater.deflate(new byte[command.length]);
+    }
   }
 
   private void trimLog() {
