@@ -11,6 +11,9 @@ a majority for that entry's term, and otherwise restarts the replica. `GuardedSt
 refuses a second vote in one term. It also refuses every write once its run has ended. In a long run of `RandomDelaysTest` the scrub still found a wrong `raft-meta`
 on a sound disk, and a thread that outlives its run is the only other writer that we could find.
 
+That check first took the replica's own vote for granted. But the thread may raise the term while another grants a vote in it, store that vote, and still ask for votes. With a second
+election stalled after its count, the term would have had two leaders. The replica's own vote now counts only if `raft-meta` holds it. We found this by reading, and tested only the check.
+
 **Cost.** Such a stall restarts the replica. We use two more private fields of Ratis.
 
-**Test.** `StalledElectionTest`, and `AppendEntriesHandlerTest.aLateWriteNeitherLowersTheStoredTermNorChangesItsVote`.
+**Test.** `StalledElectionTest`, `AppendEntriesHandlerTest.aReplicaThatVotedForAnotherDoesNotCountItsOwnVote`, and `AppendEntriesHandlerTest.aLateWriteNeitherLowersTheStoredTermNorChangesItsVote`.

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.LeaderState;
@@ -79,9 +80,17 @@ public final class RatisInternals {
     }
   }
 
-  /// Sends every write of the term and the vote through a [GuardedStorage].
-  static void guardTermFile(RaftLog log) {
-    write(log, "storage", new GuardedStorage((RaftStorage) read(log, "storage")));
+  /// Sends every write of the term, the vote and the log through the storage that it returns.
+  static GuardedStorage guardFiles(RaftLog log) {
+    var guarded = new GuardedStorage((RaftStorage) read(log, "storage"));
+    write(log, "storage", guarded);
+    write(read(log, "fileLogWorker"), "storage", guarded);
+    return guarded;
+  }
+
+  /// Makes a follower know of no leader, as at its start. Call it with the group's lock held.
+  static void forgetLeader(RaftServer.Division division) {
+    ((AtomicReference<?>) read(read(division, "state"), "leaderId")).set(null);
   }
 
   /// Ratis's pause monitor makes every leader here resign after a stall as long as the step-down

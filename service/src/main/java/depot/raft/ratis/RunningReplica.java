@@ -61,6 +61,7 @@ public final class RunningReplica {
   private final SharedRatisServer ratisServer;
   private final RatisStateMachineAdapter adapter;
   private final RaftServer.Division division;
+  private final GuardedStorage storage;
   private final AppendEntriesHandler appendHandler;
   private final RatisRequests requests;
   private final Takeover takeover;
@@ -71,7 +72,7 @@ public final class RunningReplica {
     this.adapter = adapter;
     this.division = ratisServer.start(adapter);
     RatisInternals.wakeOnlyForCommits(division);
-    RatisInternals.guardTermFile(division.getRaftLog());
+    this.storage = RatisInternals.guardFiles(division.getRaftLog());
     this.appendHandler =
         new AppendEntriesHandler(division, adapter, ratisServer.peerClient.adaptiveTimeout());
     this.requests = new RatisRequests(ratisServer, division, this::leader);
@@ -265,10 +266,16 @@ public final class RunningReplica {
         && division.getInfo().getLastAppliedIndex() < log().getLastCommittedIndex()
         && ++steps < MAX_DRAIN_POLLS);
     ratisServer.stop(adapter.replicaDir());
+    storage.endRun();
     return new FinalState(
         division.getInfo().getCurrentTerm(),
         log().getFlushIndex(),
         appendHandler.acknowledged().max(LogPosition.of(adapter.getLastAppliedTermIndex())),
         adapter.logChecked());
+  }
+
+  /// After [#stop], waits until this run can change no file again. On a hung disk that is never.
+  public void awaitWrites() throws InterruptedException {
+    storage.awaitWrites();
   }
 }

@@ -74,6 +74,9 @@ public final class ReplicaLifecycle implements Replica {
   /// How the last run ended, until the disk has been compared with it.
   private Optional<RunningReplica.FinalState> lastRun = Optional.empty();
 
+  /// The last run, until its threads are known to have left the files alone.
+  private Optional<RunningReplica> stopped = Optional.empty();
+
   /// A rebuild has been asked for since the last run. It may yet take effect, whatever the answer.
   private boolean rebuildRequested;
 
@@ -185,6 +188,10 @@ public final class ReplicaLifecycle implements Replica {
       throws IOException, InterruptedException {
     waitWhileSetAside();
     StoredReplica stored = inspect(delay);
+    if (stopped.isPresent()) {
+      stopped.get().awaitWrites();
+      stopped = Optional.empty();
+    }
     long readAtNanos = System.nanoTime();
     Duration retry = Timing.Replicas.MIN_RETRY_DELAY;
     requestRebuildIfPrepared(stored);
@@ -325,6 +332,7 @@ public final class ReplicaLifecycle implements Replica {
       }
     } finally {
       handle.stopAnswering();
+      stopped = Optional.of(running);
       try {
         lastRun = Optional.of(running.stop());
       } finally {

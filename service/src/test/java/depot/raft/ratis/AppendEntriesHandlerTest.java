@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -269,5 +270,72 @@ class AppendEntriesHandlerTest {
     assertThatThrownBy(() -> replica.log().persistMetadata(RaftStorageMetadata.valueOf(9, self)))
         .hasMessageContaining("second vote");
     assertThat(Files.readAllLines(file)).contains("term=9", "votedFor=x");
+  }
+
+  /// An election that stalls as it raises the term can still ask for votes in that term, and get one.
+  @Test
+  void aReplicaThatVotedForAnotherDoesNotCountItsOwnVote() throws IOException {
+    replica.log().persistMetadata(RaftStorageMetadata.valueOf(9, RaftPeerId.valueOf("x")));
+    replica.adapter().noteVote("y", 9);
+
+    assertThatThrownBy(() -> replica.adapter().requireElected(9))
+        .hasMessageContaining("has not been elected");
+  }
+
+  /// Ratis waits three seconds for the thread that writes its log, and then closes without it. The
+  /// next run may by then have committed the entries that the thread was about to delete.
+  @Test
+  void aTruncationThatOutlivesItsRunDeletesNothing() throws Exception {
+    diskMayWrite.complete(true);
+    TestGroup.eventually(() -> takes(append(LogPosition.GENESIS, entry(2, 1, THREE))));
+    TestGroup.eventually(() -> takes(append(new LogPosition(2, 1), entry(3, 2, THREE))));
+    var named = new AtomicLong();
+    var resume = new CompletableFuture<Void>();
+    ExecutorService writer =
+        Stalls.beforeLogFileIsNamed(
+            replica,
+            () -> {
+              // It has deleted the newer file, and stalls before the older.
+              if (named.incrementAndGet() == 2) {
+                resume.join();
+              }
+            });
+    AppendEntriesRequestProto replacing = append(LogPosition.GENESIS, entry(4, 1, THREE));
+    var appending =
+        new FutureTask<>(() -> {
+          while (!takes(replacing)) {
+            Thread.sleep(10);
+          }
+          return true;
+        });
+    Thread.startVirtualThread(appending);
+    ReplicaDirectory replicaDir = replica.adapter().replicaDir();
+    try {
+      TestGroup.eventually(() -> named.get() == 2);
+      replica.stop();
+      var nextRun = new StoredReplica(replicaDir);
+      nextRun.beginRepair(nextRun.log().last());
+      assertThat(nextRun.log().last()).isEqualTo(new LogPosition(2, 1));
+    } finally {
+      resume.complete(null);
+      appending.cancel(true);
+    }
+    TestGroup.eventually(writer::isTerminated);
+
+    assertThat(new StoredReplica(replicaDir).log().last()).isEqualTo(new LogPosition(2, 1));
+  }
+
+  /// A member that holds its own removal runs for only one election timeout at a time.
+  @Test
+  void aReplicaThatHasJustBeenEnabledToVoteDoesSo() throws IOException {
+    replica.appendHandler().enableVoting();
+
+    var preVote =
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(append(LogPosition.GENESIS, entry(1, 1, THREE)).getServerRequest())
+            .setPreVote(true)
+            .setCandidateTerm(1)
+            .setCandidateLastEntry(LogPosition.GENESIS.toRatis().toProto());
+    assertThat(replica.vote(preVote.build()).getServerReply().getSuccess()).isTrue();
   }
 }
