@@ -7,6 +7,10 @@ in the same round of upkeep in which it stops.
 
 **Fix.** With no leader, `PeerCheck` asks five times, out of step with those rounds. Then 3 of 40 runs took over 35 s, and none over 50 s.
 
-**Cost.** Four more questions in 10 s, in a group that has no leader.
+Three more causes remained. The others restart in order to copy, and if the member missed that one round of questions, they ran on without its entry for another 10 s: they now ask up to five times.
+The member noticed only in its next round of upkeep that Ratis had stopped it: it is now woken. And `enableVoting` left it taking itself for the leader, so that it refused
+pre-votes for most of each run: it now forgets that.
 
-**Test.** That test. It fails only now and then without the fix.
+**Cost.** Four more questions in 10 s, in a group that has no leader. There, a restart takes a second longer if the peer that is ahead has really gone.
+
+**Test.** That test, which fails only now and then without the fix. `SilentSourceTest` and `AppendEntriesHandlerTest.aReplicaThatHasJustBeenEnabledToVoteDoesSo` fail without theirs.

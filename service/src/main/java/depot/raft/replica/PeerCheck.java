@@ -38,6 +38,7 @@ final class PeerCheck {
   private final RunningReplica replica;
   private final ReplicaDirectory replicaDir;
   private final Runnable restart;
+  private final Consumer<LogPosition> restartToCopy;
   private final Consumer<Optional<String>> showDifference;
   private long dueAtNanos = System.nanoTime() + Timing.Replicas.PEER_CHECK_PERIOD.toNanos();
   private boolean sawLeader;
@@ -50,12 +51,14 @@ final class PeerCheck {
       SharedRatisServer ratisServer,
       RunningReplica replica,
       Runnable restart,
+      Consumer<LogPosition> restartToCopy,
       Consumer<Optional<String>> showDifference) {
     this.showDifference = showDifference;
     this.ratisServer = ratisServer;
     this.replica = replica;
     this.replicaDir = replica.adapter().replicaDir();
     this.restart = restart;
+    this.restartToCopy = restartToCopy;
   }
 
   /// Returns at once.
@@ -116,8 +119,10 @@ final class PeerCheck {
       // It then restarts again and again, and does not answer meanwhile.
       for (int repeats = 0; leaderless && replica.leader().isEmpty(); repeats++) {
         LogPosition last = replica.peerState().last();
-        if (answers.values().stream().anyMatch(peer -> last.precedes(peer.last()))) {
-          restart.run();
+        LogPosition best =
+            answers.values().stream().map(PeerState::last).reduce(last, LogPosition::max);
+        if (last.precedes(best)) {
+          restartToCopy.accept(best);
           return;
         } else if (repeats == MAX_REPEATS) {
           return;

@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -49,6 +50,9 @@ import org.slf4j.LoggerFactory;
 /// removal.
 public final class ReplicaLifecycle implements Replica {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLifecycle.class);
+
+  /// The pauses between them add up to more than a peer needs to restart.
+  private static final int MAX_ATTEMPTS_TO_COPY = 5;
 
   private record Invitation(String leader, long atNanos) {}
 
@@ -66,6 +70,9 @@ public final class ReplicaLifecycle implements Replica {
 
   /// That of the latest run.
   private volatile Optional<FenceKeeper> fenceKeeper = Optional.empty();
+
+  /// The end of a peer's log, if the replica is restarting in order to copy it.
+  private final AtomicReference<LogPosition> wanted = new AtomicReference<>(LogPosition.NONE);
 
   private volatile boolean restartRequested;
   private volatile boolean closed;
@@ -199,12 +206,14 @@ public final class ReplicaLifecycle implements Replica {
     if (rebuildRequested || (remembered.isEmpty() && promise.exists())) {
       startRecord.require();
     }
-    while (true) {
+    LogPosition toCopy = wanted.getAndSet(LogPosition.NONE);
+    for (int attempt = 1; ; attempt++) {
       switch (new ReplicaRecovery(
               ratisServer, stored, knownMembers, remembered, handle, promise, startRecord)
           .attempt(inviter())) {
         case ReplicaRecovery.Ready(RecoveryTarget target, boolean peerRuns) -> {
-          if (handle.reportedDamage().isEmpty()) {
+          boolean missedPeer = attempt < MAX_ATTEMPTS_TO_COPY && target.entry().precedes(toCopy);
+          if (handle.reportedDamage().isEmpty() && !missedPeer) {
             if (startRecord.latest().isPresent()) {
               promise.learn(startRecord.latest().get(), stored.log().last());
             }
@@ -318,7 +327,12 @@ public final class ReplicaLifecycle implements Replica {
       RatisWatchdog watchdog = running.newWatchdog();
       var checkpointPolicy = new CheckpointPolicy(adapter, running.log(), handle.catchUpSource());
       var peerCheck =
-          new PeerCheck(ratisServer, running, this::requestRestart, handle::showDifference);
+          new PeerCheck(
+              ratisServer,
+              running,
+              this::requestRestart,
+              this::restartToCopy,
+              handle::showDifference);
       while (running.alive() && adapter.failure().isEmpty() && !mustRestart(running)) {
         watchdog.check();
         peerCheck.startIfDue();
@@ -382,6 +396,11 @@ public final class ReplicaLifecycle implements Replica {
   /// @return whether the replica has promised to ignore the peer
   boolean promise(String peer, long epoch) throws IOException {
     return fences.isPresent() && handle.running().isPresent() && promise.give(peer, epoch);
+  }
+
+  private void restartToCopy(LogPosition peersLast) {
+    wanted.set(peersLast);
+    requestRestart();
   }
 
   void requestRestart() {

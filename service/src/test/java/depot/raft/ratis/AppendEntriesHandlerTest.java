@@ -272,7 +272,8 @@ class AppendEntriesHandlerTest {
     assertThat(Files.readAllLines(file)).contains("term=9", "votedFor=x");
   }
 
-  /// An election that stalls as it raises the term can still ask for votes in that term, and get one.
+  /// An election that stalls as it raises the term can still ask for votes in that term, and get
+  /// one.
   @Test
   void aReplicaThatVotedForAnotherDoesNotCountItsOwnVote() throws IOException {
     replica.log().persistMetadata(RaftStorageMetadata.valueOf(9, RaftPeerId.valueOf("x")));
