@@ -60,6 +60,7 @@ class AppendEntriesHandlerTest {
   private final NettyResources network = NettyResources.create();
   private SharedRatisServer ratisServer;
   private RunningReplica replica;
+  private boolean stopped;
 
   private static RaftMember peer(String id) {
     return new RaftMember(id, "127.0.0.1:1");
@@ -91,7 +92,9 @@ class AppendEntriesHandlerTest {
   @AfterEach
   void stop() {
     diskMayWrite.complete(true);
-    replica.stop();
+    if (!stopped) {
+      replica.stop();
+    }
     ratisServer.close();
     network.close();
   }
@@ -313,6 +316,7 @@ class AppendEntriesHandlerTest {
     ReplicaDirectory replicaDir = replica.adapter().replicaDir();
     try {
       TestGroup.eventually(() -> named.get() == 2);
+      stopped = true;
       replica.stop();
       var nextRun = new StoredReplica(replicaDir);
       nextRun.beginRepair(nextRun.log().last());
