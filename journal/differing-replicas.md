@@ -21,4 +21,5 @@ in checkpoints. And a disk last run by 80a66a99 has no `applied` file, so at its
 up to 512 KiB for each replica. The call, `Digest`, is new; a node that lacks it is not compared. A node that was declared lost, and returns with batches that the others gave up,
 now stops that replica and keeps them. A purge does not finish while a `.differs` directory exists.
 
-**Test.** `DifferingReplicaTest`.
+**Test.** `DifferingReplicaTest`. A comparison that outlived its node could end in an uncaught exception, which fails whichever test is waiting in that process.
+`ReplicationClient.call` now reports that as a failed call (`LateCallTest`).

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ChannelCredentials;
@@ -125,6 +126,8 @@ public final class ReplicationClient implements AutoCloseable {
       return reply;
     } catch (StatusRuntimeException e) {
       throw failure(id, connection, e.getStatus());
+    } catch (RejectedExecutionException e) {
+      throw new IOException("can't call %s, since this node has stopped".formatted(id), e);
     }
   }
 
