@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -49,6 +50,9 @@ import org.slf4j.LoggerFactory;
 /// removal.
 public final class ReplicaLifecycle implements Replica {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLifecycle.class);
+
+  /// The pauses between them add up to more than a peer needs to restart.
+  private static final int MAX_ATTEMPTS_TO_COPY = 5;
 
   private record Invitation(String leader, long atNanos) {}
 
@@ -67,12 +71,18 @@ public final class ReplicaLifecycle implements Replica {
   /// That of the latest run.
   private volatile Optional<FenceKeeper> fenceKeeper = Optional.empty();
 
+  /// The end of a peer's log, if the replica is restarting in order to copy it.
+  private final AtomicReference<LogPosition> wanted = new AtomicReference<>(LogPosition.NONE);
+
   private volatile boolean restartRequested;
   private volatile boolean closed;
   private Optional<RecoveryTarget> remembered = Optional.empty();
 
   /// How the last run ended, until the disk has been compared with it.
   private Optional<RunningReplica.FinalState> lastRun = Optional.empty();
+
+  /// The last run, until its threads are known to have left the files alone.
+  private Optional<RunningReplica> stopped = Optional.empty();
 
   /// A rebuild has been asked for since the last run. It may yet take effect, whatever the answer.
   private boolean rebuildRequested;
@@ -185,6 +195,10 @@ public final class ReplicaLifecycle implements Replica {
       throws IOException, InterruptedException {
     waitWhileSetAside();
     StoredReplica stored = inspect(delay);
+    if (stopped.isPresent()) {
+      stopped.get().awaitWrites();
+      stopped = Optional.empty();
+    }
     long readAtNanos = System.nanoTime();
     Duration retry = Timing.Replicas.MIN_RETRY_DELAY;
     requestRebuildIfPrepared(stored);
@@ -192,12 +206,14 @@ public final class ReplicaLifecycle implements Replica {
     if (rebuildRequested || (remembered.isEmpty() && promise.exists())) {
       startRecord.require();
     }
-    while (true) {
+    LogPosition toCopy = wanted.getAndSet(LogPosition.NONE);
+    for (int attempt = 1; ; attempt++) {
       switch (new ReplicaRecovery(
               ratisServer, stored, knownMembers, remembered, handle, promise, startRecord)
           .attempt(inviter())) {
         case ReplicaRecovery.Ready(RecoveryTarget target, boolean peerRuns) -> {
-          if (handle.reportedDamage().isEmpty()) {
+          boolean missedPeer = attempt < MAX_ATTEMPTS_TO_COPY && target.entry().precedes(toCopy);
+          if (handle.reportedDamage().isEmpty() && !missedPeer) {
             if (startRecord.latest().isPresent()) {
               promise.learn(startRecord.latest().get(), stored.log().last());
             }
@@ -311,7 +327,12 @@ public final class ReplicaLifecycle implements Replica {
       RatisWatchdog watchdog = running.newWatchdog();
       var checkpointPolicy = new CheckpointPolicy(adapter, running.log(), handle.catchUpSource());
       var peerCheck =
-          new PeerCheck(ratisServer, running, this::requestRestart, handle::showDifference);
+          new PeerCheck(
+              ratisServer,
+              running,
+              this::requestRestart,
+              this::restartToCopy,
+              handle::showDifference);
       while (running.alive() && adapter.failure().isEmpty() && !mustRestart(running)) {
         watchdog.check();
         peerCheck.startIfDue();
@@ -325,6 +346,7 @@ public final class ReplicaLifecycle implements Replica {
       }
     } finally {
       handle.stopAnswering();
+      stopped = Optional.of(running);
       try {
         lastRun = Optional.of(running.stop());
       } finally {
@@ -374,6 +396,11 @@ public final class ReplicaLifecycle implements Replica {
   /// @return whether the replica has promised to ignore the peer
   boolean promise(String peer, long epoch) throws IOException {
     return fences.isPresent() && handle.running().isPresent() && promise.give(peer, epoch);
+  }
+
+  private void restartToCopy(LogPosition peersLast) {
+    wanted.set(peersLast);
+    requestRestart();
   }
 
   void requestRestart() {
