@@ -1,6 +1,5 @@
 package depot.cluster.purge;
 
-import depot.audit.AuditResult;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.membership.LocalReplicas;
 import depot.cluster.partition.PartitionHost;
@@ -9,14 +8,12 @@ import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
 import depot.cut.Cut;
+import depot.cut.VacatedSites;
 import depot.geometry.Points;
-import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
-import depot.plan.Siting;
 import depot.query.DropLookupQuery;
 import depot.query.DropSource;
-import depot.query.NearestDropsQuery;
 import depot.raft.Replication;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
@@ -26,7 +23,6 @@ import depot.store.PartitionStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -36,8 +32,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.DoubleStream;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,15 +45,6 @@ public final class NodePurge {
   private static final int MAX_ROUNDS = 4;
   private static final int MAX_REPORTED = 10;
   private static final double QUERY_TIMEOUT_SECONDS = 60;
-
-  /// A site this near to a drop shows it: a millimetre on the Earth, and otherwise the same part of
-  /// its largest coordinate.
-  private static final double ON_A_DROP = 1.6e-10;
-
-  /// In the same unit: a micrometre, a thousand times the rounding error of a distance.
-  private static final double ROUNDING = 1.6e-13;
-
-  private static final double EARTH_RADIUS_METRES = 6.4e6;
 
   /// @param round any text. The node examines its plans once for each
   /// @param deleteForeign whether the files of other clusters that it has set aside go too
@@ -216,61 +201,6 @@ public final class NodePurge {
       exact = exact.concat(Points.of(plan.space(), statistics.farthestDrop()));
     }
     return cut.ask(new DropLookupQuery(exact)).cardinality() < exact.size()
-        || hasSiteOnRemovedDrop(plan, cut);
-  }
-
-  /// A search rounds a site that it puts on a drop, and a pole has many coordinates. So this asks
-  /// whether some drop is still as near to the site as the plan says.
-  private static boolean hasSiteOnRemovedDrop(Plan plan, Cut cut) {
-    Points sites = plan.sites();
-    int[] onDrops =
-        IntStream.range(plan.fixedSites(), sites.size())
-            .filter(site -> distanceToDrop(plan, site) <= ON_A_DROP * scale(sites, site))
-            .toArray();
-    BitSet exact = cut.ask(new DropLookupQuery(sites.select(onDrops)));
-    int[] others =
-        IntStream.range(0, onDrops.length)
-            .filter(i -> !exact.get(i))
-            .map(i -> onDrops[i])
-            .toArray();
-    if (others.length == 0) {
-      return false;
-    }
-    double[] limits =
-        IntStream.of(others)
-            .mapToDouble(site -> distanceToDrop(plan, site) + ROUNDING * scale(sites, site))
-            .toArray();
-    Points asked = sites.select(others);
-    double within = 2 * DoubleStream.of(limits).max().orElseThrow();
-    long stillNear =
-        cut.ask(new NearestDropsQuery(asked, within)).findings().stream()
-            .filter(found ->
-                asked.distance(found.site(), Points.of(plan.space(), found.drop()), 0)
-                    <= limits[found.site()])
-            .map(AuditResult.Finding::site)
-            .distinct()
-            .count();
-    return stillNear < others.length;
-  }
-
-  /// From a site to its nearest drop, as far as the plan tells.
-  private static double distanceToDrop(Plan plan, int site) {
-    Plan.SiteStatistics statistics = plan.statistics();
-    Siting siting = plan.question().siting();
-    if (siting instanceof Siting.AtDrops) {
-      return 0;
-    } else if (statistics == null) {
-      return siting instanceof Siting.Among ? Double.POSITIVE_INFINITY : 0;
-    } else if (statistics.drops()[site] == 0) {
-      return Double.POSITIVE_INFINITY;
-    }
-    return Objects.requireNonNullElse(statistics.nearest(), statistics.radii())[site];
-  }
-
-  /// The length to which the rounding errors at a site are proportional.
-  private static double scale(Points sites, int site) {
-    return sites.space() == Space.GEO
-        ? EARTH_RADIUS_METRES
-        : DoubleStream.of(sites.at(site)).map(Math::abs).max().orElseThrow();
+        || !VacatedSites.of(plan, cut).isEmpty();
   }
 }

@@ -1,0 +1,153 @@
+package depot.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.query.CoveredResult;
+import depot.query.DropSource;
+import depot.query.LocalDropSource;
+import depot.query.PartitionQuery;
+import depot.query.PartitionSnapshot;
+import depot.search.Deadline;
+import depot.search.schedule.WorkClock;
+import depot.verify.Verifier;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// No plan that is issued after a removal keeps a site on the removed drop.
+class RemovedDropsTest {
+  private static final Points HOME = Points.of(Space.GEO, 0, 20);
+
+  /// A site on [#HOME] serves these too, and has no reason to move.
+  private static final Points NEIGHBOURS = Points.of(Space.GEO, 0, 19.5, 0, 21);
+
+  private static final Points OTHERS = Points.of(Space.GEO, 40, 50, 43, 50);
+  private static final Points LEFT = NEIGHBOURS.concat(OTHERS);
+  private static final Question TWO = Question.of(2, 0).withThreads(1);
+
+  private final ShrinkingDrops drops = new ShrinkingDrops();
+
+  @ParameterizedTest
+  @CsvSource({"0, 2", "0, 1", "0.1, 2", "0.1, 1"})
+  void aWarmStartGivesTheSiteUp(double seconds, int maxMoved) {
+    Plan earlier = planWithASiteOnHome();
+    drops.version = 2;
+
+    Plan later = plan(TWO.withSeconds(seconds).withMaxMoved(maxMoved), earlier);
+
+    assertThat(distanceToHome(later)).isGreaterThan(1);
+  }
+
+  @Test
+  void aWarmStartKeepsTheSiteWhileItsDropIsThere() {
+    drops.after = HOME.concat(NEIGHBOURS).concat(OTHERS.select(0));
+    Plan earlier = planWithASiteOnHome();
+    drops.version = 2;
+
+    assertThat(distanceToHome(plan(TWO, earlier))).isLessThan(0.001);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSearchGivesUpASiteWhoseDropIsRemovedMeanwhile(boolean purged) {
+    Plan earlier = planWithASiteOnHome();
+    drops.removesAtSecondPin = true;
+    drops.purges = purged;
+    drops.pins = 0;
+
+    Plan later = plan(TWO.withSeconds(0.1).withMaxMoved(1), earlier);
+
+    assertThat(later.coverage().versionOf(0)).isEqualTo(2);
+    assertThat(distanceToHome(later)).isGreaterThan(1);
+  }
+
+  private Plan planWithASiteOnHome() {
+    Plan plan = plan(TWO.withFrom(HOME.concat(Points.of(Space.GEO, 41.5, 50))), null);
+    assertThat(distanceToHome(plan)).isLessThan(0.001);
+    return plan;
+  }
+
+  private static double distanceToHome(Plan plan) {
+    return IntStream.range(0, plan.sites().size())
+        .mapToDouble(site -> plan.sites().distance(site, HOME, 0))
+        .min()
+        .orElseThrow();
+  }
+
+  private Plan plan(Question question, @Nullable Plan earlier) {
+    Plan plan =
+        Plans.issued(
+            new Planner(drops, PlanPublisher.ALONE, InstantSource.system(), 1)
+                .answer(
+                    question, Deadline.after(question.seconds(), drops.clock), earlier, _ -> {}));
+    var verifier = new Verifier(plan);
+    verifier.accept(0, drops.dropsOf(drops.version));
+    assertThat(verifier.finish(Set.of(0), 2).faults()).isEmpty();
+    return plan;
+  }
+
+  /// One partition, whose second version is a removal.
+  private static final class ShrinkingDrops implements DropSource {
+    final WorkClock clock = new WorkClock();
+    Points after = LEFT;
+    long version = 1;
+    boolean removesAtSecondPin;
+    boolean purges;
+    int pins;
+
+    Points dropsOf(long wanted) {
+      return wanted == 1 ? HOME.concat(LEFT) : after;
+    }
+
+    @Override
+    public Space space() {
+      return Space.GEO;
+    }
+
+    @Override
+    public SortedSet<Integer> partitions() {
+      return at(1).partitions();
+    }
+
+    @Override
+    public Coverage pin(Deadline deadline) {
+      if (++pins == 2 && removesAtSecondPin) {
+        version = 2;
+      }
+      return at(version).pin(deadline);
+    }
+
+    @Override
+    public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
+      clock.advance(1_000_000);
+      return purges && cut.versionOf(0) < version
+          ? query.emptyCoveredResult()
+          : at(cut.versionOf(0)).ask(cut, query, deadline);
+    }
+
+    @Override
+    public long bytesMoved() {
+      return 0;
+    }
+
+    private DropSource at(long wanted) {
+      var layer = new PartitionSnapshot.Layer(Segment.of(dropsOf(wanted)), wanted);
+      var snapshot = new PartitionSnapshot(0, wanted, List.of(layer), _ -> 0, wanted == 1 ? 0 : 2);
+      return new LocalDropSource(Space.GEO, List.of(snapshot), ForkJoinPool.commonPool());
+    }
+  }
+}
