@@ -32,7 +32,8 @@ final class LoadTable {
   private Optional<String> openRestore = Optional.empty();
   private boolean anyRestore;
   private boolean anyRetracted;
-  private volatile long records;
+  private long records;
+  private volatile long recordsOnceComplete;
 
   LoadTable(int partition, List<Load> loads) {
     this.partition = partition;
@@ -52,9 +53,10 @@ final class LoadTable {
     return anyRetracted;
   }
 
+  /// Counts the senders that open loads may yet gain too, since no batch is refused for its sender.
   /// For any thread.
-  long records() {
-    return records;
+  long recordsOnceComplete() {
+    return recordsOnceComplete;
   }
 
   List<Load> openLoads() {
@@ -235,6 +237,8 @@ final class LoadTable {
     Load before = all.put(load.id(), load);
     records =
         records + load.rowsBySender().size() - (before == null ? -1 : before.rowsBySender().size());
+    recordsOnceComplete =
+        recordsOnceComplete + mostRecordsOf(load) - (before == null ? 0 : mostRecordsOf(before));
     anyRestore |= load.manifest().restore();
     anyRetracted |= load.isRetracted();
     if (load.isUnfinished()) {
@@ -248,6 +252,13 @@ final class LoadTable {
       openRestore = openRestore.filter(id -> !id.equals(load.id()));
     }
     return load;
+  }
+
+  private static int mostRecordsOf(Load load) {
+    return 1
+        + (load.isOpen()
+            ? Math.min(MAX_SENDERS, load.manifest().batches())
+            : load.rowsBySender().size());
   }
 
   private static Load inState(Load load, State state) {

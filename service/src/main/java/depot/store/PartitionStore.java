@@ -304,9 +304,10 @@ public final class PartitionStore implements AutoCloseable {
     return contents.loads.close(id, rules);
   }
 
-  /// How many loads and senders of loads it keeps on the heap. Does not wait for a batch.
+  /// How many loads and senders of loads it may keep on the heap without opening another. Does not
+  /// wait for a batch.
   public long loadRecords() {
-    return contents.loads.records();
+    return contents.loads.recordsOnceComplete();
   }
 
   /// One page, in order of id.

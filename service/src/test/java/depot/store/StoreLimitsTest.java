@@ -124,6 +124,23 @@ class StoreLimitsTest {
     }
   }
 
+  /// Or loads that were opened while there was room could take many times that room.
+  @Test
+  void anOpenLoadCountsWithTheSendersThatItMayGain() throws IOException {
+    try (var rig = new StoreFixture(SPACE, StoreFixture.TINY)) {
+      rig.store.openLoad(new LoadManifest("l", 100, 1, "0".repeat(64), false));
+      long admitted = rig.store.loadRecords();
+      Points row = Points.of(SPACE, 1, 2);
+      for (int index = 0; index < 40; index++) {
+        var part = new BatchPart(StoreFixture.key("" + index, row), 0, 1);
+        rig.store.save(part, Optional.of(new LoadBatch("l", index, 1, "s" + index)), row);
+      }
+      rig.store.closeLoad("l", EntryRules.STRICT);
+
+      assertThat(rig.store.loadRecords()).isEqualTo(33).isEqualTo(admitted);
+    }
+  }
+
   /// One pin is taken while the clock is wrong. The clock is then put right, the node restarts, and
   /// sixty nights follow, each with a load and a plan.
   @ParameterizedTest

@@ -10,6 +10,7 @@ import depot.cli.common.Terminal;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.membership.ClusterStatus;
 import depot.cluster.partition.PurgePoint;
 import depot.cluster.purge.NodePurge;
@@ -69,6 +70,11 @@ public final class PurgeCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (Terminal terminal = Terminal.of(spec);
         ClusterConnection connection = cluster.connect()) {
+      // The nodes of earlier versions confirm a purge that has passed over removed drops.
+      int level = ClusterStatus.fetch(connection).formatLevel();
+      if (level < FormatLevels.STRICT_ENTRIES) {
+        throw new IOException(FormatLevels.notReached(FormatLevels.STRICT_ENTRIES, level));
+      }
       List<PurgePoint> points = begin(connection);
       if (points.isEmpty()) {
         terminal.result("Nothing to purge: no drop has been erased or retracted");

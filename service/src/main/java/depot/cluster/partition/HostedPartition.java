@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /// This node's replica of one partition.
 ///
-/// @param hasRoomForLoads whether the loads of all this node's replicas leave room for more
+/// @param hasRoomForLoads whether the node of every replica has heap for more loads
 record HostedPartition(
     PartitionStateMachine machine,
     Replica replica,
@@ -77,7 +77,7 @@ record HostedPartition(
     if (entry instanceof PartitionCommand.OpenLoad open && lacksRoomFor(open.manifest())) {
       return PartitionReply.of(
           Kind.REJECTED,
-          "the leader of partition %s keeps as many loads as its heap allows; give the nodes more memory, or send plain batches"
+          "a node of partition %s keeps as many loads as its heap allows; give the nodes more memory, or send plain batches"
               .formatted(entry.partition()));
     }
     if (entry instanceof PartitionCommand.Retract || entry instanceof PartitionCommand.Erase) {

@@ -69,6 +69,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   private final BatchAdmission admission = new BatchAdmission();
   private final LeaderForwarder forwarder;
   private final QuorumPins quorumPins;
+  private final LoadRoom loadRoom;
   private final CompactionThrottle throttle =
       new CompactionThrottle(System::nanoTime, LockSupport::parkNanos);
   private final PartitionMaintenance maintenance;
@@ -89,6 +90,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     this.disk = disk;
     this.forwarder = new LeaderForwarder(topology, peers, this::find);
     this.quorumPins = new QuorumPins(topology, peers, this::find);
+    this.loadRoom = new LoadRoom(topology, peers, this::hasRoomForLoads);
     this.maintenance = new PartitionMaintenance(hosted.values(), throttle);
   }
 
@@ -111,7 +113,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     hosted.put(
         partition,
         new HostedPartition(
-            machine, replica.join(), disk, new WriteQueue(), this::hasRoomForLoads));
+            machine, replica.join(), disk, new WriteQueue(), () -> loadRoom.onEveryReplicaOf(partition)));
     return replica.join();
   }
 
@@ -231,19 +233,20 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
         Timeouts.after(timeout));
   }
 
-  /// Begins to purge a partition, from any node. Empty if it has no leader that takes the entries.
+  /// Begins to purge a partition, from any node. Empty if it has no leader that takes the entries,
+  /// or if some member runs a version whose purge passes over removed drops.
   public Optional<PurgePoint> beginPurge(int partition, Duration timeout)
       throws InterruptedException {
     PartitionReply begun =
         submitDespiteBusy(
-            strictest(new PartitionCommand.Purge(partition, 0)), Timeouts.after(timeout));
+            new PartitionCommand.Strict(new PartitionCommand.Purge(partition, 0)), Timeouts.after(timeout));
     PartitionReply last = begun;
     for (long padded = 0;
         begun.version() > 0 && last.kind() == Kind.DONE && padded <= Replica.MAX_LOG_FILE_BYTES;
         padded += PURGE_PADDING_BYTES) {
       last =
           submitDespiteBusy(
-              strictest(new PartitionCommand.Purge(partition, PURGE_PADDING_BYTES)),
+              new PartitionCommand.Strict(new PartitionCommand.Purge(partition, PURGE_PADDING_BYTES)),
               Timeouts.after(timeout));
     }
     return last.kind() == Kind.DONE

@@ -92,7 +92,7 @@ public final class RemovalRoutes {
   private HttpReply beginPurge(HttpCall call) throws InterruptedException {
     call.requireOnlyParameters();
     int partition = batches.partition(call);
-    requireFormatLevel();
+    requireFormatLevel(FormatLevels.STRICT_ENTRIES);
     return HttpReply.json(
         200,
         host.beginPurge(partition, Timing.CLIENT_COMMIT)
@@ -109,7 +109,7 @@ public final class RemovalRoutes {
     if (topology.map().member(node).isEmpty()) {
       throw new ProblemException(404, "there is no node '%s'".formatted(node));
     }
-    requireFormatLevel();
+    requireFormatLevel(FormatLevels.STRICT_ENTRIES);
     NodePurge.Request request;
     try {
       request =
@@ -144,18 +144,18 @@ public final class RemovalRoutes {
     return polygons;
   }
 
-  private void requireFormatLevel() {
+  private void requireFormatLevel(int needed) {
     int level = topology.map().formatLevel();
-    if (level < FormatLevels.REMOVALS) {
+    if (level < needed) {
       topology.doubt();
-      throw new ProblemException(409, FormatLevels.notReached(FormatLevels.REMOVALS, level));
+      throw new ProblemException(409, FormatLevels.notReached(needed, level));
     }
   }
 
   /// Refuses a removal that the cluster cannot yet make, and says whether this one is a dry run.
   private boolean admit(HttpCall call) {
     call.requireOnlyParameters("dryRun");
-    requireFormatLevel();
+    requireFormatLevel(FormatLevels.REMOVALS);
     return switch (call.query("dryRun").orElse("false")) {
       case "true" -> true;
       case "false" -> false;

@@ -428,6 +428,14 @@ class PartitionHostTest {
     assertThat(timedOut).hasValue(0);
   }
 
+  @Test
+  void noPurgeBeginsWhileAMemberMayPassOverRemovedDrops() throws Exception {
+    network.setFormatLevel(FormatLevels.REMOVALS);
+    assertThat(outsider().beginPurge(0, TIMEOUT)).isEmpty();
+    network.setFormatLevel(FormatLevels.STRICT_ENTRIES);
+    assertThat(outsider().beginPurge(0, TIMEOUT)).isPresent();
+  }
+
   private PartitionHost outsider() {
     return hosts.get(3);
   }

@@ -1,0 +1,81 @@
+package depot.cluster.partition;
+
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.Topology;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.RpcMethod;
+import depot.cluster.rpc.Timeouts;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/// Tells a leader whether every replica of its partition has heap for another load. A follower
+/// cannot refuse a committed one, and may follow many leaders that each have room.
+final class LoadRoom {
+  private static final RpcMethod<Request, Room> ASK =
+      RpcMethod.of("partition.room", Request.class, Room.class);
+
+  /// Hundreds of loads are opened together, and share one call to each node.
+  private static final long CACHE_MILLIS = 1000;
+
+  record Request() {}
+
+  record Room(boolean forLoads) {}
+
+  private final Topology topology;
+  private final Peers peers;
+  private final BooleanSupplier here;
+  private final Map<String, CompletableFuture<Void>> recent = new ConcurrentHashMap<>();
+
+  /// By each node's latest answer. One that is silent holds no load up, unless it was full.
+  private final Set<String> full = ConcurrentHashMap.newKeySet();
+
+  /// @param here whether this node has room
+  LoadRoom(Topology topology, Peers peers, BooleanSupplier here) {
+    this.topology = topology;
+    this.peers = peers;
+    this.here = here;
+    peers.serve(ASK, (_, _) -> new Room(here.getAsBoolean()));
+  }
+
+  boolean onEveryReplicaOf(int partition) {
+    List<String> others =
+        topology.map().replicas(partition).stream()
+            .map(Member::id)
+            .filter(node -> !node.equals(topology.self().id()))
+            .toList();
+    if (topology.map().formatLevel() >= FormatLevels.STRICT_ENTRIES) {
+      others.stream()
+          .filter(node -> !peers.detector().isSuspected(node))
+          .map(node ->
+              recent.computeIfAbsent(
+                  node,
+                  _ -> CompletableFuture.runAsync(() -> ask(node), Thread::startVirtualThread)))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    return here.getAsBoolean() && others.stream().noneMatch(full::contains);
+  }
+
+  private void ask(String node) {
+    try {
+      peers
+          .tryCall(node, ASK, new Request(), Timeouts.LEADER_HINT)
+          .ifPresent(room -> {
+            if (room.forLoads()) {
+              full.remove(node);
+            } else {
+              full.add(node);
+            }
+          });
+    } finally {
+      CompletableFuture.delayedExecutor(CACHE_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+          .execute(() -> recent.remove(node));
+    }
+  }
+}
