@@ -158,7 +158,9 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [The ingest token could read small batches back](receipts-permission.md) | ST15, SE7 |
 | [A backup from before format levels was refused as damaged](backup-before-levels.md) | ST17 |
 | [One pin under a wrong clock kept all later ones from expiring](pins-and-clocks.md) | TR6 |
-| [What is still open in the store](store-still-open.md) | ST7 |
+| [A later plan kept a site on a removed drop](kept-sites.md) | ST3 |
+| [No restored load could be retracted after an erasure](erasures-in-backups.md) | ST7 |
+| [What is still open in the store](store-still-open.md) | ST7, ST3, KN2 |
 
 ### Requests and the archive
 

@@ -6,8 +6,9 @@ SE8, ST14.
 
 **Cause.** A partition keeps every load on the heap for ever, and only open ones were limited.
 
-**Fix.** [That route is closed](forged-receipts.md). From format level 3 a partition opens no load beyond 131,072 loads and senders. A leader also opens none once the loads of all its replicas may fill a quarter of its heap. No id is forgotten.
+**Fix.** [That route is closed](forged-receipts.md). From format level 3 a partition opens no load beyond 131,072 loads and senders. A leader also opens none once loads may fill a quarter of the heap of any node with a replica of the partition: a node may follow many leaders that each have room.
+An open load counts with the 32 senders that it may gain. No id is forgotten.
 
-**Cost.** Those limits, which the ingest token can use up; plain batches go on. With a heap of 1 GiB, a node may hold about 270,000 loads of one sender each. The second is the leader's own, so a follower with a much smaller heap, or many more replicas, has only the first.
+**Cost.** Those limits, which the ingest token can use up; plain batches go on. With a heap of 1 GiB, a node may hold about 270,000 loads of one sender each. A leader asks each follower at most once a second while loads are opened, and waits up to 0.3 s for it.
 
-**Test.** `StoreLimitsTest.newLoadsAreRefusedBeyondALimitAndKnownOnesKeepTheirAnswer`, `PartitionHostTest.aLeaderWhoseHeapIsFullOfLoadsOpensNoNewOne`.
+**Test.** `StoreLimitsTest.newLoadsAreRefusedBeyondALimitAndKnownOnesKeepTheirAnswer`, `StoreLimitsTest.anOpenLoadCountsWithTheSendersThatItMayGain`, `LoadRoomTest`, `PartitionHostTest.aLeaderWhoseHeapIsFullOfLoadsOpensNoNewOne`.

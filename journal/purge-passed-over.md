@@ -7,7 +7,8 @@ ST9, KL12.
 **Cause.** A partition was purged only if a removal had taken drops from it. A node answered for the replicas that ran or were assigned. The command listed the nodes once for each round.
 
 **Fix.** A partition with a retracted load or a restore is purged too. A node names any replica on its disk that does not run. The command lists the nodes for every sweep, and ends after two in a row that find nothing.
+A purge is refused below format level 3, since a node of an earlier release would confirm it with all of these faults.
 
-**Cost.** Each purge writes 5 MB to the log of every restored partition.
+**Cost.** Each purge writes 5 MB to the log of every restored partition. There is no purge during the upgrade to level 3.
 
-**Test.** `RemovalsIT.aPurgeTrimsALogThatHoldsTheRetractionOfALoadThatSavedNothing`, `RestoresInStoreTest.aRestoredPartitionIsPurged`, `RemovalsIT.aPurgeReportsAReplicaThatIsOnTheDiskAndDoesNotRun`, `PurgeCommandTest`.
+**Test.** `RemovalsIT.aPurgeTrimsALogThatHoldsTheRetractionOfALoadThatSavedNothing`, `RestoresInStoreTest.aRestoredPartitionIsPurged`, `RemovalsIT.aPurgeReportsAReplicaThatIsOnTheDiskAndDoesNotRun`, `PurgeCommandTest`, `PartitionHostTest.noPurgeBeginsWhileAMemberMayPassOverRemovedDrops`.

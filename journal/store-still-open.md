@@ -1,10 +1,13 @@
 # What is still open in the store
 
-## ST7: no retraction of restored loads after an erasure
+## What earlier releases have left
 
-A retraction must pass over those of its drops that an erasure took, so it needs the polygons that were erased after its batch. A backup has neither the polygons nor the order of batches and erasures, and the
-retraction is refused. No fix has been tried. One needs a new file in backups, an entry that restores polygons, and each receipt's place among the erasures. It would also put the polygons of requests
-to be forgotten into every backup. Its test, expected to fail, is `RestoresInStoreTest.aLoadThatCameAfterAnErasureIsRetractedAfterARestore`.
+In each case what a fix would need was never written down, or is gone. The README names their tests.
+
+- **ST7.** Their backups have neither the erased polygons nor the order of batches and erasures. A drop at one of a batch's places may be its own, or a later batch's after an erasure, and the files are the same in both cases.
+  [New backups have both](erasures-in-backups.md).
+- **ST3.** A plan of theirs that [kept a site on a removed drop](kept-sites.md) cannot be told from one whose site was never on a drop: the drop is gone, and the plan that showed it may be too.
+- **KN2.** Where they [cancelled a missing drop against a later batch's](forged-receipts.md), their checkpoint has lost that drop. A replay cannot copy the mistake, which depended on later entries and on when a replica merged.
 
 ## What was suspected
 

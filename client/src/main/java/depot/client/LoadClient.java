@@ -106,7 +106,17 @@ public final class LoadClient {
   ///
   /// @param after the last cursor of the page before, in hexadecimal; empty for the first page
   public byte[] receipts(int partition, long version, String after) throws IOException {
-    String path = "/v1/partitions/%s/receipts?version=%s".formatted(partition, version);
+    return page("/v1/partitions/%s/receipts?version=%s".formatted(partition, version), after);
+  }
+
+  /// A page of what a backup keeps of a partition's erasures. It is read and restored as a page of
+  /// [#receipts] is.
+  public byte[] erasures(int partition, long version, String after) throws IOException {
+    return page(
+        "/v1/partitions/%s/receipts?erasures=true&version=%s".formatted(partition, version), after);
+  }
+
+  private byte[] page(String path, String after) throws IOException {
     HttpResponse<byte[]> page =
         connection.send(ApiRequest.get(after.isEmpty() ? path : path + "&after=" + after));
     if (!page.headers().firstValue("Content-Type").orElse("").equals("application/octet-stream")) {

@@ -35,8 +35,8 @@ public final class VacatedSites {
 
   private VacatedSites() {}
 
-  /// Among a plan's [new sites][Plan#newSites]. A search rounds a site that it puts on a drop, and a
-  /// pole has many coordinates. So this asks whether some drop is still as near as the plan says.
+  /// Among a plan's [new sites][Plan#newSites]. A search rounds a site that it puts on a drop, and
+  /// a pole has many coordinates. So this asks whether some drop is still as near as the plan says.
   public static BitSet of(Plan plan, Cut cut) {
     Points sites = plan.newSites();
     int[] onDrops =

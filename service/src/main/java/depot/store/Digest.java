@@ -38,6 +38,11 @@ public record Digest(long high, long low) implements Comparable<Digest> {
     return new Digest(low == Long.MIN_VALUE ? high - 1 : high, low - 1);
   }
 
+  /// The least digest above this one.
+  Digest next() {
+    return new Digest(low == Long.MAX_VALUE ? high + 1 : high, low + 1);
+  }
+
   @Override
   public int compareTo(Digest other) {
     return high != other.high ? Long.compare(high, other.high) : Long.compare(low, other.low);

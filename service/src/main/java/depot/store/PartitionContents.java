@@ -116,8 +116,15 @@ final class PartitionContents {
 
   /// The first page of the receipts of the batches up to a version, in order of id.
   List<BackupReceipt> receipts(long version, Optional<Digest> after) {
+    return page(version, after, false).stream()
+        .map(it -> new BackupReceipt(it.batch(), it.drops()))
+        .toList();
+  }
+
+  /// @param ofHistory whether to list the restored records of an [ErasureHistory] instead
+  List<BatchReceipt> page(long version, Optional<Digest> after, boolean ofHistory) {
     Digest from = after.orElse(new Digest(Long.MIN_VALUE, Long.MIN_VALUE));
-    var page = new TreeMap<Digest, BackupReceipt>();
+    var page = new TreeMap<Digest, BatchReceipt>();
     var tables = new ArrayList<Stream<BatchReceipt>>();
     runs.live().forEach(run -> tables.add(run.receipts().from(from)));
     tables.add(memtable.receipts().filter(receipt -> receipt.id().compareTo(from) >= 0));
@@ -126,9 +133,10 @@ final class PartitionContents {
           .takeWhile(it ->
               page.size() < BackupReceipt.MAX_PER_PAGE || it.id().compareTo(page.lastKey()) < 0)
           .filter(it -> it.version() <= version && it.drops() > 0)
+          .filter(it -> ofHistory == (it.drops() == ErasureHistory.RECORD_DROPS))
           .filter(it -> !after.equals(Optional.of(it.id())))
           .forEachOrdered(it -> {
-            page.put(it.id(), new BackupReceipt(it.batch(), it.drops()));
+            page.put(it.id(), it);
             if (page.size() > BackupReceipt.MAX_PER_PAGE) {
               page.pollLastEntry();
             }

@@ -327,6 +327,13 @@ public final class PartitionStore implements AutoCloseable {
         : Optional.of(contents.receipts(version, after));
   }
 
+  /// The same for the records of its [ErasureHistory].
+  public synchronized Optional<List<BackupReceipt>> erasures(long version, Optional<Digest> after) {
+    return closed || version > contents.version()
+        ? Optional.empty()
+        : Optional.of(new ErasureHistory(contents).page(version, after));
+  }
+
   /// Restores receipts and then loads from a backup. Those with known ids are skipped, and so are
   /// all once the restore has ended, since every step of it may be repeated.
   ///

@@ -12,6 +12,7 @@ import depot.spatial.Area;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -82,6 +83,10 @@ final class RemovalTable {
 
   private static long verticesOf(Stream<Polygon> polygons) {
     return polygons.mapToLong(Polygon::vertices).sum();
+  }
+
+  Map<Polygon, Long> lastErased() {
+    return Collections.unmodifiableMap(lastErased);
   }
 
   Optional<Removal> at(long version) {

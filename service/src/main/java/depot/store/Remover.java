@@ -22,20 +22,18 @@ final class Remover {
   // No UTF-8 text begins with these, and neither does the id of a load's batch or of a restore.
   private static final byte[] RETRACTION_PREFIX = {(byte) 0xFD};
   private static final byte[] ERASURE_PREFIX = {(byte) 0xFC};
-  private static final byte[] MARK_PREFIX = {(byte) 0xFB};
-
-  /// The id of a receipt that the first erasure leaves, so that backups tell of it.
-  private static final Digest ERASURE_MARK = Digest.of(List.of(MARK_PREFIX));
 
   /// Backups keep only receipts that have drops. A removal's true count is in its [Removal].
   private static final int NOMINAL_DROPS = 1;
 
   private final PartitionContents contents;
   private final Space space;
+  private final ErasureHistory history;
 
   Remover(PartitionContents contents, Space space) {
     this.contents = contents;
     this.space = space;
+    this.history = new ErasureHistory(contents);
   }
 
   static Digest retractionId(Digest batchId) {
@@ -47,7 +45,7 @@ final class Remover {
       BatchPart part, Optional<LoadBatch> inLoad, Points drops, boolean dryRun, EntryRules rules)
       throws IOException {
     contents.loads.requireNoRestore();
-    inLoad.ifPresent(batch -> requireRetractable(contents.loads.require(batch.loadId())));
+    inLoad.ifPresent(batch -> requireRetractable(contents.loads.require(batch.loadId()), rules));
     Optional<BatchReceipt> saved = contents.find(part.batch().id());
     if (saved.isPresent() && !saved.get().batch().equals(part.batch())) {
       return new RemovalResult.Conflict(saved.get().version());
@@ -104,7 +102,7 @@ final class Remover {
     if (earlier.isPresent()) {
       return repeat(earlier.get(), key, dryRun);
     }
-    requireKnownErasures(saved);
+    requireKnownErasures(saved, rules);
     Optional<List<Segment>> parts =
         dryRun || part.count() == 1
             ? Optional.of(List.of(Segment.of(drops)))
@@ -114,6 +112,9 @@ final class Remover {
     }
     Segment notErased =
         contents.removals.notErasedAfter(saved.version(), Segment.of(space, parts.get()));
+    if (saved.restored() && history.wasErasedBeforeBackup()) {
+      notErased = history.notErasedAfter(history.timeOf(saved).orElseThrow(), notErased);
+    }
     Segment left = contents.loads.anyRestore() ? present(notErased, rules) : notErased;
     long count = left.drops();
     if (dryRun) {
@@ -150,8 +151,10 @@ final class Remover {
       contents.appendEmpty(own);
     } else {
       var mark =
-          new BatchReceipt(new BatchKey(ERASURE_MARK, ERASURE_MARK), version, NOMINAL_DROPS, true);
-      boolean marks = !removal.get().erased().isEmpty() && contents.find(ERASURE_MARK).isEmpty();
+          new BatchReceipt(
+              new BatchKey(ErasureHistory.MARK, ErasureHistory.MARK), version, NOMINAL_DROPS, true);
+      boolean marks =
+          !removal.get().erased().isEmpty() && contents.find(ErasureHistory.MARK).isEmpty();
       contents.appendRun(retracted, marks ? List.of(own, mark) : List.of(own));
       contents.removals.add(removal.get());
     }
@@ -169,32 +172,27 @@ final class Remover {
   }
 
   /// Checks all of a load before any of it is taken back.
-  private void requireRetractable(Load load) {
+  private void requireRetractable(Load load, EntryRules rules) {
     if (load.manifest().restore()) {
       throw new RefusedException(
           "load '%s' is a restore; retract the loads that the backup held instead"
               .formatted(load.id()));
     }
-    if (!load.isRetracted() && wasErasedBeforeBackup()) {
+    if (!load.isRetracted() && history.wasErasedBeforeBackup()) {
       IntStream.range(0, load.manifest().batches())
           .mapToObj(index -> contents.find(LoadBatch.batchId(load.id(), index)))
-          .forEach(receipt -> receipt.ifPresent(this::requireKnownErasures));
+          .forEach(receipt -> receipt.ifPresent(saved -> requireKnownErasures(saved, rules)));
     }
   }
 
-  /// A backup keeps no polygons, so nothing says which drops of its batches were erased.
-  private void requireKnownErasures(BatchReceipt saved) {
-    if (saved.restored() && wasErasedBeforeBackup()) {
+  /// Without an [ErasureHistory], nothing says which drops of a backup's batches were erased.
+  private void requireKnownErasures(BatchReceipt saved, EntryRules rules) {
+    if (saved.restored()
+        && history.wasErasedBeforeBackup()
+        && (rules == EntryRules.ORIGINAL || history.timeOf(saved).isEmpty())) {
       throw new RefusedException(
-          "these rows came from a backup of a partition in which drops had been erased, so a retraction might take another load's drops. Use 'depot erase' instead");
+          "these rows came from a backup of a partition in which drops had been erased, and it lacks their polygons, so a retraction might take another load's drops. Use 'depot erase' instead");
     }
-  }
-
-  private boolean wasErasedBeforeBackup() {
-    return contents
-        .find(ERASURE_MARK)
-        .filter(mark -> contents.removals.at(mark.version()).isEmpty())
-        .isPresent();
   }
 
   private static long dropsOf(Optional<Removal> removal) {

@@ -180,8 +180,9 @@ class RestoresInStoreTest {
         .isEqualTo(PartitionStore.REMOVED_IN_LOG_ONLY);
   }
 
+  /// A backup from before format level 3 has no [ErasureHistory].
   @Test
-  void aLoadThatCameAfterAnErasureIsRetractedAfterARestore() throws IOException {
+  void aLoadThatCameAfterAnErasureIsRetractedAfterAnOldBackupIsRestored() throws IOException {
     old.offer("bad geocode", ROW);
     var triangle = new Polygon(List.of(Points.of(SPACE, 0, 0, 4, 0, 0, 4, 0, 0)));
     old.store.erase(StoreFixture.digest("e"), List.of(triangle), false);
@@ -196,6 +197,33 @@ class RestoresInStoreTest {
           fresh.store.retract(part(DAY, 0, KEPT), place(DAY, 0), KEPT, false);
           assertThat(current()).isEmpty();
         });
+  }
+
+  /// The checkpoint is what 80a66a99 made of this log. Its merge for the second retraction took the
+  /// later batch's drop for the first.
+  @Test
+  void aCheckpointThatCancelledAMissingDropAgreesWithItsLog() throws Exception {
+    var restore = new LoadManifest("r", 1, 1, "b".repeat(64), true);
+    fresh.store.openLoad(restore);
+    fresh.store.save(whole("r0", KEPT), place(restore, 0), KEPT);
+    fresh.store.restore("r", List.of(receipt("batch", ROW), receipt("other", KEPT)), List.of());
+    fresh.store.closeLoad("r", EntryRules.ORIGINAL);
+    fresh.store.retract(whole("batch", ROW), Optional.empty(), ROW, false, EntryRules.ORIGINAL);
+    fresh.offer("later", ROW);
+    fresh.store.retract(whole("other", KEPT), Optional.empty(), KEPT, false, EntryRules.ORIGINAL);
+    Path checkpoint = Files.createDirectory(old.root.resolve("earlier"));
+    for (String file : List.of("manifest", "0-5.merged")) {
+      try (var bytes = getClass().getResourceAsStream("cancelled-drop/" + file)) {
+        Files.copy(bytes, checkpoint.resolve(file));
+      }
+    }
+    old.restore(checkpoint);
+    assertThat(old.store.pin().digest()).isEqualTo(fresh.store.pin().digest());
+
+    KnownBug.expectFailure(
+        "KN2",
+        "the later batch's drop",
+        () -> assertThat(old.read(5)).as("the later batch's drop").contains(current()));
   }
 
   private String restore(List<BackupReceipt> receipts, List<Load> loads) throws IOException {

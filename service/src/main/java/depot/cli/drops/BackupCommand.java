@@ -15,6 +15,7 @@ import depot.load.Load;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
 import depot.store.DurableFiles;
+import depot.store.ErasureHistory;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -30,6 +31,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -72,7 +74,7 @@ public final class BackupCommand implements Callable<Integer> {
           IntStream.range(0, shape.partitions()).boxed().toList(),
           PARTITIONS_AT_ONCE,
           partition -> {
-            parts.add(copy(client, new LoadClient(connection), shape.space(), partition));
+            parts.add(copy(client, new LoadClient(connection), shape.space(), partition, terminal));
             terminal.progress(
                 "Copied %s of %s partitions".formatted(parts.size(), shape.partitions()));
           });
@@ -98,7 +100,8 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private BackupManifest.Part copy(
-      PartitionClient client, LoadClient loads, Space space, int partition) throws IOException {
+      PartitionClient client, LoadClient loads, Space space, int partition, Terminal terminal)
+      throws IOException {
     List<Load> restores = restores(loads, partition);
     Path file = BackupManifest.fileOf(directory, partition);
     var drops = new LongAdder();
@@ -118,13 +121,18 @@ public final class BackupCommand implements Callable<Integer> {
       throw new IOException(
           "partition %s was restored during the backup; take it again".formatted(partition));
     }
+    Path receipts = BackupManifest.receiptsOf(directory, partition);
+    boolean erased =
+        copyPages(
+            after -> loads.receipts(partition, version, after), receipts, ErasureHistory.MARK);
     return new BackupManifest.Part(
         partition,
         version,
         drops.sum(),
         BackupManifest.sha256(file),
-        BackupManifest.sha256(copyReceipts(loads, partition, version)),
-        BackupManifest.sha256(copyLoads(loads, partition)));
+        BackupManifest.sha256(receipts),
+        BackupManifest.sha256(copyLoads(loads, partition)),
+        erased ? copyErasures(loads, partition, version, terminal) : null);
   }
 
   /// @throws IOException if one of them is unfinished
@@ -141,17 +149,37 @@ public final class BackupCommand implements Callable<Integer> {
     return restores;
   }
 
-  private Path copyReceipts(LoadClient client, int partition, long version) throws IOException {
-    Path file = BackupManifest.receiptsOf(directory, partition);
+  /// Returns the hash of the file, or null if there is none because the history was not whole.
+  private @Nullable String copyErasures(
+      LoadClient client, int partition, long version, Terminal terminal) throws IOException {
+    Path file = BackupManifest.erasuresOf(directory, partition);
+    if (copyPages(after -> client.erasures(partition, version, after), file, ErasureHistory.END)) {
+      return BackupManifest.sha256(file);
+    }
+    Files.delete(file);
+    terminal.warn(
+        "the backup lacks the erased polygons of partition %s, so what it restores there cannot be retracted. If an erasure or an upgrade was under way, take it again"
+            .formatted(partition));
+    return null;
+  }
+
+  private interface Pages {
+    byte[] after(String cursor) throws IOException;
+  }
+
+  /// Says whether one of the records has an id.
+  private static boolean copyPages(Pages pages, Path file, Digest id) throws IOException {
+    boolean found = false;
     try (OutputStream out = Files.newOutputStream(file)) {
-      byte[] page = client.receipts(partition, version, "");
+      byte[] page = pages.after("");
       while (page.length > 0) {
         out.write(page);
-        Digest last = BackupReceipt.decode(ByteBuffer.wrap(page)).getLast().batch().id();
-        page = client.receipts(partition, version, last.toString());
+        List<BackupReceipt> records = BackupReceipt.decode(ByteBuffer.wrap(page));
+        found |= records.stream().anyMatch(it -> it.batch().id().equals(id));
+        page = pages.after(records.getLast().batch().id().toString());
       }
     }
-    return file;
+    return found;
   }
 
   /// Read after the drops, so the list has every load of which they hold a part. A restore counts

@@ -2,6 +2,7 @@ package depot.cli.drops;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.geometry.Space;
 import depot.load.LoadManifest;
 import depot.store.Digest;
@@ -26,8 +27,9 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /// `backup.json`, which describes the files beside it: `17.csv` has partition 17's drops, one to a
-/// row; `17.receipts` its batch ids; and `17.loads` its loads, as a line of JSON each. It is
-/// written last, so a directory that has it is complete.
+/// row; `17.receipts` its batch ids; and `17.loads` its loads, as a line of JSON each. If drops
+/// were erased there, `17.erasures` has its `ErasureHistory`. The manifest is written last, so a
+/// directory that has it is complete.
 ///
 /// @param sha256 of the rest of the manifest; null in a backup from before format level 3
 record BackupManifest(String space, List<Part> partitions, @Nullable String sha256) {
@@ -39,13 +41,25 @@ record BackupManifest(String space, List<Part> partitions, @Nullable String sha2
   /// @param sha256 of the file of drops
   /// @param receiptsSha256 null, as `loadsSha256` is, in a backup from before format level 1, which
   ///   has only drops
+  /// @param erasuresSha256 null unless the backup has a history of the partition's erasures
   record Part(
       int partition,
       long version,
       long drops,
       String sha256,
       @Nullable String receiptsSha256,
-      @Nullable String loadsSha256) {
+      @Nullable String loadsSha256,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String erasuresSha256) {
+    Part(
+        int partition,
+        long version,
+        long drops,
+        String sha256,
+        @Nullable String receiptsSha256,
+        @Nullable String loadsSha256) {
+      this(partition, version, drops, sha256, receiptsSha256, loadsSha256, null);
+    }
+
     Part {
       Objects.requireNonNull(sha256, "sha256");
       if ((receiptsSha256 == null) != (loadsSha256 == null)) {
@@ -93,14 +107,15 @@ record BackupManifest(String space, List<Part> partitions, @Nullable String sha2
     for (Part part :
         partitions.stream().sorted(Comparator.comparingInt(Part::partition)).toList()) {
       text.append(
-          "%s %s %s %s %s %s\n"
+          "%s %s %s %s %s %s%s\n"
               .formatted(
                   part.partition(),
                   part.version(),
                   part.drops(),
                   part.sha256(),
                   part.receiptsSha256(),
-                  part.loadsSha256()));
+                  part.loadsSha256(),
+                  part.erasuresSha256() == null ? "" : " " + part.erasuresSha256()));
     }
     return HexFormat.of().formatHex(Digest.sha256().digest(text.toString().getBytes(US_ASCII)));
   }
@@ -113,6 +128,7 @@ record BackupManifest(String space, List<Part> partitions, @Nullable String sha2
     requireHash(drops, part.sha256());
     requireHash(receiptsOf(directory, part.partition()), part.receiptsSha256());
     requireHash(loadsOf(directory, part.partition()), part.loadsSha256());
+    requireHash(erasuresOf(directory, part.partition()), part.erasuresSha256());
     try (BufferedReader lines = Files.newBufferedReader(drops)) {
       String header = lines.readLine();
       long rows = lines.lines().count();
@@ -139,6 +155,10 @@ record BackupManifest(String space, List<Part> partitions, @Nullable String sha2
     return directory.resolve(partition + ".receipts");
   }
 
+  static Path erasuresOf(Path directory, int partition) {
+    return directory.resolve(partition + ".erasures");
+  }
+
   static Path loadsOf(Path directory, int partition) {
     return directory.resolve(partition + ".loads");
   }
@@ -160,6 +180,9 @@ record BackupManifest(String space, List<Part> partitions, @Nullable String sha2
       DurableFiles.sync(fileOf(directory, part.partition()));
       DurableFiles.sync(receiptsOf(directory, part.partition()));
       DurableFiles.sync(loadsOf(directory, part.partition()));
+      if (part.erasuresSha256() != null) {
+        DurableFiles.sync(erasuresOf(directory, part.partition()));
+      }
     }
     String json = JsonMapper.shared().valueToTree(this).toPrettyString();
     DurableFiles.replace(directory.resolve(NAME), json.getBytes(US_ASCII));

@@ -158,15 +158,17 @@ public final class RestoreCommand implements Callable<Integer> {
       sendDrops(client, space, load, meter);
     }
     if (part.hasIds()) {
-      sendReceipts(client, load);
+      sendReceipts(client, load, BackupManifest.receiptsOf(directory, load.partition()));
       sendLoads(client, load);
+    }
+    if (part.erasuresSha256() != null) {
+      sendReceipts(client, load, BackupManifest.erasuresOf(directory, load.partition()));
     }
     client.finishRestore(load.partition(), load.id());
   }
 
-  private void sendReceipts(LoadClient client, Load load) throws IOException {
-    try (InputStream in =
-        Files.newInputStream(BackupManifest.receiptsOf(directory, load.partition()))) {
+  private static void sendReceipts(LoadClient client, Load load, Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
       int pageBytes = BackupReceipt.MAX_PER_PAGE * BackupReceipt.BYTES;
       for (byte[] page = in.readNBytes(pageBytes);
           page.length > 0;

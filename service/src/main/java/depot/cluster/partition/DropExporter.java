@@ -1,6 +1,7 @@
 package depot.cluster.partition;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.HeaderAndPayload;
@@ -34,6 +35,11 @@ public final class DropExporter {
   private static final RpcMethod<ReceiptsRequest, HeaderAndPayload<ReadStatus>> READ_RECEIPTS =
       new RpcMethod<>(
           "partition.receipts",
+          MessageCodec.json(ReceiptsRequest.class),
+          MessageCodec.packed(ReadStatus.class));
+  private static final RpcMethod<ReceiptsRequest, HeaderAndPayload<ReadStatus>> READ_ERASURES =
+      new RpcMethod<>(
+          "partition.erasures",
           MessageCodec.json(ReceiptsRequest.class),
           MessageCodec.packed(ReadStatus.class));
   private static final RpcMethod<DigestRequest, DigestReply> READ_DIGEST =
@@ -82,7 +88,10 @@ public final class DropExporter {
     this.peers = peers;
     this.host = host;
     peers.serve(READ_PAGE, (request, _) -> servePage(request));
-    peers.serve(READ_RECEIPTS, (request, _) -> serveReceipts(request));
+    peers.serve(
+        READ_RECEIPTS, (it, _) -> served(host.receipts(it.partition(), it.version(), it.after())));
+    peers.serve(
+        READ_ERASURES, (it, _) -> served(host.erasures(it.partition(), it.version(), it.after())));
     peers.serve(READ_DIGEST, (request, _) -> serveDigest(request));
   }
 
@@ -128,11 +137,23 @@ public final class DropExporter {
   ///
   /// @param after the last id of the page before
   public Optional<byte[]> receipts(int partition, long version, Optional<Digest> after) {
-    var request = new ReceiptsRequest(partition, version, after);
+    return readPage(READ_RECEIPTS, new ReceiptsRequest(partition, version, after));
+  }
+
+  /// The same for the records of an [ErasureHistory]. There are none below format level 3.
+  public Optional<byte[]> erasures(int partition, long version, Optional<Digest> after) {
+    return topology.map().formatLevel() < FormatLevels.STRICT_ENTRIES
+        ? Optional.of(new byte[0])
+        : readPage(READ_ERASURES, new ReceiptsRequest(partition, version, after));
+  }
+
+  private Optional<byte[]> readPage(
+      RpcMethod<ReceiptsRequest, HeaderAndPayload<ReadStatus>> method, ReceiptsRequest request) {
+    int partition = request.partition();
     var read = new Read(partition);
     return select(partition)
         .firstAnswer(node ->
-            read.ask(node, READ_RECEIPTS, request)
+            read.ask(node, method, request)
                 .filter(reply -> reply.header() == ReadStatus.FOUND)
                 .map(HeaderAndPayload::copyOfPayload));
   }
@@ -185,8 +206,8 @@ public final class DropExporter {
     return noPage(compacted ? ReadStatus.COMPACTED : ReadStatus.UNAVAILABLE);
   }
 
-  private HeaderAndPayload<ReadStatus> serveReceipts(ReceiptsRequest request) {
-    return host.receipts(request.partition(), request.version(), request.after())
+  private static HeaderAndPayload<ReadStatus> served(Optional<List<BackupReceipt>> receipts) {
+    return receipts
         .map(page -> HeaderAndPayload.of(ReadStatus.FOUND, BackupReceipt.encode(page)))
         .orElseGet(() -> noPage(ReadStatus.UNAVAILABLE));
   }

@@ -220,6 +220,10 @@ record HostedPartition(
     return use(version, store -> store.receipts(version, after));
   }
 
+  Optional<List<BackupReceipt>> erasures(long version, Optional<Digest> after) {
+    return use(version, store -> store.erasures(version, after));
+  }
+
   private static <R> R readAndClose(SnapshotHandle handle, Function<PartitionSnapshot, R> reader) {
     try (handle) {
       return reader.apply(handle.snapshot());

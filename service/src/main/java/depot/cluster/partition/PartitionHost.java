@@ -113,7 +113,11 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     hosted.put(
         partition,
         new HostedPartition(
-            machine, replica.join(), disk, new WriteQueue(), () -> loadRoom.onEveryReplicaOf(partition)));
+            machine,
+            replica.join(),
+            disk,
+            new WriteQueue(),
+            () -> loadRoom.onEveryReplicaOf(partition)));
     return replica.join();
   }
 
@@ -239,14 +243,16 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       throws InterruptedException {
     PartitionReply begun =
         submitDespiteBusy(
-            new PartitionCommand.Strict(new PartitionCommand.Purge(partition, 0)), Timeouts.after(timeout));
+            new PartitionCommand.Strict(new PartitionCommand.Purge(partition, 0)),
+            Timeouts.after(timeout));
     PartitionReply last = begun;
     for (long padded = 0;
         begun.version() > 0 && last.kind() == Kind.DONE && padded <= Replica.MAX_LOG_FILE_BYTES;
         padded += PURGE_PADDING_BYTES) {
       last =
           submitDespiteBusy(
-              new PartitionCommand.Strict(new PartitionCommand.Purge(partition, PURGE_PADDING_BYTES)),
+              new PartitionCommand.Strict(
+                  new PartitionCommand.Purge(partition, PURGE_PADDING_BYTES)),
               Timeouts.after(timeout));
     }
     return last.kind() == Kind.DONE
@@ -468,6 +474,10 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   /// From this node's own replica; empty if it cannot serve the version.
   Optional<List<BackupReceipt>> receipts(int partition, long version, Optional<Digest> after) {
     return find(partition).flatMap(here -> here.receipts(version, after));
+  }
+
+  Optional<List<BackupReceipt>> erasures(int partition, long version, Optional<Digest> after) {
+    return find(partition).flatMap(here -> here.erasures(version, after));
   }
 
   /// After a read has failed: whether this node's replica is past the version, rather than behind

@@ -185,11 +185,13 @@ public final class PartitionRoutes {
       throw new ProblemException(
           400, "after is the last id of the page before: 32 hexadecimal digits");
     }
-    return exporter
-        .receipts(
-            partition,
-            version,
-            after.map(id -> Digest.read(ByteBuffer.wrap(HexFormat.of().parseHex(id)))))
+    Optional<Digest> cursor =
+        after.map(id -> Digest.read(ByteBuffer.wrap(HexFormat.of().parseHex(id))));
+    Optional<byte[]> found =
+        call.query("erasures").equals(Optional.of("true"))
+            ? exporter.erasures(partition, version, cursor)
+            : exporter.receipts(partition, version, cursor);
+    return found
         .map(page -> HttpReply.of(200, "application/octet-stream", page))
         .orElseThrow(() ->
             new ProblemException(

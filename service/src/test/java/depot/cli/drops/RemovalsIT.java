@@ -138,13 +138,10 @@ class RemovalsIT {
       assertThat(run(fresh, "retract", strays, "--partition=0", "--load=first"))
           .contains("Nothing to do");
       CommandRun.depot("ingest", strays, "--partition=1", "--url", fresh.url()).exits(1);
-      assertThat(
-              CommandRun.depot(
-                      "retract", strays, "--partition=0", "--load=second", "--url", fresh.url())
-                  .exits(1)
-                  .err())
-          .contains("depot erase");
       assertThat(drops(connection)).isEqualTo(4);
+      assertThat(run(fresh, "retract", strays, "--partition=0", "--load=second"))
+          .contains("Retracted 4 drops");
+      assertThat(drops(connection)).isZero();
       assertThat(run(fresh, "retract", strays, "--partition=2")).contains("Retracted 4 drops");
     }
   }

@@ -2,6 +2,7 @@ package depot.cluster.purge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.KnownBug;
 import depot.cluster.partition.PurgePoint;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -54,6 +55,18 @@ class NodePurgeTest {
   @Test
   void aRemovalAfterThePurgeBeganWithdrawsNoLaterPlan() {
     assertThat(isWithdrawn(plan(HOME, HOME, 1), FAR, 3)).isFalse();
+  }
+
+  /// The planner of 80a66a99 kept such a site across the removal, which is version 3 here.
+  @Test
+  void aLaterPlanOfAnEarlierReleaseThatKeptASiteOnARemovedDropIsWithdrawn() {
+    Points neighbour = Points.of(Space.GEO, 39.968, -101.584);
+    Plan plan = plan(HOME, neighbour, 2);
+
+    KnownBug.expectFailure(
+        "ST3",
+        "withdrawn",
+        () -> assertThat(isWithdrawn(plan, FAR.concat(neighbour), 3)).as("withdrawn").isTrue());
   }
 
   private static boolean isWithdrawn(Plan plan, Points left, long purgedRemoval) {
