@@ -25,7 +25,7 @@ public final class DropDirectory {
 
   private static final String BACKUP_MANIFEST = "backup.json";
   private static final Pattern BACKUP_FILE =
-      Pattern.compile("backup\\.json|\\d+\\.(receipts|loads)");
+      Pattern.compile("backup\\.json|\\d+\\.(receipts|loads|erasures)");
   private static final Pattern HEADER_OF_ASSIGN = Pattern.compile(".*,site,distance(,leftOut)?");
 
   private DropDirectory() {}

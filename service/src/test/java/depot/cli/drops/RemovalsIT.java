@@ -131,6 +131,8 @@ class RemovalsIT {
       run(old, "ingest", strays, "--partition=2");
       run(old, "backup", "--out", backup);
     }
+    CommandRun.depot("plan", backup, "-k=1", "--seconds=0", "--out", directory.resolve("plan"))
+        .exits(0);
     try (var fresh = TestCluster.up(directory.resolve("new"), 1, 3, "--single-copy");
         ClusterConnection connection = fresh.connect()) {
       run(fresh, "restore", backup);
