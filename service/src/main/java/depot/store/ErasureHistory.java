@@ -69,7 +69,7 @@ public final class ErasureHistory {
   /// The drops that no erasure of the restored backup has covered since a time.
   ///
   /// @throws RefusedException if its polygons were not restored whole
-  Segment notErasedAfter(long time, Segment drops) {
+  Segment leftSince(long time, Segment drops) {
     return restoredErasures().notErasedAfter(time, drops);
   }
 

@@ -113,7 +113,7 @@ final class Remover {
     Segment notErased =
         contents.removals.notErasedAfter(saved.version(), Segment.of(space, parts.get()));
     if (saved.restored() && history.wasErasedBeforeBackup()) {
-      notErased = history.notErasedAfter(history.timeOf(saved).orElseThrow(), notErased);
+      notErased = history.leftSince(history.timeOf(saved).orElseThrow(), notErased);
     }
     Segment left = contents.loads.anyRestore() ? present(notErased, rules) : notErased;
     long count = left.drops();
