@@ -304,9 +304,10 @@ public final class PartitionStore implements AutoCloseable {
     return contents.loads.close(id, rules);
   }
 
-  /// How many loads and senders of loads it keeps on the heap. Does not wait for a batch.
+  /// How many loads and senders of loads it may keep on the heap without opening another. Does not
+  /// wait for a batch.
   public long loadRecords() {
-    return contents.loads.records();
+    return contents.loads.recordsOnceComplete();
   }
 
   /// One page, in order of id.
@@ -324,6 +325,13 @@ public final class PartitionStore implements AutoCloseable {
     return closed || version > contents.version()
         ? Optional.empty()
         : Optional.of(contents.receipts(version, after));
+  }
+
+  /// The same for the records of its [ErasureHistory].
+  public synchronized Optional<List<BackupReceipt>> erasures(long version, Optional<Digest> after) {
+    return closed || version > contents.version()
+        ? Optional.empty()
+        : Optional.of(new ErasureHistory(contents).page(version, after));
   }
 
   /// Restores receipts and then loads from a backup. Those with known ids are skipped, and so are

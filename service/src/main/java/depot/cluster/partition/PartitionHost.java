@@ -69,6 +69,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   private final BatchAdmission admission = new BatchAdmission();
   private final LeaderForwarder forwarder;
   private final QuorumPins quorumPins;
+  private final LoadRoom loadRoom;
   private final CompactionThrottle throttle =
       new CompactionThrottle(System::nanoTime, LockSupport::parkNanos);
   private final PartitionMaintenance maintenance;
@@ -89,6 +90,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     this.disk = disk;
     this.forwarder = new LeaderForwarder(topology, peers, this::find);
     this.quorumPins = new QuorumPins(topology, peers, this::find);
+    this.loadRoom = new LoadRoom(topology, peers, this::hasRoomForLoads);
     this.maintenance = new PartitionMaintenance(hosted.values(), throttle);
   }
 
@@ -111,7 +113,11 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     hosted.put(
         partition,
         new HostedPartition(
-            machine, replica.join(), disk, new WriteQueue(), this::hasRoomForLoads));
+            machine,
+            replica.join(),
+            disk,
+            new WriteQueue(),
+            () -> loadRoom.onEveryReplicaOf(partition)));
     return replica.join();
   }
 
@@ -231,19 +237,22 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
         Timeouts.after(timeout));
   }
 
-  /// Begins to purge a partition, from any node. Empty if it has no leader that takes the entries.
+  /// Begins to purge a partition, from any node. Empty if it has no leader that takes the entries,
+  /// or if some member runs a version whose purge passes over removed drops.
   public Optional<PurgePoint> beginPurge(int partition, Duration timeout)
       throws InterruptedException {
     PartitionReply begun =
         submitDespiteBusy(
-            strictest(new PartitionCommand.Purge(partition, 0)), Timeouts.after(timeout));
+            new PartitionCommand.Strict(new PartitionCommand.Purge(partition, 0)),
+            Timeouts.after(timeout));
     PartitionReply last = begun;
     for (long padded = 0;
         begun.version() > 0 && last.kind() == Kind.DONE && padded <= Replica.MAX_LOG_FILE_BYTES;
         padded += PURGE_PADDING_BYTES) {
       last =
           submitDespiteBusy(
-              strictest(new PartitionCommand.Purge(partition, PURGE_PADDING_BYTES)),
+              new PartitionCommand.Strict(
+                  new PartitionCommand.Purge(partition, PURGE_PADDING_BYTES)),
               Timeouts.after(timeout));
     }
     return last.kind() == Kind.DONE
@@ -465,6 +474,10 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   /// From this node's own replica; empty if it cannot serve the version.
   Optional<List<BackupReceipt>> receipts(int partition, long version, Optional<Digest> after) {
     return find(partition).flatMap(here -> here.receipts(version, after));
+  }
+
+  Optional<List<BackupReceipt>> erasures(int partition, long version, Optional<Digest> after) {
+    return find(partition).flatMap(here -> here.erasures(version, after));
   }
 
   /// After a read has failed: whether this node's replica is past the version, rather than behind

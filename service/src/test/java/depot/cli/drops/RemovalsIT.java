@@ -131,6 +131,8 @@ class RemovalsIT {
       run(old, "ingest", strays, "--partition=2");
       run(old, "backup", "--out", backup);
     }
+    CommandRun.depot("plan", backup, "-k=1", "--seconds=0", "--out", directory.resolve("plan"))
+        .exits(0);
     try (var fresh = TestCluster.up(directory.resolve("new"), 1, 3, "--single-copy");
         ClusterConnection connection = fresh.connect()) {
       run(fresh, "restore", backup);
@@ -138,13 +140,10 @@ class RemovalsIT {
       assertThat(run(fresh, "retract", strays, "--partition=0", "--load=first"))
           .contains("Nothing to do");
       CommandRun.depot("ingest", strays, "--partition=1", "--url", fresh.url()).exits(1);
-      assertThat(
-              CommandRun.depot(
-                      "retract", strays, "--partition=0", "--load=second", "--url", fresh.url())
-                  .exits(1)
-                  .err())
-          .contains("depot erase");
       assertThat(drops(connection)).isEqualTo(4);
+      assertThat(run(fresh, "retract", strays, "--partition=0", "--load=second"))
+          .contains("Retracted 4 drops");
+      assertThat(drops(connection)).isZero();
       assertThat(run(fresh, "retract", strays, "--partition=2")).contains("Retracted 4 drops");
     }
   }
