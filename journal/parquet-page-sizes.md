@@ -9,4 +9,4 @@ with "out of memory", where the file was called damaged.
 
 **Cost.** A page just over the limit might have fitted.
 
-**Tests.** `SurroundingsIT.aPageThatCannotFitTheHeapIsRefusedByName`.
+**Tests.** `SurroundingsIT.aPageThatCannotFitTheHeapIsRefusedByName`, whose last check, for several pages, is expected to fail.

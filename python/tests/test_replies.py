@@ -17,7 +17,7 @@ PLAN = {"id": 1, "radius": 0, "drops": 1, "complete": True, "missing": [], "spac
 
 
 class RepliesTest(unittest.TestCase):
-    def cluster(self, status=200, batch=b"", space="geo"):
+    def cluster(self, status=200, batch=b"", space="geo", digest=None):
         self.heard = heard = []
         replies = {
             "/v1/partitions": {"space": space},
@@ -32,6 +32,8 @@ class RepliesTest(unittest.TestCase):
                 heard.append((self.headers, self.rfile.read(int(self.headers["Content-Length"] or 0))))
                 known = self.path in replies
                 self.send_response(200 if known else status)
+                if digest and self.headers["Want-Content-Digest"]:
+                    self.send_header("Content-Digest", digest)
                 self.end_headers()
                 self.wfile.write(json.dumps(replies[self.path]).encode() if known else batch)
 
@@ -57,6 +59,13 @@ class RepliesTest(unittest.TestCase):
         headers, body = self.heard[2]
         digest = base64.b64encode(hashlib.sha256(body).digest()).decode()
         self.assertEqual(headers["Content-Digest"], f"sha-256=:{digest}:")
+
+    def test_a_reply_must_match_its_digest(self):
+        digest = base64.b64encode(hashlib.sha256(b'{"space": "geo"}').digest()).decode()
+        self.assertEqual(self.cluster(digest=f"sha-256=:{digest}:").space, "geo")
+        with self.assertRaises(depot.DepotError) as damaged:
+            self.cluster(space="gen", digest=f"sha-256=:{digest}:").space
+        self.assertTrue(damaged.exception.is_transient)
 
     def test_given_sites_keep_their_ids_and_names(self):
         yesterday = depot.Plan({**PLAN, "sites": [{"at": [1, 2], "id": 8}, {"at": [3, 4], "id": 10}]})

@@ -59,13 +59,12 @@ class Connection:
         A proxy may answer 200 too. So `expect` gives members that a node's reply has, each with its
         value or its type.
         """
-        headers = {**self._headers, **(headers or {})}
+        headers = {**self._headers, "Want-Content-Digest": "sha-256=1", **(headers or {})}
         if body is not None and not isinstance(body, bytes):
             body = json.dumps(body, allow_nan=False).encode()
             headers["Content-Type"] = "application/json"
         if body:
-            digest = base64.b64encode(hashlib.sha256(body).digest()).decode()
-            headers["Content-Digest"] = f"sha-256=:{digest}:"
+            headers["Content-Digest"] = _digest(body)
             headers["Depot-Path"] = path.partition("?")[0]
         deadline = time.monotonic() + self._retry_seconds
         pause = _FIRST_PAUSE_SECONDS
@@ -85,10 +84,10 @@ class Connection:
         try:
             try:
                 with self._opener.open(request, timeout=timeout) as reply:
-                    return reply.read()
+                    return _undamaged(reply)
             except urllib.error.HTTPError as reply:
                 with reply:
-                    status, body = reply.code, reply.read()
+                    status, body = reply.code, _undamaged(reply)
         except (OSError, http.client.HTTPException) as error:
             raise DepotError(f"{request.host} did not answer: {error}") from error
         # A node's only redirect leads from a request to its plan.
@@ -102,6 +101,18 @@ class Connection:
         except (ValueError, TypeError):  # A proxy's own page.
             problem = {}
         raise DepotError(problem.get("detail", f"HTTP status {status}"), status, problem)
+
+
+def _digest(body):
+    return f"sha-256=:{base64.b64encode(hashlib.sha256(body).digest()).decode()}:"
+
+
+def _undamaged(reply):
+    body = reply.read()
+    stated = reply.headers.get("Content-Digest", "")
+    if "sha-256=" in stated and _digest(body) not in stated:
+        raise OSError("its reply was damaged on the way")
+    return body
 
 
 def _parse(request, body, expect):

@@ -113,6 +113,11 @@ public final class ClusterConnection implements AutoCloseable {
       try {
         HttpResponse<byte[]> response = attempt(node, request, timeout);
         everReached = true;
+        if (!RequestIntegrity.matchesDigest(
+            response.headers().firstValue(RequestIntegrity.DIGEST_HEADER).orElse(""),
+            response.body())) {
+          throw new IOException("its reply was damaged on the way");
+        }
         if (isSuccess(response)) {
           hedges.noteSuccess();
           return response;
@@ -261,6 +266,7 @@ public final class ClusterConnection implements AutoCloseable {
         HttpRequest.newBuilder(URI.create(withoutFinalSlash(node) + request.path()))
             .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()));
     request.headers().forEach(builder::header);
+    builder.header(RequestIntegrity.WANT_DIGEST_HEADER, "sha-256=1");
     if (request.body().length > 0) {
       builder.header(RequestIntegrity.DIGEST_HEADER, RequestIntegrity.digest(request.body()));
       builder.header(RequestIntegrity.PATH_HEADER, request.path().split("\\?", 2)[0]);

@@ -9,10 +9,13 @@ import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/// Headers by which a node notices that a request was damaged on its way. Both are optional.
+/// Headers that show when a request or its reply was damaged on its way. All are optional.
 public final class RequestIntegrity {
   /// As in RFC 9530: the SHA-256 of the body as it is sent, so after any compression.
   public static final String DIGEST_HEADER = "Content-Digest";
+
+  /// Asks for a [#DIGEST_HEADER] in the reply.
+  public static final String WANT_DIGEST_HEADER = "Want-Content-Digest";
 
   /// A second copy of the path, which names a batch and its partition.
   public static final String PATH_HEADER = "Depot-Path";

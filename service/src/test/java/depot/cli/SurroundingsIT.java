@@ -2,6 +2,7 @@ package depot.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.KnownBug;
 import depot.cluster.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,8 +51,11 @@ class SurroundingsIT {
     assertThat(depot("-Xmx256m", "plan %shuge-page.parquet -k 1 --out plan".formatted(FIXTURES)))
         .contains("huge-page.parquet: one of its pages", "-Xmx", "exit 2");
     // Each of its four pages is within the limit, but their values alone take 1,220 MiB.
-    assertThat(depot("-Xmx1300m", "plan %shuge-page.parquet -k 1 --out plan".formatted(FIXTURES)))
-        .contains("out of memory; allow more", "exit 1");
+    String said =
+        depot("-Xmx1300m", "plan %shuge-page.parquet -k 1 --out plan".formatted(FIXTURES));
+    assertThat(said).contains("out of memory; allow more", "exit 1");
+    KnownBug.expectFailure(
+        "KL26", "out of memory", () -> assertThat(said).contains("huge-page.parquet: ", "exit 2"));
   }
 
   private String depot(String javaOption, String arguments)

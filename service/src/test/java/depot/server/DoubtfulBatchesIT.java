@@ -69,6 +69,21 @@ class DoubtfulBatchesIT {
   }
 
   @Test
+  void aReplyCarriesItsDigestIfThatIsWanted() {
+    HttpResponse<String> reply =
+        put("batches/wanted", "[[8,8]]", "Want-Content-Digest", "sha-256=1");
+    assertThat(reply.headers().firstValue(RequestIntegrity.DIGEST_HEADER))
+        .contains(RequestIntegrity.digest(reply.body().getBytes(UTF_8)));
+  }
+
+  /// The node gets the very bytes that a caller who meant `[[1,3]]` would have sent.
+  @Test
+  void aDamagedRequestWithoutADigestSavesNothing() {
+    int status = put("batches/bare", "[[1,2]]".replace('2', '3')).statusCode();
+    KnownBug.expectFailure("KL6", "but was: 200", () -> assertThat(status).isEqualTo(408));
+  }
+
+  @Test
   void theSitesThatAreServedHaveNoFormula() {
     put("batches/any", "[[7,7]]");
     String question =

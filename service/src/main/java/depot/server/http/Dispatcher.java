@@ -1,6 +1,7 @@
 package depot.server.http;
 
 import depot.runtime.Threads;
+import depot.formats.RequestIntegrity;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -121,6 +122,10 @@ final class Dispatcher extends Handler.Abstract {
     HttpReply reply;
     try (call) {
       reply = answer(match, request, caller, call);
+    }
+    if (request.getHeaders().contains(RequestIntegrity.WANT_DIGEST_HEADER)) {
+      reply =
+          reply.withHeader(RequestIntegrity.DIGEST_HEADER, RequestIntegrity.digest(reply.body()));
     }
     requests.labelValues(match.pattern(), Integer.toString(reply.status())).inc();
     seconds.labelValues(match.pattern()).observe((System.nanoTime() - start) / 1e9);
