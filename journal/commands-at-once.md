@@ -9,3 +9,6 @@
 **Cost.** `./depot` waits for a `./check` in the same checkout. A system with no `flock` command, such as macOS, builds without the lock.
 
 **Test.** `LauncherTest.aSecondCommandWaitsForTheBuildOfTheFirst`, `UpAndDownIT.twoCallsAtOnceFoundOneCluster`.
+
+**With `--secure`,** the credentials were made before the call had its turn, so one of two calls failed on the other's key. They are now made under the
+same lock: `UpAndDownIT.twoCallsAtOnceMakeOneSetOfCredentials`.

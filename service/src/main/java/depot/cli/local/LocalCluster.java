@@ -23,6 +23,8 @@ import java.util.function.Consumer;
 
 /// Starts and stops a cluster of processes on this machine.
 public final class LocalCluster {
+  static final String LOCK_FILE = "up.lock";
+
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   /// How long a cluster that serves gets to become healthy. A full disk, say, does not pass.
@@ -49,7 +51,7 @@ public final class LocalCluster {
       throws IOException, InterruptedException {
     Path home = Files.createDirectories(directory).toRealPath();
     NodeSettings.requireUsableDirectory(home);
-    try (var turn = FileChannel.open(home.resolve("up.lock"), CREATE, WRITE)) {
+    try (var turn = FileChannel.open(home.resolve(LOCK_FILE), CREATE, WRITE)) {
       if (turn.tryLock() == null) {
         progress.accept("Waiting for another 'depot up' in " + home);
         var _ = turn.lock();

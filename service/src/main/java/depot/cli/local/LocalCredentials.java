@@ -1,10 +1,14 @@
 package depot.cli.local;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import depot.cluster.tls.CertificateAuthority;
 import depot.cluster.tls.HostNames;
 import depot.cluster.tls.PrivateFiles;
 import depot.cluster.tls.TlsFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -30,7 +34,14 @@ public final class LocalCredentials {
 
   /// Creates any missing credentials, and returns the options that pass them to a node.
   public static List<String> provide(Path cluster) throws IOException {
-    Path directory = directory(cluster);
+    Path lock = Files.createDirectories(cluster).resolve(LocalCluster.LOCK_FILE);
+    try (var turn = FileChannel.open(lock, CREATE, WRITE);
+        var _ = turn.lock()) {
+      return provideIn(directory(cluster));
+    }
+  }
+
+  private static List<String> provideIn(Path directory) throws IOException {
     TlsFiles tls = CertificateAuthority.filesOf(directory, LOOPBACK);
     if (!Files.exists(tls.certificate())) {
       CertificateAuthority.in(directory, InstantSource.system()).issue(LOOPBACK, DAYS);

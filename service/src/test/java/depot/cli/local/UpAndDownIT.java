@@ -125,9 +125,18 @@ class UpAndDownIT {
 
   @Test
   void twoCallsAtOnceFoundOneCluster() throws Exception {
+    foundTwiceAtOnce("");
+  }
+
+  @Test
+  void twoCallsAtOnceMakeOneSetOfCredentials() throws Exception {
+    foundTwiceAtOnce("--secure");
+  }
+
+  private void foundTwiceAtOnce(String option) throws Exception {
     String up =
-        "'%s' up --port 0 --nodes 1 --single-copy --dir live"
-            .formatted(String.join("' '", TestCluster.command()));
+        "'%s' up --port 0 --nodes 1 --single-copy --dir live %s"
+            .formatted(String.join("' '", TestCluster.command()), option);
     try {
       new Shell(directory, Map.of()).run("%1$s >first & %1$s >second; wait $!".formatted(up));
 
