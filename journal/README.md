@@ -188,6 +188,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A stray quote swallowed rows](stray-quotes.md) | KL5, IN15 |
 | [CSV that was cut within its last row](cut-csv.md) | KL5, IN11 |
 | [Parts of a directory were left out, or read twice](directories.md) | IN6, IN7, KN7 |
+| [A user's file was taken for a plan's](files-named-like-a-plans.md) | IN6, IN8 |
 | [Numbered files were renumbered](file-numbers.md) | IN5 |
 | [Numbers were a thousand times too small](decimal-marks.md) | IN12, KN8 |
 | [The wrong columns were read](wrong-columns.md) | IN13 |

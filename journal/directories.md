@@ -6,8 +6,9 @@ hidden files and hard links were counted as drops. Hudi and Iceberg tables were 
 **Cause.** Whatever was not recognised was skipped, and plans were recognised only as whole subdirectories.
 
 **Fix.** In `DropDirectory` each entry is read, is known to hold no drops, or refuses the directory. Files are compared by their inodes.
+The first form of this fix took `_1` for a marker, and refused a README. Markers, documents and checksums are now listed by name.
 
-**Cost.** A directory with a README, an area or an archive beside its drops is refused, and its files must be named.
+**Cost.** A directory with an area or an archive beside its drops is refused, and its files must be named.
 
 **Tests.** `MisreadInputTest.aDirectoryWithOtherDropsIsRefused`, `MisreadInputTest.markersHiddenFilesAndWhatDepotWroteArePassedOver` and their
 neighbours.

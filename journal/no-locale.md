@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Test.** `ReleaseIT.withNoLocaleACommandWritesWhereItWasTold`. The image was not run.
+
+**The same in arguments.** Under UTF-8, `--out` with a Latin-1 name wrote to a directory of another name, and exited 0. An argument that the JVM could not
+decode is now refused: `OutputSafetyTest.anArgumentThatWasMisreadNamesNoOtherDirectory`.

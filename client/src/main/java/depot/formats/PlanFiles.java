@@ -1,5 +1,6 @@
 package depot.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -16,6 +17,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /// A plan as a directory of files.
 public final class PlanFiles {
@@ -35,12 +40,55 @@ public final class PlanFiles {
   public static final List<String> NAMES =
       List.of(PLAN, CERTIFICATE, DISCS, KERNELS, CANDIDATES, SITES, GEOJSON, MAP, COLUMNS);
 
+  private static final List<String> OPTIONAL_NAMES = List.of(GEOJSON, CANDIDATES, DISCS, KERNELS);
+
   private PlanFiles() {}
 
-  /// Whether the files there that have one of the [#NAMES] are a plan's.
   public static boolean holdsPlan(Path directory) {
     return Files.isRegularFile(directory.resolve(PLAN))
         && Files.isRegularFile(directory.resolve(CERTIFICATE));
+  }
+
+  /// Whether a file belongs to the plan beside it. Not every plan has all the [#NAMES], and a
+  /// user's own file may have one of the others.
+  public static boolean isOfPlan(Path file) throws IOException {
+    String name = String.valueOf(file.getFileName());
+    Path plan = file.resolveSibling(PLAN);
+    if (!Files.isRegularFile(file)) {
+      return false;
+    } else if (name.equals(COLUMNS)) {
+      return jsonOrNothing(file).has("countColumn");
+    } else if (!Files.isRegularFile(plan)) {
+      return false;
+    }
+    if (!OPTIONAL_NAMES.contains(name)) {
+      return NAMES.contains(name);
+    }
+    JsonNode json = jsonOrNothing(plan);
+    // A plan that is damaged may have had any of them.
+    return !json.has("space")
+        || switch (name) {
+          // A node serves the header of this file even for a plan without discs.
+          case DISCS -> json.at("/certificate/discs").asInt(0) > 0 || hasHeaderOfDiscs(file);
+          case KERNELS -> json.at("/certificate/kernels").asBoolean(false);
+          case CANDIDATES ->
+              json.at("/question/sites").asString("").equals(StreamingQuestionParser.CANDIDATES);
+          default -> json.path("space").asString("").equals(Space.GEO.toString());
+        };
+  }
+
+  private static boolean hasHeaderOfDiscs(Path file) throws IOException {
+    try (Stream<String> lines = Files.lines(file, ISO_8859_1)) {
+      return lines.limit(1).anyMatch(header -> header.endsWith(",size,hole,weight"));
+    }
+  }
+
+  private static JsonNode jsonOrNothing(Path file) throws IOException {
+    try {
+      return JsonValue.JSON.readTree(Files.readAllBytes(file));
+    } catch (JacksonException malformed) {
+      return MissingNode.getInstance();
+    }
   }
 
   /// Replaces any plan in the directory. `plan.json` goes away before the other files change and
@@ -67,8 +115,14 @@ public final class PlanFiles {
           channel.force(false);
         }
       }
-      for (String name : List.of(PLAN, GEOJSON, CANDIDATES, DISCS, KERNELS)) {
-        Files.deleteIfExists(directory.resolve(name));
+      var earlier = new ArrayList<>(List.of(directory.resolve(PLAN)));
+      for (String name : OPTIONAL_NAMES) {
+        if (!files.containsKey(name) && isOfPlan(directory.resolve(name))) {
+          earlier.add(directory.resolve(name));
+        }
+      }
+      for (Path file : earlier) {
+        Files.deleteIfExists(file);
       }
       for (String name : files.keySet()) {
         Files.move(temporaryFile(directory, name), directory.resolve(name), ATOMIC_MOVE);

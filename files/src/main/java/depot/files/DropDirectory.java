@@ -16,12 +16,19 @@ import java.util.stream.Stream;
 /// The files of drops that a directory stands for. Each entry is read, or is known to hold no
 /// drops, or else the directory is refused: none is left out on a guess.
 public final class DropDirectory {
-  /// Files such as `_SUCCESS` and `_metadata`.
-  private static final Pattern MARKER = Pattern.compile("_[^.]*");
+  /// Markers such as `_SUCCESS`, documents, checksums, and what Windows leaves behind.
+  private static final Pattern WITHOUT_DROPS =
+      Pattern.compile(
+          String.join(
+              "|",
+              "_([A-Z_]+|(common_)?metadata|(committed|started)_[^.]*)",
+              "(?i:(readme|licen[cs]e)(\\.txt)?|.*\\.md)",
+              "(?i:(md5|sha\\d+)sums|.*\\.(crc|md5|sha\\d+))",
+              "(?i:thumbs\\.db|desktop\\.ini)"));
 
-  /// What Hadoop, Spark and macOS keep beside the data.
+  /// What Hadoop, Spark, macOS and fsck keep beside the data.
   private static final Set<String> WORKING_DIRECTORIES =
-      Set.of("_temporary", "_logs", "_spark_metadata", "__MACOSX");
+      Set.of("_temporary", "_logs", "_spark_metadata", "__MACOSX", "lost+found");
 
   private static final String BACKUP_MANIFEST = "backup.json";
   private static final Pattern BACKUP_FILE =
@@ -71,7 +78,7 @@ public final class DropDirectory {
         if (!WORKING_DIRECTORIES.contains(name)) {
           directories.add(entry);
         }
-      } else if (!MARKER.matcher(name).matches() && !isDepotsOwn(directory, file)) {
+      } else if (!WITHOUT_DROPS.matcher(name).matches() && !isDepotsOwn(directory, file)) {
         if (file.stem().isPresent()) {
           (file.isGeoJson() ? geoJson : tables).add(file);
         } else if (file.isPipe() || Files.size(entry) > 0) {
@@ -104,7 +111,7 @@ public final class DropDirectory {
         return true;
       }
     }
-    return (PlanFiles.NAMES.contains(name) && PlanFiles.holdsPlan(directory))
+    return (PlanFiles.holdsPlan(directory) && PlanFiles.isOfPlan(file.path()))
         || (BACKUP_FILE.matcher(name).matches() && Files.exists(directory.resolve(BACKUP_MANIFEST)))
         || file.firstLine().equals(RejectsFile.HEADER);
   }

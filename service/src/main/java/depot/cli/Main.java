@@ -100,6 +100,15 @@ public final class Main {
               .formatted(System.getProperty("native.encoding"));
       return ErrorHandler.report(new IllegalArgumentException(problem), command);
     }
+    // As a path it would name another file, and as an id it would equal other ids.
+    for (String argument : arguments) {
+      if (argument.indexOf('\uFFFD') >= 0) {
+        String problem =
+            "the argument '%s' is not valid in this locale's encoding, %s. Set LC_ALL to a locale that suits it"
+                .formatted(argument, System.getProperty("native.encoding"));
+        return ErrorHandler.report(new IllegalArgumentException(problem), command);
+      }
+    }
     try {
       int code = command.execute(arguments);
       if (out.checkError() && (code == ExitCode.DONE || code == ExitCode.PARTIAL)) {

@@ -119,8 +119,7 @@ public final class FileOptions {
   }
 
   private static boolean isOfPlan(DropFile file) throws IOException {
-    return (PlanFiles.NAMES.contains(String.valueOf(file.path().getFileName()))
-            && PlanFiles.holdsPlan(file.path().resolveSibling("")))
+    return (PlanFiles.holdsPlan(file.path().resolveSibling("")) && PlanFiles.isOfPlan(file.path()))
         || HEADER_OF_SITES.matcher(file.firstLine()).matches();
   }
 
@@ -150,7 +149,9 @@ public final class FileOptions {
   /// Notes beside a plan which columns were read, if not the usual ones.
   public void saveColumns(List<Path> paths, Path planDirectory) throws IOException {
     Path note = planDirectory.resolve(PlanFiles.COLUMNS);
-    Files.deleteIfExists(note);
+    if (PlanFiles.isOfPlan(note)) {
+      Files.deleteIfExists(note);
+    }
     if (!columns().equals(ColumnMapping.DEFAULT)) {
       JsonMapper.shared()
           .writeValue(note, new SavedColumns(namesOf(paths), coordinates, partition, count));

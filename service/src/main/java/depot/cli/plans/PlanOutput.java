@@ -90,7 +90,11 @@ public final class PlanOutput {
     var files = new ArrayList<Path>();
     for (Path directory : directories) {
       if (!kept.contains(directory) && PlanFiles.holdsPlan(directory)) {
-        PlanFiles.NAMES.forEach(name -> files.add(directory.resolve(name)));
+        for (String name : PlanFiles.NAMES) {
+          if (PlanFiles.isOfPlan(directory.resolve(name))) {
+            files.add(directory.resolve(name));
+          }
+        }
       }
     }
     if (hasCurve) {

@@ -1,0 +1,13 @@
+# A user's file was taken for a plan's (IN6, IN8)
+
+**How it showed.** A user's `candidate-sites.csv`, `discs.csv`, `kernels.txt`, `sites.geojson` or `columns.json` in `--out` was deleted by a plan that had no
+such file. In a directory of drops that also held a plan, the first two were left out of a complete plan.
+
+**Cause.** A file counted as a plan's by its name alone.
+
+**Fix.** `PlanFiles.isOfPlan` asks `plan.json` whether the plan has that file, and knows `columns.json` by its content. Only then is it deleted, or passed over.
+
+**Cost.** If `plan.json` has been removed, the plan's optional files stay beside the next one, which does not read them.
+
+**Tests.** `OutputSafetyTest.aPlanDeletesNoFileThatNoPlanWrote`, `OutputSafetyTest.theFilesThatOnlyTheEarlierPlanHadGoWithIt`,
+`MisreadInputTest.aFileThatThePlanBesideItDoesNotHaveIsRead`.
