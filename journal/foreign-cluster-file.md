@@ -7,3 +7,6 @@ Suspected in the review of security.
 **Fix.** `ClusterFile.read` refuses a file that belongs to another user. So root, too, must become a cluster's user to start or stop it.
 
 **Test.** `ForeignClusterFileTest`, which runs only as root.
+
+**A bug of that fix.** The check made a temporary file, so `down` failed when the temporary directory was full or read-only. It now compares names first, and
+makes the file only if they differ: `SurroundingsIT.downNeedsNoTemporaryDirectory`.

@@ -1,6 +1,7 @@
 package depot.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import depot.KnownBug;
 import depot.cluster.TestCluster;
@@ -44,6 +45,15 @@ class SurroundingsIT {
     assertThat(depot("-Djava.io.tmpdir=/dev/null/tmp", plan))
         .contains("java.io.tmpdir=DIR", "exit 1")
         .doesNotContain("damaged");
+  }
+
+  @Test
+  void downNeedsNoTemporaryDirectory() throws Exception {
+    assumeTrue(ProcessHandle.current().info().user().isPresent(), "this user has no name");
+    Files.writeString(
+        directory.resolve("cluster.json"),
+        "{\"space\": \"geo\", \"partitions\": 1, \"shared\": [], \"nodes\": []}");
+    assertThat(depot("-Djava.io.tmpdir=/dev/null/tmp", "down --dir .")).contains("exit 0");
   }
 
   @Test

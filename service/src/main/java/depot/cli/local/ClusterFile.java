@@ -112,9 +112,13 @@ public record ClusterFile(String space, int partitions, List<String> shared, Lis
   /// shared directory must not be believed. A new file shows who this process is, even where its
   /// user has no name.
   private static void requireOwnFile(Path file) throws IOException {
+    UserPrincipal owner = Files.getOwner(file, LinkOption.NOFOLLOW_LINKS);
+    // A cluster must still stop when no file can be made.
+    if (ProcessHandle.current().info().user().equals(Optional.of(owner.getName()))) {
+      return;
+    }
     Path own = Files.createTempFile("depot-owner", "");
     try {
-      UserPrincipal owner = Files.getOwner(file, LinkOption.NOFOLLOW_LINKS);
       if (!owner.equals(Files.getOwner(own))) {
         throw new IllegalArgumentException(
             "%s belongs to the user %s, and holds commands. Run this as that user, or choose another directory"

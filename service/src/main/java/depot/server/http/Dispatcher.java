@@ -1,7 +1,7 @@
 package depot.server.http;
 
-import depot.runtime.Threads;
 import depot.formats.RequestIntegrity;
+import depot.runtime.Threads;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
