@@ -1,7 +1,9 @@
 package depot.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import depot.KnownBug;
 import depot.cluster.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,12 +48,24 @@ class SurroundingsIT {
   }
 
   @Test
+  void downNeedsNoTemporaryDirectory() throws Exception {
+    assumeTrue(ProcessHandle.current().info().user().isPresent(), "this user has no name");
+    Files.writeString(
+        directory.resolve("cluster.json"),
+        "{\"space\": \"geo\", \"partitions\": 1, \"shared\": [], \"nodes\": []}");
+    assertThat(depot("-Djava.io.tmpdir=/dev/null/tmp", "down --dir .")).contains("exit 0");
+  }
+
+  @Test
   void aPageThatCannotFitTheHeapIsRefusedByName() throws Exception {
     assertThat(depot("-Xmx256m", "plan %shuge-page.parquet -k 1 --out plan".formatted(FIXTURES)))
         .contains("huge-page.parquet: one of its pages", "-Xmx", "exit 2");
     // Each of its four pages is within the limit, but their values alone take 1,220 MiB.
-    assertThat(depot("-Xmx1300m", "plan %shuge-page.parquet -k 1 --out plan".formatted(FIXTURES)))
-        .contains("out of memory; allow more", "exit 1");
+    String said =
+        depot("-Xmx1300m", "plan %shuge-page.parquet -k 1 --out plan".formatted(FIXTURES));
+    assertThat(said).contains("out of memory; allow more", "exit 1");
+    KnownBug.expectFailure(
+        "KL26", "out of memory", () -> assertThat(said).contains("huge-page.parquet: ", "exit 2"));
   }
 
   private String depot(String javaOption, String arguments)
