@@ -12,3 +12,6 @@ Otherwise `missing` is empty, and the reason says what was too slow. A partial p
 **Cost.** A partition that fails in a question's last two seconds may be named only in `detail`. One whose replicas are so starved that they miss pins for that long still counts as unavailable.
 
 **Tests.** `PinsBehindUnavailablePartitionsTest.aPinThatBeganBeforeThePartitionsWerePlacedFindsThem`, `FailingDropsTest.aPartitionThatIsOnlySlowIsNeitherNamedNorLeftOut`, `FailingDropsTest.aPinThatIsCancelledSaysNothingOfASlowPartition`, `FailingDropsTest.aPinWithNoTimeLeftNamesOnlyPartitionsThatAreKnownToBeAway`.
+
+**Left out too early.** A partial plan whose question had under five seconds left went without a partition after whatever wait remained, though the promise is five seconds.
+It now leaves out only partitions that it, or other plans on its planner, have waited for in full, and is otherwise refused with that reason. `FailingDropsTest.aPartialPlanIsRefusedRatherThanLeaveAPartitionOutEarly`.

@@ -16,6 +16,9 @@ final class CutPinner {
   /// Longer than a change of leader takes, so that one does not make a plan partial.
   private static final double PARTIAL_PLAN_WAIT_SECONDS = 5;
 
+  /// A pin ends a little short of its timeout.
+  private static final double WAITED_IN_FULL_SECONDS = 0.9 * PARTIAL_PLAN_WAIT_SECONDS;
+
   /// The final cut's pin counts towards its age, which leaves less time for its audit.
   private static final double FINAL_PIN_TIMEOUT_SECONDS = 2;
 
@@ -43,16 +46,25 @@ final class CutPinner {
 
   /// Waits for every partition, and returns a cut of those that answered.
   Cut await() {
-    // A pin ends a little short of its timeout.
-    knownMissing =
-        allowPartial ? List.copyOf(drops.absentFor(0.9 * PARTIAL_PLAN_WAIT_SECONDS)) : List.of();
+    knownMissing = allowPartial ? List.copyOf(drops.absentFor(WAITED_IN_FULL_SECONDS)) : List.of();
+    boolean waitsInFull =
+        limit.allow(PARTIAL_PLAN_WAIT_SECONDS).secondsLeft() >= WAITED_IN_FULL_SECONDS;
     Cut cut =
         pin(
             allowPartial
                 ? PARTIAL_PLAN_WAIT_SECONDS
                 : Math.max(FINAL_PIN_TIMEOUT_SECONDS, limit.deadline().secondsLeft()));
-    knownMissing = allowPartial ? unavailable : List.of();
+    if (allowPartial) {
+      knownMissing = waitsInFull ? unavailable : longAway(unavailable);
+    }
     return cut;
+  }
+
+  /// Those of the partitions that other plans, or this one's queries, have waited for in full.
+  private List<Integer> longAway(List<Integer> partitions) {
+    var away = new HashSet<>(drops.absentFor(WAITED_IN_FULL_SECONDS));
+    away.addAll(failedOnce);
+    return partitions.stream().filter(away::contains).toList();
   }
 
   /// Those of the partitions that the last cut lacked that are known to be unavailable. The

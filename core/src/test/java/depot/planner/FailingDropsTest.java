@@ -148,6 +148,26 @@ class FailingDropsTest {
             refusal -> assertThat(refusal.missing()).containsExactly(2));
   }
 
+  /// The question has waited for a planner, and has three seconds left for its first pin.
+  @Test
+  void aPartialPlanIsRefusedRatherThanLeaveAPartitionOutEarly() {
+    unpinned.add(1);
+    PlanOutcome outcome =
+        new Planner(new Scripted(), publisher, memory, 1 << 30, () -> Instant.EPOCH, 1)
+            .answer(
+                Question.of(9, 0).withAllowPartial(true),
+                Deadline.after(0, () -> nanos).begunAgo(6.7),
+                null,
+                _ -> {});
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            PlanOutcome.Unavailable.class,
+            refusal -> {
+              assertThat(refusal.missing()).containsExactly(1);
+              assertThat(refusal.reason()).contains("five seconds");
+            });
+  }
+
   @Test
   void faultsInARowDoNotAddTheirWaitsUp() {
     beforePin = pin -> nanos += pin == 1 ? 9_000_000_000L : 0;
@@ -496,6 +516,8 @@ class FailingDropsTest {
     publisher =
         plan -> {
           boolean first = unpinned.add(0);
+          // Too little time is left after this wait to find that out.
+          longAbsent = Set.of(0);
           nanos += first ? 6_000_000_000L : 0;
           return first ? Optional.empty() : PlanPublisher.ALONE.publish(plan);
         };
