@@ -12,3 +12,6 @@ A share for each partition would not do: two dead nodes take many partitions wit
 **Cost.** One more commit before the first batch after an election. Batches that were already read when the partition failed still hold their memory, once. A malformed batch for such a partition gets 503 before it gets 400.
 
 **Test.** `PartitionHostTest.aBatchForAPartitionWithNoLeaderWaitsUnreadUntilThereIsOne`.
+
+**One stuck search held every batch.** The batches that wait share one search for the leader. If its call was lost, they all waited for its 8 s, though a call of their own would have got through.
+Another search now begins every half second. `PartitionHostTest.aStuckSearchForTheLeaderKeepsNoOtherBatchWaiting`.

@@ -11,6 +11,7 @@ import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
 import depot.search.Deadline;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -32,6 +34,8 @@ final class LeaderForwarder {
           "partition.submit",
           MessageCodec.LOG_ENTRY,
           new MessageCodec<>(PartitionReply::encode, PartitionReply::decode));
+
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
 
   private final Topology topology;
   private final Peers peers;
@@ -92,29 +96,32 @@ final class LeaderForwarder {
   }
 
   /// Waits until a partition that seems to have no leader answers. Those who wait share one
-  /// command, which must change nothing.
+  /// command, which must change nothing. It may be stuck where another would get through, so the
+  /// next is sent before it has ended.
   ///
   /// @return false if the deadline passed first
   boolean awaitLeader(PartitionCommand probe, Deadline deadline) throws InterruptedException {
     int partition = probe.partition();
-    while (leaderless.contains(partition) || hasLostMajority(partition)) {
+    var joined = new ArrayList<FutureTask<Boolean>>();
+    while ((leaderless.contains(partition) || hasLostMajority(partition))
+        && joined.stream().noneMatch(it -> it.state() == Future.State.SUCCESS && it.resultNow())) {
       if (deadline.passed()) {
         return false;
       }
       var own = new FutureTask<>(() -> submit(probe, deadline).kind() != Kind.UNKNOWN);
       FutureTask<Boolean> shared = probes.computeIfAbsent(partition, _ -> own);
+      joined.add(shared);
+      // Only the first to call this runs it.
+      shared.run();
       try {
-        // Only the first to call this runs it.
-        shared.run();
-        if (shared.get(deadline.timeLeft().toNanos(), TimeUnit.NANOSECONDS)) {
-          return true;
-        }
+        var _ =
+            shared.get(Timeouts.within(deadline, PROBE_INTERVAL).toNanos(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException _) {
-        return false;
+        // It stays among those joined, and may yet be answered.
       } catch (ExecutionException failure) {
         throw new IllegalStateException(failure.getCause());
       } finally {
-        if (shared.isDone()) {
+        if (shared.isDone() || !deadline.passed()) {
           probes.remove(partition, shared);
         }
       }

@@ -13,6 +13,7 @@ import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.Timeouts;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -39,6 +40,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -384,6 +386,54 @@ class PartitionHostTest {
       var waiting = node.putCsv("/v1/partitions/0/batches/b", "x,y\n1,2\n");
       group.leader = "n1";
       assertThat(waiting.join().statusCode()).isEqualTo(200);
+    }
+  }
+
+  /// The first search for the leader is lost on its way, as when a link has only just come back.
+  @Test
+  void aStuckSearchForTheLeaderKeepsNoOtherBatchWaiting() throws Exception {
+    var loseNext = new AtomicBoolean();
+    var testEnded = new CompletableFuture<Boolean>();
+    RpcTransport usual = network.transportOf("n3");
+    var lossy =
+        new RpcTransport() {
+          @Override
+          public byte[] send(RpcEndpoint to, String method, byte[] request, Duration timeout)
+              throws RpcException {
+            if (method.equals(LeaderForwarder.SUBMIT.name()) && loseNext.getAndSet(false)) {
+              var _ = testEnded.join();
+            }
+            return usual.send(to, method, request, timeout);
+          }
+
+          @Override
+          public void handle(String method, Handler<byte[], byte[]> handler) {}
+        };
+    var peers =
+        new Peers(
+            "n3",
+            lossy,
+            id -> network.member(id).map(Member::endpoint),
+            () -> {},
+            System::nanoTime);
+    var forwarder = new LeaderForwarder(network.topologyOf("n3"), peers, _ -> Optional.empty());
+    var probe = new PartitionCommand.Pin(0);
+    group.leader = "n3";
+    assertThat(forwarder.submit(probe, Timeouts.after(Duration.ofMillis(100))).kind())
+        .isEqualTo(Kind.UNKNOWN);
+    group.leader = "n0";
+    await().until(() -> network.underWay.get() == 0);
+    loseNext.set(true);
+    var first =
+        new FutureTask<>(() -> forwarder.awaitLeader(probe, Timeouts.after(Duration.ofHours(1))));
+    Thread.startVirtualThread(first);
+    await().untilFalse(loseNext);
+
+    try {
+      assertThat(forwarder.awaitLeader(probe, Timeouts.after(Duration.ofSeconds(30)))).isTrue();
+    } finally {
+      testEnded.complete(true);
+      var _ = first.get();
     }
   }
 
