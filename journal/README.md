@@ -243,6 +243,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [An outage was remembered after its end](outage-remembered-after-its-end.md) | PC6 |
 | [One-round plans ended their planners](nets-beyond-a-slot.md) | KN4 |
 | [One token could hold all of a node](one-token-held-a-node.md) | SE4, SE9 |
+| [Lists and answers were built without limit](lists-and-answers-built-without-limit.md) | SE4, SE9 |
 | [Idle connections took a node's file descriptors](idle-replication-connections.md) | SE6, KL27 |
 | [The density gave drops away, and left partitions out](density-gave-drops-away.md) | KN3, RQ13 |
 | [Batches for an unavailable partition kept out the others](batches-for-a-leaderless-partition.md) | TR4 |

@@ -41,6 +41,16 @@ public final class PlanRoutes {
   /// The same for a certificate, as a multiple of its size in the archive.
   private static final long CERTIFICATE_HEAP_MULTIPLE = 8;
 
+  /// The same for a plan that is sent as it was stored: it is fetched, and copied twice.
+  private static final long ANSWER_HEAP_MULTIPLE = 4;
+
+  /// No more than a token may leave unread, so that those who wait for a plan get it in turn and do
+  /// not lose their connections.
+  private static final int ANSWER_MEMORY_BYTES = 64 << 20;
+
+  /// The number of connections bounds the answers up to this size.
+  private static final int MAX_UNCHARGED_ANSWER_BYTES = 16 << 10;
+
   private interface Lookup {
     PlanListing find(HttpCall call) throws ArchiveUnavailableException;
   }
@@ -52,7 +62,9 @@ public final class PlanRoutes {
   }
 
   private final PlanArchive archive;
-  private final ReplyMemoryLimit memoryLimit = new ReplyMemoryLimit();
+  private final ReplyMemoryLimit memoryLimit = new ReplyMemoryLimit(256 << 20);
+  private final ReplyMemoryLimit usersAnswers = new ReplyMemoryLimit(ANSWER_MEMORY_BYTES);
+  private final ReplyMemoryLimit administratorsAnswers = new ReplyMemoryLimit(ANSWER_MEMORY_BYTES);
 
   public PlanRoutes(PlanArchive archive) {
     this.archive = archive;
@@ -118,10 +130,22 @@ public final class PlanRoutes {
     return "/v1/plans/" + id;
   }
 
-  /// Not charged to the memory limit: the planners bound how many plans are made, and a finished
-  /// plan should not be refused.
-  HttpReply created(PlanListing listing, Duration timeout) throws ArchiveUnavailableException {
-    return json(201, listing, timeout).withHeader("Location", pathOf(listing.id()));
+  /// The answer to a question. Any number of clients may wait for one plan, and each gets a copy.
+  /// Those have memory of their own, so that readers cannot keep a finished plan from being sent.
+  HttpReply created(PlanListing listing, boolean forAdministrator, Duration timeout)
+      throws Exception {
+    Deadline deadline = Timeouts.after(timeout);
+    String path = pathOf(listing.id());
+    int bytes = listing.header().frontBytes();
+    return (forAdministrator ? administratorsAnswers : usersAnswers)
+        .tryWithReservation(
+            bytes <= MAX_UNCHARGED_ANSWER_BYTES ? 0 : ANSWER_HEAP_MULTIPLE * bytes,
+            timeout,
+            () -> json(201, listing, deadline.timeLeft()).withHeader("Location", path))
+        .orElseThrow(() ->
+            new ArchiveUnavailableException(
+                "plan %s is published, but this node is busy sending other plans. Ask again for %s"
+                    .formatted(listing.id(), path)));
   }
 
   private PlanListing latest(HttpCall call) throws ArchiveUnavailableException {

@@ -64,7 +64,7 @@ public record RequestRoutes(
     };
   }
 
-  private HttpReply ask(HttpCall call) throws ArchiveUnavailableException, InterruptedException {
+  private HttpReply ask(HttpCall call) throws Exception {
     PlanRequests.Submission submission = submission(call);
     String request = submission.id();
     Deadline asked = Timeouts.after(Duration.ZERO).begunAgo(submission.secondsElapsed());
@@ -81,7 +81,7 @@ public record RequestRoutes(
     if (end.state() instanceof RequestState.Published(PlanListing plan, _)) {
       Duration timeLeft =
           PlanRequests.replyLimit(asked, submission.question().seconds()).timeLeft();
-      return plans.created(plan, timeLeft).markedAsReplay(end.replayed());
+      return plans.created(plan, call.isAdministrator(), timeLeft).markedAsReplay(end.replayed());
     }
     throw refusal(end.state());
   }

@@ -39,6 +39,7 @@ final class Dispatcher extends Handler.Abstract {
   private final ConnectionTable connections;
   private final AccessLog accessLog;
   private final RefusalPacer refusals;
+  private final ListingLimit listings = new ListingLimit();
   private final UnsentReplies unsent = new UnsentReplies(Runtime.getRuntime().maxMemory());
 
   /// Separate limits, so that a flood of batches, of questions or of calls between nodes cannot
@@ -157,7 +158,8 @@ final class Dispatcher extends Handler.Abstract {
     EndPoint connection = JettyHttpCall.endPointOf(request);
     connections.requestBegan(connection, caller, betweenNodes(match));
     Consumer<HttpReply> logEnd = accessLog.began(request, caller, match.pattern());
-    HttpReply reply = route(match, call);
+    boolean reads = Permission.reads(request.getMethod());
+    HttpReply reply = route(match, reads ? listings.limited(match, caller) : match.route(), call);
     if (!betweenNodes(match)) {
       reply = charged(reply, caller, request);
     }
@@ -204,8 +206,12 @@ final class Dispatcher extends Handler.Abstract {
   }
 
   static HttpReply route(Router.Match match, HttpCall call) {
+    return route(match, match.route(), call);
+  }
+
+  private static HttpReply route(Router.Match match, Router.Route route, HttpCall call) {
     try {
-      return match.route().answer(call);
+      return route.answer(call);
     } catch (ProblemException e) {
       return e.reply();
     } catch (Exception e) {

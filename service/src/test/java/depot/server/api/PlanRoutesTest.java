@@ -1,6 +1,7 @@
 package depot.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
@@ -12,8 +13,11 @@ import depot.cluster.archive.SamplePlans;
 import depot.server.http.ProblemException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -46,6 +50,45 @@ class PlanRoutesTest {
 
     assertThat(forK.at("/certificate/discs").asInt()).isOne();
     assertThat(forK.toString()).isEqualTo(whole.toString());
+  }
+
+  /// Each of those who wait for one plan gets a copy of it, which stays until it has been read.
+  @Test
+  void thoseWhoWaitForALargePlanGetItInTurn() throws Exception {
+    var network = new FakeNetwork(3, 1);
+    var catalog = new FakeCatalog();
+    List<PlanArchive> archives =
+        network.members().stream()
+            .map(member -> member.id())
+            .map(id ->
+                new PlanArchive(
+                    network.topologyOf(id), network.peersOf(id), catalog, directory.resolve(id), 0))
+            .toList();
+    var publisher = archives.getFirst().publisherFor("a", Requester.USER);
+    var versions = new long[20_000];
+    Arrays.fill(versions, 1);
+    assertThat(publisher.publish(SamplePlans.issuedBy(publisher, SamplePlans.at(null, versions))))
+        .isPresent();
+    PlanListing listing = publisher.listing().orElseThrow();
+    var routes = new PlanRoutes(archives.getFirst());
+    Duration ample = Duration.ofMinutes(1);
+    var unread = new ArrayList<>(List.of(routes.created(listing, false, ample)));
+    int copiesIn64MiB = (64 << 20) / unread.getFirst().body().length;
+
+    assertThatThrownBy(
+            () -> {
+              while (unread.size() <= copiesIn64MiB) {
+                unread.add(routes.created(listing, false, Duration.ZERO));
+              }
+            })
+        .hasMessageContaining("/v1/plans/" + listing.id());
+    assertThat(routes.created(listing, true, ample).status()).as("an administrator").isEqualTo(201);
+    var waiting = new FutureTask<>(() -> routes.created(listing, false, ample));
+    Thread.startVirtualThread(waiting);
+    unread.forEach(reply -> reply.whenSent().run());
+    assertThat(waiting.get().status()).isEqualTo(201);
+    network.members().forEach(member -> network.dead.add(member.id()));
+    await().until(() -> network.underWay.get() == 0);
   }
 
   @Test

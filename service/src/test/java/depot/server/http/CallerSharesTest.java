@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,8 @@ class CallerSharesTest {
 
   private final List<Socket> sockets = new ArrayList<>();
   private final AtomicInteger unsent = new AtomicInteger();
+  private final AtomicInteger listings = new AtomicInteger();
+  private final CountDownLatch listingsMayEnd = new CountDownLatch(1);
   private final HttpServer server;
 
   CallerSharesTest() throws IOException {
@@ -38,6 +41,14 @@ class CallerSharesTest {
           unsent.incrementAndGet();
           return HttpReply.of(200, "text/plain", REPLY).whenSent(unsent::decrementAndGet);
         };
+    Router.Route slow =
+        call -> {
+          if (!call.isAdministrator()) {
+            listings.incrementAndGet();
+            listingsMayEnd.await();
+          }
+          return HttpReply.json(200, List.of());
+        };
     server =
         new HttpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -45,12 +56,13 @@ class CallerSharesTest {
                 Optional.of("the-secret-of-the-cluster"),
                 Map.of(Permission.PLAN, PLAN_TOKEN, Permission.ADMIN, ADMIN_TOKEN)),
             Optional.empty(),
-            new Router().get("/v1/plans", large).post("/v1/plans", large),
+            new Router().get("/v1/plans", large).post("/v1/plans", large).get("/v1/loads", slow),
             new PrometheusRegistry());
   }
 
   @AfterEach
   void stop() throws IOException {
+    listingsMayEnd.countDown();
     closeSockets();
     server.close();
   }
@@ -73,6 +85,27 @@ class CallerSharesTest {
 
     assertThat(statuses).containsOnly(OK, "");
     assertThat(statuses).filteredOn(OK::equals).hasSizeBetween(1, 64);
+  }
+
+  @Test
+  void oneTokenHasOnlyAFewListsBuiltAtOnce() throws IOException {
+    List<Socket> first =
+        List.of(send("GET /v1/loads", PLAN_TOKEN), send("GET /v1/loads", PLAN_TOKEN));
+    await().atMost(TIMEOUT).until(() -> listings.get() == 2);
+
+    Socket third = send("GET /v1/loads", PLAN_TOKEN);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> listings.get() > 2 || third.getInputStream().available() > 0);
+
+    assertThat(listings).hasValue(2);
+    assertThat(statusOf(third)).isEqualTo("HTTP/1.1 429");
+    assertThat(statusOf(send("GET /v1/loads", ADMIN_TOKEN))).isEqualTo(OK);
+    listingsMayEnd.countDown();
+    for (Socket socket : first) {
+      assertThat(statusOf(socket)).isEqualTo(OK);
+    }
+    assertThat(statusOf(send("GET /v1/loads", PLAN_TOKEN))).isEqualTo(OK);
   }
 
   @Test
@@ -99,14 +132,22 @@ class CallerSharesTest {
 
   /// Reads only the beginning of the reply, and leaves the connection open.
   private String status(String method, String token) throws IOException {
+    return statusOf(send(method + " /v1/plans", token));
+  }
+
+  private Socket send(String methodAndPath, String token) throws IOException {
     var socket = new Socket();
     sockets.add(socket);
     socket.setReceiveBufferSize(16 << 10);
     socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port()));
     socket.setSoTimeout((int) TIMEOUT.toMillis());
     String request =
-        method + " /v1/plans HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + token;
+        methodAndPath + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + token;
     socket.getOutputStream().write((request + "\r\n\r\n").getBytes(ISO_8859_1));
+    return socket;
+  }
+
+  private static String statusOf(Socket socket) throws IOException {
     return new String(socket.getInputStream().readNBytes(OK.length()), ISO_8859_1);
   }
 
