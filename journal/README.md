@@ -245,6 +245,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [One token could hold all of a node](one-token-held-a-node.md) | SE4, SE9 |
 | [Lists and answers were built without limit](lists-and-answers-built-without-limit.md) | SE4, SE9 |
 | [Idle connections took a node's file descriptors](idle-replication-connections.md) | SE6, KL27 |
+| [Strangers' handshakes held up replication](handshakes-on-the-replication-thread.md) | KL27, SE6 |
 | [The density gave drops away, and left partitions out](density-gave-drops-away.md) | KN3, RQ13 |
 | [Batches for an unavailable partition kept out the others](batches-for-a-leaderless-partition.md) | TR4 |
 | [Reads waited 3 s for each frozen replica](reads-waited-for-frozen-replicas.md) | PC1 |

@@ -1,11 +1,14 @@
 package depot.raft.transport;
 
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
 import org.apache.ratis.thirdparty.io.grpc.ChannelCredentials;
 import org.apache.ratis.thirdparty.io.grpc.InsecureChannelCredentials;
 import org.apache.ratis.thirdparty.io.grpc.InsecureServerCredentials;
 import org.apache.ratis.thirdparty.io.grpc.ServerCredentials;
+import org.apache.ratis.thirdparty.io.grpc.internal.FixedObjectPool;
+import org.apache.ratis.thirdparty.io.grpc.netty.InternalNettyServerCredentials;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettySslContextChannelCredentials;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettySslContextServerCredentials;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.ApplicationProtocolConfig;
@@ -27,8 +30,12 @@ final class GrpcTls {
         .orElseGet(InsecureChannelCredentials::create);
   }
 
-  static ServerCredentials forServer(Optional<SSLContext> tls) {
+  /// @param handshakes gRPC would use the executor of calls, which is the network's thread
+  static ServerCredentials forServer(Optional<SSLContext> tls, Executor handshakes) {
     return tls.map(context -> NettySslContextServerCredentials.create(forNetty(context, false)))
+        .map(InternalNettyServerCredentials::toNegotiator)
+        .map(factory -> factory.newNegotiator(new FixedObjectPool<>(handshakes)))
+        .map(InternalNettyServerCredentials::create)
         .orElseGet(InsecureServerCredentials::create);
   }
 

@@ -10,6 +10,7 @@ import depot.runtime.Threads;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
@@ -41,6 +42,7 @@ public final class ReplicationServer implements AutoCloseable {
   private final ServerServiceDefinition.Builder service =
       ServerServiceDefinition.builder(ReplicationMethod.SERVICE);
   private final ExecutorService threads = Threads.virtualPerTask("raft-call");
+  private final HandshakeQueue handshakes = new HandshakeQueue();
   private @Nullable Server server;
 
   public <Q, R> void on(ReplicationMethod<Q, R> call, Handler<Q, R> handler) {
@@ -112,11 +114,12 @@ public final class ReplicationServer implements AutoCloseable {
       throws IOException {
     var unproven = new UnprovenConnections();
     server =
-        NettyServerBuilder.forAddress(settings.bind(), GrpcTls.forServer(settings.tls()))
+        NettyServerBuilder.forAddress(
+                settings.bind(), GrpcTls.forServer(settings.tls(), handshakes))
             .bossEventLoopGroup(network.loop())
             .workerEventLoopGroup(network.loop())
             .withChildOption(ChannelOption.ALLOCATOR, network.buffers())
-            .channelFactory(unproven::newListener)
+            .channelFactory(() -> handshakes.pacing(unproven.newListener()))
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .directExecutor()
             .flowControlWindow(ReplicationMethod.WINDOW_BYTES)
@@ -128,6 +131,11 @@ public final class ReplicationServer implements AutoCloseable {
             .addService(service.build())
             .build()
             .start();
+  }
+
+  /// The port on which it listens, once it has started.
+  int port() {
+    return Objects.requireNonNull(server).getPort();
   }
 
   /// Authenticates a call by its headers, before its body is read.
@@ -187,5 +195,6 @@ public final class ReplicationServer implements AutoCloseable {
     if (server != null) {
       server.shutdownNow();
     }
+    handshakes.close();
   }
 }

@@ -24,6 +24,7 @@ import depot.query.PartitionSnapshot;
 import depot.search.Deadline;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,7 +53,7 @@ class KnownOverloadsTest {
     try (var tls = new NodeTls(files, HOST, InstantSource.system());
         var server =
             new HttpServer(
-                new InetSocketAddress(HOST, 0),
+                new InetSocketAddress(InetAddress.ofLiteral(HOST), 0),
                 new Credentials(Optional.of("the-secret-of-the-cluster"), Map.of()),
                 Optional.of(tls.context()),
                 new Router(),
