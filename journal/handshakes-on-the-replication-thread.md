@@ -2,7 +2,7 @@
 
 KL27, SE6.
 
-**Seen.** SEEN
+**Seen.** A stranger opened 480 connections to each node's replication port, and then sent a recorded greeting on all of them. Batches took 3 s, and a plan was refused. Since the fix they took 0.2 s, and none was.
 
 **Cause.** gRPC ran each TLS handshake of the replication port on the network's thread. A node has one or two of those, and they carry every group's heartbeats and entries.
 

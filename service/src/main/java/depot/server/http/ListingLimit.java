@@ -8,7 +8,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /// Bounds how many lists are being built for each caller. A list is gathered from other nodes, and
-/// takes megabytes before there is a reply to charge.
+/// takes megabytes before there is a reply to charge. Reads of one plan or request count too: each
+/// is an entry in the catalog's log, which the plans that are being published need.
 final class ListingLimit {
   private enum Listing {
     ALL_LOADS(2),
@@ -16,7 +17,10 @@ final class ListingLimit {
     STATUS(16),
     PLANS(16),
     REQUESTS(16),
-    RECEIPTS(16);
+    RECEIPTS(16),
+    ONE_PLAN(64),
+    /// These spend most of their time waiting for the request's end.
+    ONE_REQUEST(256);
 
     final int atOnce;
 
@@ -42,7 +46,7 @@ final class ListingLimit {
       if (!turn.tryAcquire(Timing.CLIENT_READ.toNanos(), TimeUnit.NANOSECONDS)) {
         throw new ProblemException(
             429,
-            "this node is building %s such lists for this token already; ask again later"
+            "this node is answering %s such reads for this token already; ask again later"
                 .formatted(listing.get().atOnce));
       }
       try {
@@ -64,7 +68,8 @@ final class ListingLimit {
           case "/v1/plans" -> Listing.PLANS;
           case "/v1/requests" -> Listing.REQUESTS;
           case "/v1/partitions/{p}/receipts" -> Listing.RECEIPTS;
-          default -> null;
+          case "/v1/requests/{id}" -> Listing.ONE_REQUEST;
+          default -> pattern.startsWith("/v1/plans/") ? Listing.ONE_PLAN : null;
         });
   }
 }

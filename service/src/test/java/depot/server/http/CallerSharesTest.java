@@ -18,6 +18,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// What one token holds of a node is bounded, and leaves room for the other tokens.
 class CallerSharesTest {
@@ -56,7 +58,12 @@ class CallerSharesTest {
                 Optional.of("the-secret-of-the-cluster"),
                 Map.of(Permission.PLAN, PLAN_TOKEN, Permission.ADMIN, ADMIN_TOKEN)),
             Optional.empty(),
-            new Router().get("/v1/plans", large).post("/v1/plans", large).get("/v1/loads", slow),
+            new Router()
+                .get("/v1/plans", large)
+                .post("/v1/plans", large)
+                .get("/v1/loads", slow)
+                .get("/v1/plans/latest", slow)
+                .get("/v1/requests/{id}", slow),
             new PrometheusRegistry());
   }
 
@@ -87,25 +94,28 @@ class CallerSharesTest {
     assertThat(statuses).filteredOn(OK::equals).hasSizeBetween(1, 64);
   }
 
-  @Test
-  void oneTokenHasOnlyAFewListsBuiltAtOnce() throws IOException {
-    List<Socket> first =
-        List.of(send("GET /v1/loads", PLAN_TOKEN), send("GET /v1/loads", PLAN_TOKEN));
-    await().atMost(TIMEOUT).until(() -> listings.get() == 2);
+  @ParameterizedTest
+  @CsvSource({"/v1/loads, 2", "/v1/plans/latest, 64", "/v1/requests/a, 256"})
+  void oneTokenHasOnlyAFewListsBuiltAtOnce(String path, int atOnce) throws IOException {
+    var first = new ArrayList<Socket>();
+    while (first.size() < atOnce) {
+      first.add(send("GET " + path, PLAN_TOKEN));
+    }
+    await().atMost(TIMEOUT).until(() -> listings.get() == atOnce);
 
-    Socket third = send("GET /v1/loads", PLAN_TOKEN);
+    Socket further = send("GET " + path, PLAN_TOKEN);
     await()
         .atMost(TIMEOUT)
-        .until(() -> listings.get() > 2 || third.getInputStream().available() > 0);
+        .until(() -> listings.get() > atOnce || further.getInputStream().available() > 0);
 
-    assertThat(listings).hasValue(2);
-    assertThat(statusOf(third)).isEqualTo("HTTP/1.1 429");
-    assertThat(statusOf(send("GET /v1/loads", ADMIN_TOKEN))).isEqualTo(OK);
+    assertThat(listings).hasValue(atOnce);
+    assertThat(statusOf(further)).isEqualTo("HTTP/1.1 429");
+    assertThat(statusOf(send("GET " + path, ADMIN_TOKEN))).isEqualTo(OK);
     listingsMayEnd.countDown();
     for (Socket socket : first) {
       assertThat(statusOf(socket)).isEqualTo(OK);
     }
-    assertThat(statusOf(send("GET /v1/loads", PLAN_TOKEN))).isEqualTo(OK);
+    assertThat(statusOf(send("GET " + path, PLAN_TOKEN))).isEqualTo(OK);
   }
 
   @Test
