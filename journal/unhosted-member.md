@@ -12,4 +12,9 @@ and deletes the replica, as any other, once a leader and the catalog confirm tha
 
 **Cost.** While a replica waits, a former member that it asks may host an empty replica for a few seconds.
 
-**Tests.** `ReplicaReconcilerTest.aNodeHostsAGroupThatWaitsForItThoughTheMapDoesNotListIt`, `UnhostedGroupTest.aNodeLearnsWhichGroupsItIsAskedAbout`.
+**What that fix broke.** A node that had left a group was hosted again by it too. Beside one old disk and one member that had long been off, whose logs both still listed
+it, it copied the old log while the true members were silent. The three then ran as the group, without the batches since. A move back to such a node could always do the same.
+So a replica that still has its tombstone, and finds itself a voter, now copies nothing until all the members on its map have answered or are declared lost.
+
+**Tests.** `ReplicaReconcilerTest.aNodeHostsAGroupThatWaitsForItThoughTheMapDoesNotListIt`, `UnhostedGroupTest.aNodeLearnsWhichGroupsItIsAskedAbout`,
+`UnhostedGroupTest.aFormerMemberThatIsHostedAgainDoesNotReviveAnOldListOfMembers`.

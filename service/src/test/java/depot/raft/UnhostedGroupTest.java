@@ -1,8 +1,11 @@
 package depot.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import depot.raft.TestGroup.Node;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,6 +22,39 @@ class UnhostedGroupTest {
       b.start();
 
       TestGroup.eventually(() -> c.replication().takeAskedAbout().contains(TestGroup.GROUP));
+    }
+  }
+
+  /// `a` has an old disk and `c` has long been off, so both still list `b`, which has left.
+  @Test
+  void aFormerMemberThatIsHostedAgainDoesNotReviveAnOldListOfMembers(@TempDir Path root)
+      throws Exception {
+    try (var group = new TestGroup(root, 3, 5)) {
+      Node a = group.node("a"), b = group.node("b"), c = group.node("c");
+      Node d = group.node("d"), e = group.node("e");
+      group.assertNothingLost(List.of(a, b, c));
+      c.stop();
+      Callable<Path> rollBack = a.backUp();
+      d.start();
+      e.start();
+      group.changeMembers(a, b, d);
+      group.changeMembers(a, d, e);
+      b.knownMembers = TestGroup.peers(List.of(a, d, e));
+      b.replication().discard(TestGroup.GROUP, b.knownMembers);
+      group.write(3);
+      group.stopAll();
+      rollBack.call();
+
+      a.start();
+      c.start();
+      b.start();
+
+      TestGroup.eventually(
+          () -> b.phase().running() || b.replica().status().detail().contains("for [d, e]"));
+      assertThat(List.of(a, b, c)).noneMatch(node -> node.phase().running());
+      d.start();
+      e.start();
+      group.assertNothingLost(List.of(a, d, e));
     }
   }
 }

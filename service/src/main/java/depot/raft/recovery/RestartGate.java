@@ -82,6 +82,15 @@ public record RestartGate(
         : others(voters).filter(id -> !answeredOrLost(id)).toList();
   }
 
+  /// Whom a replica that was discarded must also hear from, before it copies a log that has it as a
+  /// voter. That log may be an old disk's, from before the replica left, and nothing else would then
+  /// keep its former members from running. Only the members that the node was told of can tell.
+  public List<String> awaitedAfterLeaving() {
+    return ids(voters()).contains(self)
+        ? others(knownMembers).filter(id -> !answeredOrLost(id)).toList()
+        : List.of();
+  }
+
   /// While a member is fenced, only the two holders can elect or commit, and only together. So
   /// either needs to hear only from the other, and the fenced member only from one that has passed
   /// this gate. A declared loss does not stand in for that answer: the fenced member may then be

@@ -139,6 +139,9 @@ final class ReplicaRecovery {
     if (!forgotNothing && !gate.awaited().isEmpty()) {
       return waiting(gate.awaited() + ", since this disk may have been rolled back");
     }
+    if (stored.replicaDir().retiredState().isPresent() && !gate.awaitedAfterLeaving().isEmpty()) {
+      return waiting(gate.awaitedAfterLeaving() + ", since this node had left the group");
+    }
     if (!gate.members().includes(self) && inviter.filter(answers::containsKey).isEmpty()) {
       String detail = "the members are " + ids(gate.members().everyone());
       // Until its removal is committed, its peers wait to hear what it holds.
