@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /// One round of repair and rebalancing. A group changes one replica at a time, and a node takes
@@ -199,15 +200,7 @@ final class ReplicaMovePlanner {
           ? Optional.of(without(catalog, mostCrowded(catalog)))
           : Optional.empty();
     }
-    long machines =
-        map.nodeRecords().stream()
-            .filter(NodeRecord::usable)
-            .map(it -> it.member().machine())
-            .distinct()
-            .count();
-    if (size >= TARGET_CATALOG_SIZE
-        || machines < TARGET_CATALOG_SIZE
-        || map.config().replicas() == 1) {
+    if (size >= sizeToGrowTo() || map.config().replicas() == 1) {
       return Optional.empty();
     }
     return counts
@@ -216,6 +209,21 @@ final class ReplicaMovePlanner {
             catalog.replicas(),
             node -> canCopy(node, MAX_REPAIRS_PER_NODE))
         .map(joining -> Stream.concat(catalog.replicas().stream(), Stream.of(joining)).toList());
+  }
+
+  /// Records are never deleted, so they show whether the cluster has had five machines. If so, a
+  /// catalog that went down to three while a machine was away has four again once that is back.
+  private long sizeToGrowTo() {
+    long usable = Math.min(countMachines(NodeRecord::usable), TARGET_CATALOG_SIZE);
+    return countMachines(_ -> true) >= TARGET_CATALOG_SIZE ? usable : 0;
+  }
+
+  private long countMachines(Predicate<NodeRecord> counted) {
+    return map.nodeRecords().stream()
+        .filter(counted)
+        .map(it -> it.member().machine())
+        .distinct()
+        .count();
   }
 
   /// With three zones or more, the catalog must outlast the loss of any one. If the zones are so

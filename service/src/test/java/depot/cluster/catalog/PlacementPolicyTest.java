@@ -8,6 +8,7 @@ import static depot.cluster.catalog.TestClusterMaps.settled;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import depot.KnownBug;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -139,6 +140,41 @@ class PlacementPolicyTest {
     CatalogMap five = settled(formed(nodes(5), 4));
 
     assertThat(catalogOf(settled(away(away(five, "n1"), "n2"))).replicas()).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DRAINING", "LOST"})
+  void aCatalogThatHadFiveMembersHasFourAgainOnceFourMachinesRun(NodeState ofN2) {
+    CatalogMap map = settled(away(settled(formed(nodes(5), 4)), "n1"));
+    map = settled(MapChange.SetNodeState.on(map, "n2", ofN2).applyTo(map));
+
+    map = settled(rejoined(map, "n1"));
+
+    assertThat(catalogOf(map).replicas()).containsOnly("n0", "n1", "n3", "n4");
+  }
+
+  /// On starved cores, the moves away from the node and back to it took most of a minute.
+  @Test
+  void aRepairIsCalledOffIfItsNodeReturnsFirst() {
+    CatalogMap map = settled(formed(nodes(6), 6));
+    List<GroupAssignment> held = map.assignmentsOf("n5");
+    map = placed(away(map, "n5"));
+    assertThat(map.assignments()).anyMatch(group -> group.leaving().contains("n5"));
+
+    CatalogMap returned = placed(rejoined(map, "n5"));
+
+    KnownBug.expectFailure(
+        "KN1",
+        "the node keeps its replicas",
+        () ->
+            assertThat(held)
+                .as("the node keeps its replicas")
+                .allMatch(group ->
+                    returned.assignment(group.group()).orElseThrow().target().contains("n5")));
+  }
+
+  private static CatalogMap rejoined(CatalogMap map, String node) {
+    return new MapChange.Join(map.requireNode(node).member()).applyTo(map);
   }
 
   @Test

@@ -24,6 +24,13 @@ class CatalogMembersTest {
   }
 
   @Test
+  void noMemberIsDroppedIfHalfAreSilentOrThreeRemain() {
+    assertThat(catalog("aaaaa", FIVE, "01234").withoutOneOf(nodes("234"))).isEmpty();
+    assertThat(catalog("aaaaa", nodes("012"), "0123").withoutOneOf(nodes("23"))).isEmpty();
+    assertThat(catalog("aaaaa", nodes("012"), "012").withoutOneOf(nodes("2"))).isEmpty();
+  }
+
+  @Test
   void noDropLeavesAMajorityInOneZone() {
     assertThat(catalog("aabbc", FIVE, "01234").withoutOneOf(nodes("01"))).contains(nodes("1234"));
     assertThat(catalog("aabbc", FIVE, "1234").withoutOneOf(nodes("1"))).isEmpty();
