@@ -11,8 +11,11 @@ three partitions of four stayed at two copies, though a sound spare was there.
 `--repair-after` while the API answers, its moves are called off, it is given no others, and the status names it. It is tried again once its port answers; or after another
 `--repair-after` if the port answered all along, as when its disk hangs.
 
-**Cost.** One call a second to each joining node. `NodeReport` has a new optional field.
+A group's leader asks its own newcomers too, since one may answer only the catalog's leader, or be that leader. The catalog's leader asks for its verdict once a move has
+lasted `--repair-after`.
 
-**What remains.** A new leader of the catalog finds this out anew. A newcomer that the catalog's leader reaches, or that leads the catalog itself, is not noticed if only its group cannot reach it.
+**Cost.** One call a second to each joining node from each of those leaders, and one to each member of a group whose move is that old. `NodeReport` has a new optional field.
 
-**Test.** `StuckNewcomersTest.movesToANodeWhoseReplicasStaySilentAreCalledOffUntilItAnswers`.
+**What remains.** A new leader of the catalog finds this out anew. A node that only some leaders cannot reach is tried again after each `--repair-after`.
+
+**Tests.** `StuckNewcomersTest.movesToANodeWhoseReplicasStaySilentAreCalledOffUntilItAnswers`, `StuckNewcomersTest.movesToANodeThatOnlyTheirGroupCannotReachAreCalledOff`.

@@ -11,7 +11,7 @@ import java.util.Optional;
 /// @param allowedArea see [PartitionLifecycle#allowedAreaDigest]. Earlier versions do not send it
 /// @param problem why it is not ready
 /// @param version of depot. Versions of format level 1 do not send it
-/// @param stuckNewcomers from the catalog's leader, if there are [any][StuckNewcomers]
+/// @param stuckNewcomers from a leader, if there are [any][StuckNewcomers]
 public record NodeReport(
     String machine,
     @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> allowedArea,

@@ -6,16 +6,20 @@ import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
 import depot.raft.ReplicaStatus.Phase;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 
-/// On the catalog's leader: finds the nodes to which no move can finish, because their API answers
-/// and their replicas do not. To mark one away would not do, since it joins again at once.
+/// Finds the nodes to which no move can finish, because their API answers and their replicas do
+/// not. Every leader looks at its own groups, and the catalog's calls the moves off. To mark such a
+/// node away would not do, since it joins again at once.
 final class StuckNewcomers {
   /// @param portSilent whether its replication port was silent too. If not, its disk may hang
   private record Verdict(long atNanos, boolean portSilent) {}
@@ -26,6 +30,7 @@ final class StuckNewcomers {
   private final Duration repairDelay;
   private final LongSupplier nanoClock;
   private final Map<String, Long> silentSinceNanos = new ConcurrentHashMap<>();
+  private final Map<GroupAssignment, Long> movingSinceNanos = new HashMap<>();
   private final Map<String, Verdict> stuck = new ConcurrentHashMap<>();
 
   StuckNewcomers(
@@ -47,18 +52,17 @@ final class StuckNewcomers {
 
   void review() {
     CatalogMap map = cache.map();
+    List<GroupAssignment> led =
+        replicas.all().entrySet().stream()
+            .filter(it -> it.getValue().status().phase() == Phase.LEADING)
+            .flatMap(it -> map.assignment(it.getKey()).stream())
+            .toList();
+    boolean leadsCatalog = led.stream().anyMatch(it -> it.group() == GroupAssignment.CATALOG);
     var joining = new TreeMap<String, Integer>();
-    if (replicas
-        .get(GroupAssignment.CATALOG)
-        .filter(it -> it.status().phase() == Phase.LEADING)
-        .isPresent()) {
-      map.assignments()
-          .forEach(group -> group.joining().forEach(node -> joining.put(node, group.group())));
-      joining.remove(cache.self().id());
-      stuck.keySet().removeIf(node -> !map.requireNode(node).usable());
-    } else {
-      stuck.clear();
-    }
+    (leadsCatalog ? map.assignments() : led)
+        .forEach(group -> group.joining().forEach(node -> joining.put(node, group.group())));
+    joining.remove(cache.self().id());
+    stuck.keySet().removeIf(node -> led.isEmpty() || !map.requireNode(node).usable());
     silentSinceNanos.keySet().retainAll(joining.keySet());
     joining.keySet().removeAll(stuck.keySet());
     BoundedFanOut.map(
@@ -67,7 +71,34 @@ final class StuckNewcomers {
     BoundedFanOut.map(
         List.copyOf(joining.entrySet()),
         move -> probe(map.requireNode(move.getKey()).member(), move.getValue()));
+    askLeadersOfLongMoves(map, leadsCatalog ? map.assignments() : List.of());
     reports.noteStuckNewcomers(nodes());
+  }
+
+  /// A newcomer may answer the catalog's leader, or be that leader, and not answer its own group.
+  private void askLeadersOfLongMoves(CatalogMap map, Collection<GroupAssignment> groups) {
+    long now = nanoClock.getAsLong();
+    List<GroupAssignment> moving = groups.stream().filter(it -> !it.joining().isEmpty()).toList();
+    movingSinceNanos.keySet().retainAll(Set.copyOf(moving));
+    List<GroupAssignment> overdue =
+        moving.stream()
+            .filter(
+                it -> now - movingSinceNanos.computeIfAbsent(it, _ -> now) >= repairDelay.toNanos())
+            .toList();
+    List<String> hosts = overdue.stream().flatMap(it -> it.replicas().stream()).distinct().toList();
+    List<Optional<NodeReport>> answers = BoundedFanOut.map(map.requireMembers(hosts), reports::of);
+    for (GroupAssignment group : overdue) {
+      group.replicas().stream()
+          .flatMap(host -> answers.get(hosts.indexOf(host)).stream())
+          .filter(report ->
+              report
+                  .replica(group.group())
+                  .filter(held -> held.status().phase() == Phase.LEADING)
+                  .isPresent())
+          .flatMap(report -> report.stuckNewcomers().orElse(List.of()).stream())
+          .filter(group.joining()::contains)
+          .forEach(node -> stuck.putIfAbsent(node, new Verdict(now, false)));
+    }
   }
 
   /// A node whose API is silent too is left to the leaders, who report it.
@@ -91,6 +122,6 @@ final class StuckNewcomers {
     return verdict == null
         || ((verdict.portSilent()
                 || nanoClock.getAsLong() - verdict.atNanos() >= repairDelay.toNanos())
-            && replicas.answers(node, List.of()));
+            && (node.id().equals(cache.self().id()) || replicas.answers(node, List.of())));
   }
 }

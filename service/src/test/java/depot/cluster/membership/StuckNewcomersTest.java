@@ -105,6 +105,30 @@ class StuckNewcomersTest {
     assertThat(movesToN3()).isPositive();
   }
 
+  @Test
+  void movesToANodeThatOnlyTheirGroupCannotReachAreCalledOff(@TempDir Path directory) {
+    portOpen.set(true);
+    int group = n0.cache.map().assignmentsOf("n3").getFirst().group();
+    Replica leading = fake(Replica.class, (_, _, _) -> TestNode.leaderless(Phase.LEADING));
+    Replication cutOff =
+        fake(
+            Replication.class,
+            (_, method, _) -> method.getName().equals("answers") ? false : leading);
+    var n1 =
+        new TestNode(
+            network, network.members().get(1), n0.cache.map(), cutOff, Optional::empty, directory);
+    n1.replicas.host(group, List.of(), n1.state);
+    var ofN1 = new StuckNewcomers(n1.cache, n1.replicas, n1.reports, REPAIR_DELAY, nanos::get);
+
+    for (int round = 0; round < 3; round++) {
+      ofN1.review();
+      roundsFor(REPAIR_DELAY.dividedBy(2));
+    }
+
+    assertThat(movesToN3()).isZero();
+    assertThat(problems()).anyMatch(problem -> problem.startsWith("moves to [n3] were stuck"));
+  }
+
   private void roundsFor(Duration time) {
     Duration step = Duration.ofSeconds(10);
     for (long round = 0; round < time.dividedBy(step); round++) {
