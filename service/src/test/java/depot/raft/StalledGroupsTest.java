@@ -52,6 +52,19 @@ class StalledGroupsTest {
     }
   }
 
+  @Test
+  void aMemberDiesBeforeItsGroupIsFounded() throws Exception {
+    try (var group = new TestGroup(root, 0, 3)) {
+      List<Node> living = group.nodes().subList(0, 2);
+      for (Node node : living) {
+        node.knownMembers = TestGroup.peers(group.nodes());
+        node.start();
+      }
+
+      KnownBug.expectFailure("KL24", SYMPTOM, () -> assertCommits(living));
+    }
+  }
+
   private static void restartBeside(Node node, Node dead) throws Exception {
     node.stop();
     node.start();
