@@ -83,8 +83,9 @@ public record RestartGate(
   }
 
   /// Whom a replica that was discarded must also hear from, before it copies a log that has it as a
-  /// voter. That log may be an old disk's, from before the replica left, and nothing else would then
-  /// keep its former members from running. Only the members that the node was told of can tell.
+  /// voter. That log may be an old disk's, from before the replica left, and nothing else would
+  /// then keep its former members from running. Only the members that the node was told of can
+  /// tell.
   public List<String> awaitedAfterLeaving() {
     return ids(voters()).contains(self)
         ? others(knownMembers).filter(id -> !answeredOrLost(id)).toList()
