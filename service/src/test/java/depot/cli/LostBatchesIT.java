@@ -22,9 +22,11 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class LostBatchesIT {
   @TempDir private Path root;
 
+  /// The first replica that dies must not be replaced, however long the plan takes.
   @Test
   void aPlanIgnoresALostBatchWhoseVersionWasReused() throws IOException {
-    try (var cluster = TestCluster.up(root.resolve("cluster"), 5, 1)) {
+    try (var cluster =
+        TestCluster.up(root.resolve("cluster"), 5, 1, "--", "--repair-after", "3600")) {
       List<String> replicas = cluster.replicas(0);
       save(cluster, "kept", 0);
       cluster.awaitHealthy();
