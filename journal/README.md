@@ -134,6 +134,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A replaced replica with a higher term was never deleted](replaced-replica-with-higher-term.md) | RA9 |
 | [A catalog that had shrunk committed on two disks](catalog-of-four.md) | KL3 |
 | [A node that was declared lost ran again and voted](lost-node-votes.md) | KL4 |
+| [A lost node's entries could pass for newer ones](terms-after-a-loss.md) | KL4, in part |
 | [A paused process took its name back from its replacement](two-processes-one-name.md) | KL1, in part |
 | [A move that could not finish kept its group from being repaired](stuck-move.md) | RA8 |
 | [Replicas that were cut off counted as ready and healthy](cut-off-replicas.md) | TR5, KL11 in part |

@@ -1,5 +1,7 @@
 package depot.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import depot.raft.ReplicaStatus.Phase;
 import depot.raft.TestGroup.Node;
 import java.nio.file.Path;
@@ -34,6 +36,28 @@ class DeclaredLossTest {
       b.stop();
       b.start();
       testGroup.assertNothingLost();
+    }
+  }
+
+  /// Its entries could otherwise pass for newer ones, or share a term and an index with others.
+  @Test
+  void whatALostMemberAloneHoldsIsOlderThanAllThatFollows() throws Exception {
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      Node a = testGroup.node("a"), b = testGroup.node("b"), c = testGroup.node("c");
+      testGroup.assertNothingLost();
+      a.stop();
+      List.of(b, c, b, c, b, c).forEach(testGroup::makeLeader);
+      testGroup.write(3);
+      long lostTerm = c.replica().status().term();
+      testGroup.stopAll();
+      b.wipe();
+
+      for (Node node : List.of(a, b)) {
+        node.start();
+        node.replication().declareLost("c");
+      }
+
+      assertThat(testGroup.leader().replica().status().term()).isGreaterThan(lostTerm);
     }
   }
 

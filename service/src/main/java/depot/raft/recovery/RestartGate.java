@@ -82,6 +82,13 @@ public record RestartGate(
         : others(voters).filter(id -> !answeredOrLost(id)).toList();
   }
 
+  /// Whether this member goes on without another, of whose terms it then may know nothing.
+  public boolean skipsLostMember() {
+    List<RaftMember> members = isNewGroup() ? knownMembers : voters();
+    return ids(members).contains(self)
+        && others(members).anyMatch(id -> lost.test(id) && !answers.containsKey(id));
+  }
+
   /// Whom a replica that was discarded must also hear from, before it copies a log that has it as a
   /// voter. That log may be an old disk's, from before the replica left, and nothing else would
   /// then keep its former members from running. Only the members that the node was told of can

@@ -27,6 +27,10 @@ import java.util.function.Function;
 /// acknowledged, or [Blocked], with the reason that the status shows. Neither the log nor the
 /// checkpoint changes until the peers' answers have shown that this is safe.
 final class ReplicaRecovery {
+  /// A lost member may return with entries of terms that no other disk remembers. The group skips
+  /// this many, far more than those can be, so that Raft takes such entries for old ones.
+  private static final long TERMS_AFTER_LOSS = 1_000_000;
+
   /// How an attempt ended.
   sealed interface Outcome {}
 
@@ -106,7 +110,8 @@ final class ReplicaRecovery {
     }
     if (gate.isNewGroup()) {
       stored.foundGroup(knownMembers);
-      return new Ready(new RecoveryTarget(LogPosition.GENESIS.term(), LogPosition.GENESIS), false);
+      long term = LogPosition.GENESIS.term() + (gate.skipsLostMember() ? TERMS_AFTER_LOSS : 0);
+      return new Ready(new RecoveryTarget(term, LogPosition.GENESIS), false);
     }
     if (gate.members().current().isEmpty()) {
       List<String> ids = ids(knownMembers);
@@ -154,7 +159,8 @@ final class ReplicaRecovery {
     }
     stored.beginRepair(target);
     long term = Math.max(gate.target().term(), remembered.map(RecoveryTarget::term).orElse(0L));
-    return catchUp(gate, new RecoveryTarget(term, target));
+    long skipped = !forgotNothing && gate.skipsLostMember() ? TERMS_AFTER_LOSS : 0;
+    return catchUp(gate, new RecoveryTarget(term + skipped, target));
   }
 
   /// Present if this replica must not go on: it is outvoted, or would copy from one that differs.
