@@ -12,7 +12,7 @@ members every second, and about eight others. A starting node's questions count 
 rejoins. Seeds neither draw an identity nor found a catalog until they have listened for 2.5 s, nor within that time of a greeting. The second check
 is for seeds that have taken the identity and have no map yet.
 
-**Cost.** A cluster's first start takes 2.5 s longer. Each seed gets up to 13 small calls a second. `node.hello` has a new optional field. An old disk in a node
+**Cost.** A cluster's first start takes 2.5 s longer: with 32 nodes on four cores, 90 to 92 s against 85 to 89 s. Each seed gets up to 13 small calls a second. `node.hello` has a new optional field. An old disk in a node
 that never joined the new cluster needs an operator. So does a rebuild in which one running node was not emptied.
 
 **What remains.** Seeds that no node of their cluster reaches in that time still found a second one, and so do those of a cluster that runs 80a66a99,
