@@ -7,6 +7,8 @@ PL2, PL3.
 **Cause.** An audit measured a drop within a metre of its site against all the sites. And `FarthestFirst` skips boxes only in Z-order, but was given sites in the order of their picks.
 
 **Fix.** The audit asks a k-d tree. `FarthestFirst` sorts over 2,048 points, and keeps its first pick.
+The tree is asked through `AuditRequest.siteOf`, as by `depot assign`. At first it was not, and a drop within a metre of two equally near sites counted for either, so that `assign` disagreed
+with `sites.csv` (`AuditTest.aDropThatTiesCountsForTheSameSiteHoweverItIsFound`).
 
 **Cost.** None.
 
