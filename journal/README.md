@@ -222,6 +222,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A plan listed one place as several depots](repeated-sites.md) | PL4 |
 | [More sites moved than were allowed](moves-at-nanometres.md) | PL8 |
 | [A fixed depot took a candidate's id](id-of-a-candidate.md) | PL7 |
+| [The id of a closed site was used again](id-of-a-closed-site.md) | KL18 |
 | [A true disc was rejected far from the origin](discs-far-from-the-origin.md) | KL10 |
 | [Several values of k were late or refused after a removal](curve-budgets.md) | RQ11, PC3, DI1 |
 | [The verifier did not end on repeated rows](repeated-rows.md) | IN16 |

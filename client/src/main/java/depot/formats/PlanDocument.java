@@ -65,6 +65,7 @@ record PlanDocument(
     Optional<Distances> distances,
     Optional<JsonNode> question,
     Optional<Plan.Movement> movement,
+    Optional<Long> nextSiteId,
     Optional<List<Plan.Step>> steps,
     Optional<List<SuspectEntry>> suspects,
     List<PartitionEntry> partitions,
@@ -206,6 +207,7 @@ record PlanDocument(
         Optional.ofNullable(plan.statistics()).map(Plan.SiteStatistics::distances),
         Optional.of(QuestionJson.toTree(asked)),
         Optional.ofNullable(plan.movement()),
+        onlyIf(plan.nextSiteId() > SiteLabel.idAfter(plan.labels()), plan.nextSiteId()),
         Optional.of(plan.steps()),
         Optional.of(SuspectSite.of(plan).stream().map(site -> entryOf(plan, site)).toList()),
         plan.coverage().entries().stream().map(entry -> PartitionEntry.of(plan, entry)).toList(),
@@ -267,7 +269,8 @@ record PlanDocument(
             IntStream.range(0, sites.size())
                 .mapToObj(site -> sites.get(site).toLabel(site))
                 .toList(),
-            smaller);
+            smaller,
+            nextSiteId.orElse(0L));
     compareDerivedFields(plan);
     compareFieldsOfTheQuestion(plan);
     return plan;
@@ -299,6 +302,7 @@ record PlanDocument(
         certificate.flatMap(CertificateEntry::kernels),
         Optional.of(plan.certificate().discs().kernelTables() != null),
         faults);
+    compare("nextSiteId", nextSiteId, Optional.of(plan.nextSiteId()), faults);
     compare("leastSites", leastSites, actual.leastSites, faults);
     for (int site = 0; site < sites.size() && faults.size() < MAX_FALSE_FIELDS_LISTED; site++) {
       SiteEntry stated = sites.get(site);

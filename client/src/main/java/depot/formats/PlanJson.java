@@ -117,6 +117,17 @@ public final class PlanJson {
     }
   }
 
+  /// A document's [Plan#nextSiteId], if that is more than its sites show.
+  ///
+  /// @throws BadInputException as for [#suspects]
+  public static Optional<Long> nextSiteId(byte[] planJson) {
+    try {
+      return parse(planJson).nextSiteId();
+    } catch (IllegalArgumentException e) {
+      throw new BadInputException(PlanFiles.PLAN, String.valueOf(e.getMessage()));
+    }
+  }
+
   private static PlanDocument parse(byte[] planJson) {
     return JsonValue.parse(planJson).bind(PlanDocument.class);
   }

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 /// @param labels one for each site
 /// @param smallerPlans if several values of k were asked for, this plan is for the greatest, and
 ///   these are for the others, ascending. They have the same id and cover the same drops
+/// @param nextSiteId above the id of every site here and in the plans that led to this one, so that
+///   a site that has closed lends its id to none. It is raised to above those of the labels
 @SuppressWarnings("exports") // Users need not have the nullness annotations.
 public record Plan(
     long id,
@@ -51,7 +53,8 @@ public record Plan(
     int leastSites,
     @Nullable Instant publishedAt,
     List<SiteLabel> labels,
-    List<Plan> smallerPlans) {
+    List<Plan> smallerPlans,
+    long nextSiteId) {
 
   /// What the final pass over all the drops found.
   ///
@@ -120,6 +123,45 @@ public record Plan(
       throw new IllegalArgumentException("each site needs an id of its own");
     }
     leftOut = Collections.unmodifiableSortedMap(new TreeMap<>(leftOut));
+    nextSiteId = Math.max(nextSiteId, SiteLabel.idAfter(labels));
+  }
+
+  /// A plan that knows of no site that has closed.
+  public Plan(
+      long id,
+      Instant issuedAt,
+      Question question,
+      Coverage coverage,
+      List<Integer> missing,
+      Points sites,
+      double radius,
+      Certificate certificate,
+      @Nullable SiteStatistics statistics,
+      @Nullable Movement movement,
+      List<Step> steps,
+      SortedMap<Integer, Long> leftOut,
+      int leastSites,
+      @Nullable Instant publishedAt,
+      List<SiteLabel> labels,
+      List<Plan> smallerPlans) {
+    this(
+        id,
+        issuedAt,
+        question,
+        coverage,
+        missing,
+        sites,
+        radius,
+        certificate,
+        statistics,
+        movement,
+        steps,
+        leftOut,
+        leastSites,
+        publishedAt,
+        labels,
+        smallerPlans,
+        0);
   }
 
   /// An unpublished plan for one k, whose sites are only numbered.
@@ -230,6 +272,7 @@ public record Plan(
         leastSites,
         at,
         labels,
-        smaller);
+        smaller,
+        nextSiteId);
   }
 }

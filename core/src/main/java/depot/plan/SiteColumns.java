@@ -13,6 +13,9 @@ public record SiteColumns(Map<String, List<String>> valuesByName) {
   /// No columns, for any number of sites.
   public static final SiteColumns NONE = new SiteColumns(Map.of());
 
+  /// A column of the sites to start from. Its first value is their plan's [Plan#nextSiteId].
+  public static final String NEXT_SITE_ID = "nextSiteId";
+
   /// The most columns.
   public static final int MAX_COLUMNS = 256;
 
@@ -20,7 +23,7 @@ public record SiteColumns(Map<String, List<String>> valuesByName) {
   ///
   /// @param fixed of the fixed depots
   /// @param candidates of the candidate sites
-  /// @param from of the sites to start from. Only their ids are used
+  /// @param from of the sites to start from. Only their ids and [SiteColumns#NEXT_SITE_ID] are used
   public record Given(SiteColumns fixed, SiteColumns candidates, SiteColumns from) {
     /// No columns at all.
     public static final Given NONE =

@@ -17,6 +17,11 @@ public record SiteLabel(long id, Map<String, String> columns) {
     columns = Collections.unmodifiableMap(new LinkedHashMap<>(columns));
   }
 
+  /// The least id that is above those of some labels.
+  public static long idAfter(List<SiteLabel> labels) {
+    return labels.stream().mapToLong(SiteLabel::id).max().orElse(-1) + 1;
+  }
+
   /// Labels that only number some sites, from 0.
   public static List<SiteLabel> numbered(int sites) {
     return IntStream.range(0, sites).mapToObj(site -> new SiteLabel(site, Map.of())).toList();

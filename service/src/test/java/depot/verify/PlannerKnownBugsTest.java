@@ -3,13 +3,9 @@ package depot.verify;
 import static depot.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.KCenter;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
-import depot.plan.Plan;
-import depot.plan.Question;
-import depot.plan.SiteLabel;
 import depot.plan.SolidDiscs;
 import depot.verify.ScaledDiscs.InvalidDiscException;
 import java.util.SplittableRandom;
@@ -18,25 +14,6 @@ import org.junit.jupiter.api.Test;
 /// The open bugs of the planner and the verifier. See "Known issues" in the README.
 class PlannerKnownBugsTest {
   private static final Space PLANE = Space.EUCLIDEAN_2;
-
-  @Test
-  void theIdOfAClosedSiteIsNotGivenToAnother() {
-    Question question = Question.of(2, 0);
-    Plan first = KCenter.of(Points.of(PLANE, 0, 0, 100, 0)).solve(question);
-    Points staying = first.sites().select(0);
-    long closed = first.labels().getLast().id();
-    Plan second = KCenter.of(staying).solve(question, first);
-
-    Plan third = KCenter.of(staying.concat(Points.of(PLANE, 0, 500))).solve(question, second);
-
-    expectFailure(
-        "KL18",
-        "the ids two plans later",
-        () ->
-            assertThat(third.labels().stream().map(SiteLabel::id))
-                .as("the ids two plans later")
-                .doesNotContain(closed));
-  }
 
   @Test
   void theVerifierKeepsFewOfTheDropsThatHaveYetToFillADisc() throws InvalidDiscException {

@@ -153,7 +153,9 @@ public final class PlanCommand implements Callable<Integer> {
         !ks.isEmpty() ? Question.sites(ks) : Question.fewestSites(reach.orElseThrow().value());
     Optional<SiteTable> candidates = QuestionFiles.candidates(sites, reading);
     Optional<SiteTable> depots = Optional.ofNullable(fixed).map(this::readSites);
-    Optional<SiteTable> start = Optional.ofNullable(from).map(this::readSites);
+    Optional<SiteTable> start =
+        Optional.ofNullable(from)
+            .map(path -> QuestionFiles.start(path, Question.MAX_SITES, reading));
     Question question =
         goal.withSeconds(seconds)
             .withFactor(factor)
@@ -167,8 +169,7 @@ public final class PlanCommand implements Callable<Integer> {
             .withFixed(depots.map(SiteTable::points).orElse(null))
             .withFrom(start.map(SiteTable::points).orElse(null))
             .withColumns(
-                new SiteColumns.Given(
-                    columnsOf(depots), columnsOf(candidates), columnsOf(start).only(List.of("id"))))
+                new SiteColumns.Given(columnsOf(depots), columnsOf(candidates), columnsOf(start)))
             .withMaxMoved(maxMoved)
             .withScope(scope.scope());
     List<Path> directories =

@@ -105,6 +105,10 @@ record PlanFreshnessCheck(List<String> faults, List<String> notes) {
     var fields = new TreeSet<>(stated.propertyNames());
     fields.addAll(actual.propertyNames());
     fields.removeIf(field -> stated.path(field).equals(actual.path(field)));
+    if (!stated.has("nextSiteId")) {
+      // A client or node of an earlier release leaves it out.
+      fields.remove("nextSiteId");
+    }
     var different = new ArrayList<>(fields);
     if (!fields.contains("question") && !plan.question().equals(archived.question())) {
       different.add(PlanFiles.CANDIDATES);

@@ -4,15 +4,18 @@ import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.BadInputException;
 import depot.formats.PlanFiles;
+import depot.formats.PlanJson;
 import depot.formats.RowText;
 import depot.formats.SiteFormats;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.SiteColumns;
 import depot.plan.Siting;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -73,6 +76,27 @@ final class QuestionFiles {
               .formatted(PlanSummaryText.count(count.get(), "site"), limit));
     }
     return new SiteTable(chunks.stream().reduce(Points.of(space), Points::concat), columns(rows));
+  }
+
+  /// The sites of `--from` with their ids and, from a plan's directory, the next id that is free.
+  static SiteTable start(Path given, int limit, FileOptions reading) {
+    SiteTable table = sites(given, limit, reading);
+    var columns = new LinkedHashMap<>(table.columns().only(List.of("id")).valuesByName());
+    nextSiteId(given.resolve(PlanFiles.PLAN))
+        .ifPresent(next -> {
+          var values = new ArrayList<>(Collections.nCopies(table.points().size(), ""));
+          values.set(0, next.toString());
+          columns.put(SiteColumns.NEXT_SITE_ID, values);
+        });
+    return new SiteTable(table.points(), new SiteColumns(columns));
+  }
+
+  private static Optional<Long> nextSiteId(Path plan) {
+    try {
+      return Files.exists(plan) ? PlanJson.nextSiteId(Files.readAllBytes(plan)) : Optional.empty();
+    } catch (IOException e) {
+      throw BadInputException.unreadable(plan.toString(), e);
+    }
   }
 
   /// `Name` and `ID` count as `name` and `id`.

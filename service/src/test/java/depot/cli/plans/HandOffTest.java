@@ -96,6 +96,22 @@ class HandOffTest {
     }
   }
 
+  @Test
+  void theIdOfAClosedSiteIsNotGivenToAnother() throws IOException {
+    Path monday = write("monday.csv", "id,x,y\n5,0,0\n9,100,0\n");
+    Path fewer = write("fewer.csv", "x,y\n0,0\n");
+    Path more = write("more.csv", "x,y\n0,0\n0,900\n");
+    Path next = directory.resolve("next");
+    depot("plan", fewer, "-k=1", "--seconds=0", "--from", monday, "--out", out()).exits(0);
+    depot("verify", out(), fewer).exits(0);
+
+    depot("plan", more, "-k=2", "--seconds=0", "--from", out(), "--out", next).exits(0);
+
+    assertThat(PlanFiles.read(next).labels())
+        .extracting(SiteLabel::id)
+        .containsExactlyInAnyOrder(5L, 10L);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3_000, 150_000})
   void distancesAreExactForFewDropsAndWithinTheirErrorsForMany(int count) throws IOException {
