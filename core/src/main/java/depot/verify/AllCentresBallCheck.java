@@ -151,6 +151,7 @@ final class AllCentresBallCheck {
       } else if (region.boundingRadius() > maxEnumerationRadius
           || (end - to > SubsetEnumeration.MAX_ROWS
               ? maxWeight - excludedWeight(to, end) > allowed
+                  && clumpsMayOutweigh(to, end, allowed - minWeight, region.boundingRadius())
               : mayOutweigh(to, end, allowed - minWeight))) {
         split(region, to, end, minWeight, local.discs());
       }
@@ -182,9 +183,41 @@ final class AllCentresBallCheck {
       return excluded;
     }
 
+    /// False only if the rows at `[from, to)` lie in a few clumps, each within `reach` of its first
+    /// row, of which no ball holds more than this weight. A ball that holds a row holds the first of
+    /// its clump too, once it is widened by the distance between them.
+    private boolean clumpsMayOutweigh(int from, int to, long spareWeight, double reach) {
+      var firsts = new double[SubsetEnumeration.MAX_ROWS * ReferenceGeometry.STRIDE];
+      var clumpWeights = new long[SubsetEnumeration.MAX_ROWS];
+      int clumps = 0;
+      double widest = 0;
+      for (int i = from; i < to; i++) {
+        int clump = 0;
+        while (clump < clumps
+            && ReferenceGeometry.squaredChord(firsts, clump, vectors, stack[i]) > reach * reach) {
+          clump++;
+        }
+        if (clump == SubsetEnumeration.MAX_ROWS) {
+          return true;
+        }
+        if (clump == clumps) {
+          int stride = ReferenceGeometry.STRIDE;
+          System.arraycopy(vectors, stack[i] * stride, firsts, clumps++ * stride, stride);
+        }
+        widest = Math.max(widest, ReferenceGeometry.squaredChord(firsts, clump, vectors, stack[i]));
+        clumpWeights[clump] += weights[stack[i]];
+      }
+      double widened = (radius + Math.sqrt(widest)) * (1 + ReferenceGeometry.RELATIVE_ERROR);
+      int[] all = IntStream.range(0, clumps).toArray();
+      return mayOutweigh(new SubsetEnumeration(firsts, clumpWeights, all, widened), spareWeight);
+    }
+
     private boolean mayOutweigh(int from, int to, long spareWeight) {
-      var subsets =
-          new SubsetEnumeration(vectors, weights, Arrays.copyOfRange(stack, from, to), radius);
+      int[] rows = Arrays.copyOfRange(stack, from, to);
+      return mayOutweigh(new SubsetEnumeration(vectors, weights, rows, radius), spareWeight);
+    }
+
+    private boolean mayOutweigh(SubsetEnumeration subsets, long spareWeight) {
       if (!subsets.mayOutweigh(spareWeight)) {
         return false;
       }
