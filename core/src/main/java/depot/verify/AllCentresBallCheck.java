@@ -184,8 +184,8 @@ final class AllCentresBallCheck {
     }
 
     /// False only if the rows at `[from, to)` lie in a few clumps, each within `reach` of its first
-    /// row, of which no ball holds more than this weight. A ball that holds a row holds the first of
-    /// its clump too, once it is widened by the distance between them.
+    /// row, of which no ball holds more than this weight. A ball that holds a row holds the first
+    /// of its clump too, once it is widened by the distance between them.
     private boolean clumpsMayOutweigh(int from, int to, long spareWeight, double reach) {
       var firsts = new double[SubsetEnumeration.MAX_ROWS * ReferenceGeometry.STRIDE];
       var clumpWeights = new long[SubsetEnumeration.MAX_ROWS];
