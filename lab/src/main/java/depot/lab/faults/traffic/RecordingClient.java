@@ -33,6 +33,7 @@ import java.util.random.RandomGenerator;
 public final class RecordingClient implements AutoCloseable {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(150);
   private static final Duration CLOCK_READING_INTERVAL = Duration.ofMillis(10);
+  private static final long MAX_CLOCK_READING_MICROS = 500;
 
   /// @param body CSV, or a JSON object
   public record Request(String method, String target, String body, Duration timeout) {
@@ -152,13 +153,15 @@ public final class RecordingClient implements AutoCloseable {
     http.shutdownNow();
   }
 
-  /// A stall between the two readings overstates the drift, which can only make a plan seem
-  /// earlier, and only until the next reading.
+  /// A stall between reading the two clocks would pass for drift, and excuse plans that were issued
+  /// meanwhile. Such a reading is left out.
   private void readClocks() {
     while (!closed) {
       long micros = nowMicros();
       long timeOfDayMicros = Duration.between(began, Instant.now()).toNanos() / 1_000;
-      drift.add(new ClockDrift.Reading(micros, timeOfDayMicros - micros));
+      if (nowMicros() - micros <= MAX_CLOCK_READING_MICROS) {
+        drift.add(new ClockDrift.Reading(micros, timeOfDayMicros - micros));
+      }
       LockSupport.parkNanos(CLOCK_READING_INTERVAL.toNanos());
     }
   }
