@@ -6,6 +6,7 @@
 
 **Fix.** On real clocks, `RecordingClient` reads both every 10 ms, and the history keeps the readings on either side of each change. `ClockDrift` gives the first moment at which the time of day may have reached `issuedAt`.
 Without drift that is the moment that was used before. The allowance is still 0.1 s, and no span of time is excused. Between two readings that differ, the plan gets the benefit of the doubt.
+A reading that itself took over 0.5 ms is left out, since its stall would pass for drift.
 
 **Cost.** One thread. The simulation has none, so its seeds do what they did. A history that was saved earlier is read as one without drift.
 

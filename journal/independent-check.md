@@ -152,6 +152,35 @@ Every run follows, on five cores that a second cluster or a build mostly shared.
 The fault suite's new round, `lab/run faults --one --seed 7 --rounds stalled-links`, ran twice on 10192de1, which has RA1. It first released the append before the second candidate stood, and found nothing in six turns.
 With that timing corrected it **lost a batch in its first turn** (`SAVED_ONCE`).
 
+## On the merged fixes
+
+Every run follows, one cluster at a time on six cores of a busy 32-core machine, at load averages of 20 to 180. The checker's own code was that of the commit, but for the two corrections below.
+
+| Scenario | Code | Seed | Batches | Plans | Slowest recovery | Result |
+|---|---|---|---|---|---|---|
+| `stalls` | 73fb36ae | 301 | 754 | 62 | 6 s | **IC1.** Nothing lost; three of six rounds reached RA1's order |
+| `seeds` | 73fb36ae | 301 | 418 | 23 | 4 s | **IC1,** twice. Nothing lost, and no second cluster |
+| `upgrade` | 80a66a99 to 73fb36ae | 301 | 1,225 | 81 | 23 s | Held, from level 2 to 3. One purge exited with 1 among the faults, as it may |
+| `removals` | 73fb36ae | 301 | 913 | 41 | | **IC1.** All four purges ended, in 21 to 26 s |
+| `moves` | 73fb36ae | 301 | 1,989 | 87 | 8 s | **IC1,** three times. All four moves were interrupted while under way |
+| `lab/run faults --one --rounds stalled-links` | 73fb36ae | 301 | 2,909 | 144 | 2.4 s | No violation in nine faults |
+| `clocks` | 73fb36ae | 301 | | | | Stopped while its cluster was being founded, to run on later code |
+| `clocks` | 39d66a95 | 302 | 1,423 | 92 | 5 s | Held, with all five wrong clocks |
+| `hostile` | 39d66a95 | 302 | 592 | 36 | under 1 s | Held |
+
+Each of the seven breaches had [IC1](refused-twice.md)'s sequence: 202, 422, a plain `POST` with 422, and then 404. It is mended in 39d66a95, where that sequence, sent by a script to one node, ends in 422. The two runs there did not happen to send it.
+`crowded`, `mixed`, `zones`, `secured` and `procedures` have not run on the merged fixes.
+
+**The purge that did not end** waited for any earlier checkpoint, even one that was taken after the drops had gone. So every later checkpoint made a replica unpurged again for ten seconds. That was mended in 73fb36ae.
+
+**The slow catalog** of `stalls`, seed 207, did not show again, and its cause is not known. Its log had every entry at once, and it applied 35 to 50 a second. The times first given for its checkpoints were those at which
+its log was trimmed, ten seconds later. Reads go through the catalog's log, and a follower computes and encodes each reply, so a cold JVM on starved cores may be enough. That was not measured.
+
+**A second reader** compared the changed checks with those of 80a66a99, and found two that had become weaker. Both were corrected:
+
+- `procedures`, which `run` with no scenario means, had 120 s of faults in place of 240 s.
+- The fault suite took a stall between reading its two clocks for drift, which excused plans that were issued meanwhile. It now leaves out a reading that took over 0.5 ms.
+
 ## The check's own mistakes
 
 - `shapes` blamed three plans with radii under a metre for their `farthestDrop`. Distances from unit vectors have too few digits
