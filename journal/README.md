@@ -112,6 +112,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A leader that counted a copy behind a truncation](slow-truncation.md) | RB3 |
 | [A forgotten change of members](forgotten-members.md) | RB1 |
 | [A leader of a term that it had not won](stalled-election.md) | RB2 |
+| [A replica that forgot that it was outvoted](forgotten-verdict.md) | no id |
 | [A log's writer that outlived its run](log-writer-outlives-its-run.md) | no id |
 | [A failed handover that stopped all writes](failed-handover.md) | RB5 |
 | [A dead newcomer that blocked a busy group](newcomer-dies.md) | RA2 |

@@ -53,6 +53,38 @@ class DifferingReplicaTest {
     }
   }
 
+  /// Only its memory still shows the difference, so its next start could not find that again.
+  @Test
+  void aReplicaThatHasTrimmedTheEntryStopsToo() throws Exception {
+    try (var group = new TestGroup(root, 3, 3)) {
+      Node b = group.node("b");
+      Node c = group.node("c");
+      group.makeLeader(group.node("a"));
+      group.write(3);
+      group.assertNothingLost();
+      c.stop();
+      alter(c, "line2 ", "other ");
+      long altered = LogFile.all(c.replicaDir().log()).getLast().last();
+      // While it hears only one peer, it is not outvoted.
+      group.link(c, b).cut(true);
+      c.start();
+      c.replication().declareLost("b");
+      eventually(() -> c.phase().running());
+      group.makeLeader(group.node("a"));
+      group.write(3);
+      eventually(() -> c.machine.lines().contains("line7"));
+      c.requestCheckpoint();
+      eventually(() -> c.replica().oldFiles(altered).filter(it -> it.contains("log")).isEmpty());
+
+      group.link(c, b).cut(false);
+
+      eventually(() -> Files.exists(c.replicaDir().differing()));
+      group.assertNothingLost(List.of(group.node("a"), b));
+      Files.move(c.replicaDir().differing(), root.resolve("examined"));
+      group.assertNothingLost();
+    }
+  }
+
   /// A copy from its peers would overwrite the only copy of an acknowledged entry.
   @Test
   void aStartingReplicaKeepsAnEntryThatTheOthersHaveLost() throws Exception {

@@ -47,6 +47,8 @@ final class PeerCheck {
   /// The last entry that every member has been found to agree on.
   private volatile long agreedIndex = -1;
 
+  private volatile Optional<LogComparison.Difference> outvoted = Optional.empty();
+
   PeerCheck(
       SharedRatisServer ratisServer,
       RunningReplica replica,
@@ -77,6 +79,11 @@ final class PeerCheck {
     }
   }
 
+  /// The entry in which a majority has been found to differ from this run, if any.
+  Optional<LogComparison.Difference> outvoted() {
+    return outvoted;
+  }
+
   /// A replica that is outvoted restarts, and its [ReplicaRecovery] sets its files aside.
   private void compareLogs() {
     EntryDigests own = replica.adapter().digests();
@@ -93,6 +100,7 @@ final class PeerCheck {
       showDifference.accept(
           result.differences().stream().findFirst().map(LogComparison.Difference::describe));
       if (result.outvoted().isPresent()) {
+        outvoted = result.outvoted();
         restart.run();
       } else if (result.complete()) {
         agreedIndex = last;

@@ -84,6 +84,9 @@ public final class ReplicaLifecycle implements Replica {
   /// The last run, until its threads are known to have left the files alone.
   private Optional<RunningReplica> stopped = Optional.empty();
 
+  /// Where the last run was outvoted, until the disk has been read.
+  private Optional<LogComparison.Difference> outvoted = Optional.empty();
+
   /// A rebuild has been asked for since the last run. It may yet take effect, whatever the answer.
   private boolean rebuildRequested;
 
@@ -199,6 +202,11 @@ public final class ReplicaLifecycle implements Replica {
       stopped.get().awaitWrites();
       stopped = Optional.empty();
     }
+    // An entry that is still in the log is compared again below. One that was trimmed cannot be.
+    if (outvoted.isPresent() && outvoted.get().index() < stored.log().firstIndex()) {
+      stored = setAside(outvoted.get().describe());
+    }
+    outvoted = Optional.empty();
     long readAtNanos = System.nanoTime();
     Duration retry = Timing.Replicas.MIN_RETRY_DELAY;
     requestRebuildIfPrepared(stored);
@@ -227,13 +235,7 @@ public final class ReplicaLifecycle implements Replica {
           }
         }
         case ReplicaRecovery.Blocked blocked -> handle.show(blocked);
-        case ReplicaRecovery.Outvoted(String detail) -> {
-          LOG.error("{}: {}", replicaDir.group(), detail);
-          handle.publishUnreadable();
-          replicaDir.setAsideAsDiffering();
-          waitWhileSetAside();
-          stored = inspect(Duration.ZERO);
-        }
+        case ReplicaRecovery.Outvoted(String detail) -> stored = setAside(detail);
       }
       awaitWakeup(retry);
       retry =
@@ -246,6 +248,15 @@ public final class ReplicaLifecycle implements Replica {
         readAtNanos = System.nanoTime();
       }
     }
+  }
+
+  /// Returns the empty disk, once an operator has moved the files away.
+  private StoredReplica setAside(String reason) throws IOException, InterruptedException {
+    LOG.error("{}: {}", replicaDir.group(), reason);
+    handle.publishUnreadable();
+    replicaDir.setAsideAsDiffering();
+    waitWhileSetAside();
+    return inspect(Duration.ZERO);
   }
 
   /// Its peers meanwhile count this as a faulty disk, and do not wait for it.
@@ -344,6 +355,7 @@ public final class ReplicaLifecycle implements Replica {
             Timing.Replicas.MAINTENANCE_PERIOD.minusNanos(
                 Math.floorMod(System.nanoTime(), Timing.Replicas.MAINTENANCE_PERIOD.toNanos())));
       }
+      outvoted = peerCheck.outvoted();
     } finally {
       handle.stopAnswering();
       stopped = Optional.of(running);
