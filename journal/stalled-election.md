@@ -13,7 +13,10 @@ on a sound disk, and a thread that outlives its run is the only other writer tha
 
 That check first took the replica's own vote for granted. But the thread may raise the term while another grants a vote in it, store that vote, and still ask for votes. With a second
 election stalled after its count, the term would have had two leaders. The replica's own vote now counts only if `raft-meta` holds it. We found this by reading, and tested only the check.
+The reverse remained: if the thread wakes between the grant of a vote and its write, Ratis stores a vote for the replica itself and still replies that the candidate has it.
+So `RunningReplica.vote` now sends a vote only if `raft-meta` holds it. No test can hold a thread at that point, so ours substitutes what would be written.
 
 **Cost.** Such a stall restarts the replica. We use two more private fields of Ratis.
 
-**Test.** `StalledElectionTest`, `AppendEntriesHandlerTest.aReplicaThatVotedForAnotherDoesNotCountItsOwnVote`, and `AppendEntriesHandlerTest.aLateWriteNeitherLowersTheStoredTermNorChangesItsVote`.
+**Test.** `StalledElectionTest`, `AppendEntriesHandlerTest.aReplicaThatVotedForAnotherDoesNotCountItsOwnVote`,
+`AppendEntriesHandlerTest.aVoteThatWasStoredForItselfIsNotAlsoGivenToACandidate`, and `AppendEntriesHandlerTest.aLateWriteNeitherLowersTheStoredTermNorChangesItsVote`.

@@ -27,6 +27,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.LogEntryHeader;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
 
 /// One run of a replica inside Ratis, from passing the `RestartGate` until it stops.
@@ -164,8 +165,22 @@ public final class RunningReplica {
     if (!request.getPreVote()) {
       // Ratis has renamed its vote into place, but syncs no directory.
       DurableFiles.sync(adapter.replicaDir().log());
+      if (reply.getServerReply().getSuccess()) {
+        requireVoteStored(request);
+      }
     }
     return reply;
+  }
+
+  /// A stalled election takes no lock, so it can make Ratis store a vote for this replica in place
+  /// of the one that it grants.
+  private void requireVoteStored(RequestVoteRequestProto request) throws IOException {
+    RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+    RaftStorageMetadata granted =
+        RaftStorageMetadata.valueOf(request.getCandidateTerm(), candidate);
+    if (!storage.getMetadata().equals(granted)) {
+      throw new IOException("the vote %s is not stored".formatted(granted));
+    }
   }
 
   public StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request)

@@ -286,6 +286,21 @@ class AppendEntriesHandlerTest {
         .hasMessageContaining("has not been elected");
   }
 
+  /// The replica would count the stored vote for itself, and the candidate the one in the reply.
+  @Test
+  void aVoteThatWasStoredForItselfIsNotAlsoGivenToACandidate() throws IOException {
+    replica.appendHandler().enableVoting();
+    Stalls.voteForItselfBeforeEachWrite(replica, RaftPeerId.valueOf(ratisServer.self.id()));
+    RequestVoteRequestProto request =
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(append(LogPosition.GENESIS, entry(1, 1, THREE)).getServerRequest())
+            .setCandidateTerm(9)
+            .setCandidateLastEntry(LogPosition.GENESIS.toRatis().toProto())
+            .build();
+
+    assertThatThrownBy(() -> replica.vote(request)).hasMessageContaining("is not stored");
+  }
+
   /// Ratis waits three seconds for the thread that writes its log, and then closes without it. The
   /// next run may by then have committed the entries that the thread was about to delete.
   @Test
