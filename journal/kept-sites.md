@@ -13,3 +13,6 @@ For a search under way the earlier cut is asked; if that is gone, the planner st
 **Cost.** Up to three more queries after a removal, and up to 2 s if the earlier cut is gone, which also costs that search its work. Such a site is not kept even under `--max-moved`, so replacing it may take a move.
 
 **Test.** `RemovedDropsTest`.
+
+**A bug of this fix.** If no new site was left, the planner started from one at any drop, even beside fixed depots that needed none. That counted as a move, so `--max-moved 0` was refused
+though the fixed depots met the factor. It now does so only without fixed depots (`RemovedDropsTest.fixedDepotsNeedNoSiteInPlaceOfTheLastOne`).

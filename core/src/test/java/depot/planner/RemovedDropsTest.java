@@ -75,6 +75,22 @@ class RemovedDropsTest {
     assertThat(distanceToHome(later)).isGreaterThan(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "0.1, false", "0.1, true"})
+  void fixedDepotsNeedNoSiteInPlaceOfTheLastOne(double seconds, boolean removedMeanwhile) {
+    Question one =
+        Question.of(1, 0).withThreads(1).withFixed(Points.of(Space.GEO, 0, 20.25, 41.5, 50));
+    Plan earlier = plan(one.withFrom(HOME), null);
+    assertThat(distanceToHome(earlier)).isLessThan(0.001);
+    drops.removesAtSecondPin = removedMeanwhile;
+    drops.version = removedMeanwhile ? 1 : 2;
+    drops.pins = 0;
+
+    Plan later = plan(one.withSeconds(seconds).withMaxMoved(0), earlier);
+
+    assertThat(distanceToHome(later)).isGreaterThan(1);
+  }
+
   private Plan planWithASiteOnHome() {
     Plan plan = plan(TWO.withFrom(HOME.concat(Points.of(Space.GEO, 41.5, 50))), null);
     assertThat(distanceToHome(plan)).isLessThan(0.001);
