@@ -13,3 +13,6 @@ A strict retraction of a restored batch reads them. The next backup carries them
 after the restore. `backup.json` has one more optional field. A backup that an erasure overtakes, or that would hold over 32 MiB of polygons for a partition, has no history there, and warns.
 
 **Test.** `ErasureHistoryTest` checks retractions over 25 restores in a row against a model. `RemovalsIT.aBackupRemembersRemovals`.
+
+**A bug of this fix.** `depot restore` sent the records to a cluster of the release before, which took them for batch ids and put them in its own backups. The restore of such a backup into
+this release could never end, since the batch ids did not match. Below format level 3 the command now leaves the records out, and warns (`RestoreCommandTest`).

@@ -7,6 +7,7 @@ import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.membership.ClusterStatus;
 import depot.formats.LoadJson;
 import depot.geometry.Points;
@@ -85,15 +86,33 @@ public final class RestoreCommand implements Callable<Integer> {
           parts,
           PARTITIONS_AT_ONCE,
           part -> loads.put(part, client.open(part.partition(), part.load())));
+      boolean withErasures =
+          parts.stream().anyMatch(part -> part.erasuresSha256() != null)
+              && keepsErasures(connection, terminal);
       LongConsumer meter = terminal.meter("Restoring", backup.drops(), "drops");
       ParallelTasks.forEach(
           parts,
           PARTITIONS_AT_ONCE,
-          part ->
-              restore(client, shape.space(), part, Objects.requireNonNull(loads.get(part)), meter));
+          part -> {
+            Load load = Objects.requireNonNull(loads.get(part));
+            restore(client, shape.space(), part, load, withErasures, meter);
+          });
       terminal.result("Restored %,d drops from %s".formatted(backup.drops(), directory));
     }
     return ExitCode.DONE;
+  }
+
+  /// The nodes of earlier versions would list those records among the batch ids of their backups,
+  /// which then could not be restored.
+  private static boolean keepsErasures(ClusterConnection connection, Terminal terminal)
+      throws IOException {
+    if (ClusterStatus.fetch(connection).formatLevel() >= FormatLevels.STRICT_ENTRIES) {
+      return true;
+    }
+    terminal.warn(
+        "this cluster is below format level %s and cannot keep the backup's erased polygons, so what is restored to their partitions cannot be retracted"
+            .formatted(FormatLevels.STRICT_ENTRIES));
+    return false;
   }
 
   private static void requireCompatible(PartitionClient.Shape shape, BackupManifest backup) {
@@ -150,7 +169,12 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /// Every step is safe to repeat.
   private void restore(
-      LoadClient client, Space space, BackupManifest.Part part, Load load, LongConsumer meter)
+      LoadClient client,
+      Space space,
+      BackupManifest.Part part,
+      Load load,
+      boolean withErasures,
+      LongConsumer meter)
       throws IOException {
     if (load.hasAllRows()) {
       meter.accept(load.savedRows());
@@ -161,7 +185,7 @@ public final class RestoreCommand implements Callable<Integer> {
       sendReceipts(client, load, BackupManifest.receiptsOf(directory, load.partition()));
       sendLoads(client, load);
     }
-    if (part.erasuresSha256() != null) {
+    if (withErasures && part.erasuresSha256() != null) {
       sendReceipts(client, load, BackupManifest.erasuresOf(directory, load.partition()));
     }
     client.finishRestore(load.partition(), load.id());

@@ -1,0 +1,104 @@
+package depot.cli.drops;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import depot.cli.CommandRun;
+import depot.cluster.catalog.FormatLevels;
+import depot.formats.LoadJson;
+import depot.load.Load;
+import depot.store.BackupReceipt;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Restores a backup with one receipt and two records of erasures, to a stand-in for a node.
+class RestoreCommandTest {
+  private final AtomicInteger recordsSent = new AtomicInteger();
+  @TempDir private Path directory;
+  private BackupManifest.Part part;
+
+  @BeforeEach
+  void writeBackup() throws IOException {
+    Path drops = Files.writeString(BackupManifest.fileOf(directory, 0), "x,y\n");
+    Path receipts =
+        Files.write(BackupManifest.receiptsOf(directory, 0), new byte[BackupReceipt.BYTES]);
+    Path loads = Files.createFile(BackupManifest.loadsOf(directory, 0));
+    Path erasures =
+        Files.write(BackupManifest.erasuresOf(directory, 0), new byte[2 * BackupReceipt.BYTES]);
+    part =
+        new BackupManifest.Part(
+            0,
+            2,
+            0,
+            BackupManifest.sha256(drops),
+            BackupManifest.sha256(receipts),
+            BackupManifest.sha256(loads),
+            BackupManifest.sha256(erasures));
+    new BackupManifest("euclidean:2", List.of(part)).write(directory);
+  }
+
+  @Test
+  void aClusterOfThisReleaseGetsTheErasedPolygons() throws IOException {
+    assertThat(restoreAt(FormatLevels.STRICT_ENTRIES).err()).doesNotContain("retracted");
+    assertThat(recordsSent).hasValue(3);
+  }
+
+  @Test
+  void aClusterOfAnEarlierReleaseGetsOnlyTheReceipts() throws IOException {
+    CommandRun run = restoreAt(FormatLevels.REMOVALS);
+
+    assertThat(recordsSent).hasValue(1);
+    assertThat(run.err()).contains("cannot be retracted");
+  }
+
+  private CommandRun restoreAt(int formatLevel) throws IOException {
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext("/", exchange -> answer(exchange, formatLevel));
+    node.start();
+    try {
+      return CommandRun.depot(
+              "restore", directory, "--url", "http://127.0.0.1:" + node.getAddress().getPort())
+          .exits(0);
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  private void answer(HttpExchange exchange, int formatLevel) throws IOException {
+    try (exchange) {
+      String path = exchange.getRequestURI().getPath();
+      int bytes = exchange.getRequestBody().readAllBytes().length;
+      if (path.endsWith("/receipts")) {
+        recordsSent.addAndGet(bytes / BackupReceipt.BYTES);
+      }
+      String json;
+      if (path.contains("/loads/")) {
+        json =
+            LoadJson.write(new Load(0, part.load(), Load.State.OPEN, 0, new TreeMap<>()))
+                .toString();
+      } else if (path.equals("/v1/status")) {
+        json =
+            """
+            {"formatLevel": %s, "epoch": 1, "partitionCount": 1, "drops": 0, "partitions": []}\
+            """
+                .formatted(formatLevel);
+      } else {
+        json = "{\"space\": \"euclidean:2\", \"partitions\": 1}";
+      }
+      exchange.getResponseHeaders().set("Content-Type", "application/json");
+      exchange.sendResponseHeaders(200, 0);
+      exchange.getResponseBody().write(json.getBytes(UTF_8));
+    }
+  }
+}
