@@ -65,16 +65,18 @@ public final class PlanFiles {
       return NAMES.contains(name);
     }
     JsonNode json = jsonOrNothing(plan);
-    // A plan that is damaged may have had any of them.
-    return !json.has("space")
-        || switch (name) {
-          // A node serves the header of this file even for a plan without discs.
-          case DISCS -> json.at("/certificate/discs").asInt(0) > 0 || hasHeaderOfDiscs(file);
-          case KERNELS -> json.at("/certificate/kernels").asBoolean(false);
-          case CANDIDATES ->
-              json.at("/question/sites").asString("").equals(StreamingQuestionParser.CANDIDATES);
-          default -> json.path("space").asString("").equals(Space.GEO.toString());
-        };
+    if (!json.has("space")) {
+      // A plan that is damaged may have had any of them. With no certificate, it is no plan.
+      return holdsPlan(file.resolveSibling(""));
+    }
+    return switch (name) {
+      // A node serves the header of this file even for a plan without discs.
+      case DISCS -> json.at("/certificate/discs").asInt(0) > 0 || hasHeaderOfDiscs(file);
+      case KERNELS -> json.at("/certificate/kernels").asBoolean(false);
+      case CANDIDATES ->
+          json.at("/question/sites").asString("").equals(StreamingQuestionParser.CANDIDATES);
+      default -> json.path("space").asString("").equals(Space.GEO.toString());
+    };
   }
 
   private static boolean hasHeaderOfDiscs(Path file) throws IOException {
