@@ -10,4 +10,6 @@ looks for its receipt, so that a saved one keeps its answer and can be retracted
 
 **Cost.** A true field with such a line must be put on one line, which leaves the file's hash as it was.
 
+**Still open.** A swallowed line with too many or too few columns does not read as a row, and nothing tells it from a line of a true note.
+
 **Tests.** `DoubtfulBatchesIT.ambiguousCsvIsRefusedUnlessItsBatchIsSaved`, `MisreadInputTest.aStrayQuoteThatSwallowsARowIsRefusedEvenWithRejects`.

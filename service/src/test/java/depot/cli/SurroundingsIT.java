@@ -18,6 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /// Commands whose pipes, output, temporary directory or heap are not the usual ones.
 class SurroundingsIT {
   private static final String FIXTURES = "\"$ROOT\"/service/src/test/resources/parquet/";
+  private static final String GENERATE =
+      "generate courier --points 200000 --partitions 1 --seed 1 --out drops";
 
   @TempDir Path directory;
 
@@ -66,6 +68,37 @@ class SurroundingsIT {
     assertThat(said).contains("out of memory; allow more", "exit 1");
     KnownBug.expectFailure(
         "KL26", "out of memory", () -> assertThat(said).contains("huge-page.parquet: ", "exit 2"));
+  }
+
+  @Test
+  void aFullDiskIsNamed() throws Exception {
+    Path drops = Files.createDirectory(directory.resolve("drops"));
+    Files.createSymbolicLink(drops.resolve(".0.draft"), Path.of("/dev/full"));
+    String said = depot("-Xmx256m", GENERATE);
+    assertThat(said).contains("exit 1");
+    KnownBug.expectFailure(
+        "OP17", "to contain pattern", () -> assertThat(said).containsPattern("depot: .*drops"));
+  }
+
+  /// The draft is a pipe that nobody reads, so the command cannot finish first.
+  @Test
+  void aCommandThatIsTerminatedLeavesNoDraft() throws Exception {
+    String said =
+        new Shell(directory, Map.of("DEPOT", String.join("\n", TestCluster.command())))
+            .run(
+                """
+                mapfile -t depot <<<"$DEPOT"
+                mkdir drops
+                mkfifo drops/.0.draft
+                "${depot[@]}" %s &
+                exec 3<drops/.0.draft
+                kill -TERM $!
+                wait $! || echo "exit $?"
+                """
+                    .formatted(GENERATE));
+    assertThat(said).contains("exit 143");
+    KnownBug.expectFailure(
+        "OP18", ".0.draft", () -> assertThat(directory.resolve("drops")).isEmptyDirectory());
   }
 
   private String depot(String javaOption, String arguments)
