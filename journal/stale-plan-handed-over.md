@@ -9,8 +9,12 @@ again under the id `ID-after-PLAN`, with the same deadline, and the client gets 
 
 Ten seconds are the five for publishing and as many for the commit. A tighter limit would give second plans on clusters that are only slow. A question that searches for all its seconds is refused at about that age anyway.
 
-**Cost.** Format level 3; below it nothing changes. Such a question leaves two plans in the archive, and its key leads to the second. Readers of `latest` see the first until then, with its true `issuedAt`.
+**Cost.** Format level 3; below it nothing changes. Such a question leaves two plans in the archive, against the promise of one plan for a key, and its clients may get different ones. If the second is refused, the first stays.
+[The API's reference](../docs/api.md#ask-for-a-plan) says which call leads to which. Readers of `latest` see the first until then, with its true `issuedAt`.
 An asynchronous request, the schedule's, and a key that is sent again once the plan is already old still get the first: nobody was waiting, or the reply is marked as a replay.
 Replaying a superseded plan takes one more commit.
 
-**Tests.** `PlanJobRunnerTest.aWaitingClientIsNotHandedAPlanWhoseEntryCommittedLate`, `PlanJobRunnerTest.aDateWhoseEntryCommittedLateGetsNoSecondPlan`.
+**A bug of this fix.** A key that was sent again just as its plan turned 10 s old got a second plan, with no fault at all: the look-up in the catalog counted as a wait. A client that finds its plan listed
+now always gets a replay.
+
+**Tests.** `PlanJobRunnerTest.aKeyThatIsSentAgainJustAsItsPlanGrowsOldGetsNoSecondPlan`, `PlanJobRunnerTest.aWaitingClientIsNotHandedAPlanWhoseEntryCommittedLate`, `PlanJobRunnerTest.aDateWhoseEntryCommittedLateGetsNoSecondPlan`.

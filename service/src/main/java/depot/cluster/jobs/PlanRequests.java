@@ -221,11 +221,14 @@ public final class PlanRequests {
   private SubmissionResult answerWithCurrentPlan(
       Submission submission, Deadline deadline, JobStatus status, BooleanSupplier disconnected)
       throws InterruptedException, ArchiveUnavailableException {
-    SubmissionResult result = answer(submission, deadline, status, disconnected);
+    Admission admission = admit(submission);
+    // A plan that was listed already is a replay, even if it grows too old during the look-up.
+    boolean waited = admission.replay().isEmpty();
+    SubmissionResult result = answer(submission, admission, deadline, status, disconnected);
     while (submission.caller() != Requester.SCHEDULE
         && result.state() instanceof RequestState.Published(PlanListing plan, _)) {
       String followUp = submission.id() + "-after-" + plan.id();
-      if (!wentStale(plan, deadline, result.replayed())
+      if (!(waited && wentStale(plan, deadline, result.replayed()))
           && !(result.replayed()
               && plan.superseded()
               && archive.trace(followUp, null).first().isPresent())) {
@@ -235,7 +238,7 @@ public final class PlanRequests {
       var again =
           new Submission(
               followUp, submission.repeatable(), submission.question(), submission.caller());
-      result = answer(again, deadline, status, disconnected);
+      result = answer(again, admit(again), deadline, status, disconnected);
     }
     return result;
   }
@@ -261,11 +264,11 @@ public final class PlanRequests {
 
   private SubmissionResult answer(
       Submission submission,
+      Admission admission,
       Deadline deadline,
       JobStatus status,
       BooleanSupplier clientDisconnected)
       throws InterruptedException, ArchiveUnavailableException {
-    Admission admission = admit(submission);
     if (admission.replay().isPresent()) {
       return admission.replay().get();
     }

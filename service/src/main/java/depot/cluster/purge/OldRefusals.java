@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
+import depot.cluster.archive.PlanChain;
 import depot.cluster.rpc.Timeouts;
 import depot.search.Deadline;
 import java.io.IOException;
@@ -57,7 +58,8 @@ final class OldRefusals {
           // To close a file gives up this process's lock on it.
           if (!Files.isDirectory(path)
               && !path.toString().endsWith(".lock")
-              && ENCODINGS.stream().anyMatch(Files.readString(path, ISO_8859_1)::contains)) {
+              && encodingsIn(path).stream()
+                  .anyMatch(Files.readString(path, ISO_8859_1)::contains)) {
             return true;
           }
         }
@@ -71,6 +73,12 @@ final class OldRefusals {
       }
     }
     return false;
+  }
+
+  /// A checkpoint has the names of plans and, in base64, their questions. A user can make either
+  /// look like an encoded refusal, and no trimming would remove it.
+  private static List<String> encodingsIn(Path file) {
+    return file.endsWith(PlanChain.NAME) ? List.of(MARK) : ENCODINGS;
   }
 
   /// Of the whole groups of three bytes from an offset.

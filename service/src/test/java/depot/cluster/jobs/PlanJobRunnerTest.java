@@ -230,6 +230,36 @@ class PlanJobRunnerTest {
         .isEqualTo(plan.id());
   }
 
+  /// The time that passes in the look-up stands for the moment at which a plan turns 10 s old.
+  @Test
+  void aKeyThatIsSentAgainJustAsItsPlanGrowsOldGetsNoSecondPlan() throws Exception {
+    PlanRequests node = node();
+    var submission = new PlanRequests.Submission("a", true, QUICK, USER);
+    long first = planOf(answer("a", QUICK)).id();
+    var stalled = new AtomicBoolean();
+    log =
+        command -> {
+          if (is("trace-request", command) && !stalled.getAndSet(true)) {
+            stall();
+          }
+          return commit(command);
+        };
+
+    assertThat(planOf(node.answer(submission, () -> false).state()).id()).isEqualTo(first);
+    assertThat(stalled).isTrue();
+  }
+
+  @Test
+  void aKeyWhoseEntryCommittedLateHasOnePlan() throws Exception {
+    var submission = new PlanRequests.Submission("a", true, QUICK, USER);
+
+    planOf(nodeWhoseFirstPlanCommitsLate(false).answer(submission, () -> false).state());
+
+    long newestId = archives.getFirst().latest(null).newestId();
+    KnownBug.expectFailure(
+        "RQ12", "plans made", () -> assertThat(newestId).as("plans made").isOne());
+  }
+
   @Test
   void aDateWhoseEntryCommittedLateGetsNoSecondPlan() throws Exception {
     var night = new PlanRequests.Submission("nightly-2020-01-04", true, QUICK, SCHEDULE);
@@ -240,7 +270,6 @@ class PlanJobRunnerTest {
   }
 
   private PlanRequests nodeWhoseFirstPlanCommitsLate(boolean underAnotherLeader) throws Exception {
-    assertThat(archives.getFirst().beginLevel3IfReached()).isTrue();
     var stalled = new AtomicBoolean();
     log =
         command -> {
@@ -255,6 +284,11 @@ class PlanJobRunnerTest {
           }
           return reply;
         };
+    return node();
+  }
+
+  private PlanRequests node() throws Exception {
+    assertThat(archives.getFirst().beginLevel3IfReached()).isTrue();
     var capacity = new PlannerCapacity(1, 1 << 30);
     new PlanJobServer(
             network.topologyOf("n0"),

@@ -8,6 +8,7 @@ import depot.cluster.FakeNetwork;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.catalog.FormatLevels;
+import depot.plan.Question;
 import depot.raft.Replica;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -67,6 +68,16 @@ class OldRefusalsTest {
     Files.writeString(Files.createDirectory(replica.resolve("7")).resolve("plans"), REFUSAL);
 
     assertThat(OldRefusals.areIn(replica)).isTrue();
+  }
+
+  /// Whoever may ask for plans can choose that name, and the catalog keeps it until it is deleted.
+  @Test
+  void aPlanWhoseNameLooksLikeAnEncodedRefusalIsNotTakenForOne() throws IOException {
+    String name = Base64.getEncoder().encodeToString(": the drop at [".getBytes(UTF_8));
+    Path checkpoint = Files.createDirectory(replica.resolve("checkpoint-7"));
+    Files.writeString(checkpoint.resolve("plans"), Question.of(1, 0).withName(name).name());
+
+    assertThat(OldRefusals.areIn(replica)).isFalse();
   }
 
   @Test
