@@ -181,6 +181,33 @@ its log was trimmed, ten seconds later. Reads go through the catalog's log, and 
 - `procedures`, which `run` with no scenario means, had 120 s of faults in place of 240 s.
 - The fault suite took a stall between reading its two clocks for drift, which excused plans that were issued meanwhile. It now leaves out a reading that took over 0.5 ms.
 
+## After the last fixes
+
+Every run follows, each made once, on 08a65b98 with seed 401 and the checker of that commit. Two clusters ran side by side, on five and four cores of a 32-core machine that was also running the whole test suite.
+**No run lost a batch or gave a wrong answer. Three of them broke promises of time or availability,** and those breaches are open. The machine's load may explain them; no run on idle cores has shown that.
+
+| Scenario | Cores | Load average | Batches | Plans | Slowest recovery | Result |
+|---|---|---|---|---|---|---|
+| `stalls` | 5 | 100 to 170 | 748 | 57 | 8 s | Held. One of five rounds reached RA1's order |
+| `removals` | 5 | 110 to 200 | 586 | 19 | | **Promise 74:** a refusal with no fault |
+| `upgrade`, from 80a66a99 | 5 | 60 to 100 | 1,592 | 95 | 21 s | Held, from level 2 to 3 |
+| `moves` | 5 | 35 to 65 | 1,846 | 52 | 22 s | Held. All four moves were interrupted while under way |
+| `crowded` | 4 | 100 to 200 | 929 | 2 | **91 s** | **Promises 56 and 71** |
+| `seeds` | 4 | 70 to 130 | 399 | 25 | 14 s | **Promise 58:** a slow read. Nothing lost, and no second cluster |
+| `secured` | 4 | 35 to 85 | 773 | 181 | 39 s | Held, in only two faults. 19 plans were late by T2, which is only counted |
+
+`mixed`, `zones` and `procedures` have not run on the merged fixes, and `clocks` and `hostile` last ran at 39d66a95.
+
+- **Both partial plans of `crowded` were refused** (56), though each of the 143 partitions with a majority had taken a batch. Unlike TR1, the refusals blamed no partition. The first said that the planner was slow, and the second that
+  the final audit took over 4.5 s. The logs do not say which step took that time. So this check has not confirmed [TR1's fix](pins-behind-unavailable-partitions.md).
+- **`crowded` took 91 s to recover** (71), where 60 s is allowed. The two restarted nodes copied about 180 replicas, the slower at two or three a second, while live nodes were fenced and lost their leads. That fits KN1.
+- **A question for eight k was refused in `removals`** (74 and 105), before the new cluster had published any plan. Two more questions were refused with no fault, just outside the span that the judge takes for calm.
+  The four later questions for eight k that were not cancelled got their plans. That fits KL25, and does not rule out a remainder of PC3.
+- **A page of drops took 3.3 s in `seeds`** (58), where the check allows 3 s. It was a 200 of 1.2 MB, from a node that had restarted 20 s before, while the partition was moving.
+
+**A third reader** checked the two corrections of 40d05a08, and found both sound. The 240 s are those of 80a66a99. A reading that is kept overstates the drift by at most 0.5 ms, and a change is recorded only above 1 ms.
+No test covers the leaving out of a slow reading.
+
 ## The check's own mistakes
 
 - `shapes` blamed three plans with radii under a metre for their `farthestDrop`. Distances from unit vectors have too few digits
