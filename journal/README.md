@@ -120,6 +120,10 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [Differences that were trimmed, and verdicts that were lost](trimmed-differences.md) | no id |
 | [A kept replica that blocked a move back](move-back-to-a-differing-replica.md) | no id |
 | [A buffer that was freed under a log's writer](freed-log-buffer.md) | no id |
+| [A fenced member's reply that was counted after the fence](reply-after-a-fence.md) | no id |
+| [A partition that moved before its founding was recorded](move-before-founding.md) | no id |
+| [An acknowledgment after a failed write](truncation-after-a-failed-write.md) | no id |
+| [Old files that were believed during a restart](old-files-at-a-restart.md) | no id |
 | [Suspicions about replication](suspicions-replication.md) | no id |
 | [A failed handover that stopped all writes](failed-handover.md) | RB5 |
 | [A dead newcomer that blocked a busy group](newcomer-dies.md) | RA2 |

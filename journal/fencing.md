@@ -20,7 +20,7 @@ dead one returned. Repair could not help, since it needs a leader. With five nod
 Our first design was sound for three fixed members only. Two attacks on the protocol, before any code, found these:
 
 - A fence that outlived a repair let the wrong two replicas vouch for the log. Fences and changes of members now exclude each other.
-- Filtering what is *sent* to the fenced replica is not enough, since a sender can stall after its check. Replies are filtered instead.
+- Filtering what is *sent* to the fenced replica is not enough, since a sender can stall after its check. Replies are filtered instead, and [at both ends of the call](reply-after-a-fence.md).
 - A promise whose leader died was never ended. Now any replica that has promised lifts the fence.
 - A record from the cached map, or from an earlier start, could be out of date. So could a declared loss, which is why that does not excuse a start from asking.
 - A catalog that shrinks could end with its majority in one zone, and then lose entries with that zone.

@@ -17,7 +17,7 @@ public interface FenceRegistry {
   Optional<FenceRecord> submit(FenceCommand command);
 
   /// Whether the registry is known to have recorded that the group has had a leader. Until then the
-  /// group takes no command. Never blocks.
+  /// group takes no command, and keeps its members. Never blocks.
   boolean isFounded();
 
   /// Whether a replica that has waited this long should go on without its peers, since the group

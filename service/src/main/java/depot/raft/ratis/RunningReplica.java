@@ -88,9 +88,10 @@ public final class RunningReplica {
   public void requireLogMatches(RecoveryTarget checked) throws IOException {
     LogPosition last = checked.entry();
     if (division.getInfo().getCurrentTerm() < checked.term()
+        || adapter.members().index() > members().index()
         || !(last.equals(adapter.checkpoint().position()) || log().contains(last.toRatis()))) {
       throw new IOException(
-          "the term or the log in %s was damaged during the start"
+          "the term, the members or the log in %s was damaged during the start"
               .formatted(adapter.replicaDir().log()));
     }
     adapter.markLogChecked();

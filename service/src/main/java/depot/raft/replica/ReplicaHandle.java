@@ -222,20 +222,27 @@ public final class ReplicaHandle {
     }
   }
 
+  /// The reply names the end of the log that its entries are from. The replica may restart
+  /// meanwhile with a shorter one, so both come from one run, or from one reading of the disk.
   AppendEntriesRequestProto entriesAfter(LogPosition position) throws IOException {
-    PeerState now =
-        peerState().orElseThrow(() -> new IOException(replicaDir.group() + " is stopping"));
-    return AppendEntriesRequestProto.newBuilder()
-        .setPreviousLog(now.last().toRatis().toProto())
-        .addAllEntries(catchUpSource.entriesAfter(position, inLog()))
-        .build();
+    RunningReplica replica = running().orElse(null);
+    Stopped now = stopped;
+    if (replica != null) {
+      return entriesAfter(
+          position, replica.peerState().last(), entry -> replica.log().contains(entry.toRatis()));
+    }
+    if (now == null) {
+      throw new IOException(replicaDir.group() + " is stopping");
+    }
+    return entriesAfter(position, now.peerState.last(), now.inLog);
   }
 
-  private Predicate<LogPosition> inLog() throws IOException {
-    return running()
-        .<Predicate<LogPosition>>map(replica -> entry -> replica.log().contains(entry.toRatis()))
-        .or(() -> Optional.ofNullable(stopped).map(Stopped::inLog))
-        .orElseThrow(() -> new IOException(replicaDir.group() + " is stopping"));
+  private AppendEntriesRequestProto entriesAfter(
+      LogPosition position, LogPosition last, Predicate<LogPosition> inLog) throws IOException {
+    return AppendEntriesRequestProto.newBuilder()
+        .setPreviousLog(last.toRatis().toProto())
+        .addAllEntries(catchUpSource.entriesAfter(position, inLog))
+        .build();
   }
 
   RaftReply unavailable() {

@@ -516,12 +516,7 @@ public final class ReplicaLifecycle implements Replica {
       throw new IllegalArgumentException(
           "a command of %d bytes exceeds %d".formatted(command.length, MAX_COMMAND_BYTES));
     }
-    if (!founding.passed()) {
-      founding.startIfDue();
-      return CompletableFuture.completedFuture(
-          new RaftReply.Unavailable("the catalog has yet to record that it is founded"));
-    }
-    return whileRunning(running -> within(timeout, running.requests().submit(command)));
+    return onceFounded(running -> within(timeout, running.requests().submit(command)));
   }
 
   @Override
@@ -535,13 +530,25 @@ public final class ReplicaLifecycle implements Replica {
     if (members.isEmpty() || GroupMembers.of(members).everyone().size() != members.size()) {
       throw new IllegalArgumentException("members must be distinct, and not none: " + members);
     }
-    return whileRunning(running -> {
+    return onceFounded(running -> {
       Optional<FenceKeeper> keeper = fenceKeeper;
       // The keeper is absent if the run has just ended.
       return keeper.isPresent() == fences.isPresent()
           ? ConfigurationChange.start(ratisServer, running, members, permitted, keeper, timeout)
           : CompletableFuture.completedFuture(handle.unavailable());
     });
+  }
+
+  /// Until then, two of the first members may found the group again. It must have no command to
+  /// lose by that, and no list of members with a majority that those two are not part of.
+  private CompletableFuture<RaftReply> onceFounded(
+      Function<RunningReplica, CompletableFuture<RaftReply>> request) {
+    if (!founding.passed()) {
+      founding.startIfDue();
+      return CompletableFuture.completedFuture(
+          new RaftReply.Unavailable("the catalog has yet to record that it is founded"));
+    }
+    return whileRunning(request);
   }
 
   private CompletableFuture<RaftReply> whileRunning(

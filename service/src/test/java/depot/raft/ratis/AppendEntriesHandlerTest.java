@@ -230,6 +230,39 @@ class AppendEntriesHandlerTest {
     }
   }
 
+  /// After one failed write, Ratis skips every task below the old end of its log, and reports each
+  /// as done. The replica's own thread would stop it, but may be busy with a checkpoint.
+  @Test
+  void entriesThatReplaceOthersAreNotAcknowledgedAfterAFailedWrite() throws Exception {
+    diskMayWrite.complete(true);
+    AppendEntriesRequestProto synced =
+        append(LogPosition.GENESIS, entry(2, 1, THREE)).toBuilder()
+            .addEntries(command(2, 2))
+            .addEntries(command(2, 3))
+            .build();
+    TestGroup.eventually(() -> takes(synced));
+    Stalls.failSyncs(replica);
+    TestGroup.eventually(() -> {
+      assertThat(acknowledges(append(new LogPosition(2, 3), command(2, 4)))).isFalse();
+      return replica.adapter().failure().isPresent();
+    });
+
+    LogEntryProto replacing = entry(3, 2, THREE);
+    for (int round = 0; round < 5; round++) {
+      assertThat(acknowledges(append(new LogPosition(2, 1), replacing)))
+          .as("an entry that is in no file")
+          .isFalse();
+    }
+  }
+
+  private boolean acknowledges(AppendEntriesRequestProto request) {
+    try {
+      return takes(request);
+    } catch (IOException failed) {
+      return false;
+    }
+  }
+
   /// Ratis would wait for room in its queue with no timeout, and with the log locked.
   @Test
   void aLongAppendToAHungDiskHoldsNoLock() throws Exception {
