@@ -25,4 +25,16 @@ We read Ratis's server, election, leader and log beside `depot.raft`, the catalo
   still the one that it read. A stale "done" deletes nothing, since a replica goes only when a leader's list omits it.
 - **Rebuilds.** The survivor has stopped and read its log again before it asks, and its next start voids a request that is still on its way.
 
-Not read: TLS, the encoding of calls, the adaptive timeouts, Ratis's cache of log files, and its handover of leadership.
+## The next reading
+
+It took in Ratis's cache and writer of log files, its handover of leadership, and the founding of groups. It found two more losses, [after a fence](reply-after-a-fence.md) and
+[before a founding](move-before-founding.md), an [acknowledgment of nothing](truncation-after-a-failed-write.md), and [two windows for old files](old-files-at-a-restart.md). So another reading is due. These held:
+
+- **The cache.** Entries are looked up by term and index, so a stale file gives the right entry or an error. A file whose truncation is still queued can't be loaded under its new name, which restarts the replica and loses nothing.
+  Trimming always leaves the checkpoint's own entry.
+- **Handovers.** A late or repeated request starts an ordinary election at most.
+- **A stale commit index.** Ratis reads a leader's term and then its commit index, so in a group of five a sender that stalls between the two could commit a replaced entry on a follower of the old term.
+  We tried that. A leader that steps down interrupts its senders, and gRPC sends nothing on an interrupted thread.
+- **A change of members that outlives its run** reaches the next run, perhaps under a fence. It is one step from the same three members, and no majority of such a list lacks a holder. This is by reading only.
+
+Not read: TLS, and Ratis's reader of log files.

@@ -13,9 +13,12 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /// The first members are a, b and c. The first two found the group without the third, and their
 /// leader is asked to replace it by d while its report of the founding is still on its way.
+@Execution(ExecutionMode.CONCURRENT)
 class MoveBeforeFoundingTest {
   private static final Duration BRIEFLY = Duration.ofSeconds(10);
 
