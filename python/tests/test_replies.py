@@ -17,7 +17,7 @@ PLAN = {"id": 1, "radius": 0, "drops": 1, "complete": True, "missing": [], "spac
 
 
 class RepliesTest(unittest.TestCase):
-    def cluster(self, status=200, batch=b"", space="geo", digest=None, age="0"):
+    def cluster(self, status=200, batch=b"", space="geo", digest=None, age="0", counts=True):
         self.heard = heard = []
         replies = {
             "/v1/partitions": {"space": space},
@@ -31,6 +31,8 @@ class RepliesTest(unittest.TestCase):
             def answer(self):
                 heard.append((self.headers, self.rfile.read(int(self.headers["Content-Length"] or 0))))
                 known = self.path in replies
+                if counts and "/batches/" in self.path:
+                    replies["/v1/partitions/0/loads/a"] = {**LOAD, "savedRows": 1}
                 self.send_response(200 if known else status)
                 if digest and self.headers["Want-Content-Digest"]:
                     self.send_header("Content-Digest", digest)
@@ -60,6 +62,11 @@ class RepliesTest(unittest.TestCase):
             self.cluster(age="26.0").plan(1)
         self.assertEqual((raised.exception.status, raised.exception.problem["plan"]), (503, 1))
         self.assertEqual(self.cluster(age="9.0").plan(1).id, 1)
+
+    def test_a_load_that_lacks_rows_after_its_last_batch_is_an_error(self):
+        cluster = self.cluster(200, b'{"partition": 0, "version": 1, "drops": 1}', counts=False)
+        with self.assertRaisesRegex(depot.DepotError, "has saved 0 of 1 rows"):
+            cluster.ingest([[1, 2]], 0, load="a")
 
     def test_a_batch_carries_its_digest(self):
         self.cluster(200, b'{"partition": 0, "version": 1, "drops": 1}').ingest([[1, 2]], 0, load="a")

@@ -95,6 +95,12 @@ class Cluster:
         finally:
             pool.shutdown(cancel_futures=True)
         saved = self._connection.json("PUT", path, manifest, expect=own)
+        if saved["savedRows"] != len(array):
+            detail = (
+                f"every batch was acknowledged, but load {load!r} of partition {partition} has"
+                f" saved {saved['savedRows']} of {len(array)} rows; see 'depot loads --all'"
+            )
+            raise DepotError(detail, 409, {"detail": detail})
         return saved["rowsBySender"].get(sender, 0)
 
     def plan(self, k=None, progress=None, **question):
