@@ -5,7 +5,9 @@ import static depot.lab.faults.matrix.MatrixCell.Owner.CATALOG;
 import static depot.lab.faults.matrix.MatrixCell.Owner.NODE;
 import static depot.lab.faults.matrix.MatrixCell.Owner.PARTITION;
 
+import depot.lab.faults.matrix.MatrixCell.FollowUp;
 import depot.lab.faults.matrix.MatrixCell.Owner;
+import depot.lab.faults.matrix.MatrixCell.Scenario;
 import depot.lab.faults.rig.NodeDisk;
 import depot.lab.faults.rig.ReplicaFiles;
 import depot.lab.faults.rig.ReplicaFiles.LogSegmentFile;
@@ -39,6 +41,8 @@ enum FileKind {
   REPLICA_DIRECTORY("GROUP", "GROUP", PARTITION, CATALOG),
   CHECKPOINT_MANIFEST(
       "GROUP/checkpoint-[\\d-]+/manifest", "GROUP/unfinished/.depot-draft", PARTITION, CATALOG),
+  /// Only for comparing replicas. If it fails its checksum, it is ignored.
+  ENTRY_DIGESTS("GROUP/checkpoint-[\\d-]+/digests", "GROUP/unfinished/digests", PARTITION, CATALOG),
   /// Exists only during a repair, so its cells damage the checkpoint to cause one.
   DOWNLOAD(
       "GROUP/incoming/([0-9a-f]{64}(\\.partial)?|log/.*)", "GROUP/incoming/*", PARTITION, CATALOG),
@@ -55,6 +59,8 @@ enum FileKind {
   CACHED_MAP("map", "/.depot-draft", NODE),
   NODE_LOCK("lock", "", NODE),
   IDENTITY("identity", "/.depot-draft", NODE),
+  /// Checksummed, and learnt again from the peers.
+  STARTS("groups/starts\\.json", "/groups/.depot-draft", NODE),
 
   // The matrix has no cells for the rest.
 
@@ -65,13 +71,9 @@ enum FileKind {
   BATCH_PART(".*\\.part", ""),
   /// Empty files whose names say that a repair is under way. The power-loss test covers them.
   REPAIR_MARKER("GROUP/(damaged|(must-reach|UUID/applied)-[\\d-]+|UUID/outvoted)", ""),
-  /// Only for comparing replicas. If it fails its checksum, it is ignored.
-  ENTRY_DIGESTS("GROUP/checkpoint-[\\d-]+/digests", ""),
   /// An empty file that exists while a peer is fenced. The rounds with an old copy of a holder lose
   /// it.
   PROMISE_MARKER("GROUP/promised", ""),
-  /// Checksummed, and learnt again from the peers. The rounds with old or empty disks lose it.
-  STARTS("groups/starts\\.json", ""),
   /// Kept for an operator, and never read.
   SET_ASIDE("GROUP/(.*/)?replaced-.*|GROUP(\\.UUID)?\\.differs/.*|foreign/.*", ""),
   /// What is left of a replica that has moved to another node.
@@ -106,19 +108,34 @@ enum FileKind {
     return syncGlob.replace("GROUP", "/groups/" + group);
   }
 
+  boolean isRaftMetadata() {
+    return List.of(TERM_AND_VOTE, RAFT_MEMBERS, RAFT_LOCK).contains(this);
+  }
+
   /// Whether a node reads it only when it starts, if ever. Counting copies cannot show what damage
   /// to it does, so its cells end with a power loss and one more start.
   boolean readOnlyAtStart() {
-    return List.of(TERM_AND_VOTE, RAFT_MEMBERS, RAFT_LOCK, CACHED_MAP, NODE_LOCK, IDENTITY)
+    return List.of(
+            TERM_AND_VOTE,
+            RAFT_MEMBERS,
+            RAFT_LOCK,
+            ENTRY_DIGESTS,
+            CACHED_MAP,
+            NODE_LOCK,
+            IDENTITY,
+            STARTS)
         .contains(this);
   }
 
   /// Whether this fault is possible for this kind of file.
-  boolean admits(DiskFault fault, boolean running) {
+  boolean admits(DiskFault fault, Scenario scenario) {
     if (fault == DiskFault.FAILED_SYNC) {
       // A running node syncs a log while it is open, and the map only when the members change.
-      return !syncGlob.isEmpty()
-          && !(running && List.of(CLOSED_LOG, CACHED_MAP, IDENTITY).contains(this));
+      // It syncs the starts when a peer restarts, which none does before a forced copy.
+      boolean onlyAtStart =
+          List.of(CLOSED_LOG, CACHED_MAP, IDENTITY).contains(this)
+              || (this == STARTS && scenario.followUp() == FollowUp.FORCE_COPY);
+      return !syncGlob.isEmpty() && !(scenario.running() && onlyAtStart);
     }
     return switch (this) {
       case DOWNLOAD -> false;
@@ -144,22 +161,15 @@ enum FileKind {
       case REPLICA_DIRECTORY -> Optional.of(replica.directory());
       case TERM_AND_VOTE, RAFT_MEMBERS -> newest(disk, replica.logDirectory());
       case RAFT_LOCK -> newest(disk, replica.logDirectory().resolveSibling(""));
-      case CHECKPOINT_MANIFEST -> newest(disk, replica.checkpoint().path());
+      case CHECKPOINT_MANIFEST, ENTRY_DIGESTS -> newest(disk, replica.checkpoint().path());
       case DOWNLOAD -> DurableFiles.list(replica.checkpoint().files()).stream().findFirst();
       case STORE_MANIFEST, FLUSHED_RUN, MERGED_RUN, CATALOG_MAP, CATALOG_PLANS, CATALOG_FENCES ->
           newest(disk, replica.checkpoint().files());
       case WORKING_RUN -> workingRun(replica);
       case PLAN_BODY -> newest(disk, disk.root().resolve("plans"));
       case CACHED_MAP, NODE_LOCK, IDENTITY -> newest(disk, disk.root());
-      case DRAFT,
-          BATCH_PART,
-          REPAIR_MARKER,
-          ENTRY_DIGESTS,
-          PROMISE_MARKER,
-          STARTS,
-          SET_ASIDE,
-          RETIRED ->
-          Optional.empty();
+      case STARTS -> newest(disk, disk.root().resolve("groups"));
+      case DRAFT, BATCH_PART, REPAIR_MARKER, PROMISE_MARKER, SET_ASIDE, RETIRED -> Optional.empty();
     };
   }
 

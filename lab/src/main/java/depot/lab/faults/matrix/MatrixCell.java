@@ -58,7 +58,7 @@ record MatrixCell(Owner owner, FileKind kind, DiskFault fault, Scenario scenario
       for (Owner owner : kind.owners()) {
         for (DiskFault fault : DiskFault.values()) {
           scenarios(kind, fault)
-              .filter(scenario -> kind.admits(fault, scenario.running))
+              .filter(scenario -> kind.admits(fault, scenario))
               .forEach(scenario -> cells.add(new MatrixCell(owner, kind, fault, scenario)));
         }
       }

@@ -128,10 +128,10 @@ final class MatrixRound {
     // The catalog is one group, so its cells set the number of rounds. Those of Ratis's three files
     // of metadata share one: a start handles each by itself, so none hides another.
     if (take(cluster.catalog, cell -> cell.owner() == Owner.CATALOG)
-        && runs.getLast().cell.kind().readOnlyAtStart()) {
+        && runs.getLast().cell.kind().isRaftMetadata()) {
       for (FileKind kind : FileKind.values()) {
         Predicate<MatrixCell> ofKind = cell -> cell.owner() == Owner.CATALOG && cell.kind() == kind;
-        if (kind.readOnlyAtStart() && runsOf(ofKind).isEmpty()) {
+        if (kind.isRaftMetadata() && runsOf(ofKind).isEmpty()) {
           take(cluster.catalog, ofKind);
         }
       }
