@@ -182,6 +182,9 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [One pin under a wrong clock kept all later ones from expiring](pins-and-clocks.md) | TR6 |
 | [A later plan kept a site on a removed drop](kept-sites.md) | ST3 |
 | [No restored load could be retracted after an erasure](erasures-in-backups.md) | ST7 |
+| [A backup that an erasure overtook could not be retracted from](overtaken-backup.md) | ST7 |
+| [A backup through a proxy had only each partition's first page](page-without-headers.md) | |
+| [The Python client did not check that its load was complete](python-unfinished-load.md) | |
 | [What was suspected in the store](suspicions-store.md) | no ids |
 | [What is still open in the store](store-still-open.md) | ST7, ST3, KN2 |
 

@@ -5,8 +5,10 @@
 In each case what a fix would need was never written down, or is gone. The README names their tests.
 
 - **ST7.** Their backups have neither the erased polygons nor the order of batches and erasures. A drop at one of a batch's places may be its own, or a later batch's after an erasure, and the files are the same in both cases.
+  Take A = {p, q} and B = {p}. "A, erase p, B" and "B, erase p, A" give the same drops and receipts, but retracting A must leave p after the first, and nothing after the second.
   [New backups have both](erasures-in-backups.md).
 - **ST3.** A plan of theirs that [kept a site on a removed drop](kept-sites.md) cannot be told from one whose site was never on a drop: the drop is gone, and the plan that showed it may be too.
+  An erasure's polygon does not tell either, since any site may lie in one, and a retraction has none. Withdrawing every plan since the removal would delete sound ones, which was [a bug of its own](purge-and-sites.md).
 - **KN2.** Where they [cancelled a missing drop against a later batch's](forged-receipts.md), their checkpoint has lost that drop. A replay cannot copy the mistake, which depended on later entries and on when a replica merged.
 
 ## What was suspected

@@ -6,6 +6,7 @@ import depot.formats.DropBinary;
 import depot.formats.GeoJsonPolygons;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.index.PlaceCursor;
 import depot.index.Segment;
 import depot.spatial.Area;
 import java.io.IOException;
@@ -30,6 +31,9 @@ public final class PartitionClient {
 
   /// A page of drops as the bytes of a [Segment].
   public static final String SEGMENT_MEDIA_TYPE = "application/vnd.depot.segment";
+
+  /// A page of drops with fewer places is the last. One with so many links to the next.
+  public static final int PAGE_PLACES = 65_536;
 
   /// By then a paused leader has been replaced, and another node can do better.
   private static final Duration SMALL_BATCH_TIMEOUT = Duration.ofMillis(2500);
@@ -151,10 +155,24 @@ public final class PartitionClient {
     while (next.isPresent()) {
       HttpResponse<byte[]> page =
           connection.send(ApiRequest.get(next.get()).withHeader("Accept", SEGMENT_MEDIA_TYPE));
-      pages.accept(Segment.open(MemorySegment.ofArray(page.body())));
+      Segment places = Segment.open(MemorySegment.ofArray(page.body()));
+      pages.accept(places);
       next = nextPage(page);
-      version = page.headers().firstValueAsLong("Depot-Version").orElse(version);
+      version = page.headers().firstValueAsLong("Depot-Version").orElse(-1);
+      if (next.isEmpty() && (version < 0 || isFull(places))) {
+        throw new IOException(
+            "the page of drops from %s lacks a node's headers, so it may not be the last. Any proxy must pass on Link and Depot-Version"
+                .formatted(page.uri().getAuthority()));
+      }
     }
     return version;
+  }
+
+  private static boolean isFull(Segment page) {
+    int places = 0;
+    for (PlaceCursor cursor = page.places(); cursor.next(); ) {
+      places++;
+    }
+    return places >= PAGE_PLACES;
   }
 }

@@ -10,6 +10,8 @@ import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.membership.ClusterStatus;
 import depot.formats.DraftFile;
 import depot.formats.LoadJson;
 import depot.formats.OutputFile;
@@ -55,6 +57,12 @@ public final class BackupCommand implements Callable<Integer> {
   /// Half of the pages that one node sends at once.
   private static final int PARTITIONS_AT_ONCE = 8;
 
+  /// How often a partition is copied, while erasures keep overtaking the copy.
+  private static final int MAX_COPIES = 4;
+
+  /// @param lacksErasures whether drops were erased there, and their history is not in the backup
+  private record Copy(BackupManifest.Part part, boolean lacksErasures) {}
+
   @Spec private CommandSpec command;
   @Mixin private ClusterOptions cluster;
 
@@ -75,9 +83,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
     try (ClusterConnection connection = cluster.connect();
         Terminal terminal = Terminal.of(command)) {
-      var client = new PartitionClient(connection);
-      PartitionClient.Shape shape = client.shape();
-      var loads = new LoadClient(connection);
+      PartitionClient.Shape shape = new PartitionClient(connection).shape();
       var parts = new ConcurrentLinkedQueue<BackupManifest.Part>();
       List<Integer> partitions = IntStream.range(0, shape.partitions()).boxed().toList();
       try {
@@ -85,7 +91,7 @@ public final class BackupCommand implements Callable<Integer> {
             partitions,
             PARTITIONS_AT_ONCE,
             partition -> {
-              parts.add(copy(client, loads, shape.space(), partition, terminal));
+              parts.add(copyWhole(connection, shape.space(), partition, terminal));
               terminal.progress(
                   "Copied %s of %s partitions".formatted(parts.size(), shape.partitions()));
             });
@@ -125,9 +131,33 @@ public final class BackupCommand implements Callable<Integer> {
     return new DraftFile(directory.resolve(".%s.csv.draft".formatted(partition)));
   }
 
-  private BackupManifest.Part copy(
-      PartitionClient client, LoadClient loads, Space space, int partition, Terminal terminal)
+  /// A node has the history of a version only until the next erasure. The partition is then copied
+  /// again, at a later version.
+  private BackupManifest.Part copyWhole(
+      ClusterConnection connection, Space space, int partition, Terminal terminal)
       throws IOException {
+    Copy copy = copy(connection, space, partition);
+    for (int copies = 1;
+        copy.lacksErasures() && copies < MAX_COPIES && servesErasures(connection);
+        copies++) {
+      copy = copy(connection, space, partition);
+    }
+    if (copy.lacksErasures()) {
+      terminal.warn(
+          "the backup lacks the erased polygons of partition %s, so what it restores there cannot be retracted. If erasures or an upgrade were under way, take it again"
+              .formatted(partition));
+    }
+    return copy.part();
+  }
+
+  private static boolean servesErasures(ClusterConnection connection) throws IOException {
+    return ClusterStatus.fetchJson(connection).path("formatLevel").asInt(0)
+        >= FormatLevels.STRICT_ENTRIES;
+  }
+
+  private Copy copy(ClusterConnection connection, Space space, int partition) throws IOException {
+    var client = new PartitionClient(connection);
+    var loads = new LoadClient(connection);
     List<Load> restores = restores(loads, partition);
     DraftFile draft = draftOf(partition);
     var drops = new LongAdder();
@@ -152,14 +182,16 @@ public final class BackupCommand implements Callable<Integer> {
     boolean erased =
         copyPages(
             after -> loads.receipts(partition, version, after), receipts, ErasureHistory.MARK);
-    return new BackupManifest.Part(
-        partition,
-        version,
-        drops.sum(),
-        BackupManifest.sha256(draft.path()),
-        BackupManifest.sha256(receipts),
-        BackupManifest.sha256(copyLoads(loads, partition)),
-        erased ? copyErasures(loads, partition, version, terminal) : null);
+    var part =
+        new BackupManifest.Part(
+            partition,
+            version,
+            drops.sum(),
+            BackupManifest.sha256(draft.path()),
+            BackupManifest.sha256(receipts),
+            BackupManifest.sha256(copyLoads(loads, partition)),
+            erased ? copyErasures(loads, partition, version) : null);
+    return new Copy(part, erased && part.erasuresSha256() == null);
   }
 
   /// @throws IOException if one of them is unfinished
@@ -177,16 +209,13 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /// Returns the hash of the file, or null if there is none because the history was not whole.
-  private @Nullable String copyErasures(
-      LoadClient client, int partition, long version, Terminal terminal) throws IOException {
+  private @Nullable String copyErasures(LoadClient client, int partition, long version)
+      throws IOException {
     Path file = BackupManifest.erasuresOf(directory, partition);
     if (copyPages(after -> client.erasures(partition, version, after), file, ErasureHistory.END)) {
       return BackupManifest.sha256(file);
     }
     Files.delete(file);
-    terminal.warn(
-        "the backup lacks the erased polygons of partition %s, so what it restores there cannot be retracted. If an erasure or an upgrade was under way, take it again"
-            .formatted(partition));
     return null;
   }
 

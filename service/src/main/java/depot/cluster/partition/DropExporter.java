@@ -1,6 +1,7 @@
 package depot.cluster.partition;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import depot.client.PartitionClient;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
@@ -25,7 +26,7 @@ import java.util.Optional;
 /// the last place of the page before, so any replica can serve any page, and none keeps a cursor.
 public final class DropExporter {
   /// A page with fewer places is the last.
-  public static final int PAGE_PLACES = 65_536;
+  public static final int PAGE_PLACES = PartitionClient.PAGE_PLACES;
 
   private static final RpcMethod<PageRequest, HeaderAndPayload<ReadStatus>> READ_PAGE =
       new RpcMethod<>(
