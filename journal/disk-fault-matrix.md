@@ -43,6 +43,9 @@ stretch took 975 s for 658 cells on five cores, with eight clusters. It has not 
 It found two defects. A node ended if the sync of its identity file failed at a start, though its map and replicas bear the identity too. And with two damaged checkpoints the
 status alternated for ever between "waiting" and "copying from" a peer that could not help. Both are fixed.
 
+**The digests of entries and the peers' starts** added 208 cells, which were walked once on 32bc6016. 202 recovered. Three rounds, of two cells each, missed the 60 s: on three clusters in the same minute, with over 200
+runnable threads on the machine. In one of them a node with no fault took over a minute to start. No other cause was found in their logs. Those six cells were then run three times on one cluster, and recovered each time.
+
 **Power loss.** On the repaired code a trace of 8,845 operations gave 2,843 crash points and 132,520 distinct states, and none failed. At 651 of the points every subset was tried. At the
 others more than eight changes were pending. To see that the test can fail, we removed one of the 47 syncs of a log's directory from a short trace: 76 of 8,208 states then lacked an
 acknowledged entry or failed otherwise. On 8e57a56 the run was stopped after some minutes with no failure, so this test has not found a defect yet.
