@@ -246,6 +246,8 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [Valid Parquet names were called damage](parquet-names.md) | IN20 |
 | [A small Parquet file filled the heap](parquet-page-sizes.md) | KL26 |
 | [`assign` and `sites.csv` changed what they copied](copied-columns.md) | IN21 |
+| [Zero bytes in place of rows were read as text or space](zeros-for-rows.md) | KL5 |
+| [A GeoJSON feature with a member `features` was skipped](feature-with-features.md) | |
 | [Overlapping and cut exports: open](overlapping-and-cut-exports.md) | KL5 |
 
 ### The planner and the verifier

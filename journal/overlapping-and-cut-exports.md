@@ -11,6 +11,6 @@ A file that is cut within a last column of text is also a legal file, and none o
 those cuts, at the price of every such file that lacks the optional last line break.
 
 **What helps.** Under `--load ID` an export that changed is refused. Gzip and Parquet show every cut. A cut within a number
-[is refused](cut-csv.md).
+[is refused](cut-csv.md), and so is [one that left zero bytes](zeros-for-rows.md).
 
 **Tests,** expected to fail: `DoubtfulBatchesIT.aRowOfTwoOverlappingExportsCountsOnce`, `MisreadInputTest.anExportThatDiedAtTheEndOfARowIsRefused`.

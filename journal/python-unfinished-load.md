@@ -6,6 +6,6 @@ Found in a review. It has no id.
 
 **Cause.** Only `depot ingest` had been given the check after the last batch.
 
-**Fix.** `ingest` raises `DepotError` unless the load then has all its rows. It needs no further request.
+**Fix.** `ingest` raises an error unless the load then has all its rows. It needs no further request.
 
 **Test.** `test_a_load_that_lacks_rows_after_its_last_batch_is_an_error`, in `python/tests/test_replies.py`.

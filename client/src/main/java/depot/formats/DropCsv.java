@@ -40,6 +40,7 @@ public final class DropCsv {
       var buffer = new byte[Math.min(csv.length + 1, CsvBlockReader.BLOCK_BYTES)];
       var ambiguity = new AmbiguityCheck();
       for (var block = blocks.next(buffer); block.isPresent(); block = blocks.next(buffer)) {
+        block.get().unwrittenPart(source).ifPresent(ambiguity::noteSwallowedRow);
         sink.accept(CsvRowParser.parse(header, block.get(), false, ambiguity).drops());
       }
       return ambiguity.fault(source);

@@ -43,6 +43,10 @@ final class CsvChunkReader implements ChunkReader {
   }
 
   private ParsedRows parse(CsvBlock block) {
+    Optional<BadInputException> unwritten = block.unwrittenPart(header().source());
+    if (unwritten.isPresent()) {
+      throw unwritten.get();
+    }
     ParsedRows rows =
         options.keepText()
             ? CsvRowParser.parseWithText(header(), block, options.keepRejects(), ambiguity)

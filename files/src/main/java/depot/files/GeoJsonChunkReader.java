@@ -136,6 +136,11 @@ final class GeoJsonChunkReader implements ChunkReader {
       throw refusal("line %s does not begin a GeoJSON object".formatted(line));
     } else if (!hasFeatures) {
       add(outer, outerLine, rows);
+    } else if ((outer.hasNonNull("geometry") || outer.hasNonNull("coordinates"))
+        && !outer.path("type").asString("").equals("FeatureCollection")) {
+      throw refusal(
+          "line %s has both a geometry and 'features', which only a collection may have; rename that member"
+              .formatted(outerLine));
     }
   }
 

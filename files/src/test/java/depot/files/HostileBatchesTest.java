@@ -33,6 +33,15 @@ class HostileBatchesTest {
         .containsExactly("a", "a_2", "a_3", "a_4", "a_2_2");
   }
 
+  /// It is only an objection, so that a saved batch keeps its answer.
+  @Test
+  void aNewBatchIsRefusedIfRowsWereLostToZeros() {
+    byte[] csv = ("lat,lon\n41.5,-7" + "\0".repeat(512) + "\n").getBytes(UTF_8);
+
+    assertThat(DropCsv.read("batch", csv, Space.GEO, _ -> {}))
+        .hasValueSatisfying(fault -> assertThat(fault).hasMessageContaining("zero bytes"));
+  }
+
   @Test
   void aNoteOfManySeparatorsIsNotSplitOnTheHeap() {
     byte[] csv = ("lat,lon,note\n1,1,\"a\n" + "x,".repeat(1_000_000) + "\nb\"\n").getBytes(UTF_8);
