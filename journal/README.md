@@ -186,6 +186,9 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [One pin under a wrong clock kept all later ones from expiring](pins-and-clocks.md) | TR6 |
 | [A later plan kept a site on a removed drop](kept-sites.md) | ST3 |
 | [No restored load could be retracted after an erasure](erasures-in-backups.md) | ST7 |
+| [A backup that an erasure overtook could not be retracted from](overtaken-backup.md) | ST7 |
+| [A backup through a proxy had only each partition's first page](page-without-headers.md) | |
+| [The Python client did not check that its load was complete](python-unfinished-load.md) | |
 | [What was suspected in the store](suspicions-store.md) | no ids |
 | [What is still open in the store](store-still-open.md) | ST7, ST3, KN2 |
 
@@ -247,6 +250,8 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [Valid Parquet names were called damage](parquet-names.md) | IN20 |
 | [A small Parquet file filled the heap](parquet-page-sizes.md) | KL26 |
 | [`assign` and `sites.csv` changed what they copied](copied-columns.md) | IN21 |
+| [Zero bytes in place of rows were read as text or space](zeros-for-rows.md) | KL5 |
+| [A GeoJSON feature with a member `features` was skipped](feature-with-features.md) | |
 | [Overlapping and cut exports: open](overlapping-and-cut-exports.md) | KL5 |
 
 ### The planner and the verifier
