@@ -7,6 +7,7 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
+import depot.cluster.catalog.NodeRecord;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
@@ -136,6 +137,8 @@ final class LeaderReconciler {
               .findFirst();
       if (relief.isPresent()) {
         inBackground(one, () -> transferLeadership(map, one, relief.get()));
+      } else if (awaitsReturnInVain(map, one)) {
+        inBackground(one, () -> aimAtPresentMembers(map, one));
       } else if (!one.matchesMap()) {
         inBackground(one, () -> move(map, one));
       } else if (partition && !isFull(map, preferred) && mayTransfer(one, preferred)) {
@@ -212,7 +215,7 @@ final class LeaderReconciler {
     if (led.isSettledAs(wanted)
         || !(catalog.change(confirm, Timing.Membership.BACKGROUND_COMMIT)
             instanceof CatalogClient.Outcome.Accepted)
-        || !(led.consistsOf(wanted) || notifyJoiningNodes(map, group))) {
+        || !(led.consistsOf(wanted) || notifyJoiningNodes(map, led))) {
       return;
     }
     List<RaftMember> target = LocalReplicas.peers(map, wanted);
@@ -233,6 +236,32 @@ final class LeaderReconciler {
       BoundedFanOut.map(
           group.hosts(), node -> cache.exchange(map.requireNode(node).member().endpoint()));
     }
+  }
+
+  /// A move may be called off after it has ended in Raft, and the node that should return may then
+  /// die. The catalog replaces that one only in a group that stands still and has a majority on the
+  /// map. Any other group must first record the members that it has.
+  private static boolean awaitsReturnInVain(CatalogMap map, LedGroup led) {
+    GroupAssignment group = led.group();
+    List<String> away =
+        group.replicas().stream().filter(node -> map.requireNode(node).away()).toList();
+    return group.group() != GroupAssignment.CATALOG
+        && led.absent().stream().anyMatch(away::contains)
+        && (group.moving() || 2 * away.size() > group.replicas().size())
+        && led.members().size() >= group.replicas().size();
+  }
+
+  private void aimAtPresentMembers(CatalogMap map, LedGroup led) {
+    GroupAssignment group = led.group();
+    List<String> present =
+        led.members().stream()
+            .sorted(
+                Comparator.comparing(
+                    node -> map.nodeRecord(node).map(NodeRecord::away).orElse(true)))
+            .limit(group.replicas().size())
+            .toList();
+    var step = new MapChange.PlaceGroups.Step(group.group(), group.epoch(), present);
+    catalog.change(new MapChange.PlaceGroups(List.of(step)), Timing.Membership.BACKGROUND_COMMIT);
   }
 
   /// A move that was called off takes no further step. It would otherwise remove a member that
@@ -294,8 +323,12 @@ final class LeaderReconciler {
             .isPresent();
   }
 
-  private boolean notifyJoiningNodes(CatalogMap map, GroupAssignment group) {
-    return group.joining().stream()
+  /// After a move was called off, one of a partition's recorded replicas may have to join again.
+  private boolean notifyJoiningNodes(CatalogMap map, LedGroup led) {
+    GroupAssignment group = led.group();
+    List<String> returning = group.group() == GroupAssignment.CATALOG ? List.of() : led.absent();
+    return Stream.concat(group.joining().stream(), returning.stream())
+        .distinct()
         .allMatch(node -> notifyJoiningNode(map.requireNode(node).member()));
   }
 

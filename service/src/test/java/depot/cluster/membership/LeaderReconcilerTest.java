@@ -14,6 +14,7 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
+import depot.cluster.catalog.PlacementPolicy;
 import depot.geometry.Space;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
@@ -28,6 +29,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +38,8 @@ import org.junit.jupiter.api.io.TempDir;
 /// Six nodes, of which the first five hold the catalog. `n0` leads, and every change of members
 /// that it asks for succeeds.
 class LeaderReconcilerTest {
+  private static final Duration REPAIR_DELAY = Duration.ofSeconds(10);
+
   private final FakeNetwork network = new FakeNetwork(6, 1);
   private final List<List<RaftMember>> askedFor = new CopyOnWriteArrayList<>();
   private final Map<String, Phase> phases = new ConcurrentHashMap<>();
@@ -77,6 +82,53 @@ class LeaderReconcilerTest {
     reconcile(0, "034");
 
     assertThat(assignment(0).replicas()).isEqualTo(nodes("034"));
+  }
+
+  /// The repair had ended in Raft when `n2` returned. Then `n2` and `n1` died.
+  @Test
+  void aCalledOffRepairIsTakenUpAgainIfTheMapSeesNoMajority() {
+    place(0, "012");
+    for (String node : nodes("12")) {
+      network.dead.add(node);
+      change(new MapChange.MarkAway(node, cache.map().requireNode(node).epoch()));
+    }
+
+    reconcile(0, "013");
+    reconcile(0, "013");
+
+    assertThat(assignment(0).replicas()).containsExactlyInAnyOrderElementsOf(nodes("013"));
+    assertThat(PlacementPolicy.next(cache.map()))
+        .anyMatch(step -> step.group() == 0 && !step.target().contains("n1"));
+  }
+
+  /// Another move has begun meanwhile, which can never end without `n2`.
+  @Test
+  void aCalledOffRepairIsTakenUpAgainInPlaceOfALaterMove() {
+    place(0, "012");
+    place(0, "042");
+    network.dead.add("n2");
+    change(new MapChange.MarkAway("n2", cache.map().requireNode("n2").epoch()));
+
+    reconcile(0, "013");
+    reconcile(0, "013");
+
+    assertThat(assignment(0).replicas()).isEqualTo(nodes("013"));
+  }
+
+  /// It is no follower, and may be in no other group.
+  @Test
+  void aNodeThatDiesAgainAfterItsRepairWasCalledOffIsReported() {
+    place(0, "012");
+    network.dead.add("n2");
+    var clock = new AtomicLong();
+    LeaderReconciler reconciler = reconciler(0, "013", clock::get);
+
+    for (int seconds = 0; seconds <= 2 * REPAIR_DELAY.toSeconds(); seconds++) {
+      clock.set(Duration.ofSeconds(seconds).toNanos());
+      runRound(reconciler);
+    }
+
+    assertThat(cache.map().requireNode("n2").away()).isTrue();
   }
 
   @Test
@@ -124,8 +176,11 @@ class LeaderReconcilerTest {
     assertThat(askedFor.getFirst()).isEqualTo(peers("0124"));
   }
 
-  /// Runs one round to its end.
   private void reconcile(int group, String members) {
+    runRound(reconciler(group, members, () -> 0));
+  }
+
+  private LeaderReconciler reconciler(int group, String members, LongSupplier clock) {
     Replica leader = leaderOf(members);
     var replicas =
         new LocalReplicas(
@@ -136,8 +191,10 @@ class LeaderReconcilerTest {
     var partitions = fake(PartitionLifecycle.class, (_, _, _) -> Optional.empty());
     var reporter =
         new NodeReporter(network.transportOf("n0"), cache, replicas, partitions, directory);
-    var reconciler =
-        new LeaderReconciler(cache, catalog, replicas, reporter, Duration.ofHours(1), () -> 0);
+    return new LeaderReconciler(cache, catalog, replicas, reporter, REPAIR_DELAY, clock);
+  }
+
+  private static void runRound(LeaderReconciler reconciler) {
     reconciler.reconcile();
     await().pollInterval(Duration.ofMillis(10)).until(reconciler::isIdle);
   }

@@ -1,0 +1,13 @@
+# A repair that was called off late could leave two copies for good (no id)
+
+**How it showed.** By reading, and then in tests. D has replaced C in Raft, and C returns before the map records that. The repair is [called off](repair-of-returned-node.md), so the map has A, B and C, and Raft has A, B and D. Then C dies again.
+
+| What followed | Cause | Test, in `LeaderReconcilerTest` |
+|---|---|---|
+| If A died too, B and D ran on with two copies, even after `admin lost` | The map saw no majority, and replaced nobody | `aCalledOffRepairIsTakenUpAgainIfTheMapSeesNoMajority` |
+| If another move had begun, it never ended, and no repair could follow | It waited for C, and only a move whose *newcomer* dies was called off | `aCalledOffRepairIsTakenUpAgainInPlaceOfALaterMove` |
+| If C was in no other group, it was never marked away | A leader reported only followers and newcomers | `aNodeThatDiesAgainAfterItsRepairWasCalledOffIsReported` |
+
+**Fix.** A leader treats a recorded replica that must join again as a newcomer, and reports it if it is silent. Once it is away, in the first two cases, the leader makes its present members the map's target. Ordinary repair follows.
+
+**Cost.** None. No format changes.
