@@ -27,11 +27,10 @@ request and no reply from another. It checks a reply as it leaves, after the wor
 
 ## What remains
 
-- **Earlier releases** state no start, and check none. They must be accepted, or no node could be upgraded or rolled back.
-- **A restored memory** has the same number and id, and sends what the process itself would have sent.
+- **Earlier releases** state no start, and check none. They must be accepted, or no node could be upgraded or rolled back. `TwoProcessesTest.anEarlierProcessOfAnEarlierReleaseIsRefused`.
+- **A restored memory** has the same number and id, and sends what the process itself would have sent. `TwoProcessesTest.twoProcessesWithTheSameStartDoNotBothCommit`.
 - **A node that was declared lost,** and so is outside the fault model already, accepts the first process until it hears of the second. So do two peers whose disks both failed to save the table, if both then restart.
-- **Five starts later,** the first process is no longer among those that a start lists. It takes the other for one that its disk has forgotten, and replaces it in turn. That is safe, but the wrong process ends.
-  Any list has an end, and a process that stopped without that proof would lock out an emptied node. `TwoProcessesTest.theEarlierProcessEndsHoweverOftenTheLaterHasRestarted`.
+- **Five starts later on a copy of its disk,** the first process is [no longer listed](five-starts.md). That is safe, but the wrong process may end.
 
 [Other windows](unheard-of-starts.md) are closed.
 

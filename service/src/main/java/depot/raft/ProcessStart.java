@@ -7,10 +7,10 @@ import java.util.stream.Stream;
 ///
 /// @param number higher than that of every start that the process has heard of
 /// @param process drawn at random
-/// @param predecessors the last few processes that it has replaced, the latest first. Each of them
-///   is certain to have been running before this start took its number
+/// @param predecessors a few of the processes that it has replaced. Each of them is certain to have
+///   been running before this start took its number
 public record ProcessStart(long number, long process, List<Long> predecessors) {
-  private static final int MAX_PREDECESSORS = 4;
+  private static final int MAX_PREDECESSORS = 5;
 
   public ProcessStart {
     predecessors = List.copyOf(predecessors);
@@ -18,8 +18,19 @@ public record ProcessStart(long number, long process, List<Long> predecessors) {
 
   /// This process, under the next number after another's.
   public ProcessStart after(ProcessStart other) {
+    return after(other, List.of());
+  }
+
+  /// The same, for the start that the disk has recorded. That process has ended, unless the disk is
+  /// a copy. So the first place stays with the last one that a peer named, which may only be
+  /// paused.
+  public ProcessStart afterRestartOf(ProcessStart recorded) {
+    return after(recorded, recorded.predecessors.stream().limit(1).toList());
+  }
+
+  private ProcessStart after(ProcessStart other, List<Long> first) {
     List<Long> replaced =
-        Stream.of(List.of(other.process), predecessors, other.predecessors)
+        Stream.of(first, List.of(other.process), predecessors, other.predecessors)
             .flatMap(List::stream)
             .distinct()
             .limit(MAX_PREDECESSORS)

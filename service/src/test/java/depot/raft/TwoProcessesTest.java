@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.KnownBug;
 import depot.raft.TestGroup.Node;
+import depot.raft.transport.StartTable;
+import depot.raft.transport.UnnumberedCall;
 import depot.runtime.Timing;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -278,18 +281,95 @@ class TwoProcessesTest {
   @Test
   void theEarlierProcessEndsHoweverOftenTheLaterHasRestarted() throws Exception {
     TestGroup group = open(new TestGroup(root, 3, 3));
-    Node b = group.node("b");
     group.isolate(group.node("a"), true);
-    for (int restarts = 0; restarts < 5; restarts++) {
+
+    startAndStopNamesakes(group, 12);
+
+    assertRefusesTheFirst(group, group.node("b"));
+  }
+
+  /// Nothing on a copy of the disk shows that its last process has not ended.
+  @Test
+  void theEarlierProcessEndsHoweverOftenACopyOfItsDiskHasRestarted() throws Exception {
+    TestGroup group = open(new TestGroup(root, 3, 3));
+    Node a = group.node("a");
+    a.stop();
+    a.start();
+    Path starts = a.directory.resolve("starts.json");
+    eventually(() -> Files.readString(starts).contains("\"a\":{\"number\":2,"));
+    group.isolate(a, true);
+    Files.copy(starts, Files.createDirectory(root.resolve("second")).resolve("starts.json"));
+
+    startAndStopNamesakes(group, 5);
+
+    KnownBug.expectFailure(
+        "KL1",
+        "the first process is answered",
+        () -> assertRefusesTheFirst(group, group.node("b")));
+  }
+
+  private void startAndStopNamesakes(TestGroup group, int starts) throws Exception {
+    Node b = group.node("b");
+    for (int i = 0; i < starts; i++) {
       var second = new Namesake(group.node("a"), Optional.empty());
       var peer = new RaftMember(b.id(), open(new TcpRelay(() -> b.bind)).address());
       eventually(() -> second.replication.answers(peer, List.of()));
       opened.remove(second.replication);
       second.replication.close();
     }
+  }
+
+  /// The first process is of a release that states no start.
+  @Test
+  void anEarlierProcessOfAnEarlierReleaseIsRefused() throws Exception {
+    TestGroup group = open(new TestGroup(root, 3, 3));
+    Node a = group.node("a");
+    Node b = group.node("b");
+    a.stop();
+    assertThat(UnnumberedCall.isAnswered(a.peer, b.id(), b.bind, a.secret)).isTrue();
+
+    startAndStopNamesakes(group, 1);
+
+    boolean answered = UnnumberedCall.isAnswered(a.peer, b.id(), b.bind, a.secret);
+    KnownBug.expectFailure(
+        "KL1",
+        "the first process is answered",
+        () -> assertThat(answered).as("the first process is answered").isFalse());
+  }
+
+  /// The second process has the first one's start, as a copy of its memory would.
+  @Test
+  void twoProcessesWithTheSameStartDoNotBothCommit() throws Exception {
+    TestGroup group = open(new TestGroup(root, 3, 3));
+    Node a = group.node("a");
+    Node b = group.node("b");
+    Node c = group.node("c");
+    group.write(2);
+    group.isolate(a, true);
+    var second = new Namesake(a, Optional.empty());
+    field(StartTable.class, "own")
+        .set(startsOf(second.replication), startsOf(a.replication()).own());
+    second.connect(b);
+    second.connect(c);
+    second.start();
 
     KnownBug.expectFailure(
-        "KL1", "the first process is answered", () -> assertRefusesTheFirst(group, b));
+        "KL1",
+        "the first process commits with c",
+        () -> {
+          splitOffTheFirstAndC(group, second);
+          assertTheFirstEndsWithoutACommit(group, second);
+        });
+  }
+
+  private static StartTable startsOf(Replication replication) throws ReflectiveOperationException {
+    return (StartTable) field(replication.getClass(), "starts").get(replication);
+  }
+
+  private static Field field(Class<?> type, String name) throws NoSuchFieldException {
+    Field field = type.getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
   }
 
   /// Only d, which is down at first, knows of the start that a's disk has forgotten.
@@ -378,16 +458,27 @@ class TwoProcessesTest {
     });
   }
 
-  /// Splits the group into b with the second process, and c with the first.
   private static void assertOnlyTheSecondCommits(TestGroup group, Namesake second)
       throws Exception {
     Node a = group.node("a");
-    Node b = group.node("b");
     Node c = group.node("c");
-    group.isolate(c, true);
-    second.disconnect(c);
-    eventually(() -> commits(b.replica()) || commits(second.replica()));
+    splitOffTheFirstAndC(group, second);
     assertThat(confirms(a, c) || confirms(c, a)).as("a pin of the first process and c").isFalse();
+    assertTheFirstEndsWithoutACommit(group, second);
+  }
+
+  /// Returns once b has committed with the second process.
+  private static void splitOffTheFirstAndC(TestGroup group, Namesake second) {
+    group.isolate(group.node("c"), true);
+    second.disconnect(group.node("c"));
+    eventually(() -> commits(group.node("b").replica()) || commits(second.replica()));
+  }
+
+  /// Joins the first process with c.
+  private static void assertTheFirstEndsWithoutACommit(TestGroup group, Namesake second)
+      throws Exception {
+    Node a = group.node("a");
+    Node c = group.node("c");
     c.replication().locate(new RaftMember("a", group.link(c, a).address()));
     group.link(a, c).cut(false);
     group.link(c, a).cut(false);

@@ -72,6 +72,15 @@ public final class StartTable {
     }
   }
 
+  /// Takes note of a start from this node's disk, before any call is made.
+  synchronized void load(String node, ProcessStart recorded) {
+    if (node.equals(self)) {
+      own = own.afterRestartOf(recorded);
+    } else {
+      learn(node, recorded);
+    }
+  }
+
   private synchronized void learnOfPeer(String peer, ProcessStart start) {
     peers.merge(peer, start, ProcessStart::orLater);
     saved = save.get();

@@ -66,7 +66,7 @@ public final class StartTableFile implements AutoCloseable {
       if (!saved.digest().equals(digest(saved.starts()))) {
         throw new IOException("it is damaged, or from another cluster");
       }
-      saved.starts().forEach(table::learn);
+      saved.starts().forEach(table::load);
     } catch (NoSuchFileException _) {
       LOG.debug("no starts are recorded in {}", directory);
     } catch (IOException e) {
