@@ -78,12 +78,15 @@ final class PlacementDriver {
       silentSinceNanos.clear();
       return;
     }
-    int level = FormatLevels.newestCommonTo(map.members());
-    var raise = new MapChange.RaiseFormatLevel(level);
-    if (raise.isDue(map)) {
-      log.info("every member supports format level {}: raising the cluster to it", level);
-      catalog.change(raise, Timing.Membership.BACKGROUND_COMMIT);
-      return;
+    for (int level = FormatLevels.newestCommonTo(map.members());
+        level > map.formatLevel();
+        level--) {
+      var raise = new MapChange.RaiseFormatLevel(level);
+      if (raise.isDue(map)) {
+        log.info("every member supports format level {}: raising the cluster to it", level);
+        catalog.change(raise, Timing.Membership.BACKGROUND_COMMIT);
+        return;
+      }
     }
     List<Step> steps = PlacementPolicy.next(map, Set.of(), stuck, flappingNodes.current());
     if (steps.isEmpty()) {

@@ -23,18 +23,21 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UpgradeWhileFormingTest {
   private static final Duration DELAY = Duration.ofMinutes(1);
 
   /// A leader of the earlier release may have taken batches, and stopped before it reported the
   /// founding.
-  @Test
-  void aPartitionThatAnEarlierReleasePlacedIsNeverTakenForUnused(@TempDir Path directory) {
+  @ParameterizedTest
+  @ValueSource(ints = {FormatLevels.REMOVALS, FormatLevels.STRICT_ENTRIES})
+  void aPartitionThatAnEarlierReleasePlacedIsNeverTakenForUnused(
+      int level, @TempDir Path directory) {
     var network = new FakeNetwork(3, 1);
-    List<Member> old = network.members().stream().map(UpgradeWhileFormingTest::earlier).toList();
+    List<Member> old = network.members().stream().map(it -> earlier(it, level)).toList();
     var found = new MapChange.Found("identity", new ClusterConfig(Space.GEO, 1, 3, 3), old);
     var state = new AtomicReference<CatalogState>();
     Replica leader =
@@ -69,6 +72,7 @@ class UpgradeWhileFormingTest {
     network.members().forEach(member -> node.catalog.change(new MapChange.Join(member), DELAY));
     driver.place();
     assertThat(fences.confirmsUnfounded(DELAY)).isFalse();
+    assertThat(node.cache.map().formatLevel()).isEqualTo(FormatLevels.STRICT_ENTRIES);
     node.catalog.change(new MapChange.RaiseFormatLevel(FormatLevels.FULLER_RECORDS), DELAY);
     assertThat(fences.confirmsUnfounded(DELAY)).isFalse();
 
@@ -77,7 +81,7 @@ class UpgradeWhileFormingTest {
     assertThat(node.cache.map().formatLevel()).isEqualTo(FormatLevels.supported().newest());
   }
 
-  private static Member earlier(Member now) {
+  private static Member earlier(Member now, int level) {
     return new Member(
         now.id(),
         now.host(),
@@ -87,6 +91,6 @@ class UpgradeWhileFormingTest {
         now.zone(),
         now.roles(),
         now.homes(),
-        new FormatLevels(FormatLevels.FIRST, FormatLevels.STRICT_ENTRIES));
+        new FormatLevels(FormatLevels.FIRST, level));
   }
 }
