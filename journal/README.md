@@ -162,6 +162,11 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A death just after the first placement stopped its partitions](death-before-founding.md) | KL24, in part |
 | [An error ended a replica for good](replica-errors.md) | OP16 |
 | [A replica that had left waited for a dead node, and other suspected stalls](suspicions-stalls.md) | no id; KL21 |
+| [A node that had deleted its replica could still run with an older log](entry-at-leaving.md) | no id |
+| [Those who answer in place of a lost node were too few](stand-ins.md) | no id |
+| [A repair that was called off late could leave two copies for good](called-off-too-late.md) | no id |
+| [A first founding's member was set aside, and other stalls around a founding](after-a-second-founding.md) | KL24, in part |
+| [After five starts, the wrong one of two processes ended](five-starts.md) | KL1, in part |
 | [What is still open in membership and repair](open-in-membership.md) | KL1, KL7, KL11, KL20, KL21, KL24 |
 
 ### Loads, removals and backups

@@ -21,7 +21,6 @@ Such a peer is not ignored afterwards, and may still count a forgotten vote. So 
   in place of the first batches. So two `LogReport`s must now end in the same term. That is one more optional field.
 
 **What remains.** The catalog's own founding has no third party, so the two cases cannot be told apart there: `StalledGroupsTest.aMemberDiesBeforeTheCatalogIsFounded`. Nothing has been saved by then.
-A member of a first founding is set aside when it meets the second, and on three machines an operator must move its files away: `FoundingTest.aMemberOfTheFirstFoundingJoinsTheSecond`.
-A first leader that sent no entries until its report would end that, but would change how every cluster forms. The model omits founding. The rule trusts the catalog, so it does not hold if that has lost the record, which takes the loss of a majority of its disks.
+The model omits founding. The rule trusts the catalog, so it does not hold if that has lost the record, which takes the loss of a majority of its disks.
 
-**Tests.** `FoundingTest`, `PartitionFencesTest`, `UpgradeWhileFormingTest`, `LogReportTest.aLogOfAnEarlierFoundingConfirmsNothing`.
+**Tests.** `FoundingTest`, `PartitionFencesTest`, `UpgradeWhileFormingTest`, `LogReportTest.aLogOfAnEarlierFoundingConfirmsNothing`. [Two bugs that this fix brought in](after-a-second-founding.md) are mended.

@@ -17,10 +17,10 @@ The second cause also stopped a group for good, until a restart. A member whose 
 
 **Cost.** Two syncs before a deletion, and one reading of the log. A stale replica stays until a later move of its group has added its newcomer and been recorded. No format changes.
 
-**What remains.** A disk that is too full for the map is freed all the same. If that node also stops before it can save the map, it goes by the old one: see [the next reading](maps-of-former-members.md).
+Later readings found [four more](maps-of-former-members.md), and [the rule that covers a full disk too](entry-at-leaving.md).
 
 **Tests.** In the order of the table: `ReplicaReconcilerTest.theMapIsSavedBeforeAReplicaIsDeleted`, `FormerMemberTest.oneThatHasNoTombstoneWaitsForTheSuccessorOfAMemberOnItsMap`,
 `FormerMemberTest.aLateInvitationDoesNotReplaceATombstoneWithAnOldLog`, `ReplicaReconcilerTest.aReplicaIsKeptWhileTheGroupHasAMemberThatTheMapHasNotRecorded`,
 `UnhostedGroupTest.aReplicaThatHasBeenAddedSinceItsReleaseKeepsItsFiles`. For the stop, `UnhostedGroupTest.aMemberWhoseDiskSaysThatItHadLeftTakesTheAnswerOfOneThatHasLeftSince`.
 
-`RandomMovesTest` has the random histories; `-Dmoves.histories` makes a long run. It found the fourth case, once in 100,000. It has fences and rebuilds, but no declared losses and no uncommitted entries.
+`RandomMovesTest` has the random histories; `-Dmoves.histories` makes a long run. It found the fourth case, once in 100,000. It has fences and rebuilds, and `RandomLossesTest` has declared losses and uncommitted entries.

@@ -11,10 +11,8 @@
 
 **Cost.** One more sync for each save of the map. No format changes.
 
-**What remains.** A disk that is too full for the map is freed first, and the map is now saved straight afterwards. A node that stops in between goes by the old map. To keep the replica would leave a full disk full for good.
-The tombstone names the successors, but it is written after the deletion too, and an old one would name nodes that are long gone. Space that is set aside for the map would mend it; we have not tried that.
+A disk that was too full for the map could still go by an old one. [That is mended too](entry-at-leaving.md).
 
 **Tests.** In the order of the table: `FormerMemberTest.oneWaitsForTheSuccessorOfALostMemberOnItsMap`, `DeclaredLossTest.aLostMemberDoesNotVouchThatAnOldDiskWasNeverAdded`,
 `ReplicaReconcilerTest.theNameOfTheSavedMapIsSynced`,
 `UnhostedGroupTest.aMemberWithAnOldMapStopsWaitingForADeadFormerMemberOnceItHasTheNewOne` with `ReplicaReconcilerTest.aHostedReplicaIsToldTheMembersOnALaterMap`.
-`FormerMemberTest.oneThatCouldNotSaveTheMapDoesNotReviveTheOldList` is expected to fail.

@@ -5,11 +5,11 @@ import static depot.raft.TestGroup.holdsThroughout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import depot.KnownBug;
 import depot.raft.ReplicaStatus.Phase;
 import depot.raft.TestGroup.Node;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.RepairMarkers;
+import depot.raft.storage.StoredReplica;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,7 +49,21 @@ class FormerMemberTest {
     e.start();
   }
 
+  /// B keeps no record of the entry at which it left, so only its map and its tombstone can help.
   private void moveTo(Node... nodes) throws IOException {
+    moveWithRecordTo(nodes);
+    deleteRecord(b);
+  }
+
+  private static void deleteRecord(Node node) throws IOException {
+    Files.delete(recordOf(node));
+  }
+
+  private static Path recordOf(Node node) throws IOException {
+    return node.replicaDir().discardedAt(new StoredReplica(node.replicaDir()).leftAt());
+  }
+
+  private void moveWithRecordTo(Node... nodes) throws IOException {
     members = List.of(nodes);
     group.changeMembers(nodes);
     b.knownMembers = TestGroup.peers(members);
@@ -147,7 +161,7 @@ class FormerMemberTest {
   /// Its disk was too full for the map when it deleted its replica, and it stopped just after.
   @Test
   void oneThatCouldNotSaveTheMapDoesNotReviveTheOldList() throws Exception {
-    moveTo(a, d, e);
+    moveWithRecordTo(a, d, e);
     b.knownMembers = TestGroup.peers(List.of(a, c));
     group.stopAll();
     rollBack.call();
@@ -161,10 +175,89 @@ class FormerMemberTest {
             .atMost(TestGroup.TIMEOUT)
             .until(
                 b.replica()::status, it -> it.phase().running() || it.detail().contains("for [d"));
-    KnownBug.expectFailure(
-        "A full disk that forgets a move",
-        "the former member runs",
-        () -> assertThat(status.phase().running()).as("the former member runs").isFalse());
+    assertThat(status.phase().running()).as("the former member runs").isFalse();
+    b.replica().updateKnownMembers(TestGroup.peers(members));
+    d.start();
+    e.start();
+    group.assertNothingLost(members);
+    group.changeMembers(b, d, e);
+    group.assertNothingLost(List.of(b, d, e));
+    assertThat(b.replicaDir().directory().resolveSibling(""))
+        .isDirectoryNotContaining("glob:**.discarded");
+  }
+
+  /// It had only renamed the replica. An operator can still give the later entries up.
+  @Test
+  void oneThatStoppedBeforeItHadFreedAnySpaceDoesNotReviveTheOldList() throws Exception {
+    moveWithRecordTo(a, d, e);
+    Path record = recordOf(b);
+    Files.move(b.replicaDir().directory(), record.resolve("left-over"));
+    assertThat(Replication.filesOnDisk(b.directory, TestGroup.GROUP)).contains(record);
+    b.knownMembers = TestGroup.peers(List.of(a, c));
+    group.stopAll();
+    rollBack.call();
+
+    a.start();
+    c.start();
+    b.start();
+
+    eventually(
+        () -> b.phase().running() || b.replica().status().detail().contains("delete " + record));
+    holdsThroughout(() -> Stream.of(a, b, c).map(Node::phase).noneMatch(Phase::running));
+    assertThat(Replication.filesOnDisk(b.directory, TestGroup.GROUP)).isEmpty();
+    Files.delete(record);
+    eventually(() -> Stream.of(a, b, c).map(Node::phase).allMatch(Phase::running));
+  }
+
+  /// Its map is from before the founding, as are those of a and c, which have nothing.
+  @Test
+  void oneThatCouldNotSaveTheMapDoesNotFoundTheGroupAgain() throws Exception {
+    moveWithRecordTo(a, d, e);
+    b.knownMembers = a.knownMembers;
+    group.stopAll();
+    a.wipe();
+    c.wipe();
+
+    a.start();
+    c.start();
+    b.start();
+
+    holdsThroughout(() -> Stream.of(a, b, c).map(Node::phase).noneMatch(Phase::running));
+  }
+
+  /// A's disk is from before the founding, and the other founders are gone.
+  @Test
+  void aFounderWithNothingAsksTheMembersOnALaterMap() throws Exception {
+    moveTo(a, d, e);
+    a.stop();
+    a.wipe();
+    a.start();
+
+    a.replica().updateKnownMembers(TestGroup.peers(List.of(d, e)));
+
+    group.assertNothingLost(members);
+  }
+
+  /// B was declared lost while the map listed d, which has since given its place to e.
+  @Test
+  void oneThatStandsInForALostMemberAndHasLeftIsNoAnswer() throws Exception {
+    moveTo(a, c, d);
+    group.changeMembers(a, c, e);
+    d.replication().discard(TestGroup.GROUP, TestGroup.peers(List.of(a, c, e)));
+    group.write(3);
+    group.stopAll();
+    rollBack.call();
+
+    d.listen();
+    for (Node node : List.of(a, c)) {
+      node.start();
+      node.replication().declareLost("b", System.nanoTime(), _ -> TestGroup.peers(members));
+    }
+
+    eventually(() -> a.phase().running() || a.replica().status().detail().contains("for [e]"));
+    holdsThroughout(() -> Stream.of(a, c).map(Node::phase).noneMatch(Phase::running));
+    e.start();
+    group.assertNothingLost(List.of(a, c, e));
   }
 
   /// With a copy of the first list, d would have let e go on with the second.
@@ -177,6 +270,7 @@ class FormerMemberTest {
     group.changeMembers(a, b, e);
     d.knownMembers = TestGroup.peers(List.of(a, b, e));
     d.replication().discard(TestGroup.GROUP, d.knownMembers);
+    deleteRecord(d);
     group.write(3);
     group.stopAll();
     rollBack.call();

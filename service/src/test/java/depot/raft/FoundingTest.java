@@ -4,7 +4,6 @@ import static depot.raft.TestGroup.eventually;
 import static depot.raft.TestGroup.holdsThroughout;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.KnownBug;
 import depot.raft.ReplicaStatus.Phase;
 import depot.raft.TestGroup.Node;
 import java.io.IOException;
@@ -98,7 +97,7 @@ class FoundingTest {
     group.assertNothingLost(List.of(a, b));
   }
 
-  /// An open bug. `c` has committed empty entries that only `a` also held.
+  /// `c` has committed empty entries that only `a` also held.
   @Test
   void aMemberOfTheFirstFoundingJoinsTheSecond() throws Exception {
     a.start();
@@ -116,8 +115,8 @@ class FoundingTest {
 
     eventually(() -> isSetAside(c) || !c.machine.lines().isEmpty());
     group.assertNothingLost(List.of(a, b));
-    KnownBug.expectFailure(
-        "KL24", "it is set aside", () -> assertThat(isSetAside(c)).as("it is set aside").isFalse());
+    assertThat(isSetAside(c)).as("it is set aside").isFalse();
+    group.assertNothingLost();
   }
 
   /// The first leader fenced `b` and died before it could report the founding.

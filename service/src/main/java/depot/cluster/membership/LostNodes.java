@@ -134,12 +134,13 @@ final class LostNodes {
 
   /// A node stays lost long after its groups have replaced it, so those that hold a group now must
   /// answer in its place. Until it has been replaced, the others that are leaving need not: they
-  /// may have left already, and only a leader can record that.
+  /// may have left already, and only a leader can record that. So a newcomer may be a member
+  /// already, and the only sound one that knows.
   static List<RaftMember> witnesses(CatalogMap map, int group, String lost) {
     List<String> nodes =
         map.assignment(group).stream()
             .flatMap(held ->
-                held.replicas().stream()
+                held.hosts().stream()
                     .filter(node -> !held.hosts().contains(lost) || held.target().contains(node)))
             .toList();
     return LocalReplicas.peers(map, nodes);
@@ -160,13 +161,15 @@ final class LostNodes {
     BoundedFanOut.map(peers, peer -> tell(peer, lost));
   }
 
+  /// The peer finds the witnesses on its map, which may be an old disk's.
   private boolean tell(Member peer, String lost) {
-    return transport
-        .tryCall(peer.endpoint(), READ_CLOCK, new RpcMethod.Empty(), Timeouts.CALL)
-        .flatMap(clock ->
-            transport.tryCall(
-                peer.endpoint(), DECLARE, new Declaration(lost, clock), Timeouts.CALL))
-        .isPresent();
+    return (peer.id().equals(cache.self().id()) || cache.exchange(peer.endpoint()))
+        && transport
+            .tryCall(peer.endpoint(), READ_CLOCK, new RpcMethod.Empty(), Timeouts.CALL)
+            .flatMap(clock ->
+                transport.tryCall(
+                    peer.endpoint(), DECLARE, new Declaration(lost, clock), Timeouts.CALL))
+            .isPresent();
   }
 
   /// Asks the catalog about each peer of a waiting replica that the cached map shows as lost.

@@ -244,7 +244,9 @@ public final class RunningReplica {
     return members().find(id.toString()).map(ratisServer.peerClient::located);
   }
 
+  /// The term is read first, so that a leader's is never later than the one in which it led.
   public ReplicaStatus status() {
+    long term = division.getInfo().getCurrentTerm();
     boolean leading = division.getInfo().isLeaderReady();
     List<RaftMember> members =
         members().everyone().stream().map(ratisServer.peerClient::located).toList();
@@ -263,7 +265,7 @@ public final class RunningReplica {
         "",
         leader(),
         members,
-        division.getInfo().getCurrentTerm(),
+        term,
         division.getInfo().getLastAppliedIndex(),
         followers);
   }

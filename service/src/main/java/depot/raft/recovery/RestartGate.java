@@ -3,6 +3,7 @@ package depot.raft.recovery;
 import depot.raft.FenceRecord;
 import depot.raft.RaftMember;
 import depot.raft.storage.GroupMembers;
+import depot.raft.storage.LogPosition;
 import depot.raft.storage.PeerState;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -146,6 +147,34 @@ public record RestartGate(
     return ids(voters()).contains(self) || others(voters()).noneMatch(lost)
         ? List.of()
         : awaitedAfterLeaving();
+  }
+
+  /// Whether every log is older than one that this node has deleted. That holds whatever it was
+  /// told of the members, so a deletion never lets it run with less than it had. A group that runs
+  /// all the same has given those entries up.
+  ///
+  /// @param leftAt a committed entry that the deleted log did not go beyond
+  public boolean isOlderThan(LogPosition leftAt) {
+    return target().entry().precedes(leftAt) && !groupRuns();
+  }
+
+  /// Recovery rule 3. The list of members may be an old disk's, of which only a lost peer knew that
+  /// it had changed. These are the group's other members now, if they have not answered. One that
+  /// has left since knows nothing, and names its successors.
+  public List<String> awaitedInPlaceOfLost() {
+    Set<String> listed = ids(isNewGroup() ? knownMembers : members().everyone());
+    var next = new ArrayDeque<String>();
+    listed.forEach(id -> next.addAll(ids(standIns.getOrDefault(id, List.of()))));
+    var witnesses = new TreeSet<String>();
+    while (!next.isEmpty()) {
+      String id = next.remove();
+      if (!id.equals(self) && !listed.contains(id) && witnesses.add(id)) {
+        others(successorsOf(id)).filter(it -> !ids(knownMembers).contains(it)).forEach(next::add);
+      }
+    }
+    return witnesses.stream()
+        .filter(id -> !standIns.containsKey(id) && !answers.containsKey(id))
+        .toList();
   }
 
   /// Whether every committed entry is on one that runs: they are a majority, or one is a fence's

@@ -83,9 +83,11 @@ public final class ReplicaHandle {
     return knownMembers;
   }
 
-  /// A founder's list stays as it is, since its peers compare it with theirs.
+  /// A founder's list stays as it is, since its peers compare it with theirs, until the group has
+  /// moved.
   void updateKnownMembers(List<RaftMember> later) {
-    if (!GroupMembers.of(knownMembers).includes(self)) {
+    GroupMembers known = GroupMembers.of(knownMembers);
+    if (!known.includes(self) || later.stream().anyMatch(it -> !known.includes(it.id()))) {
       knownMembers = List.copyOf(later);
     }
   }
@@ -108,7 +110,7 @@ public final class ReplicaHandle {
   PeerState publish(StoredReplica stored) {
     PeerState own = stored.peerState();
     if (stored.blank()) {
-      boolean member = GroupMembers.of(knownMembers).includes(self);
+      boolean member = GroupMembers.of(knownMembers).includes(self) && !stored.hasLeft();
       own =
           PeerState.withNothing(
               member ? PeerState.Kind.BLANK : PeerState.Kind.ELSEWHERE, knownMembers);

@@ -315,7 +315,12 @@ public final class ReplicaLifecycle implements Replica {
     handle.publishUnreadable();
     // One that is left from this replica's own joining must not end the wait.
     invitation = null;
-    replicaDir.setAsideAsDiffering();
+    if (new StoredReplica(replicaDir).isUnused()) {
+      LOG.warn("{}: it holds no command, and starts again as an empty one", replicaDir.group());
+      replicaDir.delete();
+    } else {
+      replicaDir.setAsideAsDiffering();
+    }
     waitWhileSetAside();
     outvoted = false;
     return inspect(Duration.ZERO);

@@ -44,8 +44,6 @@ final class ReplicaRecovery {
   /// A majority has committed another entry than this replica has.
   record Outvoted(String detail) implements Outcome {}
 
-  private record Round(RestartGate gate, List<String> silentWitnesses) {}
-
   private final SharedRatisServer ratisServer;
   private final StoredReplica stored;
   private final List<RaftMember> knownMembers;
@@ -79,19 +77,10 @@ final class ReplicaRecovery {
     return ratisServer.losses.covering(stored.replicaDir().group());
   }
 
-  /// Recovery rule 3. The list of members may be an old disk's, of which only a lost peer knew that
-  /// it had changed. These are the group's other members now, if they have not answered.
-  private List<String> silentWitnesses(RestartGate gate, Map<String, List<RaftMember>> losses) {
-    List<String> listed =
-        (gate.isNewGroup() ? knownMembers : gate.members().everyone())
-            .stream().map(RaftMember::id).toList();
-    return listed.stream()
-        .flatMap(id -> losses.getOrDefault(id, List.of()).stream())
-        .map(RaftMember::id)
-        .filter(id -> !id.equals(self) && !listed.contains(id) && !losses.containsKey(id))
-        .filter(id -> !gate.answers().containsKey(id))
-        .distinct()
-        .toList();
+  private List<RaftMember> successors() {
+    return stored.hasLeft()
+        ? stored.replicaDir().retiredState().map(PeerState::referrals).orElse(List.of())
+        : List.of();
   }
 
   /// @param inviter the leader that is waiting to add this replica, if any
@@ -102,16 +91,15 @@ final class ReplicaRecovery {
     if (promise.rebuild().isPresent()) {
       RebuildEntries.append(promise.rebuild().get(), stored);
     }
-    Round round = askPeers(record, inviter);
-    RestartGate gate = round.gate();
+    RestartGate gate = askPeers(record, inviter);
     Map<String, PeerState> answers = gate.answers();
     if (!answers.isEmpty()) {
       startRecord.noteAnswer();
     }
     LogPosition target = gate.target().entry();
     boolean forgotNothing = remembered.filter(it -> !target.precedes(it.entry())).isPresent();
-    if (!forgotNothing && !round.silentWitnesses().isEmpty()) {
-      return waiting(round.silentWitnesses() + ", since the group has moved to them");
+    if (!forgotNothing && !gate.awaitedInPlaceOfLost().isEmpty()) {
+      return waiting(gate.awaitedInPlaceOfLost() + ", since the group has moved to them");
     }
     if (gate.isNewGroup()) {
       stored.foundGroup(knownMembers);
@@ -165,6 +153,9 @@ final class ReplicaRecovery {
     if (!forgotNothing && !gate.awaitedIfOutside().isEmpty()) {
       return waiting(gate.awaitedIfOutside() + ", since the group may have added this node");
     }
+    if (gate.isOlderThan(stored.leftAt())) {
+      return waitingForSuccessors(gate);
+    }
     if (outside) {
       // Until its removal is committed, its peers wait to hear what it holds.
       return stored.blank() || retired
@@ -215,41 +206,41 @@ final class ReplicaRecovery {
   }
 
   /// One round of questions. It ends early if more answers could not change what happens next.
-  private Round askPeers(Optional<FenceRecord> record, Optional<String> inviter)
+  private RestartGate askPeers(Optional<FenceRecord> record, Optional<String> inviter)
       throws InterruptedException {
     PeerState own = handle.publish(stored);
     var known = new ArrayList<>(knownMembers);
     known.addAll(own.referrals());
+    known.addAll(successors());
     losses().values().forEach(known::addAll);
     if (promise.isBeforeRebuild(own.last())) {
       known.addAll(promise.rebuild().orElseThrow().members());
     }
-    Function<Map<String, PeerState>, Round> roundOf =
+    Function<Map<String, PeerState>, RestartGate> gateOf =
         answers -> {
           Map<String, List<RaftMember>> losses = losses();
           Predicate<String> lost =
               id -> losses.containsKey(id) || (startRecord.isUnfounded() && !id.equals(self));
-          var gate = new RestartGate(self, knownMembers, own, answers, lost, record, losses);
-          return new Round(gate, silentWitnesses(gate, losses));
+          return new RestartGate(self, knownMembers, own, answers, lost, record, losses);
         };
-    return roundOf.apply(
+    return gateOf.apply(
         ratisServer.peerStateCollector.ask(
             stored.replicaDir().group(),
             known,
-            answers -> suffices(roundOf.apply(answers), inviter)));
+            answers -> suffices(gateOf.apply(answers), inviter)));
   }
 
-  private boolean suffices(Round round, Optional<String> inviter) {
-    if (!round.silentWitnesses().isEmpty()) {
+  private boolean suffices(RestartGate gate, Optional<String> inviter) {
+    if (!gate.awaitedInPlaceOfLost().isEmpty()) {
       return false;
     }
-    RestartGate gate = round.gate();
     boolean belongs =
         gate.members().includes(self) || inviter.filter(gate.answers()::containsKey).isPresent();
     boolean passes =
         belongs
             && gate.awaited().isEmpty()
             && gate.awaitedIfOutside().isEmpty()
+            && !gate.isOlderThan(stored.leftAt())
             && !promise.isBeforeRebuild(gate.target().entry())
             && (stored.replicaDir().retiredState().isEmpty()
                 || gate.awaitedAfterLeaving().isEmpty())
@@ -283,7 +274,7 @@ final class ReplicaRecovery {
   /// A newcomer may be a former member whose tombstone is gone.
   private void beginRepair(RestartGate gate) throws IOException {
     if (stored.checkpoint().isEmpty()
-        && !ids(gate.voters()).contains(self)
+        && (stored.hasLeft() || !ids(gate.voters()).contains(self))
         && stored.replicaDir().retiredState().isEmpty()) {
       stored.replicaDir().writeTombstone(gate.members().everyone());
     }
@@ -338,6 +329,18 @@ final class ReplicaRecovery {
     }
     return waiting(
         "a peer with a good copy up to entry " + target.entry().index() + " " + refusals);
+  }
+
+  private Blocked waitingForSuccessors(RestartGate gate) {
+    List<String> silent =
+        ids(successors()).stream().filter(id -> !gate.answers().containsKey(id)).toList();
+    return waiting(
+        ("%s with entry %d, which the group had when this node left it. If every copy of that entry"
+                + " is gone, delete %s")
+            .formatted(
+                silent.isEmpty() ? "a member" : silent + " or another member",
+                stored.leftAt().index(),
+                stored.replicaDir().discardedAt(stored.leftAt())));
   }
 
   private Blocked waitingForOperator(List<String> damaged) {

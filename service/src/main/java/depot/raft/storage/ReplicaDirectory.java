@@ -8,6 +8,7 @@ import depot.store.DurableFiles;
 import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -33,12 +35,16 @@ import org.apache.ratis.protocol.RaftGroupId;
 /// GROUP/retired          all that is left of a discarded replica: the members to ask instead. A
 ///                        newcomer has it too, until its first copy is complete
 /// GROUP.differs/         all of the above, of a replica that differed in a committed entry
+/// GROUP.UUID.TERM-INDEX.discarded/
+///                        a discarded replica while it is deleted. It then stays, empty, for as long
+///                        as `retired`: its name is the entry that the group had reached
 /// ```
 public record ReplicaDirectory(UUID cluster, String group, Path directory) {
   private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9-]{0,99}");
   private static final Pattern GROUP_ID =
       Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
   private static final String TRASH = ".discarded";
+  private static final Pattern LEFT_AT = Pattern.compile(".*\\.(\\d{1,18})-(\\d{1,18})\\" + TRASH);
   private static final String DIFFERS = ".differs";
 
   public static ReplicaDirectory of(Path root, UUID cluster, String group) {
@@ -79,7 +85,9 @@ public record ReplicaDirectory(UUID cluster, String group, Path directory) {
 
   /// See [Replication#filesOnDisk].
   public static Optional<Path> withFiles(Path root, String group) throws IOException {
-    for (Path directory : List.of(root.resolve(group), root.resolve(group + TRASH))) {
+    var directories = new ArrayList<>(List.of(root.resolve(group)));
+    directories.addAll(trash(root, group + "."));
+    for (Path directory : directories) {
       if (DurableFiles.list(directory).stream()
           .anyMatch(entry ->
               Files.isDirectory(entry)
@@ -178,6 +186,15 @@ public record ReplicaDirectory(UUID cluster, String group, Path directory) {
         differing().resolve(directory.relativize(new RepairMarkers(this).outvotedMarker())));
   }
 
+  /// Leaves what an emptied disk has.
+  public void delete() throws IOException {
+    Path trash = directory.resolveSibling(group + TRASH);
+    DurableFiles.deleteTree(trash);
+    Files.move(directory, trash, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.sync(directory.resolveSibling(""));
+    DurableFiles.deleteTree(trash);
+  }
+
   /// The id of the group that a file of the [#log] belongs to. Empty for a file elsewhere.
   static Optional<UUID> groupOf(Path logFile) {
     return Optional.ofNullable(logFile.getParent())
@@ -205,17 +222,65 @@ public record ReplicaDirectory(UUID cluster, String group, Path directory) {
     return Files.isDirectory(ratis());
   }
 
-  /// One rename takes the replica away, so a crash can't leave what looks like a damaged one. The
-  /// tombstone comes last, since the disk may be full until then.
-  public void retire(List<RaftMember> successors) throws IOException {
-    Path trash = directory.resolveSibling(group + TRASH);
-    DurableFiles.deleteTree(trash);
-    if (Files.exists(directory)) {
-      Files.move(directory, trash, StandardCopyOption.ATOMIC_MOVE);
-      DurableFiles.sync(directory.resolveSibling(""));
+  /// One rename takes the replica away and records [#leftAt], so a crash can't leave what looks
+  /// like a damaged replica, or like a node that never had one. The tombstone comes last, since the
+  /// disk may be full until then.
+  ///
+  /// @param reached an entry that the group has committed, and that this log does not go beyond
+  public void retire(List<RaftMember> successors, LogPosition reached) throws IOException {
+    for (Path earlier : trash()) {
+      empty(earlier);
     }
-    DurableFiles.deleteTree(trash);
+    Path renamed = discardedAt(reached.max(leftAt()));
+    Files.move(Files.createDirectories(directory), renamed, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.sync(directory.resolveSibling(""));
+    empty(renamed);
+    for (Path earlier : trash()) {
+      if (!earlier.equals(renamed)) {
+        DurableFiles.deleteTree(earlier);
+      }
+    }
     writeTombstone(successors);
+  }
+
+  /// The entry that the group had reached when this node deleted its replica. [LogPosition#NONE] if
+  /// it has deleted none, or has had a whole copy since.
+  LogPosition leftAt() throws IOException {
+    return trash(directory.resolveSibling(""), recordPrefix()).stream()
+        .map(it -> LEFT_AT.matcher(DurableFiles.name(it)))
+        .filter(Matcher::matches)
+        .map(name -> new LogPosition(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
+        .reduce(LogPosition.NONE, LogPosition::max);
+  }
+
+  public Path discardedAt(LogPosition entry) {
+    return directory.resolveSibling(recordPrefix() + entry.term() + "-" + entry.index() + TRASH);
+  }
+
+  /// With the group's id, since another cluster's entries say nothing about this one.
+  private String recordPrefix() {
+    return group + "." + id().getUuid() + ".";
+  }
+
+  private List<Path> trash() throws IOException {
+    return trash(directory.resolveSibling(""), group + ".");
+  }
+
+  private static List<Path> trash(Path root, String prefix) throws IOException {
+    return DurableFiles.list(root).stream()
+        .filter(it -> DurableFiles.name(it).startsWith(prefix))
+        .filter(it -> DurableFiles.name(it).endsWith(TRASH))
+        .toList();
+  }
+
+  /// Only a name that records an entry is kept.
+  private static void empty(Path trash) throws IOException {
+    boolean kept =
+        LEFT_AT.matcher(DurableFiles.name(trash)).matches()
+            && Files.isDirectory(trash, LinkOption.NOFOLLOW_LINKS);
+    for (Path entry : kept ? DurableFiles.list(trash) : List.of(trash)) {
+      DurableFiles.deleteTree(entry);
+    }
   }
 
   public void writeTombstone(List<RaftMember> successors) throws IOException {
@@ -226,17 +291,19 @@ public record ReplicaDirectory(UUID cluster, String group, Path directory) {
 
   /// From now on the files count as this node's answer to a peer that starts.
   public void deleteTombstone() throws IOException {
-    if (Files.deleteIfExists(tombstone())) {
+    if (Files.exists(tombstone())) {
+      for (Path record : trash()) {
+        DurableFiles.deleteTree(record);
+      }
+      Files.delete(tombstone());
       DurableFiles.sync(directory);
     }
   }
 
   /// Finishes the deletions that a crash interrupted.
   public static void emptyTrash(Path root) throws IOException {
-    for (Path entry : DurableFiles.list(root)) {
-      if (DurableFiles.name(entry).endsWith(TRASH)) {
-        DurableFiles.deleteTree(entry);
-      }
+    for (Path entry : trash(root, "")) {
+      empty(entry);
     }
   }
 

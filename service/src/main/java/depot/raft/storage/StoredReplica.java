@@ -26,6 +26,7 @@ public final class StoredReplica {
   private final RepairMarkers markers;
   private final OptionalLong term;
   private final LogPosition applied;
+  private final LogPosition leftAt;
   private final boolean wasBlank;
   private Optional<Checkpoint> checkpoint;
   private Optional<CheckpointManifest> manifest = Optional.empty();
@@ -45,6 +46,8 @@ public final class StoredReplica {
     term = readTerm();
     applied = markers.applied();
     checkpoint = Checkpoint.latest(replicaDir.directory());
+    boolean whole = checkpoint.isPresent() && replicaDir.retiredState().isEmpty();
+    leftAt = whole ? LogPosition.NONE : replicaDir.leftAt();
     log = new StoredLog(replicaDir.log(), checkpointPosition());
     LogPosition written = log.written();
     if (written.term() == LogPosition.UNKNOWN.term()) {
@@ -110,6 +113,16 @@ public final class StoredReplica {
     return replicaDir;
   }
 
+  /// See [ReplicaDirectory#leftAt].
+  public LogPosition leftAt() {
+    return leftAt;
+  }
+
+  /// Whether this node has deleted a replica of the group, and has had no whole copy since.
+  public boolean hasLeft() {
+    return !leftAt.equals(LogPosition.NONE);
+  }
+
   public StoredLog log() {
     return log;
   }
@@ -157,6 +170,19 @@ public final class StoredReplica {
 
   public boolean blank() {
     return wasBlank && checkpoint.isEmpty() && !lostEntries();
+  }
+
+  /// Whether its whole history since the founding is here, and has only empty commands.
+  public boolean isUnused() throws IOException {
+    return checkpointPosition().equals(LogPosition.GENESIS)
+        && damage().isEmpty()
+        && ReplacedFiles.list(replicaDir).isEmpty()
+        && LogFile.all(replicaDir.log()).stream()
+            .map(LogFile::read)
+            .allMatch(file ->
+                !file.corrupt()
+                    && file.entries().stream()
+                        .allMatch(it -> it.getStateMachineLogEntry().getLogData().isEmpty()));
   }
 
   /// Whether it has a checkpoint that passed its checks.

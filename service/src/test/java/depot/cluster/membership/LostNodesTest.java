@@ -7,21 +7,49 @@ import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.NodeState;
 import depot.geometry.Space;
 import depot.raft.RaftMember;
+import depot.raft.Replication;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LostNodesTest {
+  /// On its old disk's map, the peer would find no witness but the former members.
+  @Test
+  void aPeerGetsTheMapBeforeTheDeclaration(@TempDir Path directory) {
+    var network = new FakeNetwork(4, 1);
+    List<Member> founders = network.members().subList(0, 3);
+    CatalogMap old =
+        new MapChange.Found("identity", new ClusterConfig(Space.GEO, 1, 3, 3), founders).firstMap();
+    CatalogMap current = new MapChange.Join(network.members().getLast()).applyTo(old);
+    Replication replication = ReplicaReconcilerTest.fake(Replication.class, (_, _, _) -> null);
+    var n0 =
+        new TestNode(network, founders.get(0), current, replication, Optional::empty, directory);
+    var n1 = new TestNode(network, founders.get(1), old, replication, Optional::empty, directory);
+    var _ = new LostNodes(n1.transport, n1.cache, n1.catalog, n1.replicas);
+
+    new LostNodes(n0.transport, n0.cache, n0.catalog, n0.replicas).announce("n2");
+
+    assertThat(n0.replicas.declaredLost()).containsExactly("n2");
+    assertThat(n1.replicas.declaredLost()).containsExactly("n2");
+    assertThat(n1.cache.map().epoch()).isEqualTo(current.epoch());
+  }
+
   @ParameterizedTest
   @CsvSource({
     "n1 n3 n4, n1 n3 n4, n1 n3 n4",
-    "n1 n3 n4, n1 n2 n5, n1 n3 n4",
-    "n0 n1 n3, n1 n3 n4, n1 n3",
-    "n0 n1 n2, n1 n3 n4, n1"
+    "n1 n3 n4, n1 n2 n5, n1 n3 n4 n2 n5",
+    "n0 n1 n3, n1 n3 n4, n1 n3 n4",
+    "n0 n1 n2, n1 n3 n4, n1 n3 n4"
   })
   void thoseThatHoldAGroupAnswerInPlaceOfTheLostNode(
       String replicas, String target, String expected) {

@@ -77,7 +77,7 @@ enum FileKind {
   /// Kept for an operator, and never read.
   SET_ASIDE("GROUP/(.*/)?replaced-.*|GROUP(\\.UUID)?\\.differs/.*|foreign/.*", ""),
   /// What is left of a replica that has moved to another node.
-  RETIRED("GROUP/retired|GROUP\\.discarded/.*", "");
+  RETIRED("GROUP/retired|GROUP(\\.UUID\\.[\\d-]+)?\\.discarded/.*", "");
 
   private final Pattern path;
   private final String syncGlob;
