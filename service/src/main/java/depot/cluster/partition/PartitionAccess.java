@@ -24,4 +24,10 @@ public interface PartitionAccess {
   /// still behind after a short wait, has compacted the version away, or found its copy damaged, in
   /// which case a repair has begun.
   <R> Optional<R> read(int partition, long version, Function<PartitionSnapshot, R> reader);
+
+  /// After a read has failed: whether this node's replica is past the version, rather than behind
+  /// or damaged.
+  default boolean hasCompacted(int partition, long version) {
+    return false;
+  }
 }

@@ -490,9 +490,8 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     return find(partition).flatMap(here -> here.erasures(version, after));
   }
 
-  /// After a read has failed: whether this node's replica is past the version, rather than behind
-  /// or damaged.
-  boolean hasCompacted(int partition, long version) {
+  @Override
+  public boolean hasCompacted(int partition, long version) {
     return find(partition)
         .filter(here -> here.replica().status().phase().running())
         .flatMap(here -> here.machine().store())

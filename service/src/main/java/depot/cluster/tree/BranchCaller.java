@@ -121,7 +121,15 @@ record BranchCaller(
     return operation
         .run(task.entry(), new TreeOperation.Context(partitions, cache, deadline, yieldPoint))
         .map(covered -> new TreeResponse<>(covered, Map.of(task.partition(), branch.node()), 0))
-        .orElseGet(() -> TreeResponse.empty(operation));
+        .orElseGet(() -> unanswered(operation, task, branch.node()));
+  }
+
+  private <R> TreeResponse<R> unanswered(TreeOperation<R> operation, PartitionTask task, String self) {
+    TreeResponse<R> none = TreeResponse.empty(operation);
+    return operation instanceof TreeOperation.Query
+            && partitions.hasCompacted(task.partition(), task.entry().version())
+        ? none.withGone(Set.of(new TreeResponse.Replica(task.partition(), self)))
+        : none;
   }
 
   private <R> TreeResponse<R> callChild(TreeRequest<R> parent, TreeBranch branch, Deadline deadline)

@@ -1,5 +1,6 @@
 package depot.cluster.tree;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -21,20 +22,27 @@ import java.util.Set;
 /// @param servedBy the node that answered for each covered partition
 /// @param bytesMoved over the network, below the node that responds
 /// @param slowest of that node and those below it
+/// @param gone the replicas among those nodes that will never have the version that was asked for
 record TreeResponse<R>(
     CoveredResult<R> covered,
     Map<Integer, String> servedBy,
     long bytesMoved,
-    Optional<NodeTime> slowest) {
+    Optional<NodeTime> slowest,
+    Set<Replica> gone) {
   /// All but the result.
   ///
   /// @param failed nodes of the request that the responding node has found to be down
+  /// @param gone absent if there are none, and from the response of an earlier release
   record Header(
       List<Served> partitions,
       List<OpenLoad> openLoads,
       long bytesMoved,
       List<String> failed,
-      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<NodeTime> slowest) {}
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<NodeTime> slowest,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Replica> gone) {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Replica(int partition, String node) {}
 
   /// A covered partition and the node that answered for it; an array, like a [PartitionTask].
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -48,7 +56,7 @@ record TreeResponse<R>(
   }
 
   TreeResponse(CoveredResult<R> covered, Map<Integer, String> servedBy, long bytesMoved) {
-    this(covered, servedBy, bytesMoved, Optional.empty());
+    this(covered, servedBy, bytesMoved, Optional.empty(), Set.of());
   }
 
   static <R> TreeResponse<R> empty(TreeOperation<R> operation) {
@@ -66,7 +74,8 @@ record TreeResponse<R>(
         new CoveredResult<>(coverage, operation.decodeResult(message.payload())),
         servedBy,
         header.bytesMoved(),
-        header.slowest());
+        header.slowest(),
+ header.gone() == null ? Set.of() : Set.copyOf(header.gone()));
   }
 
   HeaderAndPayload<Header> pack(TreeOperation<R> operation, List<String> failed) {
@@ -75,7 +84,7 @@ record TreeResponse<R>(
             .map(entry -> new Served(entry, requireNonNull(servedBy.get(entry.partition()))))
             .toList();
     return HeaderAndPayload.of(
-        new Header(partitions, covered.coverage().openLoads(), bytesMoved, failed, slowest),
+        new Header(partitions, covered.coverage().openLoads(), bytesMoved, failed, slowest, List.copyOf(gone)),
         operation.encodeResult(covered.result()));
   }
 
@@ -84,10 +93,14 @@ record TreeResponse<R>(
   }
 
   TreeResponse<R> withBytesMoved(long bytes) {
-    return new TreeResponse<>(covered, servedBy, bytes, slowest);
+    return new TreeResponse<>(covered, servedBy, bytes, slowest, gone);
   }
 
   TreeResponse<R> withSlowest(Optional<NodeTime> node) {
-    return new TreeResponse<>(covered, servedBy, bytesMoved, node);
+    return new TreeResponse<>(covered, servedBy, bytesMoved, node, gone);
+  }
+
+  TreeResponse<R> withGone(Set<Replica> replicas) {
+    return new TreeResponse<>(covered, servedBy, bytesMoved, slowest, replicas);
   }
 }

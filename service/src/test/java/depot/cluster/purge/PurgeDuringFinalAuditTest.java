@@ -2,7 +2,9 @@ package depot.cluster.purge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.KnownBug;
+import depot.cluster.FakeNetwork;
+import depot.cluster.partition.PartitionAccess;
+import depot.cluster.tree.AggregationTree;
 import depot.cut.NetCache;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -15,30 +17,40 @@ import depot.planner.Planner;
 import depot.query.AuditQuery;
 import depot.query.CoveredResult;
 import depot.query.DropSource;
-import depot.query.LocalDropSource;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
-/// A planner's clock moves only while it waits. Like a cluster, this cancels an overdue question.
+/// A planner's clock moves only in an audit, and in a read that fails. Like a cluster, this cancels
+/// an overdue question.
+@Timeout(60)
 class PurgeDuringFinalAuditTest {
   private static final Space PLANE = Space.EUCLIDEAN_2;
   private static final Duration AUDIT = Duration.ofSeconds(3);
+  private static final Duration FAILED_READ = Duration.ofMillis(100);
 
-  private long nanos;
-  private final Deadline overdue = Deadline.after(10, () -> nanos);
+  private final FakeNetwork network = new FakeNetwork(4, 1);
+  private final AtomicLong nanos = new AtomicLong();
+  private final Deadline overdue = Deadline.after(10, nanos::get);
+  private volatile long version = 1;
 
   @Test
   void aSlowAuditWhoseCutIsPurgedStillEndsInAPlan() {
+    List<AggregationTree> trees = network.members().stream().map(it -> treeOn(it.id())).toList();
+
     PlanOutcome outcome =
         new Planner(
-                new PurgedInFirstAudit(),
+                new PurgedInFirstAudit(trees.getLast().drops()),
                 PlanPublisher.ALONE,
                 new NetCache(),
                 1L << 30,
@@ -46,21 +58,52 @@ class PurgeDuringFinalAuditTest {
                 1)
             .answer(
                 Question.of(1, 0),
-                Deadline.after(0, () -> nanos).orWhen(overdue::passed),
+                Deadline.after(0, nanos::get).orWhen(overdue::passed),
                 null,
                 _ -> {});
 
-    KnownBug.expectFailure(
-        "IC8", "missing=[]", () -> assertThat(outcome).isInstanceOf(PlanOutcome.Issued.class));
+    assertThat(outcome).isInstanceOf(PlanOutcome.Issued.class);
+  }
+
+  private AggregationTree treeOn(String node) {
+    return new AggregationTree(
+        network.topologyOf(node),
+        network.peersOf(node),
+        new Replica(),
+        Executors.newVirtualThreadPerTaskExecutor(),
+        1,
+        AggregationTree.FAN_IN,
+        System::nanoTime);
+  }
+
+  /// Has only the latest version.
+  private final class Replica implements PartitionAccess {
+    @Override
+    public Optional<Coverage> pin(int partition, Duration timeout) {
+      return read(partition, version, snapshot -> Coverage.of(snapshot.entry()));
+    }
+
+    @Override
+    public <R> Optional<R> read(int partition, long asked, Function<PartitionSnapshot, R> reader) {
+      if (hasCompacted(partition, asked)) {
+        nanos.addAndGet(FAILED_READ.toNanos());
+        return Optional.empty();
+      }
+      var layer = new PartitionSnapshot.Layer(Segment.of(Points.of(PLANE, 0, 0, 1, 1)), 1);
+      return Optional.of(reader.apply(new PartitionSnapshot(0, asked, List.of(layer), _ -> 0, asked)));
+    }
+
+    @Override
+    public boolean hasCompacted(int partition, long asked) {
+      return asked < version;
+    }
   }
 
   private final class PurgedInFirstAudit implements DropSource {
-    private long version = 1;
+    private final DropSource tree;
 
-    private DropSource current() {
-      var layer = new PartitionSnapshot.Layer(Segment.of(Points.of(PLANE, 0, 0, 1, 1)), 1);
-      var snapshot = new PartitionSnapshot(0, version, List.of(layer), _ -> 0, version);
-      return new LocalDropSource(PLANE, List.of(snapshot), ForkJoinPool.commonPool());
+    PurgedInFirstAudit(DropSource tree) {
+      this.tree = tree;
     }
 
     @Override
@@ -70,26 +113,29 @@ class PurgeDuringFinalAuditTest {
 
     @Override
     public SortedSet<Integer> partitions() {
-      return current().partitions();
+      return tree.partitions();
     }
 
     @Override
     public Coverage pin(Deadline deadline) {
-      return current().pin(deadline);
+      return tree.pin(deadline);
     }
 
     @Override
-    public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline retryUntil) {
-      long retryNanos = retryUntil.timeLeft().toNanos();
-      if (query instanceof AuditQuery) {
-        nanos += AUDIT.toNanos();
-        version = 2;
+    public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
+      return ask(cut, query, deadline, deadline);
+    }
+
+    @Override
+    public <R> CoveredResult<R> ask(
+        Coverage cut, PartitionQuery<R> query, Deadline retryUntil, Deadline deadline) {
+      if (!(query instanceof AuditQuery)) {
+        return tree.ask(cut, query, retryUntil, deadline);
       }
-      boolean purged = cut.versionOf(0) < version;
-      nanos += purged ? retryNanos : 0;
-      return purged || overdue.passed()
-          ? query.emptyCoveredResult()
-          : current().ask(cut, query, retryUntil);
+      double retrySeconds = retryUntil.secondsLeft();
+      nanos.addAndGet(AUDIT.toNanos());
+      version = 2;
+      return tree.ask(cut, query, retryUntil.fromNow(retrySeconds), deadline);
     }
 
     @Override

@@ -63,6 +63,7 @@ class AggregationTreeTest {
   private final Map<String, Peers> peers = new ConcurrentHashMap<>();
   private final Set<String> stuck = ConcurrentHashMap.newKeySet();
   private final Set<String> behind = ConcurrentHashMap.newKeySet();
+  private final Set<String> purged = ConcurrentHashMap.newKeySet();
   private final Set<String> mistaken = ConcurrentHashMap.newKeySet();
 
   private record Read(String node, int partition) {}
@@ -383,6 +384,30 @@ class AggregationTreeTest {
     assertWhole(answer.join());
   }
 
+  /// The clock stands still, so retries would never end.
+  @Test
+  void aVersionThatNoReplicaHasAnyLongerIsNotAskedForAgain() {
+    purged.addAll(List.of("n31", "n32", "n33"));
+
+    Coverage covered = drops.ask(CUT, QUERY, Deadline.after(60, () -> 0)).coverage();
+
+    assertThat(covered.partitions()).hasSize(PARTITIONS - 2).doesNotContain(31, 91);
+  }
+
+  @Test
+  void oneThatAReplicaMayYetHaveIsAskedForUntilItDoes() {
+    purged.addAll(List.of("n31", "n33"));
+    behind.add("n32");
+
+    var answer = CompletableFuture.supplyAsync(() -> ask(60));
+    for (int round = 0; round < 3; round++) {
+      await().atMost(Duration.ofSeconds(30)).until(() -> reading.remove(new Read("n32", 31)));
+    }
+    behind.clear();
+
+    assertWhole(answer.join());
+  }
+
   /// Nodes wake while their hedges are under way, so that responses overlap.
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
@@ -530,7 +555,7 @@ class AggregationTreeTest {
         int partition, long version, Function<PartitionSnapshot, R> reader) {
       assertThat(network.replicas(partition)).extracting(Member::id).contains(node);
       reading.add(new Read(node, partition));
-      if (behind.contains(node) || (stuck.contains(node) && finished.join())) {
+      if (behind.contains(node) || purged.contains(node) || (stuck.contains(node) && finished.join())) {
         return Optional.empty();
       }
       PartitionSnapshot snapshot =
@@ -538,6 +563,11 @@ class AggregationTreeTest {
               ? PartitionSnapshot.of(partition, version - 1, List.of())
               : SNAPSHOTS.get(partition);
       return Optional.of(reader.apply(snapshot));
+    }
+
+    @Override
+    public boolean hasCompacted(int partition, long version) {
+      return purged.contains(node);
     }
   }
 }
