@@ -1,6 +1,6 @@
 package depot.cluster.tree;
 
-import static depot.KnownBug.expectFailure;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
@@ -307,37 +307,63 @@ class AggregationTreeTest {
     var memory = new ReplyMemory(1 << 28);
     assertThat(memory.tryReserve(1 << 28, false)).isTrue();
 
-    FakeNetwork flat = askChildrenThatNeverAnswer(memory, 1);
+    FakeNetwork flat = askChildrenThatNeverAnswer(memory);
 
     await().atMost(Duration.ofSeconds(30)).until(() -> flat.underWay.get() >= FAN_IN);
   }
 
-  /// An open bug. See "Known issues" in the README. A fix must also end the wait for every call.
+  /// The clock stands still, so no call is hedged.
   @Test
   void theRepliesThatANodeAwaitsDoNotGrowWithItsQueries() {
     int queries = 40;
-    FakeNetwork flat =
-        askChildrenThatNeverAnswer(new ReplyMemory(2 * QUERY.maxResultBytes()), queries);
-    int awaited =
-        await().atMost(Duration.ofSeconds(30)).until(flat.underWay::get, it -> it >= queries);
+    var flat = new FakeNetwork(FAN_IN + 1, FAN_IN + 1);
+    flat.members().forEach(member -> treeOn(flat, member));
+    AggregationTree root = treeOn(flat, flat.members().getFirst(), new ReplyMemory(2 * QUERY.maxResultBytes()));
+    flat.members().stream().skip(1).forEach(member -> stuck.add(member.id()));
+    var cut = new Coverage(CUT.entries().subList(0, FAN_IN + 1));
+    var answers = new ArrayList<CompletableFuture<CoveredResult<AuditResult>>>();
+    var clocks = new ArrayList<CountedClock>();
+    for (int query = 0; query < queries; query++) {
+      var clock = new CountedClock(() -> 0);
+      clocks.add(clock);
+      // An inner node does not retry either, and must still wait for its turn.
+      answers.add(inBackground(() -> root.drops().ask(cut, QUERY, deadline(0), Deadline.after(60, clock))));
+    }
+    await().atMost(Duration.ofSeconds(50)).until(() -> clocks.stream().allMatch(clock -> clock.looks.get() > CountedClock.LOOKS));
 
-    expectFailure(
-        "Many tree operations",
-        "the replies awaited",
-        () -> assertThat(awaited).as("the replies awaited").isLessThan(queries / 4));
+    assertThat(flat.sent.stream().filter(it -> it.method().equals(BranchCaller.GATHER.name())).count())
+        .as("the replies awaited")
+        .isLessThan(queries / 4);
+    finished.complete(false);
+    answers.forEach(answer -> assertThat(answer.join().coverage()).isEqualTo(cut));
   }
 
-  /// The clock stands still, so no call is hedged. The queries end with the test.
-  private FakeNetwork askChildrenThatNeverAnswer(ReplyMemory memory, int queries) {
+  @Test
+  void nodesWithNoMemoryToSpareDoNotWaitForEachOther() {
+    var tight = new FakeNetwork(NODES, PARTITIONS);
+    List<AggregationTree> all =
+        tight.members().stream().map(it -> treeOn(tight, it, new ReplyMemory(0))).toList();
+
+    IntStream.range(0, 24)
+        .mapToObj(query -> all.get(query % 3).drops())
+        .map(root -> inBackground(() -> root.ask(CUT, QUERY, deadline(60))))
+        .toList()
+        .forEach(answer -> assertWhole(answer.join()));
+  }
+
+  private static <T> CompletableFuture<T> inBackground(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, Thread::startVirtualThread);
+  }
+
+  /// The clock stands still, so no call is hedged. The query ends with the test.
+  private FakeNetwork askChildrenThatNeverAnswer(ReplyMemory memory) {
     var flat = new FakeNetwork(FAN_IN + 1, FAN_IN + 1);
     flat.members().forEach(member -> treeOn(flat, member));
     DropSource root = treeOn(flat, flat.members().getFirst(), memory).drops();
     flat.members().stream().skip(1).forEach(member -> stuck.add(member.id()));
     var cut = new Coverage(CUT.entries().subList(0, FAN_IN + 1));
     Deadline deadline = Deadline.after(60, () -> 0).orWhen(finished::isDone);
-    for (int query = 0; query < queries; query++) {
-      Thread.startVirtualThread(() -> root.ask(cut, QUERY, deadline));
-    }
+    Thread.startVirtualThread(() -> root.ask(cut, QUERY, deadline));
     return flat;
   }
 
