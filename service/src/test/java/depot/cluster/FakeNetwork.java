@@ -34,6 +34,7 @@ public final class FakeNetwork implements ClusterMap {
   public record Sent(String from, String to, String method) {}
 
   public final Queue<Sent> sent = new ConcurrentLinkedQueue<>();
+  public final Queue<Sent> answered = new ConcurrentLinkedQueue<>();
   public final Set<String> dead = ConcurrentHashMap.newKeySet();
   public final Set<String> draining = ConcurrentHashMap.newKeySet();
 
@@ -97,7 +98,9 @@ public final class FakeNetwork implements ClusterMap {
       public byte[] send(RpcEndpoint to, String method, byte[] request, Duration timeout)
           throws RpcException {
         sent.add(new Sent(node, to.node(), method));
-        return deliver(to.node(), method, request, timeout);
+        byte[] reply = deliver(to.node(), method, request, timeout);
+        answered.add(new Sent(node, to.node(), method));
+        return reply;
       }
 
       @Override

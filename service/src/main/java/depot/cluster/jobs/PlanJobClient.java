@@ -31,9 +31,6 @@ final class PlanJobClient {
 
   private static final int MAX_LOST_PLANNERS_IF_LARGE = 2;
 
-  /// One is no sign of that: a process that was killed looks the same, and must be taken over.
-  private static final int ENDED_PLANNERS_TO_SPARE_THE_LAST = 2;
-
   private final String id = UUID.randomUUID().toString();
   private final PlannerClient planners;
   private final String request;
@@ -166,16 +163,11 @@ final class PlanJobClient {
             working.planner(),
             request);
         lost.add(working.planner());
-        if (hasLostTooManyPlanners(working.planner()) || mayEndTheLastPlanner()) {
-          return new RequestState.Unavailable(
-              ("planners %s each stopped answering while they had this question, so it is given to no"
-                      + " other. See 'depot status' and their logs before you ask again")
-                  .formatted(lost),
-              List.of());
+        if (hasLostTooManyPlanners(working.planner()) || planners.mayEndTheLast(lost)) {
+          return refusalAfterLosing(lost);
         }
       }
-      state =
-          polled.isPresent() ? polled.get() : place(planners.selectSuccessorOf(working.planner()));
+      state = polled.isPresent() ? polled.get() : moveFrom(working.planner());
       if (state instanceof RequestState.Working && replyLimit().passed()) {
         return overdue(state);
       }
@@ -191,12 +183,23 @@ final class PlanJobClient {
             >= limit;
   }
 
-  private boolean mayEndTheLastPlanner() {
-    var others = new ArrayList<>(planners.planners());
-    others.removeAll(lost);
-    return lost.size() >= ENDED_PLANNERS_TO_SPARE_THE_LAST
-        && planners.peers().detector().unsuspected(others).size() <= 1
-        && lost.stream().filter(planners::refusesCalls).count() >= ENDED_PLANNERS_TO_SPARE_THE_LAST;
+  static RequestState.Unavailable refusalAfterLosing(SortedSet<String> lost) {
+    return new RequestState.Unavailable(
+        ("planners %s each stopped answering while they had this question, so it is given to no"
+                + " other. See 'depot status' and their logs before you ask again")
+            .formatted(lost),
+        List.of());
+  }
+
+  /// Every planner is told who has had the request, since this client may not outlive the next.
+  private RequestState moveFrom(String planner) throws InterruptedException {
+    RequestState state = place(planners.selectSuccessorOf(planner));
+    var had = new ArrayList<>(lost);
+    if (state instanceof RequestState.Working successor) {
+      had.add(successor.planner());
+      planners.announce(new Takeovers.Takeover(request, had));
+    }
+    return state;
   }
 
   /// Lets a node that has only the catalog's note move a large question to another planner.

@@ -1,5 +1,6 @@
 package depot.cluster.jobs;
 
+import java.util.SortedSet;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.archive.PlanListing;
@@ -243,6 +244,7 @@ public final class PlanJobServer {
   private final String node;
   private final PlannerClient planners;
   private final Standby standby;
+  private final Takeovers takeovers;
   private final PlannerCapacity capacity;
   private final Work work;
   private final LongSupplier nanoClock;
@@ -262,6 +264,7 @@ public final class PlanJobServer {
     this.node = topology.self().id();
     this.planners = new PlannerClient(topology, peers);
     this.standby = new Standby(nanoClock);
+    this.takeovers = new Takeovers(nanoClock);
     this.capacity = capacity;
     this.work = work;
     this.nanoClock = nanoClock;
@@ -278,6 +281,10 @@ public final class PlanJobServer {
         });
     peers.serve(LIST, (_, _) -> openRequests());
     peers.serve(KEEP_SPARE, (poll, _) -> keepSpare(poll));
+    peers.serve(Takeovers.ANNOUNCE, (takeover, _) -> {
+      takeovers.note(takeover);
+      return true;
+    });
   }
 
   /// A node that is shutting down fails its plans. From now on it answers that it knows no request,
@@ -436,7 +443,9 @@ public final class PlanJobServer {
       job.name = question.name();
       job.k = question.k();
       job.awaitConfirmation();
-      end = runUntilNotPreempted(job, question, Standby.Key.of(job.request, asked));
+      SortedSet<String> others = takeovers.plannersOf(job.request);
+      others.remove(node);
+      end = planners.mayEndTheLast(others) ? PlanJobClient.refusalAfterLosing(others) : runUntilNotPreempted(job, question, Standby.Key.of(job.request, asked));
     } catch (InterruptedException | RuntimeException | Error e) {
       log.error("Request {} failed", job.request, e);
       end = new RequestState.Failed("the planner on %s failed: %s".formatted(node, e));

@@ -1,5 +1,8 @@
 package depot.cluster.jobs;
 
+import java.util.Set;
+import java.util.Collections;
+import java.util.ArrayList;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
@@ -28,6 +31,10 @@ import java.util.stream.Stream;
 record PlannerClient(Topology topology, Peers peers) {
   private static final int MAX_CANDIDATES = 8;
   private static final int MAX_SPARE_CANDIDATES = 2;
+
+  /// One is no sign that a question ends planners: a process that was killed looks the same, and
+  /// must be taken over.
+  private static final int ENDED_PLANNERS_TO_SPARE_THE_LAST = 2;
 
   /// Offers the planners to which a request may be given. Suspected ones are left out, since a busy
   /// planner is a better choice than a wait for a paused one.
@@ -109,9 +116,28 @@ record PlannerClient(Topology topology, Peers peers) {
             .isPresent();
   }
 
+  /// Whether a question may have ended the planners that had it, and at most one other is left.
+  boolean mayEndTheLast(Set<String> had) {
+    if (had.size() < ENDED_PLANNERS_TO_SPARE_THE_LAST) {
+      return false;
+    }
+    var others = new ArrayList<>(planners());
+    others.removeAll(had);
+    return peers.detector().unsuspected(others).size() <= 1
+        && Collections.frequency(callAll(planner -> had.contains(planner) && refusesCalls(planner)).values(), true)
+            >= ENDED_PLANNERS_TO_SPARE_THE_LAST;
+  }
+
+  /// Does not wait, so that a paused planner delays no takeover.
+  void announce(Takeovers.Takeover takeover) {
+    for (String planner : planners()) {
+      Thread.startVirtualThread(() -> peers.tryCall(planner, Takeovers.ANNOUNCE, takeover, Timeouts.CALL));
+    }
+  }
+
   /// Whether a planner's process is gone from a machine that is still there. One that is paused,
   /// cut off or without power is silent instead.
-  boolean refusesCalls(String planner) {
+  private boolean refusesCalls(String planner) {
     try {
       var _ = peers.call(planner, PlanJobServer.LIST, new RpcMethod.Empty(), Timeouts.PING);
       return false;
