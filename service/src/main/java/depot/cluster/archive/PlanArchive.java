@@ -4,9 +4,12 @@ import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.Member;
+import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
+import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.membership.PlanCopies;
 import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
 import depot.plan.Plan;
 import depot.plan.Question;
@@ -46,6 +49,10 @@ public final class PlanArchive {
 
   private static final int PADDING_COMMAND_BYTES = 256 << 10;
 
+  /// The [age][#ageOf] of a reading in nanoseconds, or -1 if the node cannot tell.
+  private static final RpcMethod<LeaderTime, Long> AGE =
+      RpcMethod.of("archive.age-of-reading", LeaderTime.class, Long.class);
+
   private record CachedFront(String key, PlanBody front) {}
 
   interface Sleeper {
@@ -53,6 +60,7 @@ public final class PlanArchive {
   }
 
   private final Topology topology;
+  private final Peers peers;
   private final PlanChainClient chain;
   private final PlanBodyStore store;
   private final PlanBodyClient bodies;
@@ -74,6 +82,8 @@ public final class PlanArchive {
     this.bodies = new PlanBodyClient(store, topology, peers);
     this.repair = new PlanRepair(topology, chain, store, bodies, System::nanoTime);
     this.unnamedLimitBytes = unnamedLimitBytes;
+    this.peers = peers;
+    peers.serve(AGE, (time, _) -> chain.ageOf(time).map(Duration::toNanos).orElse(-1L));
   }
 
   /// Publishes at most one plan for a request, however many planners work on it.
@@ -301,6 +311,24 @@ public final class PlanArchive {
   /// node has had no reply from that leader. See [#leaderTime].
   public Optional<Duration> ageOf(LeaderTime time) {
     return chain.ageOf(time);
+  }
+
+  /// The same by the planners' clocks, for a leader that this node never heard from. The one that
+  /// published a plan has heard from the leader under which its cut began.
+  public Optional<Duration> ageByThePlanners(LeaderTime time) {
+    List<String> planners =
+        topology.map().members().stream()
+            .filter(it -> it.has(NodeRole.PLANNER))
+            .map(Member::id)
+            .toList();
+    long askedNanos = System.nanoTime();
+    return BoundedFanOut.map(
+            peers.detector().unsuspected(planners),
+            planner -> peers.tryCall(planner, AGE, time, Timeouts.SUSPECT_AFTER).orElse(-1L))
+        .stream()
+        .filter(nanos -> nanos >= 0)
+        .max(Long::compare)
+        .map(nanos -> Duration.ofNanos(nanos + System.nanoTime() - askedNanos));
   }
 
   /// Undoes [#close], for a request that is asked again, unless its final note is another by now.

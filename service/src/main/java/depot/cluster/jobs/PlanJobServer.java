@@ -1,6 +1,5 @@
 package depot.cluster.jobs;
 
-import java.util.SortedSet;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.archive.PlanListing;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.SortedSet;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -281,10 +281,12 @@ public final class PlanJobServer {
         });
     peers.serve(LIST, (_, _) -> openRequests());
     peers.serve(KEEP_SPARE, (poll, _) -> keepSpare(poll));
-    peers.serve(Takeovers.ANNOUNCE, (takeover, _) -> {
-      takeovers.note(takeover);
-      return true;
-    });
+    peers.serve(
+        Takeovers.ANNOUNCE,
+        (takeover, _) -> {
+          takeovers.note(takeover);
+          return true;
+        });
   }
 
   /// A node that is shutting down fails its plans. From now on it answers that it knows no request,
@@ -445,7 +447,10 @@ public final class PlanJobServer {
       job.awaitConfirmation();
       SortedSet<String> others = takeovers.plannersOf(job.request);
       others.remove(node);
-      end = planners.mayEndTheLast(others) ? PlanJobClient.refusalAfterLosing(others) : runUntilNotPreempted(job, question, Standby.Key.of(job.request, asked));
+      end =
+          planners.mayEndTheLast(others)
+              ? PlanJobClient.refusalAfterLosing(others)
+              : runUntilNotPreempted(job, question, Standby.Key.of(job.request, asked));
     } catch (InterruptedException | RuntimeException | Error e) {
       log.error("Request {} failed", job.request, e);
       end = new RequestState.Failed("the planner on %s failed: %s".formatted(node, e));

@@ -277,25 +277,24 @@ public final class PlanRequests {
       return false;
     }
     double waited = asked.secondsElapsed();
-    if (archive.ageOf(cutBegan).isEmpty() && !replayed && waited > MAX_HANDED_AGE_SECONDS) {
-      // The leader may be new.
-      var _ = archive.leaderTime(LOOKUP_TIMEOUT);
+    if (!replayed && waited <= MAX_HANDED_AGE_SECONDS) {
+      return false;
     }
-    return archive
-        .ageOf(cutBegan)
+    return ageOf(cutBegan)
         .map(age -> age.toNanos() / 1e9)
         .map(age -> age > MAX_HANDED_AGE_SECONDS && age <= waited + MAX_HANDED_AGE_SECONDS)
-        .orElse(!replayed && waited > MAX_HANDED_AGE_SECONDS);
+        .orElse(!replayed);
   }
 
   /// How long ago a plan's cut began, so that a client that polls can apply the rule of
-  /// [#wentStale]. Empty if no clock that this node has read can tell.
+  /// [#wentStale]. Empty if neither this node nor a planner can tell.
   public Optional<Duration> ageOf(LeaderTime cutBegan) {
-    if (archive.ageOf(cutBegan).isEmpty()) {
-      // The leader may be new.
+    if (archive.ageOf(cutBegan).filter(age -> age.toSeconds() < MAX_HANDED_AGE_SECONDS).isEmpty()) {
+      // The leader may be new. Its first reply may have waited for the election, and then makes
+      // every age too high.
       var _ = archive.leaderTime(LOOKUP_TIMEOUT);
     }
-    return archive.ageOf(cutBegan);
+    return archive.ageOf(cutBegan).or(() -> archive.ageByThePlanners(cutBegan));
   }
 
   private SubmissionResult answer(

@@ -1,8 +1,5 @@
 package depot.cluster.jobs;
 
-import java.util.Set;
-import java.util.Collections;
-import java.util.ArrayList;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
@@ -14,13 +11,16 @@ import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
 import depot.search.Deadline;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -124,14 +124,16 @@ record PlannerClient(Topology topology, Peers peers) {
     var others = new ArrayList<>(planners());
     others.removeAll(had);
     return peers.detector().unsuspected(others).size() <= 1
-        && Collections.frequency(callAll(planner -> had.contains(planner) && refusesCalls(planner)).values(), true)
+        && Collections.frequency(
+                callAll(planner -> had.contains(planner) && refusesCalls(planner)).values(), true)
             >= ENDED_PLANNERS_TO_SPARE_THE_LAST;
   }
 
   /// Does not wait, so that a paused planner delays no takeover.
   void announce(Takeovers.Takeover takeover) {
     for (String planner : planners()) {
-      Thread.startVirtualThread(() -> peers.tryCall(planner, Takeovers.ANNOUNCE, takeover, Timeouts.CALL));
+      Thread.startVirtualThread(
+          () -> peers.tryCall(planner, Takeovers.ANNOUNCE, takeover, Timeouts.CALL));
     }
   }
 

@@ -124,7 +124,8 @@ record BranchCaller(
         .orElseGet(() -> unanswered(operation, task, branch.node()));
   }
 
-  private <R> TreeResponse<R> unanswered(TreeOperation<R> operation, PartitionTask task, String self) {
+  private <R> TreeResponse<R> unanswered(
+      TreeOperation<R> operation, PartitionTask task, String self) {
     TreeResponse<R> none = TreeResponse.empty(operation);
     return operation instanceof TreeOperation.Query
             && partitions.hasCompacted(task.partition(), task.entry().version())

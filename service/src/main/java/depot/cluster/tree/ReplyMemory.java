@@ -9,8 +9,8 @@ import java.util.Set;
 /// arrive at once.
 ///
 /// An operation that has no call under way may make one beyond the limit, once it has its
-/// [turn][#hasTurn]. A small reply never waits: a final audit must not ask one child at a time while
-/// another plan fetches its nets.
+/// [turn][#hasTurn]. A small reply never waits: a final audit must not ask one child at a time
+/// while another plan fetches its nets.
 final class ReplyMemory {
   /// A reply is small up to this size, and up to this part of the limit.
   private static final long MAX_SMALL_BYTES = 1 << 20;

@@ -1,6 +1,5 @@
 package depot.cluster.tree;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /// The message that travels up the tree: a result, and exactly what went into it. Its payload is
 /// the encoded result.
@@ -75,7 +75,7 @@ record TreeResponse<R>(
         servedBy,
         header.bytesMoved(),
         header.slowest(),
- header.gone() == null ? Set.of() : Set.copyOf(header.gone()));
+        header.gone() == null ? Set.of() : Set.copyOf(header.gone()));
   }
 
   HeaderAndPayload<Header> pack(TreeOperation<R> operation, List<String> failed) {
@@ -84,7 +84,13 @@ record TreeResponse<R>(
             .map(entry -> new Served(entry, requireNonNull(servedBy.get(entry.partition()))))
             .toList();
     return HeaderAndPayload.of(
-        new Header(partitions, covered.coverage().openLoads(), bytesMoved, failed, slowest, List.copyOf(gone)),
+        new Header(
+            partitions,
+            covered.coverage().openLoads(),
+            bytesMoved,
+            failed,
+            slowest,
+            List.copyOf(gone)),
         operation.encodeResult(covered.result()));
   }
 

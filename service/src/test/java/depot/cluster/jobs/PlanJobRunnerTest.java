@@ -257,6 +257,44 @@ class PlanJobRunnerTest {
     }
   }
 
+  @Test
+  void aFreshPlanIsHandedOverByANodeThatNeverHeardFromTheLeaderThatListedIt() throws Exception {
+    assertThat(answerOnAnotherNodeAfterALongSearch(catalog::replaceLeader))
+        .isInstanceOf(RequestState.Published.class);
+  }
+
+  /// A reading that is half a minute ahead stands for a reply that took as long.
+  @Test
+  void andByOneWhoseFirstReplyFromThatLeaderWaitedForItsElection() throws Exception {
+    catalog.advance(Duration.ofSeconds(30));
+    assertThat(archives.getLast().leaderTime(Duration.ZERO)).isPresent();
+    catalog.advance(Duration.ofSeconds(-30));
+
+    assertThat(answerOnAnotherNodeAfterALongSearch(() -> {}))
+        .isInstanceOf(RequestState.Published.class);
+  }
+
+  private RequestState answerOnAnotherNodeAfterALongSearch(Runnable onceListed) throws Exception {
+    node();
+    log =
+        command -> {
+          Optional<byte[]> reply = commit(command);
+          if (is("publish", command)) {
+            stalledNanos.addAndGet(Duration.ofMinutes(5).toNanos());
+            onceListed.run();
+          }
+          return reply;
+        };
+    return new PlanRequests(
+            network.topologyOf("n2"),
+            peers.getLast(),
+            archives.getLast(),
+            () -> slowNanos() + stalledNanos.get(),
+            InstantSource.system())
+        .answer(new PlanRequests.Submission("a", false, QUICK, USER), () -> false)
+        .state();
+  }
+
   /// The time that passes in the look-up stands for the moment at which a plan turns 10 s old.
   @Test
   void aKeyThatIsSentAgainJustAsItsPlanGrowsOldGetsNoSecondPlan() throws Exception {

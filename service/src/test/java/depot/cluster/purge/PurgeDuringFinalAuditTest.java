@@ -90,7 +90,8 @@ class PurgeDuringFinalAuditTest {
         return Optional.empty();
       }
       var layer = new PartitionSnapshot.Layer(Segment.of(Points.of(PLANE, 0, 0, 1, 1)), 1);
-      return Optional.of(reader.apply(new PartitionSnapshot(0, asked, List.of(layer), _ -> 0, asked)));
+      return Optional.of(
+          reader.apply(new PartitionSnapshot(0, asked, List.of(layer), _ -> 0, asked)));
     }
 
     @Override

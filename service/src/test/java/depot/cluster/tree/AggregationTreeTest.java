@@ -1,6 +1,5 @@
 package depot.cluster.tree;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
@@ -38,6 +37,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -318,7 +318,8 @@ class AggregationTreeTest {
     int queries = 40;
     var flat = new FakeNetwork(FAN_IN + 1, FAN_IN + 1);
     flat.members().forEach(member -> treeOn(flat, member));
-    AggregationTree root = treeOn(flat, flat.members().getFirst(), new ReplyMemory(2 * QUERY.maxResultBytes()));
+    AggregationTree root =
+        treeOn(flat, flat.members().getFirst(), new ReplyMemory(2 * QUERY.maxResultBytes()));
     flat.members().stream().skip(1).forEach(member -> stuck.add(member.id()));
     var cut = new Coverage(CUT.entries().subList(0, FAN_IN + 1));
     var answers = new ArrayList<CompletableFuture<CoveredResult<AuditResult>>>();
@@ -327,11 +328,15 @@ class AggregationTreeTest {
       var clock = new CountedClock(() -> 0);
       clocks.add(clock);
       // An inner node does not retry either, and must still wait for its turn.
-      answers.add(inBackground(() -> root.drops().ask(cut, QUERY, deadline(0), Deadline.after(60, clock))));
+      answers.add(
+          inBackground(() -> root.drops().ask(cut, QUERY, deadline(0), Deadline.after(60, clock))));
     }
-    await().atMost(Duration.ofSeconds(50)).until(() -> clocks.stream().allMatch(clock -> clock.looks.get() > CountedClock.LOOKS));
+    await()
+        .atMost(Duration.ofSeconds(50))
+        .until(() -> clocks.stream().allMatch(clock -> clock.looks.get() > CountedClock.LOOKS));
 
-    assertThat(flat.sent.stream().filter(it -> it.method().equals(BranchCaller.GATHER.name())).count())
+    assertThat(
+            flat.sent.stream().filter(it -> it.method().equals(BranchCaller.GATHER.name())).count())
         .as("the replies awaited")
         .isLessThan(queries / 4);
     finished.complete(false);
@@ -581,7 +586,9 @@ class AggregationTreeTest {
         int partition, long version, Function<PartitionSnapshot, R> reader) {
       assertThat(network.replicas(partition)).extracting(Member::id).contains(node);
       reading.add(new Read(node, partition));
-      if (behind.contains(node) || purged.contains(node) || (stuck.contains(node) && finished.join())) {
+      if (behind.contains(node)
+          || purged.contains(node)
+          || (stuck.contains(node) && finished.join())) {
         return Optional.empty();
       }
       PartitionSnapshot snapshot =
