@@ -23,9 +23,14 @@ public final class FailureDetector {
   /// The latest ping to a node.
   ///
   /// @param failed whether the latest ping or long call to have ended went unanswered
-  private record Ping(long sentNanos, boolean inFlight, boolean failed) {
+  /// @param repeatedNanos when it was last [repeated][#repeatIfDue], or else sent
+  private record Ping(long sentNanos, boolean inFlight, boolean failed, long repeatedNanos) {
+    Ping(long sentNanos, boolean inFlight, boolean failed) {
+      this(sentNanos, inFlight, failed, sentNanos);
+    }
+
     Ping withFailed(boolean failed) {
-      return new Ping(sentNanos, inFlight, failed);
+      return new Ping(sentNanos, inFlight, failed, repeatedNanos);
     }
   }
 
@@ -73,16 +78,43 @@ public final class FailureDetector {
   public void probe(String node) {
     long now = nanoClock.getAsLong();
     Ping last = pings.get(node);
-    if (node.equals(self)
-        || (last != null
-            && (last.inFlight() || now - last.sentNanos() < MIN_PING_INTERVAL_NANOS))) {
+    if (last != null && last.inFlight()) {
+      repeatIfDue(node, last, now);
+      return;
+    }
+    if (node.equals(self) || (last != null && now - last.sentNanos() < MIN_PING_INTERVAL_NANOS)) {
       return;
     }
     var next = new Ping(now, true, last != null && last.failed());
     if (last == null ? pings.putIfAbsent(node, next) == null : pings.replace(node, last, next)) {
-      Thread.startVirtualThread(
-          () -> pings.put(node, new Ping(now, false, !answersPing(node, next.failed()))));
+      Thread.startVirtualThread(() -> end(node, next, !answersPing(node, next.failed())));
     }
+  }
+
+  /// A ping may be given many times the usual time. One that was lost must not keep a node
+  /// suspected for all of it: the partitions there would count as unavailable.
+  private void repeatIfDue(String node, Ping slow, long now) {
+    if (now - slow.repeatedNanos() > Timeouts.SLOW_CALL.toNanos()
+        && pings.replace(node, slow, new Ping(slow.sentNanos(), true, slow.failed(), now))) {
+      Thread.startVirtualThread(() -> {
+        try {
+          pinger.ping(node, Timeouts.SLOW_CALL);
+          end(node, slow, false);
+        } catch (RpcException _) {
+          // The first has longer, and decides.
+        }
+      });
+    }
+  }
+
+  /// Has no effect if the ping has ended already, by the answer to a repeat.
+  private void end(String node, Ping ping, boolean failed) {
+    pings.computeIfPresent(
+        node,
+        (_, last) ->
+            last.inFlight() && last.sentNanos() == ping.sentNanos()
+                ? new Ping(ping.sentNanos(), false, failed)
+                : last);
   }
 
   /// The same for a call that is slow. A node that has just answered another call needs no ping.

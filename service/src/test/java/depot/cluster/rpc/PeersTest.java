@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -42,6 +43,32 @@ class PeersTest {
     network.dead.clear();
     network.paused.clear();
     await().until(() -> round(Map.of()).getFirst().equals("n1"));
+  }
+
+  /// After some stalls a ping has up to 24 s.
+  @Test
+  void aLostPingDoesNotKeepANodeSuspectedUntilItTimesOut() throws InterruptedException {
+    var nanos = new AtomicLong();
+    var first = new CompletableFuture<Thread>();
+    var timedOut = new CompletableFuture<String>();
+    FailureDetector.Pinger losesTheFirst =
+        (_, _) -> {
+          if (first.complete(Thread.currentThread())) {
+            throw new RpcException(RpcException.Kind.NO_REPLY, timedOut.join());
+          }
+        };
+    var detector = new FailureDetector("n0", losesTheFirst, nanos::get);
+    detector.probe("n1");
+    Thread lost = first.join();
+    nanos.set(Duration.ofSeconds(1).toNanos());
+    assertThat(detector.isSuspected("n1")).isTrue();
+
+    nanos.set(Duration.ofSeconds(4).toNanos());
+
+    await().atMost(Duration.ofSeconds(30)).until(() -> !detector.isSuspected("n1"));
+    timedOut.complete("lost");
+    lost.join();
+    assertThat(detector.hasFailed("n1")).isFalse();
   }
 
   @Test
