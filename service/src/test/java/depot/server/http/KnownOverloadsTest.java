@@ -27,9 +27,33 @@ import org.junit.jupiter.api.Test;
 
 /// Where a lack of processor time is not handled. See "Known issues" in the README.
 class KnownOverloadsTest {
-  /// The clock moves only while the partitions work, and each query takes them six seconds.
   @Test
   void aStarvedClusterIssuesItsFirstPlan() {
+    PlanOutcome outcome = answer(Question.of(2, 0), Duration.ofSeconds(6));
+
+    KnownBug.expectFailure(
+        "KL25",
+        "the first plan",
+        () -> assertThat(outcome).as("the first plan").isInstanceOf(PlanOutcome.Issued.class));
+  }
+
+  /// Each value of k needs queries of its own, one after another.
+  @Test
+  void oneThatIsInTimeForOneValueOfKIsForEight() {
+    Duration perQuery = Duration.ofMillis(1_500);
+    assertThat(answer(Question.of(8, 0), perQuery)).isInstanceOf(PlanOutcome.Issued.class);
+
+    PlanOutcome outcome =
+        answer(Question.sites(List.of(1, 2, 3, 4, 5, 6, 7, 8)).withSeconds(0), perQuery);
+
+    KnownBug.expectFailure(
+        "IC4",
+        "no plan that keeps the guaranteed factor was ready",
+        () -> assertThat(outcome).isInstanceOf(PlanOutcome.Issued.class));
+  }
+
+  /// The clock moves only while the partitions work.
+  private static PlanOutcome answer(Question question, Duration perQuery) {
     var nanos = new AtomicLong();
     Points points = Points.of(Space.EUCLIDEAN_2, 0, 0, 1, 0, 30, 40, 31, 40);
     var drops =
@@ -40,18 +64,13 @@ class KnownOverloadsTest {
     // As a cluster does, this ends the work on a question that is overdue.
     Deadline deadline =
         Deadline.after(0, nanos::get).orWhen(() -> nanos.get() > Duration.ofSeconds(10).toNanos());
-
-    PlanOutcome outcome =
-        new Planner(new Starved(drops, nanos), PlanPublisher.ALONE, () -> Instant.EPOCH, 1)
-            .answer(Question.of(2, 0), deadline, null, _ -> {});
-
-    KnownBug.expectFailure(
-        "KL25",
-        "the first plan",
-        () -> assertThat(outcome).as("the first plan").isInstanceOf(PlanOutcome.Issued.class));
+    return new Planner(
+            new Starved(drops, nanos, perQuery), PlanPublisher.ALONE, () -> Instant.EPOCH, 1)
+        .answer(question, deadline, null, _ -> {});
   }
 
-  private record Starved(DropSource drops, AtomicLong nanos) implements DropSource {
+  private record Starved(DropSource drops, AtomicLong nanos, Duration perQuery)
+      implements DropSource {
     @Override
     public Space space() {
       return drops.space();
@@ -70,7 +89,7 @@ class KnownOverloadsTest {
     @Override
     public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
       CoveredResult<R> result = drops.ask(cut, query, deadline);
-      nanos.addAndGet(Duration.ofSeconds(6).toNanos());
+      nanos.addAndGet(perQuery.toNanos());
       return result;
     }
 
