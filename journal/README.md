@@ -224,6 +224,10 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A late follower closed a request that was asked again](late-follower.md) | IC6 |
 | [Our own clients were still handed a stale plan](stale-plan-polled.md) | RQ12 |
 | [A blocked stderr stopped a node's answers](blocked-stderr.md) | KL17 |
+| [Why plans are late under faults](late-plans.md) | KL17 |
+| [A lost ping made a healthy partition missing](lost-ping.md) | KL17 |
+| [A fresh plan was refused as stale after a change of the catalog's leader](fresh-plan-refused.md) | RQ12 |
+| [A starved cluster refused a curve](starved-curve.md) | IC4 |
 | [Begun loads made every plan too large](too-many-begun-loads.md) | RQ15 |
 | [`depot up` chose a port that browsers refuse](port-that-browsers-refuse.md) | |
 | [What was suspected of requests and the archive](suspicions-requests.md) | RQ15 |

@@ -238,7 +238,7 @@ Every run follows, on 86c6a0d9, one cluster at a time on six cores of a 32-core 
 - **IC6. A key that was asked again after a 422 got a 503** (74). Every node that follows a request closes it on its refusal. One did so only after the client had asked again, and so closed the second attempt.
 - **IC7. A purge did not end in 40 s, on an idle cluster** (20). A version that is pinned between two removals keeps the runs in which the first is still pending, and only the live runs are rewritten. The next purge dropped that pin, and ended.
 - **IC8. A purge during a question for eight k got it refused, with healthy partitions as `missing`** (56, 74 and 105). Replicas answer for a purged version as for a passing failure, so the planner retries and then blames them.
-  Each k that had begun probably waits for that version again. IC4 may have been the same.
+  Each k that had begun probably waits for that version again. IC4 [was not the same](starved-curve.md).
 
 [IC7](purge-behind-a-pin.md) and [IC8](purge-during-a-search.md) have since been forced and mended. `removals` then held with the same seed: 893 batches, 32 plans, three purges and no refusal.
 

@@ -8,10 +8,17 @@
 
 **No fix for two planners.** The first end that a question causes looks exactly like a `kill -9`, after which [the standby must take over](standby-planner.md). With two planners, that is the last.
 
-**Still open.** The count belongs to one follower and one attempt. A node that begins to follow later starts from none, as does the schedule's next attempt. Sharing it needs a record in the catalog of every planner that had the request.
-Counting all that are down instead would refuse honest questions, and a schedule that stopped asking would lose its night to two planners that were merely killed.
-
 **Cost.** With three planners, a request gets a 503 if its first two are stopped or killed in turn and neither is back. Before, the third answered it.
 
 **Tests.** `AsynchronousDeadlineTest.aSmallQuestionThatHasLostTwoPlannersIsNotGivenToTheLast`; `PlanRequestsTest.aPlannerThatPausesOrDiesIsReplacedAndTheClockRunsOn` for a pause.
-`aNewFollowerDoesNotGiveTheLastPlannerAQuestionThatHasEndedTwo` and `norDoesTheSchedulesNextAttempt`, in the first class, are expected to fail.
+
+## Other followers, and the schedule's next attempt
+
+**How it showed.** The count belonged to one follower and one attempt. A node that began to follow later started from none, as did the schedule, and gave the question to the last planner.
+
+**Fix.** A node that moves a request tells every planner which of them have had it (`Takeovers`). The last one applies the same rule before it begins, whoever brings the request. So the catalog needs no new record.
+
+**Cost.** One call to each planner for a takeover, which nobody waits for; an earlier release ignores it. If two planners are killed in turn during the nightly plan, it waits until one is back or removed, or for an hour.
+After that hour the last planner takes it: those two look the same as two that the question ended, and a night's plan is worth more than a guard against a question that nobody knows. A planner that restarts forgets what it was told.
+
+**Tests.** In `AsynchronousDeadlineTest`: `aNewFollowerDoesNotGiveTheLastPlannerAQuestionThatHasEndedTwo`, `norDoesTheSchedulesNextAttempt`, `theScheduleGoesOnOnceOneOfThemIsRemoved` and `twoPlannersThatStayDownDoNotCostANightItsPlan`.

@@ -14,3 +14,10 @@ And an asynchronous request whose first look-up timed out was given the old refu
 between those two commits. A follower of an earlier release closes as before.
 
 **Tests.** In `AsynchronousDeadlineTest`: `aLateFollowerDoesNotCloseARequestThatWasAskedAgain`, `norDoesItShowTheEarlierRefusal`, `aRefusedRequestIsTriedAfreshThoughItsLookUpTimesOut` and `aRefusalClosesARequestThatAHedgeHasNotedAgain`.
+
+## Below format level 4
+
+The window is real: `AsynchronousDeadlineTest.norDoesOneThatLookedItUpJustInTime` forces it, and is expected to fail. The second attempt is refused with the first one's reason, and gets no plan.
+
+No fix is possible there. `Close` is the only entry of level 3 that keeps a plan out and can be reopened. It has no condition, may commit at any time, and erases the note that it ends, so nobody can tell afterwards which attempt it closed.
+And the level stays below 4 only while a member runs an earlier release, which sends it without looking at all. The window ends with the upgrade.

@@ -11,9 +11,16 @@ IC8.
 
 **Fix.** The old cut is retried for 50 ms, and every replica is asked at least once. The next attempt asks the partitions that failed whether they have had a removal since. If they answer that they have, their failure is forgotten.
 
-**Cost.** One small query after a failure. A search still retries a purged version for 5 s before it starts again. If a removal comes during a search, and every replica of a partition turns that one query away, the search's sites are given up sooner than before.
-
-**Still open.** If the purge comes during a slow final audit, that audit, the 5 s and a second audit may together pass the question's limit. The refusal then names no partition.
-In the repeated run, one curve was answered with half a second to spare, apparently for this reason. Replicas would have to say that a version is gone for good, which the tree's responses cannot yet. `PurgeDuringFinalAuditTest` shows it.
+**Cost.** One small query after a failure. If a removal comes during a search, and every replica of a partition turns that one query away, the search's sites are given up sooner than before.
 
 **Test.** `PurgeDuringSearchTest`.
+
+## A purge during a slow final audit
+
+**How it showed.** In the repeated run, one curve was answered with half a second to spare. In a test, an audit of 3 s, 5 s of retries and a second audit passed the question's limit.
+
+**Fix.** A replica that is past a version says so in its response, as it does for an export. It is not asked for that version again, and once all of a partition's replicas have said so, the root stops retrying.
+
+**Cost.** An optional field, `gone`, in the tree's responses. If a replica is silent, or it or a node above it runs an earlier release, the retries last 5 s as before.
+
+**Tests.** `PurgeDuringFinalAuditTest`, which now runs on the real tree; `AggregationTreeTest.aVersionThatNoReplicaHasAnyLongerIsNotAskedForAgain` and `oneThatAReplicaMayYetHaveIsAskedForUntilItDoes`.

@@ -14,3 +14,9 @@ Loads of one batch need no room. `depot ingest` reads eight files at a time, and
 And with over about 7,000 partitions the least shares add up to more than 6 MiB, so full ones can have questions for several values of k refused.
 
 **Tests.** `BegunLoadsTest` and `PlanArchiveTest.openLoadsDoNotMakeAPlanTooLarge`. `PlanArchiveTest.openLoadsBeyondTheirShareDoNotMakeAPlanTooLarge` is expected to fail.
+
+## Why no fix is possible
+
+A plan must list every such load, and an id has up to 128 characters. With random ones an entry takes 432 bytes, and still 284 after gzip, so a compressed body would only raise the limit by half.
+Sending it in pieces would move the failure to the heap: 600 partitions with 4,096 loads each make a list of a gigabyte, which every pin, planner and reader would hold.
+What is left is to close the loads, which only their owner can decide: a closed load is no longer listed, so its missing rows would go unnoticed. So the question gets a 422 that counts the loads and names the command.

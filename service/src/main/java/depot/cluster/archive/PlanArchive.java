@@ -315,7 +315,7 @@ public final class PlanArchive {
 
   /// The same by the planners' clocks, for a leader that this node never heard from. The one that
   /// published a plan has heard from the leader under which its cut began.
-  public Optional<Duration> ageByThePlanners(LeaderTime time) {
+  public Optional<Duration> ageByThePlanners(LeaderTime time, Duration timeout) {
     List<String> planners =
         topology.map().members().stream()
             .filter(it -> it.has(NodeRole.PLANNER))
@@ -324,7 +324,7 @@ public final class PlanArchive {
     long askedNanos = System.nanoTime();
     return BoundedFanOut.map(
             peers.detector().unsuspected(planners),
-            planner -> peers.tryCall(planner, AGE, time, Timeouts.SUSPECT_AFTER).orElse(-1L))
+            planner -> peers.tryCall(planner, AGE, time, timeout).orElse(-1L))
         .stream()
         .filter(nanos -> nanos >= 0)
         .max(Long::compare)

@@ -280,7 +280,7 @@ public final class PlanRequests {
     if (!replayed && waited <= MAX_HANDED_AGE_SECONDS) {
       return false;
     }
-    return ageOf(cutBegan)
+    return ageOf(cutBegan, Timeouts.after(Timing.CLIENT_READ))
         .map(age -> age.toNanos() / 1e9)
         .map(age -> age > MAX_HANDED_AGE_SECONDS && age <= waited + MAX_HANDED_AGE_SECONDS)
         .orElse(!replayed);
@@ -288,13 +288,16 @@ public final class PlanRequests {
 
   /// How long ago a plan's cut began, so that a client that polls can apply the rule of
   /// [#wentStale]. Empty if neither this node nor a planner can tell.
-  public Optional<Duration> ageOf(LeaderTime cutBegan) {
+  public Optional<Duration> ageOf(LeaderTime cutBegan, Deadline limit) {
     if (archive.ageOf(cutBegan).filter(age -> age.toSeconds() < MAX_HANDED_AGE_SECONDS).isEmpty()) {
       // The leader may be new. Its first reply may have waited for the election, and then makes
       // every age too high.
-      var _ = archive.leaderTime(LOOKUP_TIMEOUT);
+      var _ = archive.leaderTime(Timeouts.within(limit, LOOKUP_TIMEOUT));
     }
-    return archive.ageOf(cutBegan).or(() -> archive.ageByThePlanners(cutBegan));
+    return archive
+        .ageOf(cutBegan)
+        .or(() ->
+            archive.ageByThePlanners(cutBegan, Timeouts.within(limit, Timeouts.SUSPECT_AFTER)));
   }
 
   private SubmissionResult answer(

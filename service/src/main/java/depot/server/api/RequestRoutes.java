@@ -117,6 +117,7 @@ public record RequestRoutes(
 
   private HttpReply follow(HttpCall call) throws ArchiveUnavailableException, InterruptedException {
     String request = call.path("id");
+    Deadline read = Timeouts.after(Timing.CLIENT_READ);
     RequestState state = requests.state(request).orElseThrow(() -> unknown(request));
     ObjectNode description = describe(request, state);
     if (!(state instanceof RequestState.Published(PlanListing plan, _))) {
@@ -133,7 +134,7 @@ public record RequestRoutes(
         : reply.withHeader(
             "Depot-Cut-Age",
             requests
-                .ageOf(plan.cutBegan())
+                .ageOf(plan.cutBegan(), read)
                 .map(age -> Double.toString(age.toMillis() / 1e3))
                 .orElse("unknown"));
   }

@@ -77,6 +77,7 @@ class PlanJobRunnerTest {
   private final List<Segment> batches = new CopyOnWriteArrayList<>(List.of(batch(1)));
   private final AtomicLong skippedNanos = new AtomicLong();
   private final AtomicLong stalledNanos = new AtomicLong();
+  private volatile String cutOffFromTheCatalog = "";
   private volatile Duration lookUpTime = Duration.ZERO;
   private volatile Function<byte[], Optional<byte[]>> log = this::commit;
 
@@ -89,10 +90,7 @@ class PlanJobRunnerTest {
           new PlanArchive(
               topology,
               peers.getLast(),
-              catalog.withLog((_, command, timeout) ->
-                  is("earlier", command) && timeout.compareTo(lookUpTime) < 0
-                      ? Optional.empty()
-                      : log.apply(command)),
+              catalog.withLog((_, command, timeout) -> submit(member.id(), command, timeout)),
               directory.resolve(member.id()),
               1 << 30);
       archives.add(archive);
@@ -285,13 +283,36 @@ class PlanJobRunnerTest {
           }
           return reply;
         };
+    return answerOnAnotherNode(QUICK);
+  }
+
+  /// It still answers the node that was asked, and another planner is idle.
+  @Test
+  void aPlannerThatIsCutOffFromTheCatalogsLeaderAloneLeavesTheRequestToAnother() throws Exception {
+    node();
+    new PlanJobServer(
+            network.topologyOf("n1"),
+            peers.get(1),
+            new PlannerCapacity(1, 1 << 30),
+            runners.get(1),
+            this::slowNanos)
+        .serve();
+    cutOffFromTheCatalog = "n0";
+
+    RequestState end = answerOnAnotherNode(Question.of(3, 0));
+
+    KnownBug.expectFailure(
+        "KL17", "Unavailable[", () -> assertThat(end).isInstanceOf(RequestState.Published.class));
+  }
+
+  private RequestState answerOnAnotherNode(Question question) throws Exception {
     return new PlanRequests(
             network.topologyOf("n2"),
             peers.getLast(),
             archives.getLast(),
             () -> slowNanos() + stalledNanos.get(),
             InstantSource.system())
-        .answer(new PlanRequests.Submission("a", false, QUICK, USER), () -> false)
+        .answer(new PlanRequests.Submission("a", false, question, USER), () -> false)
         .state();
   }
 
@@ -468,6 +489,16 @@ class PlanJobRunnerTest {
             is("earlier", command) && left.getAndDecrement() > 0
                 ? Optional.empty()
                 : commit(command);
+  }
+
+  private Optional<byte[]> submit(String node, byte[] command, Duration timeout) {
+    if (node.equals(cutOffFromTheCatalog)) {
+      skippedNanos.addAndGet(timeout.toNanos());
+      return Optional.empty();
+    }
+    return is("earlier", command) && timeout.compareTo(lookUpTime) < 0
+        ? Optional.empty()
+        : log.apply(command);
   }
 
   private Optional<byte[]> commit(byte[] command) {
