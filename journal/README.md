@@ -228,6 +228,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A lost ping made a healthy partition missing](lost-ping.md) | KL17 |
 | [A fresh plan was refused as stale after a change of the catalog's leader](fresh-plan-refused.md) | RQ12 |
 | [A starved cluster refused a curve](starved-curve.md) | IC4 |
+| [Each later removal gave a purge one more round](purge-rounds.md) | IC11 |
 | [Begun loads made every plan too large](too-many-begun-loads.md) | RQ15 |
 | [`depot up` chose a port that browsers refuse](port-that-browsers-refuse.md) | |
 | [What was suspected of requests and the archive](suspicions-requests.md) | RQ15 |

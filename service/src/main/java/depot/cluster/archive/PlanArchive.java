@@ -134,17 +134,20 @@ public final class PlanArchive {
   /// chain. A damaged body may be one of them, so it goes too unless it is listed.
   ///
   /// @param test is asked for once the bodies here have been listed, if there are any
-  public Withdrawal withdraw(Supplier<Predicate<Plan>> test)
+  /// @param passed the keys of the bodies that have passed the test in earlier rounds. They are not
+  ///   examined again, and this round's are added
+  public Withdrawal withdraw(Supplier<Predicate<Plan>> test, Set<String> passed)
       throws IOException, InterruptedException {
-    return withdraw(test, Thread::sleep);
+    return withdraw(test, passed, Thread::sleep);
   }
 
-  Withdrawal withdraw(Supplier<Predicate<Plan>> test, Sleeper sleeper)
+  Withdrawal withdraw(Supplier<Predicate<Plan>> test, Set<String> passed, Sleeper sleeper)
       throws IOException, InterruptedException {
     Duration untilPublished = PlanChain.MAX_CUT_AGE.plusSeconds(1);
     // A plan whose final cut began just before the removal may not have been stored yet.
     sleeper.sleep(untilPublished);
-    Set<String> keys = store.files();
+    var keys = new HashSet<>(store.files());
+    keys.removeAll(passed);
     Deadline publishable = Timeouts.after(untilPublished);
     Predicate<Plan> isUnwanted = keys.isEmpty() ? _ -> false : test.get();
     var unwanted = new HashSet<String>();
@@ -155,6 +158,8 @@ public final class PlanArchive {
         damaged.add(key);
       } else if (isUnwanted.test(body.get().plan())) {
         unwanted.add(key);
+      } else {
+        passed.add(key);
       }
     }
     if (unwanted.isEmpty() && damaged.isEmpty()) {

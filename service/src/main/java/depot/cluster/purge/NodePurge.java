@@ -29,6 +29,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
@@ -70,6 +72,10 @@ public final class NodePurge {
   private final Path groups;
   private final Path foreign;
   private final SequencedMap<String, Future<PlanArchive.Withdrawal>> rounds = new LinkedHashMap<>();
+
+  /// For each recent purge, the bodies that show none of its drops. Examined again, they might show
+  /// one that was removed since, and each such plan would cost the purge another round.
+  private final SequencedMap<List<PurgePoint>, Set<String>> passedBodies = new LinkedHashMap<>();
 
   /// @param groups where this node keeps its replicas
   /// @param foreign where this node sets the files of other clusters aside
@@ -138,7 +144,8 @@ public final class NodePurge {
       case SUCCESS -> {
         return work.resultNow();
       }
-      case RUNNING, CANCELLED -> remaining.add("plans that are still to be examined");
+      case RUNNING, CANCELLED ->
+          remaining.add("plans that are still to be examined, and may yet be withdrawn");
       case FAILED -> {
         rounds.remove(round);
         remaining.add("plans that could not be examined: " + work.exceptionNow().getMessage());
@@ -148,10 +155,14 @@ public final class NodePurge {
   }
 
   private Future<PlanArchive.Withdrawal> startWithdrawal(List<PurgePoint> points) {
+    Set<String> passed = passedBodies.computeIfAbsent(points, _ -> ConcurrentHashMap.newKeySet());
+    if (passedBodies.size() > MAX_ROUNDS) {
+      passedBodies.pollFirstEntry();
+    }
     var work =
         new FutureTask<>(() -> {
           PlanArchive.Withdrawal done =
-              archive.withdraw(() -> removedDropsTest(drops.get(), points));
+              archive.withdraw(() -> removedDropsTest(drops.get(), points), passed);
           if (done.bodies() > 0) {
             log.info(
                 "A purge deleted {} files of plans, and withdrew plans {}",

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -124,7 +125,9 @@ class PlanArchiveTest {
           await().until(() -> copies(latest()).contains("n0") && network.underWay.get() == 0);
         };
 
-    archives.getFirst().withdraw(() -> plan -> !examined.add(plan), whileItIsPublished);
+    archives
+        .getFirst()
+        .withdraw(() -> plan -> !examined.add(plan), new HashSet<>(), whileItIsPublished);
 
     assertThat(examined).hasSize(1);
   }
@@ -343,6 +346,22 @@ class PlanArchiveTest {
     archive.reopen("a", "refused");
 
     assertThat(publish(0, "a", at(null, 1, 1))).isEmpty();
+  }
+
+  /// Between the rounds, a drop of the first plan is removed, and a repair brings another plan.
+  @Test
+  void aPurgesLaterRoundExaminesOnlyThePlansThatAreNewToIt() throws Exception {
+    PlanArchive archive = archives.getFirst();
+    var passed = new HashSet<String>();
+    publish(at("a", 1, 1));
+    await().until(() -> copies(latest()).size() == 3);
+    assertThat(archive.withdraw(() -> _ -> false, passed, _ -> {}).plans()).isEmpty();
+    long copied = publish(at("b", 2, 2)).orElseThrow().id();
+    await().until(() -> copies(latest()).size() == 3);
+    await().until(() -> network.underWay.get() == 0);
+
+    assertThat(archive.withdraw(() -> _ -> true, passed, _ -> {}).plans()).containsExactly(copied);
+    assertThat(archive.withdraw(() -> _ -> true, passed, _ -> {}).bodies()).isZero();
   }
 
   @Test
