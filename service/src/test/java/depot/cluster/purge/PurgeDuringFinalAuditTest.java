@@ -37,7 +37,7 @@ import org.junit.jupiter.api.Timeout;
 class PurgeDuringFinalAuditTest {
   private static final Space PLANE = Space.EUCLIDEAN_2;
   private static final Duration AUDIT = Duration.ofSeconds(3);
-  private static final Duration FAILED_READ = Duration.ofMillis(100);
+  private static final Duration FAILED_READ = Duration.ofMillis(250);
 
   private final FakeNetwork network = new FakeNetwork(4, 1);
   private final AtomicLong nanos = new AtomicLong();

@@ -417,6 +417,7 @@ class AggregationTreeTest {
 
   /// The clock stands still, so retries would never end.
   @Test
+  @Timeout(60)
   void aVersionThatNoReplicaHasAnyLongerIsNotAskedForAgain() {
     purged.addAll(List.of("n31", "n32", "n33"));
 
