@@ -11,4 +11,6 @@ A purge that gives up also says now that the plans which are still being examine
 
 **Cost.** The keys of a node's plans, for each of the last four purges. A plan that shows a drop which was removed during a purge may be left to the next.
 
+With the same seed, all three purges then exited 0, and none withdrew plans in more than one round. That run had another breach, [IC4](starved-curve.md).
+
 **Test.** `PlanArchiveTest.aPurgesLaterRoundExaminesOnlyThePlansThatAreNewToIt`.

@@ -5,6 +5,7 @@
 **Cause.** A lack of processor time, as in KL25. The run's record rules out [IC8](purge-during-a-search.md): the first purge reached a node ten seconds after the refusal.
 The reason given means that the first attempt never ended, so no cut was refused either. The same planner refused a question for one k just before, a plan of half a second took 9.9 s, and the median write took 0.35 s, against 0.03 s a minute later.
 The machine's load average was about 190.
+It happened again with seed 903, to two such questions of 6 seconds, at a load average of up to 340. The first was refused before any purge had reached a node.
 
 A curve meets that limit sooner than a plan. Each value of k has a draft and a final audit of its own, one after another, and the ten seconds of grace are for all of them.
 
