@@ -13,7 +13,6 @@ A checksum shows that every pass saw the same drops, and a verifier that is fini
 
 **Cost.** More passes, only where the limit is reached. A pipe cannot be read twice, so it is then refused by name.
 
-**Still open.** A region is put off only whole, so one region may pass the limit by itself. That takes millions of distinct drops on the rim of one hole, none of which makes another needless.
-It can cost the verdict, but not falsify it. `PlannerKnownBugsTest.theVerifierKeepsToItsMemoryAroundOneHole`.
+One region could still pass the limit by itself: see [one hole](drops-around-one-hole.md).
 
 **Test.** `DiscsInSeveralPassesTest`, `SolidDiscPlansTest.aVerifierWithLittleMemoryAgreesAfterMorePasses`.

@@ -4,7 +4,6 @@ import depot.geometry.Space;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Checks that drops fill a certificate's solid discs: that every point of a disc has a drop within
@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Drops in random order fill no leaf for a long time. If the tree outgrows its memory, its last
 /// regions are *deferred* to [another pass][#beginAnotherPass] over the drops. The first open leaf
-/// never is, so every pass settles some of the area.
+/// never is, so every pass settles some of the area. Nor may one leaf outgrow it: that leaf is
+/// halved, and keeps its drops for one half only.
 final class DiscSolidityCheck {
   private static final int LEAF_CAPACITY = 256;
 
@@ -50,6 +51,9 @@ final class DiscSolidityCheck {
   /// A node with its claims, but without its drops.
   private static final int NODE_BYTES = 400;
 
+  /// One leaf may take this fraction of the memory. To thin it out takes twice as much again.
+  private static final int LEAF_MEMORY_DIVISOR = 8;
+
   /// The regions about one origin, to which the vectors of its discs and drops are relative.
   private record Tree(double[] origin, RegionNode root) {}
 
@@ -68,6 +72,7 @@ final class DiscSolidityCheck {
   private final ReadWriteLock deferral = new ReentrantReadWriteLock();
 
   private final long maxBytes;
+  private final long maxLeafDrops;
 
   /// No less than the trees take: what they free is counted only when regions are deferred.
   private final AtomicLong bytes = new AtomicLong();
@@ -83,6 +88,10 @@ final class DiscSolidityCheck {
 
   DiscSolidityCheck(ScaledDiscs discs, double lowerBound, long maxBytes) {
     this.maxBytes = maxBytes;
+    maxLeafDrops =
+        Math.max(
+            LEAF_CAPACITY,
+            maxBytes / LEAF_MEMORY_DIVISOR / Double.BYTES / ReferenceGeometry.STRIDE);
     this.discs = discs;
     geometry = new ReferenceGeometry(discs.centres().space());
     centres = geometry.vectors(discs.centres());
@@ -386,8 +395,7 @@ final class DiscSolidityCheck {
         return;
       }
       if (bytes.get() > maxBytes / 4 * 3) {
-        deferred = true;
-        clear(List.of());
+        defer();
       } else if (halves == null) {
         bytes.addAndGet(2 * NODE_BYTES + (long) Double.BYTES * held.length);
       } else {
@@ -405,6 +413,11 @@ final class DiscSolidityCheck {
         halves.forEach(RegionNode::exchangeLeavesForDeferred);
         children = halves.stream().filter(half -> !half.isClosed()).toList();
       }
+    }
+
+    private void defer() {
+      deferred = true;
+      clear(List.of());
     }
 
     private void clear(@Nullable List<RegionNode> halves) {
@@ -476,9 +489,7 @@ final class DiscSolidityCheck {
       if (claims.findGap(held, all) != null) {
         if (claims.isIndivisible()
             || claims.boundingRadius * MAX_LEAVES_PER_HOLE < claims.maxHole) {
-          removeDuplicates();
-          removeDominated();
-          capacity = Math.max(capacity, 2 * heldCount);
+          makeRoom();
           return;
         }
         for (boolean upper : new boolean[] {false, true}) {
@@ -493,41 +504,69 @@ final class DiscSolidityCheck {
       held = new double[0];
     }
 
-    /// Millions of drops may have the same coordinates.
-    private void removeDuplicates() {
-      var seen = new HashSet<List<Double>>();
-      int kept = 0;
-      for (int at = 0; at < heldCount * ReferenceGeometry.STRIDE; at += ReferenceGeometry.STRIDE) {
-        if (seen.add(List.of(held[at], held[at + 1], held[at + 2]))) {
-          System.arraycopy(
-              held, at, held, kept++ * ReferenceGeometry.STRIDE, ReferenceGeometry.STRIDE);
-        }
+    /// Of drops on a circle about a region, none makes another needless. But a smaller region is
+    /// filled by fewer of them, or lies off the centre, where most are dominated.
+    private void makeRoom() {
+      removeDominated();
+      if (claims.isIndivisible()) {
+        // Its verdict rests on the nearest drop alone.
+        heldCount = Math.min(heldCount, 1);
       }
-      heldCount = kept;
+      if (2L * heldCount <= maxLeafDrops) {
+        capacity = Math.max(capacity, 2 * heldCount);
+        return;
+      }
+      List<RegionNode> halves =
+          Stream.of(claims.half(false), claims.half(true))
+              .filter(half -> half.findGap(held, allHeld()) != null)
+              .map(RegionNode::new)
+              .toList();
+      if (halves.size() == 2) {
+        halves.getLast().defer();
+      }
+      if (!halves.isEmpty()) {
+        RegionNode heir = halves.getFirst();
+        heir.held = held;
+        heir.heldCount = heldCount;
+        heir.capacity = capacity;
+        held = new double[0];
+        heir.makeRoom();
+      }
+      clear(halves);
     }
 
     /// A dense cluster beside an empty area would otherwise be kept whole, by every leaf that is
-    /// one hole's radius from it. Removing a drop can never make a false claim pass.
+    /// one hole's radius from it. Removing a drop can never make a false claim pass. The rest are
+    /// left in order of distance, and each place once.
     private void removeDominated() {
       double[] all = held;
       held = new double[all.length];
       int[] order =
-          IntStream.range(0, heldCount)
+          IntStream.of(claims.within(claims.maxHole + claims.boundingRadius, all, allHeld()))
               .boxed()
-              .sorted(Comparator.comparingDouble(it -> claims.squaredChordToMiddle(all, it)))
+              .sorted(
+                  Comparator.<Integer>comparingDouble(it -> claims.squaredChordToMiddle(all, it))
+                      .thenComparing((a, b) -> compare(all, a, b)))
               .mapToInt(it -> it)
               .toArray();
       heldCount = 0;
-      for (int drop : order) {
-        if (!isDominated(all, drop)) {
+      for (int i = 0; i < order.length; i++) {
+        boolean repeated = i > 0 && compare(all, order[i - 1], order[i]) == 0;
+        if (!repeated && !isDominated(all, order[i])) {
           System.arraycopy(
               all,
-              drop * ReferenceGeometry.STRIDE,
+              order[i] * ReferenceGeometry.STRIDE,
               held,
               heldCount++ * ReferenceGeometry.STRIDE,
               ReferenceGeometry.STRIDE);
         }
       }
+    }
+
+    private static int compare(double[] vectors, int a, int b) {
+      int stride = ReferenceGeometry.STRIDE;
+      return Arrays.compare(
+          vectors, a * stride, (a + 1) * stride, vectors, b * stride, (b + 1) * stride);
     }
 
     /// Whether one of the first drops held is at least as near as this one to every point of the

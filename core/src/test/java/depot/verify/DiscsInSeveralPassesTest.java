@@ -69,6 +69,54 @@ class DiscsInSeveralPassesTest {
     assertThat(afterAllPasses(check, others).orElseThrow()).contains("the drops changed");
   }
 
+  /// The drops lie on a circle just beyond a hole, so each is the nearest to some point of it.
+  @Test
+  void theVerifierKeepsToItsMemoryAroundOneHole() throws InvalidDiscException {
+    assertThat(aroundOneHole(1.01, 1).orElseThrow()).contains("is not solid");
+  }
+
+  /// Drops that come in order of angle fill nothing until they are over half way round.
+  @ParameterizedTest
+  @CsvSource({
+    "0.99, 1",
+    "0.9999, 1",
+    "1.00001, 1",
+    "0.99, 1.2567e-4",
+    "0.9999, 1.2567e-4",
+    "1.00001, 1.2567e-4"
+  })
+  void oneHoleIsJudgedExactlyWithinThatMemory(double rimHoles, double radiansPerDrop)
+      throws InvalidDiscException {
+    assertThat(aroundOneHole(rimHoles, radiansPerDrop).isEmpty()).isEqualTo(rimHoles < 1);
+  }
+
+  private static Optional<String> aroundOneHole(double rimHoles, double radiansPerDrop)
+      throws InvalidDiscException {
+    int maxBytes = 1 << 17;
+    DiscSolidityCheck check = check(HOLE, maxBytes);
+    var drops = new Points.Builder(PLANE);
+    for (int column = -110; column <= 110; column++) {
+      for (int row = -110; row <= 110; row++) {
+        if (Math.hypot(column, row) > 1.5) {
+          drops.add(new double[] {0.02 * column, 0.02 * row}, 0);
+        }
+      }
+    }
+    double rim = rimHoles * HOLE;
+    for (int drop = 0; drop < 50_000; drop++) {
+      double angle = drop * radiansPerDrop;
+      drops.add(new double[] {rim * Math.cos(angle), rim * Math.sin(angle)}, 0);
+    }
+    double[] vectors = new ReferenceGeometry(PLANE).vectors(drops.build());
+    int passes = 0;
+    do {
+      check.accept(vectors);
+      assertThat(check.heldDrops()).as("the drops held").isLessThan(maxBytes / 32);
+      assertThat(++passes).isLessThan(50);
+    } while (check.beginAnotherPass());
+    return check.objection();
+  }
+
   private static Optional<String> afterAllPasses(DiscSolidityCheck check, double[] vectors) {
     int passes = 0;
     do {
@@ -80,11 +128,15 @@ class DiscsInSeveralPassesTest {
   }
 
   private static DiscSolidityCheck check(double hole) throws InvalidDiscException {
+    return check(hole, MAX_BYTES);
+  }
+
+  private static DiscSolidityCheck check(double hole, int maxBytes) throws InvalidDiscException {
     var disc =
         new SolidDiscs(
             Points.of(PLANE, 0, 0), new double[] {2}, new double[] {hole}, new long[] {1});
     var certificate =
         new Certificate(Points.of(PLANE), new long[0], 1, disc, Certificate.Centres.ANYWHERE);
-    return new DiscSolidityCheck(new ScaledDiscs(certificate, 1), 1, MAX_BYTES);
+    return new DiscSolidityCheck(new ScaledDiscs(certificate, 1), 1, maxBytes);
   }
 }
