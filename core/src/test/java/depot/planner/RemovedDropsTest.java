@@ -112,6 +112,41 @@ class RemovedDropsTest {
     assertThat(distanceToHome(later)).isGreaterThan(1);
   }
 
+  /// The fixed depots leave [#OTHERS] farthest, which a site near [#HOME] does not help.
+  @ParameterizedTest
+  @CsvSource({"0, false", "0.1, false", "0.1, true"})
+  void aGivenSiteAtARemovedDropIsLeftOutIfNoOtherIsNeeded(
+      double seconds, boolean removedMeanwhile) {
+    drops.removesAtSecondPin = removedMeanwhile;
+    drops.version = removedMeanwhile ? 1 : 2;
+
+    Plan plan = plan(fromHome(Points.of(Space.GEO, 0, 20.25, 41.5, 50), seconds), null);
+
+    assertThat(plan.newSites().size()).isZero();
+  }
+
+  @Test
+  void aGivenSiteThatIsNeededIsNotClosedToKeepTheLimit() {
+    drops.version = 2;
+    drops.after = NEIGHBOURS.select(0).concat(Points.of(Space.GEO, 0, 18.5, 41.5, 50));
+    Question question = fromHome(Points.of(Space.GEO, 0, 17.9, 41.5, 50), 0).withEpsilon(100);
+
+    PlanOutcome outcome =
+        new Planner(drops, PlanPublisher.ALONE, InstantSource.system(), 1)
+            .answer(question, Deadline.after(0, drops.clock), null, _ -> {});
+
+    assertThat(outcome).isInstanceOf(PlanOutcome.Unanswerable.class);
+  }
+
+  private static Question fromHome(Points fixed, double seconds) {
+    return Question.of(1, seconds)
+        .withThreads(1)
+        .withSiting(Siting.AT_DROPS)
+        .withFixed(fixed)
+        .withFrom(HOME)
+        .withMaxMoved(0);
+  }
+
   private Plan planWithASiteOnHome() {
     Plan plan = plan(TWO.withFrom(HOME.concat(Points.of(Space.GEO, 41.5, 50))), null);
     assertThat(distanceToHome(plan)).isLessThan(0.001);

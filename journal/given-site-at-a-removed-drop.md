@@ -1,0 +1,13 @@
+# A given site at a removed drop got a question refused
+
+Found by a randomized test of the planner.
+
+**How it showed.** With sites at drops, three fixed depots, one site to start from and `maxMoved` 0, that site's drop was removed during the search. The answer was 422, though the fixed depots alone were optimal.
+
+**Cause.** The site went to the nearest drop that was left, which is a move. Only the sites of an earlier plan were left out instead.
+
+**Fix.** Given sites that cannot stay are left out too, if the limit forbids moving them and they would shorten no radius. If they would, the answer is still 422: to close a depot that is needed is no way round the limit.
+
+**Cost.** None.
+
+**Tests.** `RemovedDropsTest.aGivenSiteAtARemovedDropIsLeftOutIfNoOtherIsNeeded`; `aGivenSiteThatIsNeededIsNotClosedToKeepTheLimit` guards the other side.
