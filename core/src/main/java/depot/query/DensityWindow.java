@@ -2,7 +2,6 @@ package depot.query;
 
 import depot.coreset.DensityGrid;
 import depot.coreset.DensityGrid.Square;
-import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.search.Deadline;
@@ -41,18 +40,13 @@ public record DensityWindow(double side, Square low, Square high) {
     Space space = drops.space();
     Polygon box =
         space == Space.GEO
-            ? rectangle(low.second(), low.first(), second, first)
-            : rectangle(low.first(), low.second(), first, second);
+            ? Polygon.rectangle(low.second(), low.first(), second, first)
+            : Polygon.rectangle(low.first(), low.second(), first, second);
     var area = new Area(space, List.of(box), List.of());
     return DensityQuery.ask(
         drops,
         DensityQuery.pin(drops, deadline),
         new AreaQuery<>(area, new DensityQuery(space, side, DensityQuery.MAX_SQUARES)),
         deadline);
-  }
-
-  private static Polygon rectangle(double left, double bottom, double right, double top) {
-    double[] ring = {left, bottom, right, bottom, right, top, left, top, left, bottom};
-    return new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, ring)));
   }
 }
