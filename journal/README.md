@@ -283,6 +283,10 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A question with several values of k had no standby](standby-for-a-curve.md) | KL18 |
 | [Slow audits of several values of k were never in time](slow-audits-of-a-curve.md) | KL18 |
 | [A comb held a planner's slot](comb-polygons.md) | KL18 |
+| [A spiral held a planner's slot](spiral-polygons.md) | KL18 |
+| [The verifier kept every drop on the rim of one hole](drops-around-one-hole.md) | KL26 |
+| [A given site at a removed drop got a question refused](given-site-at-a-removed-drop.md) | |
+| [The library took a ring that was open by a hair](ring-open-by-a-hair.md) | |
 | [Nothing limited the replies that a node awaited](replies-in-flight.md) | |
 | [A removal that waited for disk space stopped all merges](merges-behind-a-removal.md) | |
 | [Suspicions about the planner and the tree](suspicions-planner.md) | |

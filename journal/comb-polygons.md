@@ -15,8 +15,7 @@ For 5,000 drops under 48,000 edges, 123 million tests became the equivalent of h
 beyond 170,000 drops in a partition, a second's work. Now the line of a skipped run counts as one test, as an edge does, and so does a strip within one ring that is tested in vain. `Area` also puts polygons
 in order of y, so that a ray passes few runs. Those districts count 12 tests a drop, and a spiral about as many as before combs were mended (`PolygonEdgeIndexTest.districtsInNoOrderCountAsFewTests`).
 
-**Still open.** A polygon that winds around a drop thousands of times, or thousands of long polygons across each other, are as slow as before. An index for those needs sorting and, where polygons
-overlap, memory in the square of their edges, and every node builds one for every query.
+**Spirals.** A polygon that winds around a drop thousands of times, or thousands of long polygons across each other, are as slow as before, and are [refused at once](spiral-polygons.md) over many drops.
 
 **Tests.** `PolygonEdgeIndexTest.aDropIsTestedAgainstFewOfTheTeethOfAComb`, `PolygonEdgeIndexTest.skippingEdgesChangesNoAnswer`. `HeavyQueryTest` and `StoreLimitsTest` need a slow polygon, and now use a spiral.
 

@@ -3,9 +3,12 @@ package depot.spatial;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -40,11 +43,22 @@ public final class Area {
     return new Area(space, within, List.of(), index(within, onEdgeTests));
   }
 
-  /// The order of polygons changes no answer. From the bottom up, a ray meets the bounds of few.
-  private static PolygonEdgeIndex index(List<Polygon> polygons, IntConsumer onEdgeTests) {
-    Comparator<Polygon> byFirstY =
-        Comparator.comparingDouble(polygon -> polygon.rings().getFirst().coordinates()[1]);
-    return new PolygonEdgeIndex(polygons.stream().sorted(byFirstY).toList(), onEdgeTests);
+  /// The order of polygons and of holes changes no answer. From the bottom up, a ray meets the
+  /// bounds of few.
+  static PolygonEdgeIndex index(List<Polygon> polygons, IntConsumer onEdgeTests) {
+    Comparator<Points> byFirstY = Comparator.comparingDouble(ring -> ring.coordinates()[1]);
+    return new PolygonEdgeIndex(
+        polygons.stream()
+            .sorted(Comparator.comparing(polygon -> polygon.rings().getFirst(), byFirstY))
+            .map(polygon -> withHolesSorted(polygon, byFirstY))
+            .toList(),
+        onEdgeTests);
+  }
+
+  private static Polygon withHolesSorted(Polygon polygon, Comparator<Points> order) {
+    var rings = new ArrayList<>(polygon.rings());
+    rings.subList(1, rings.size()).sort(order);
+    return rings.size() > 2 ? new Polygon(rings) : polygon;
   }
 
   private Area(
@@ -93,6 +107,44 @@ public final class Area {
       inside = !excludeEdges[i].contains(x, y);
     }
     return inside;
+  }
+
+  /// The work that [#contains] takes for a point: the number of boxes of edges that it looks at.
+  public int stepsAt(double[] coordinates, int offset) {
+    return stepsAt(coordinates[offset + xAxis], coordinates[offset + yAxis]);
+  }
+
+  private int stepsAt(double x, double y) {
+    int steps = withinEdges.stepsAt(x, y);
+    return within.isEmpty() || withinEdges.contains(x, y)
+        ? steps + Stream.of(excludeEdges).mapToInt(edges -> edges.stepsAt(x, y)).sum()
+        : steps;
+  }
+
+  /// The rectangle around those of a sample of the edges whose middles take more than so many
+  /// steps, if there are any.
+  public Optional<Area> aroundEdgesSlowerThan(int steps, int samples) {
+    var xs = new DoubleSummaryStatistics();
+    var ys = new DoubleSummaryStatistics();
+    for (PolygonEdgeIndex index :
+        Stream.concat(Stream.of(withinEdges), Stream.of(excludeEdges)).toList()) {
+      // An odd stride takes every side of a rectangle.
+      for (int edge = 0; edge < index.edges(); edge += (index.edges() / samples) | 1) {
+        List<Double> from = index.end(edge, 0);
+        List<Double> to = index.end(edge, 1);
+        if (stepsAt(from.get(0) / 2 + to.get(0) / 2, from.get(1) / 2 + to.get(1) / 2) > steps) {
+          for (List<Double> end : List.of(from, to)) {
+            xs.accept(end.get(0));
+            ys.accept(end.get(1));
+          }
+        }
+      }
+    }
+    if (xs.getCount() == 0) {
+      return Optional.empty();
+    }
+    Polygon box = Polygon.rectangle(xs.getMin(), ys.getMin(), xs.getMax(), ys.getMax());
+    return Optional.of(new Area(space, List.of(box), List.of()));
   }
 
   /// The index of the first of some points that is not in the area.

@@ -75,6 +75,17 @@ final class PolygonEdgeIndex {
     return ray.findsInside(1) || ray.odd;
   }
 
+  /// How many boxes [#contains] looks at for a point.
+  int stepsAt(double x, double y) {
+    var ray = new Ray(x, y);
+    var _ = ray.findsInside(1);
+    return ray.steps;
+  }
+
+  int edges() {
+    return polygonOfEdge.length;
+  }
+
   /// Whether any edge meets a closed box. If none does, all of the box is inside or all outside.
   boolean meets(double left, double bottom, double right, double top) {
     return meets(1, left, bottom, right, top);
@@ -257,6 +268,7 @@ final class PolygonEdgeIndex {
     private final double y;
     private int polygon;
     private boolean odd;
+    private int steps;
 
     Ray(double x, double y) {
       this.x = x;
@@ -265,6 +277,7 @@ final class PolygonEdgeIndex {
 
     /// Whether the point is now known to be inside.
     boolean findsInside(int node) {
+      steps++;
       int at = 4 * node;
       if (boxes[at + 1] > y || boxes[at + 2] < x || boxes[at + 3] < y) {
         return false;

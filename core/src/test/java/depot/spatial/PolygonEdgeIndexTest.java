@@ -79,6 +79,27 @@ class PolygonEdgeIndexTest {
     assertThat(tests.get() / POINTS).isLessThan(18);
   }
 
+  @Test
+  void aDropIsTestedAgainstFewOfTheHolesOfAPolygonInAnyOrder() {
+    int rows = 140;
+    var rings = new ArrayList<Points>();
+    for (int x = 0; x < rows; x++) {
+      for (int y = 0; y < rows; y++) {
+        rings.addAll(Polygon.rectangle(x, y, x + 0.5, y + 0.5).rings());
+      }
+    }
+    var random = new SplittableRandom(1);
+    Collections.shuffle(rings, random);
+    rings.addAll(0, Polygon.rectangle(-1, -1, rows, rows).rings());
+    var streets = new Area(Space.EUCLIDEAN_2, List.of(new Polygon(rings)), List.of());
+
+    for (int point = 0; point < POINTS; point++) {
+      double[] drop = random.doubles(2, 0, rows).toArray();
+      assertThat(streets.contains(drop, 0)).isEqualTo(drop[0] % 1 > 0.5 || drop[1] % 1 > 0.5);
+      assertThat(streets.stepsAt(drop, 0)).isLessThan(2_000);
+    }
+  }
+
   /// On a lattice, many points are on edges, or level with vertices.
   @Test
   void skippingEdgesChangesNoAnswer() {

@@ -1,0 +1,78 @@
+package depot.cut;
+
+import depot.coreset.Net;
+import depot.geometry.Points;
+import depot.query.NetQuery;
+import depot.spatial.Area;
+import depot.spatial.NestedGrid;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/// Tells beforehand that a question's polygons are too slow for its drops and its time. Only
+/// polygons that wind around drops, or lie across each other, about a thousand times can be, and no
+/// others cost a query.
+public final class AreaWorkLimit {
+  /// A coast of 100,000 vertices takes 60 steps for a drop, and 20,000 streets take 600.
+  private static final int MAX_ORDINARY_STEPS = 2_000;
+
+  /// For one pass over the drops. A core does half as many, and a plan needs several passes.
+  private static final long MAX_STEPS_PER_SECOND = 200_000_000;
+
+  /// Drops at one place are tested once, which shows if there are no more places than this.
+  private static final int MAX_PLACES = 65_536;
+
+  private static final int SAMPLES = 128;
+
+  private AreaWorkLimit() {}
+
+  /// Why the question must be refused; empty if it may be tried.
+  ///
+  /// @param seconds the question's
+  public static Optional<String> objection(Cut cut, double seconds) {
+    if (!(cut.drops() instanceof ScopedDrops scoped) || scoped.area() == null) {
+      return Optional.empty();
+    }
+    Area area = scoped.area();
+    return area.aroundEdgesSlowerThan(MAX_ORDINARY_STEPS, SAMPLES)
+        .map(slow -> new ScopedDrops(scoped.all(), scoped.partitions(), slow))
+        .map(slow -> new Cut(slow, cut.coverage(), cut.clock(), cut.timeoutSeconds()))
+        .flatMap(slow -> objection(area, slow, seconds));
+  }
+
+  private static Optional<String> objection(Area area, Cut slow, double seconds) {
+    Net net = slow.ask(new NetQuery(area.space(), NestedGrid.FINEST, MAX_PLACES));
+    Points places = net.points();
+    int samples = Math.min(SAMPLES, places.size() - 1);
+    long steps =
+        (long)
+            IntStream.range(0, samples)
+                .map(sample -> stepsAt(area, places, sample * (places.size() - 1) / samples))
+                .average()
+                .orElse(0);
+    if (steps <= MAX_ORDINARY_STEPS) {
+      return Optional.empty();
+    }
+    long drops = net.exhaustive() ? places.size() : slow.inArea().drops();
+    long limit = (long) (MAX_STEPS_PER_SECOND * (seconds + RefusalDeadline.PROMISED_GRACE_SECONDS));
+    return drops <= limit / steps
+        ? Optional.empty()
+        : Optional.of(
+            ("within and exclude wind around the drops, or lie across each other, so often that each of %s drops takes about"
+                    + " %s steps to test, and a question of %s seconds may take %s in all; simplify the polygons, or allow more seconds")
+                .formatted(drops, steps, seconds, limit));
+  }
+
+  /// Drops are tested one by one only where an edge passes among them.
+  private static int stepsAt(Area area, Points places, int place) {
+    int axes = area.space().axes();
+    var box = new double[2 * axes];
+    for (int axis = 0; axis < axes; axis++) {
+      box[axis] = Math.min(places.coordinate(place, axis), places.coordinate(place + 1, axis));
+      box[axes + axis] =
+          Math.max(places.coordinate(place, axis), places.coordinate(place + 1, axis));
+    }
+    return area.overlapWith(box) == Area.Overlap.SOME
+        ? area.stepsAt(places.coordinates(), places.offset(place))
+        : 0;
+  }
+}

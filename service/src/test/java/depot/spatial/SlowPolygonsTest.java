@@ -1,0 +1,120 @@
+package depot.spatial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import depot.KCenter;
+import depot.cut.AreaWorkLimit;
+import depot.cut.Cut;
+import depot.cut.ScopedDrops;
+import depot.geometry.Points;
+import depot.geometry.Polygon;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.Question;
+import depot.plan.Scope;
+import depot.query.LocalDropSource;
+import depot.query.PartitionSnapshot;
+import depot.search.Deadline;
+import depot.search.schedule.WorkClock;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/// Polygons that would hold a planner until its time is over are refused at once, and no others.
+class SlowPolygonsTest {
+  private static final Space PLANE = Space.EUCLIDEAN_2;
+  private static final List<Polygon> SPIRAL = List.of(Spiral.of(20_000));
+  private static final Points DROPS = drops(PLANE, 400_000, 0, 1);
+
+  @ParameterizedTest
+  @EnumSource(names = {"GEO", "EUCLIDEAN_2", "EUCLIDEAN_4"})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aSpiralOverManyDropsIsRefusedWithItsLimit(Space space) {
+    KCenter solver = KCenter.of(drops(space, 400_000, 0, 1));
+
+    for (Scope scope : List.of(within(SPIRAL), new Scope(List.of(), List.of(), SPIRAL))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> solver.solve(Question.of(3, 0).withScope(scope)))
+          .withMessageContainingAll("wind around", "2000000000 in all", "simplify");
+    }
+  }
+
+  @Test
+  void soAreLongPolygonsAcrossEachOther() {
+    assertThat(objection(DROPS, bars(20_000, 1, 1e-6), 0)).isPresent();
+  }
+
+  @Test
+  void soIsASmallSpiralOverACityAmongOtherDrops() {
+    assertThat(objection(DROPS.concat(drops(PLANE, 100_000, -1_000, 1_000)), SPIRAL, 0))
+        .isPresent();
+  }
+
+  @Test
+  void aSpiralOverFewDropsIsAnswered() {
+    Points drops = drops(PLANE, 200, 0, 1).concat(drops(PLANE, 400_000, 2, 3));
+
+    var plan = KCenter.of(drops).reproducible(1).solve(Question.of(3, 0).withScope(within(SPIRAL)));
+
+    assertThat(KCenter.verify(plan, drops)).isEmpty();
+  }
+
+  @Test
+  void aSpiralIsTriedWithMoreSecondsOrOverFewPlaces() {
+    assertThat(objection(DROPS, SPIRAL, 60)).isEmpty();
+    Points repeated = DROPS.select(IntStream.range(0, 400_000).map(drop -> drop % 999).toArray());
+    assertThat(objection(repeated, SPIRAL, 0)).isEmpty();
+  }
+
+  @Test
+  void aSpiralIsTriedIfNoEdgePassesAmongTheDrops() {
+    assertThat(objection(drops(PLANE, 400_000, 0.49999, 0.50001), SPIRAL, 0)).isEmpty();
+  }
+
+  @Test
+  void streetsAreNeverRefused() {
+    var streets = new Area(PLANE, bars(20_000, 0.02, 2e-4), List.of());
+
+    assertThat(streets.aroundEdgesSlowerThan(2_000, 128)).isEmpty();
+  }
+
+  private static Optional<String> objection(Points drops, List<Polygon> polygons, double seconds) {
+    var snapshot = PartitionSnapshot.of(0, 1, List.of(Segment.of(drops)));
+    var all = new LocalDropSource(PLANE, List.of(snapshot), ForkJoinPool.commonPool());
+    Deadline deadline = Deadline.after(seconds, new WorkClock());
+    var cut = new Cut(ScopedDrops.of(all, within(polygons)), all.pin(deadline), deadline, 5);
+    return AreaWorkLimit.objection(cut, seconds);
+  }
+
+  private static Scope within(List<Polygon> polygons) {
+    return new Scope(List.of(), polygons, List.of());
+  }
+
+  private static Points drops(Space space, int count, double from, double to) {
+    long coordinates = (long) count * space.axes();
+    return new Points(space, new SplittableRandom(1).doubles(coordinates, from, to).toArray());
+  }
+
+  /// Thin triangles about points of the unit square, in every direction.
+  private static List<Polygon> bars(int count, double length, double width) {
+    var random = new SplittableRandom(2);
+    return IntStream.range(0, count)
+        .mapToObj(_ -> {
+          double angle = random.nextDouble(2 * Math.PI);
+          double alongX = length * Math.cos(angle);
+          double alongY = length * Math.sin(angle);
+          double x = random.nextDouble() - alongX / 2;
+          double y = random.nextDouble() - alongY / 2;
+          return new Polygon(
+              List.of(Points.of(PLANE, x, y, x + alongX, y + alongY, x + width, y + width, x, y)));
+        })
+        .toList();
+  }
+}
