@@ -6,8 +6,8 @@ Found by a randomized test of the planner.
 
 **Cause.** The site went to the nearest drop that was left, which is a move. Only the sites of an earlier plan were left out instead.
 
-**Fix.** Given sites that cannot stay are left out too, if the limit forbids moving them and they would shorten no radius. If they would, the answer is still 422: to close a depot that is needed is no way round the limit.
+**Fix.** Given sites that cannot stay are left out too, if the limit forbids moving them and they would shorten the radius by 2% at most. Otherwise the answer is still 422: to close a depot that is needed is no way round the limit.
 
 **Cost.** None.
 
-**Tests.** `RemovedDropsTest.aGivenSiteAtARemovedDropIsLeftOutIfNoOtherIsNeeded`; `aGivenSiteThatIsNeededIsNotClosedToKeepTheLimit` guards the other side.
+**Tests.** `RemovedDropsTest.aGivenSiteAtARemovedDropIsLeftOutIfNoOtherIsNeeded` and `aGivenSiteThatWouldGainOnePerCentIsLeftOutToo`; `aGivenSiteThatIsNeededIsNotClosedToKeepTheLimit` guards the other side.

@@ -126,6 +126,16 @@ class RemovedDropsTest {
   }
 
   @Test
+  void aGivenSiteThatWouldGainOnePerCentIsLeftOutToo() {
+    drops.version = 2;
+    drops.after = Points.of(Space.GEO, 0, 19.5, 0, 10);
+
+    Plan plan = plan(fromHome(Points.of(Space.GEO, 0, 18.5, 0, 10.99), 0), null);
+
+    assertThat(plan.newSites().size()).isZero();
+  }
+
+  @Test
   void aGivenSiteThatIsNeededIsNotClosedToKeepTheLimit() {
     drops.version = 2;
     drops.after = NEIGHBOURS.select(0).concat(Points.of(Space.GEO, 0, 18.5, 41.5, 50));
