@@ -4,10 +4,11 @@ Found by a randomized test of the planner.
 
 **How it showed.** With sites at drops, three fixed depots, one site to start from and `maxMoved` 0, that site's drop was removed during the search. The answer was 422, though the fixed depots alone were optimal.
 
-**Cause.** The site went to the nearest drop that was left, which is a move. Only the sites of an earlier plan were left out instead.
+**Cause.** The site went to the nearest drop that was left, which is a move. Only the sites of an earlier plan were left out instead, and only if they counted as moved at the greatest radius that the guarantee allows.
 
 **Fix.** Given sites that cannot stay are left out too, if the limit forbids moving them and they would shorten the radius by 2% at most. Otherwise the answer is still 422: to close a depot that is needed is no way round the limit.
+Moves are judged by the radius that the sites have.
 
 **Cost.** None.
 
-**Tests.** `RemovedDropsTest.aGivenSiteAtARemovedDropIsLeftOutIfNoOtherIsNeeded` and `aGivenSiteThatWouldGainOnePerCentIsLeftOutToo`; `aGivenSiteThatIsNeededIsNotClosedToKeepTheLimit` guards the other side.
+**Tests.** `RemovedDropsTest.aGivenSiteAtARemovedDropIsLeftOutIfNoOtherIsNeeded`, `aMoveIsJudgedByTheRadiusThatTheSitesHave` and `aGivenSiteThatWouldGainOnePerCentIsLeftOutToo`; `aGivenSiteThatIsNeededIsNotClosedToKeepTheLimit` guards the other side.

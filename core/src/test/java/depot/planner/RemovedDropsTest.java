@@ -135,6 +135,17 @@ class RemovedDropsTest {
     assertThat(plan.newSites().size()).isZero();
   }
 
+  /// The nearest drop is a move at the radius of 1°, but would be none at the guaranteed factor.
+  @Test
+  void aMoveIsJudgedByTheRadiusThatTheSitesHave() {
+    drops.version = 2;
+    drops.after = Points.of(Space.GEO, 0, 19.8, 0, 10, 0, 0);
+
+    Plan plan = plan(fromHome(Points.of(Space.GEO, 0, 19.5, 0, 11, 0, 1), 0).withEpsilon(10), null);
+
+    assertThat(plan.newSites().size()).isZero();
+  }
+
   @Test
   void aGivenSiteThatIsNeededIsNotClosedToKeepTheLimit() {
     drops.version = 2;
