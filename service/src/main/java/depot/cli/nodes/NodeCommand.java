@@ -9,6 +9,7 @@ import depot.cluster.rpc.RpcEndpoint;
 import depot.geometry.Space;
 import depot.plan.Question;
 import depot.runtime.BackgroundOutput;
+import depot.runtime.CarrierWatchdog;
 import depot.runtime.Threads;
 import depot.server.Logging;
 import depot.server.Node;
@@ -192,6 +193,7 @@ public final class NodeCommand implements Callable<Integer> {
     Node node = node();
     BackgroundOutput stderr = Logging.detachStderr();
     Threads.addShutdownHook("shutdown", () -> stop(node, stderr));
+    CarrierWatchdog.start();
     node.start();
     throw new IllegalArgumentException(node.awaitDisplacement());
   }
