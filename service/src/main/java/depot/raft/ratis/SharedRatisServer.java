@@ -6,6 +6,7 @@ import depot.raft.RaftMember;
 import depot.raft.Replication;
 import depot.raft.recovery.DeclaredLosses;
 import depot.raft.recovery.PeerStateCollector;
+import depot.raft.recovery.TransferLimit;
 import depot.raft.storage.ReplicaDirectory;
 import depot.raft.transport.NettyResources;
 import depot.raft.transport.ReplicationClient;
@@ -14,7 +15,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
@@ -38,14 +38,12 @@ public final class SharedRatisServer implements AutoCloseable {
   /// Waited for one second at a time, so that a pause of the process doesn't use up the timeout.
   private static final int STOP_TIMEOUT_SECONDS = 60;
 
-  private static final int MAX_TRANSFERS = 3;
-
   public final RaftMember self;
   final ClientId client = ClientId.randomId();
   public final ReplicationClient peerClient;
   public final PeerStateCollector peerStateCollector;
   public final DeclaredLosses losses = new DeclaredLosses();
-  public final Semaphore transfers = new Semaphore(MAX_TRANSFERS, true);
+  public final TransferLimit transfers = new TransferLimit();
   final AtomicLong commandBytesLeft = new AtomicLong(Runtime.getRuntime().maxMemory() / 8);
   public final AtomicInteger hostedGroups = new AtomicInteger();
   public volatile Predicate<String> nearPeers = _ -> false;

@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -55,17 +54,16 @@ public final class CatchUp {
   }
 
   private final ReplicationClient peerClient;
-  private final Semaphore transfers;
+  private final TransferLimit transfers;
   private final StoredReplica stored;
   private final String source;
   private final String group;
   private final Runnable onProgress;
 
-  /// @param transfers bounds the node's pieces in flight, and so their memory
   /// @param onProgress is run whenever entries or a manifest have arrived
   public CatchUp(
       ReplicationClient peerClient,
-      Semaphore transfers,
+      TransferLimit transfers,
       StoredReplica stored,
       String source,
       Runnable onProgress) {
@@ -124,7 +122,7 @@ public final class CatchUp {
       throws IOException, InterruptedException {
     int waits = 0;
     for (LogPosition at = start; log.last().precedes(target); ) {
-      transfers.acquire();
+      TransferLimit.Turn turn = transfers.acquire(group, source);
       try {
         AppendEntriesRequestProto reply =
             ask(ReplicationMethod.ENTRIES, new ReplicationMethod.EntriesAfter(group, at));
@@ -145,7 +143,7 @@ public final class CatchUp {
         }
         throw e;
       } finally {
-        transfers.release();
+        turn.release();
       }
       if (++waits > MAX_FLUSH_WAITS) {
         throw new SourceException(
@@ -230,7 +228,7 @@ public final class CatchUp {
 
   private void appendPiece(ReplicationMethod.FileRange range, FileChannel out)
       throws IOException, InterruptedException {
-    transfers.acquire();
+    TransferLimit.Turn turn = transfers.acquire(group, source);
     try {
       ByteString piece = ask(ReplicationMethod.FILE, range).getValue();
       if (piece.isEmpty()) {
@@ -238,7 +236,7 @@ public final class CatchUp {
       }
       piece.newInput().transferTo(Channels.newOutputStream(out));
     } finally {
-      transfers.release();
+      turn.release();
     }
   }
 
