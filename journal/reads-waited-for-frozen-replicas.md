@@ -6,6 +6,6 @@ PC1.
 
 **Cause.** `DropExporter` gave each replica in turn the whole timeout of a slow call.
 
-**Fix.** The replicas share a read's 1.85 s. One is left when its share is over and it misses a ping. One that answers pings is at work, and keeps its 3 s.
+**Fix.** The replicas share a read's 1.85 s. One is left when its share is over and it misses a ping. One that answers pings is at work, and keeps its 3 s. [The next is now asked meanwhile](reads-waited-for-stuck-replicas.md).
 
 **Test.** `PartitionHostTest.aReadDoesNotWaitOutFrozenReplicas`.

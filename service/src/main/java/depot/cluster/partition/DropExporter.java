@@ -8,19 +8,28 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
-import depot.cluster.rpc.ReplicaSelector;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.runtime.Threads;
 import depot.runtime.Timing;
 import depot.search.Deadline;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /// Reads a partition's drops at a version, a page at a time, from any node. A page is identified by
 /// the last place of the page before, so any replica can serve any page, and none keeps a cursor.
@@ -102,23 +111,17 @@ public final class DropExporter {
   public Outcome page(int partition, long version, double[] after) {
     var request = new PageRequest(partition, version, after);
     List<String> replicas = replicasOf(partition);
-    boolean gone = !replicas.isEmpty();
-    boolean silent = true;
-    var read = new Read(partition);
-    for (String node : peers.select(() -> replicas)) {
-      var reply = read.ask(node, READ_PAGE, request);
-      silent &= reply.isEmpty();
-      ReadStatus status = reply.map(HeaderAndPayload::header).orElse(ReadStatus.UNAVAILABLE);
-      if (status == ReadStatus.FOUND) {
-        return new Outcome.Page(
-            Segment.open(MemorySegment.ofBuffer(reply.orElseThrow().payload())));
-      }
-      gone &= status == ReadStatus.COMPACTED;
-    }
-    topology.doubt();
-    if (silent) {
+    List<HeaderAndPayload<ReadStatus>> replies =
+        ask(replicas, READ_PAGE, request, DropExporter::isFound);
+    if (replies.isEmpty()) {
       return new Outcome.Silent();
     }
+    if (isFound(replies.getLast())) {
+      return new Outcome.Page(Segment.open(MemorySegment.ofBuffer(replies.getLast().payload())));
+    }
+    boolean gone =
+        replies.size() == replicas.size()
+            && replies.stream().allMatch(reply -> reply.header() == ReadStatus.COMPACTED);
     return gone ? new Outcome.Gone() : new Outcome.Unavailable();
   }
 
@@ -128,9 +131,10 @@ public final class DropExporter {
   /// @param pinned a version that was just pinned, and is not below `version`
   public Optional<Long> digest(int partition, long pinned, long version) {
     var request = new DigestRequest(partition, pinned, version);
-    var read = new Read(partition);
-    return select(partition)
-        .firstAnswer(node -> read.ask(node, READ_DIGEST, request).flatMap(DigestReply::digest));
+    return ask(replicasOf(partition), READ_DIGEST, request, reply -> reply.digest().isPresent())
+        .stream()
+        .flatMap(reply -> reply.digest().stream())
+        .findFirst();
   }
 
   /// A page of the encoded [BackupReceipt]s of the batches up to a version; empty if no replica can
@@ -150,39 +154,58 @@ public final class DropExporter {
 
   private Optional<byte[]> readPage(
       RpcMethod<ReceiptsRequest, HeaderAndPayload<ReadStatus>> method, ReceiptsRequest request) {
-    int partition = request.partition();
-    var read = new Read(partition);
-    return select(partition)
-        .firstAnswer(node ->
-            read.ask(node, method, request)
-                .filter(reply -> reply.header() == ReadStatus.FOUND)
-                .map(HeaderAndPayload::copyOfPayload));
+    return ask(replicasOf(request.partition()), method, request, DropExporter::isFound).stream()
+        .filter(DropExporter::isFound)
+        .findFirst()
+        .map(HeaderAndPayload::copyOfPayload);
   }
 
-  /// The replicas share the time that a read may wait. One that answers pings is at work, and is
-  /// given longer.
-  private final class Read {
-    private final Deadline deadline = Timeouts.after(Timing.CLIENT_READ);
-    private final int replicas;
-    private int asked;
-
-    Read(int partition) {
-      replicas = topology.map().replicas(partition).size();
-    }
-
-    <Q, R> Optional<R> ask(String node, RpcMethod<Q, R> method, Q request) {
-      double share = Math.min(1, (double) ++asked / replicas);
-      return peers.tryCallUnless(
-          node,
-          method,
-          request,
-          Timeouts.SLOW_CALL,
-          () -> deadline.fraction() >= share && peers.detector().isSuspected(node));
-    }
+  private static boolean isFound(HeaderAndPayload<ReadStatus> reply) {
+    return reply.header() == ReadStatus.FOUND;
   }
 
-  private ReplicaSelector select(int partition) {
-    return peers.select(() -> replicasOf(partition));
+  /// The replies, up to the first that will do. The replicas share the time that a read may wait,
+  /// and the next is asked once a share is over. The call before it goes on, since a replica that
+  /// answers pings may be at work, or may be stuck.
+  private <Q, R> List<R> ask(
+      List<String> replicas, RpcMethod<Q, R> method, Q request, Predicate<R> willDo) {
+    Deadline deadline = Timeouts.after(Timing.CLIENT_READ);
+    Iterator<String> untried = peers.select(() -> replicas).iterator();
+    ExecutorService threads = Threads.virtualPerTask("read");
+    var calls = new ExecutorCompletionService<Optional<R>>(threads);
+    var replies = new ArrayList<R>();
+    try {
+      for (int pending = 0; untried.hasNext() || pending > 0; ) {
+        if (untried.hasNext()) {
+          String node = untried.next();
+          BooleanSupplier silent = () -> deadline.passed() && peers.detector().isSuspected(node);
+          var _ =
+              calls.submit(
+                  () -> peers.tryCallUnless(node, method, request, Timeouts.SLOW_CALL, silent));
+          pending++;
+        }
+        Future<Optional<R>> ended =
+            untried.hasNext()
+                ? calls.poll(Timing.CLIENT_READ.toNanos() / replicas.size(), TimeUnit.NANOSECONDS)
+                : calls.take();
+        if (ended != null) {
+          pending--;
+          Optional<R> reply = ended.get();
+          reply.ifPresent(replies::add);
+          if (reply.filter(willDo).isPresent()) {
+            return replies;
+          }
+        }
+      }
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e.getCause());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      threads.shutdownNow();
+    }
+    topology.doubt();
+    return replies;
   }
 
   private List<String> replicasOf(int partition) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
@@ -39,6 +40,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -482,6 +484,67 @@ class PartitionHostTest {
     assertThat(exporter.receipts(0, 1, Optional.empty())).isEmpty();
 
     assertThat(timedOut).hasValue(0);
+  }
+
+  @Test
+  void aReadDoesNotWaitOutAReplicaThatAnswersOnlyPings() throws Exception {
+    save("a", 5);
+    var timedOut = new AtomicLong();
+    DropExporter exporter = exporterWithStuckReads(Set.of("n0", "n1"), TIMEOUT, timedOut);
+
+    assertThat(exporter.page(0, 1, new double[0])).isInstanceOf(DropExporter.Outcome.Page.class);
+    assertThat(exporter.digest(0, 1, 1)).isPresent();
+    assertThat(exporter.receipts(0, 1, Optional.empty())).isPresent();
+
+    assertThat(timedOut).hasValue(0);
+  }
+
+  @Test
+  void aReadDoesNotWaitOutThreeReplicasThatAnswerOnlyPings() throws Exception {
+    save("a", 5);
+    var timedOut = new AtomicLong();
+    DropExporter exporter =
+        exporterWithStuckReads(Set.of("n0", "n1", "n2"), Timeouts.SLOW_CALL, timedOut);
+
+    assertThat(exporter.page(0, 1, new double[0])).isEqualTo(new DropExporter.Outcome.Silent());
+
+    KnownBug.expectFailure(
+        "IC5",
+        "calls that ran to their timeout",
+        () -> assertThat(timedOut).as("calls that ran to their timeout").hasValue(0));
+  }
+
+  /// The stuck nodes answer every ping at once, and let each read time out.
+  private DropExporter exporterWithStuckReads(
+      Set<String> stuck, Duration timeoutOfReads, AtomicLong timedOut) {
+    RpcTransport usual = network.transportOf("n3");
+    var transport =
+        new RpcTransport() {
+          @Override
+          public byte[] send(RpcEndpoint to, String method, byte[] request, Duration timeout)
+              throws RpcException {
+            if (!method.startsWith("partition.")) {
+              return request;
+            }
+            if (!stuck.contains(to.node())) {
+              return usual.send(to, method, request, TIMEOUT);
+            }
+            try {
+              Thread.sleep(timeoutOfReads);
+              timedOut.incrementAndGet();
+            } catch (InterruptedException _) {
+              Thread.currentThread().interrupt();
+            }
+            throw new RpcException(RpcException.Kind.NO_REPLY, "no reply");
+          }
+
+          @Override
+          public void handle(String method, Handler<byte[], byte[]> handler) {}
+        };
+    var peers =
+        new Peers(
+            "n3", transport, id -> network.member(id).map(Member::endpoint), () -> {}, () -> 0);
+    return new DropExporter(network.topologyOf("n3"), peers, outsider());
   }
 
   @Test
