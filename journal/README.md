@@ -351,3 +351,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A request that is refused twice is forgotten](refused-twice.md) | IC1 |
 | [A pin kept a purge from ending](purge-behind-a-pin.md) | IC7 |
 | [A purge got a curve refused, with healthy partitions as missing](purge-during-a-search.md) | IC8 |
+| [A starting node froze for good](frozen-start.md) | IC9 |
+| [A restarted node's copies all waited in one queue](queue-of-copies.md) | IC10 |
+| [Reads waited 3 s for a replica that answered only pings](reads-waited-for-stuck-replicas.md) | IC5 |
+| [Five integration tests failed on starved cores](tests-on-starved-cores.md) | KL25 |

@@ -263,7 +263,7 @@ Every run follows, each made once, one cluster at a time on six cores of a 32-co
 `seeds`, `crowded`, `disks`, `hostile`, `zones`, `clocks`, `noise`, `manners` and `procedures` did not run then. A later `upgrade` from 80a66a99 to f8e10df0, seed 701, held: 1,553 batches, 89 plans, and 17 s for the slowest recovery.
 
 **IC9. A node froze as it started** (27 and 71), the third of five to be upgraded. It listened, and answered `starting` until 5.15 s after its process began. From 5.36 s it answered nothing, not even `/healthz`,
-and logged nothing, for the four minutes until the run ended. The others replaced it and served. There is no thread dump; the ledger's recorder now takes one whenever a recovery is late. The cause is not known:
+and logged nothing, for the four minutes until the run ended. The others replaced it and served. There is no thread dump; the ledger's recorder now takes one whenever a recovery is late. [A deadlock that fits](frozen-start.md) has since been forced and mended. These were the suspects:
 
 - Every carrier of the virtual threads may have been held by the loading of classes. 118 further starts under traffic did not freeze, 40 of them with two or three carriers in place of eight. Most had no replicas by then. Nor did 59 starts of a lone node with replicas, on two or three carriers, under a flood of every kind of request.
 - The JVM first trims its native heap after 5 s. Only that timing points to it. Fourteen such starts that trimmed every 5 ms did not freeze.
@@ -291,7 +291,7 @@ Each ran once, on six cores of a 32-core machine whose load average was 27 to 18
 
 **IC10. With 200 partitions, two restarted nodes took 74 s to recover** (71), where 60 s is promised. It is IC3's symptom, so [that fix](recovery-on-few-cores.md) is not enough on so busy a machine.
 One node served after 27 s, and after 45 s its replicas still waited for the catalog, to learn whether a member was fenced. It began to copy the catalog after 62 s, and had to begin again, since the other node had just been added back.
-Most of its partitions' copies began after that. The thread dumps show busy nodes, and the logs steady progress. Why the catalog's copy began so late is not known.
+Most of its partitions' copies began after that. The thread dumps show busy nodes, and the logs steady progress. The catalog's copy [had waited behind the partitions'](queue-of-copies.md).
 
 **A fifth reader** compared the rules of 8cdbb14f with those before, and altered the records of seeds 612 and 613.
 

@@ -40,7 +40,7 @@ class LostBatchesIT {
       cluster.start(replicas.get(0), replicas.get(1));
       cluster.awaitStatus(status ->
           assertThat(status.partitions().getFirst().replicas())
-              .filteredOn(copy -> copy.detail().orElse("").contains(replicas.get(2)))
+              .filteredOn(copy -> waitsFor(replicas.get(2), copy, status))
               .hasSize(2));
       CommandRun.depot("admin", "lost", replicas.get(2), "--accept-risk", "--url", cluster.url())
           .exits(0);
@@ -67,6 +67,17 @@ class LostBatchesIT {
           .isEqualTo(204);
       cluster.awaitHealthy();
     }
+  }
+
+  /// If a peer was fenced for being slow just before the first death, the replicas wait for the
+  /// catalog, which must then name the node.
+  private static boolean waitsFor(String node, ClusterStatus.Copy copy, ClusterStatus status) {
+    String detail = copy.detail().orElse("");
+    return detail.contains(node)
+        || (detail.startsWith("waiting for the catalog")
+            && status.catalog().replicas().stream()
+                .flatMap(member -> member.detail().stream())
+                .anyMatch(it -> it.startsWith("waiting for") && it.contains(node)));
   }
 
   private static long save(TestCluster cluster, String id, int corner) throws IOException {
