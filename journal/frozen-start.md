@@ -15,7 +15,8 @@ There is no thread dump, so **the cause below is inferred**: it is a real deadlo
 The JVM breaks this up if the second waiter is a virtual thread too, but not if it is a platform thread. In 42 recorded starts, the main thread waited for a jar's monitor 32 times while it loaded a class.
 Steps 2 and 3 need cold code, as in the seconds in which a node assembles its services beside its peers' first calls.
 
-**Fix.** `CarrierWatchdog` wakes a virtual thread every 2 s. While that does not run, it doubles the carriers, and afterwards it halves them again. It logs a warning, and so also shows a node that is only starved.
+**Fix.** `CarrierWatchdog` wakes a virtual thread every 2 s. While that does not run, it doubles the limit on carriers, and afterwards it halves it again. It logs a warning, and so also shows a node that is only starved.
+A higher limit alone was not enough, in about one run of 25: the scheduler starts a carrier only when a task joins an empty queue or fills one. So the watchdog also submits empty tasks until one starts.
 
 **Cost.** One platform thread. A node whose virtual threads wait 2 s for a carrier has more carriers for a while.
 

@@ -19,12 +19,21 @@ public final class CarrierWatchdog {
   /// Twice a node's connections, each of which may bring a request that waits for the class.
   private static final int MAX_CARRIERS = 8192;
 
+  /// Enough to fill a queue of the scheduler, even one that has grown.
+  private static final int MAX_IDLE_TASKS = 4096;
+
+  /// Each has a chance at the queue in which the lock's next owner waits.
+  private static final int DEMANDS_PER_CHECK = 4;
+
   private final VirtualThreadSchedulerMXBean scheduler =
       ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
   private final int usualCarriers = scheduler.getParallelism();
   private final AtomicBoolean probeRan = new AtomicBoolean();
 
-  /// The watchdog could wait for the log's lock for ever, so another thread writes this.
+  /// These are linked now, since that takes locks too.
+  private final Runnable idleTask = Thread::onSpinWait;
+
+  private final Runnable demand = this::demandCarrier;
   private final Runnable warning = this::warn;
 
   private CarrierWatchdog() {}
@@ -45,32 +54,41 @@ public final class CarrierWatchdog {
     }
   }
 
-  private void warn() {
-    log.warn(
-        "no carrier thread was free for {} s, so there are now {}",
-        Timing.CARRIER_CHECK_PERIOD.toSeconds(),
-        scheduler.getParallelism());
-  }
-
-  /// Each new carrier may go to another thread that waits for the class, so their number doubles.
+  /// Each new carrier may go to another thread that waits for the class, so their limit doubles.
   private void watch(Thread probe) {
     try {
-      for (int carriers = usualCarriers; ; LockSupport.unpark(probe)) {
+      for (int limit = usualCarriers; ; LockSupport.unpark(probe)) {
         Thread.sleep(Timing.CARRIER_CHECK_PERIOD);
-        int before = carriers;
-        carriers =
-            Math.max(
-                usualCarriers,
-                probeRan.getAndSet(false) ? before / 2 : Math.min(2 * before, MAX_CARRIERS));
-        if (carriers != before) {
-          scheduler.setParallelism(carriers);
-        }
-        if (carriers > before) {
+        if (!probeRan.getAndSet(false)) {
+          limit = Math.max(usualCarriers, Math.min(2 * limit, MAX_CARRIERS));
+          scheduler.setParallelism(limit);
+          for (int i = 0; i < DEMANDS_PER_CHECK; i++) {
+            Threads.daemon("carrier-demand").start(demand);
+          }
+          // This thread could wait for the log's lock for ever.
           Thread.startVirtualThread(warning);
+        } else if (limit > usualCarriers) {
+          limit = Math.max(usualCarriers, limit / 2);
+          scheduler.setParallelism(limit);
         }
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /// A higher limit alone starts no carrier. The scheduler does that only when a task joins an
+  /// empty queue or fills one, and it picks the queue by the submitting thread.
+  private void demandCarrier() {
+    int before = scheduler.getMountedVirtualThreadCount();
+    for (int i = 0; i < MAX_IDLE_TASKS && scheduler.getMountedVirtualThreadCount() <= before; i++) {
+      Thread.startVirtualThread(idleTask);
+    }
+  }
+
+  private void warn() {
+    log.warn(
+        "no carrier thread was free for {} s, so more are allowed for a while",
+        Timing.CARRIER_CHECK_PERIOD.toSeconds());
   }
 }

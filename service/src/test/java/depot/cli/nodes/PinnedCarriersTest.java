@@ -94,11 +94,14 @@ class PinnedCarriersTest {
         initialiser = Thread.ofPlatform().start(() -> ColdClass.use());
         awaitBlocked(initialiser);
         var pinned = new AtomicInteger();
-        for (int i = 0; i < 3 * CARRIERS; i++) {
-          Thread.startVirtualThread(() -> {
-            pinned.incrementAndGet();
-            ColdClass.use();
-          });
+        Runnable useClass =
+            () -> {
+              pinned.incrementAndGet();
+              ColdClass.use();
+            };
+        // From many threads, so that none of the scheduler's queues stays empty.
+        for (int i = 0; i < 8 * CARRIERS; i++) {
+          Thread.ofPlatform().start(() -> Thread.startVirtualThread(useClass)).join();
         }
         sleepUntil(() -> pinned.get() >= CARRIERS);
       }
