@@ -15,3 +15,5 @@ The catalog's copy was the thirteenth. By then its members had changed, so it ha
 
 **What remains.** The queue took 17 of the 74 s. The first 51 s went by before any copy had begun: 27 s to start the JVM and serve, which usually takes under 5 s, and the rest in slow calls, some of which timed out. The node got half a core.
 No fix keeps 60 s on a machine of any slowness, and no test can show that without comparing times.
+
+`crowded` has not confirmed this fix. In three tries with seed 804, at a load average of 280 to 390, its cluster was not healthy within 90 s of its first restart, before any fault. Nor was that of 32bc6016, beside the third.
