@@ -323,6 +323,10 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A stranger on a stopped node's port was sent the secret](secret-to-a-stranger.md) | KL27 |
 | [Strangers' handshakes took the threads of the API](handshakes-at-the-api.md) | KL27 |
 | [A few connections with no token silenced a node](endless-input.md) | KL27 |
+| [A stranger filled the heap through the replication port](open-calls.md) | KL27 |
+| [TLS key updates silenced a node](key-updates.md) | KL27 |
+| [Large TLS hellos stayed in the heap](large-hellos.md) | KL27 |
+| [A stranger's bytes began another caller's request](shared-buffers.md) | no id |
 | [One token's replays shut an administrator out](flood-of-replays.md) | SE9 |
 | [A flood of batches got plans refused](flood-at-a-planner.md) | KL25 |
 | [What was suspected of callers](suspicions-callers.md) | no ids |

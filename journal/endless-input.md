@@ -14,13 +14,13 @@ The replication port reads 1 KiB in a turn from a connection that has not shown 
 
 **Tests.** `EndlessInputTest`, `UnprovenConnectionsTest`.
 
-## Still open
+Two further ways were found later: [open calls](open-calls.md) and [key updates](key-updates.md).
 
-Both are under "Known issues" in the README, with their tests.
+## Probes queued behind strangers
 
-**Open calls.** Without TLS, a stranger at the replication port sets its HTTP/2 window to zero, and opens calls. Each is refused with a text that can never be sent, and so stays in the heap.
-The limit of 1,024 calls on a connection holds only once the caller has acknowledged it. With 400 connections, a node of 2 GiB held over a million calls after 20 s, and another ran out of heap.
-Enforcing that limit would not be enough: 512 unproven connections could still hold half a million. They need one budget between them, which must allow for a peer whose first calls are all refused with the challenge.
+**Seen.** Suspected from the code, and then shown by a test. A probe has no token. On a busy machine its slice could end though it had done next to nothing, and only the first such pause of a connection was spared the strangers' queue, which takes 2 ms for each of them.
+Input that never became a request, such as empty TLS records, was not queued at all.
 
-**Key updates.** After its handshake, a caller may send TLS key updates without end. One read brings 600 of them, which take some 50 ms, and no request begins, so the caller never pauses among the strangers.
-Beside 16 such connections, a probe waited 9 s of the flood's 10. A fix would close a connection whose records carry too little data. It should count bytes, since one record may hold many messages.
+**Fix.** A stranger queues only if it has also taken over 32 steps (reads, kibibytes and requests) since it last waited for input. It then queues before it waits for more input too.
+
+**Test.** `SlicedEndPointTest`.

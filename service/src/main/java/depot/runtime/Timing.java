@@ -345,6 +345,9 @@ public final class Timing {
     /// up on a node.
     public static final Duration MAX_REFUSAL_DELAY = Duration.ofMillis(1_500);
 
+    /// A connection may update its TLS keys a few times in each such period.
+    public static final Duration KEY_UPDATE_PERIOD = Duration.ofMinutes(1);
+
     /// How long a thread reads from one client before others have their turn.
     public static final Duration READ_SLICE = Duration.ofMillis(1);
 

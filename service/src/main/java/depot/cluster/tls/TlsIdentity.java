@@ -26,6 +26,10 @@ record TlsIdentity(Pem certificate, Pem key, Pem authorities) {
   private static final int BUFFER_BYTES = 128 << 10;
   private static final int MAX_HANDSHAKE_STEPS = 200;
 
+  /// A session keeps what its caller's first message named, some 40 KiB of a stranger's. The JDK
+  /// would keep 20,480 of them. Callers that take tickets need no place here.
+  private static final int MAX_CACHED_SESSIONS = 256;
+
   static TlsIdentity read(TlsFiles files) throws IOException {
     return new TlsIdentity(
         Pem.read(files.certificate()), Pem.read(files.key()), Pem.read(files.authorities()));
@@ -37,6 +41,7 @@ record TlsIdentity(Pem certificate, Pem key, Pem authorities) {
   /// @throws IllegalArgumentException if a peer that dials `host` would refuse it, or be refused
   SSLContext contextFor(String host) throws IOException {
     SSLContext context = TlsContexts.trusting(authorities, keyManagers());
+    context.getServerSessionContext().setSessionCacheSize(MAX_CACHED_SESSIONS);
     try {
       handshake(clientEngine(context, host), serverEngine(context));
       return context;

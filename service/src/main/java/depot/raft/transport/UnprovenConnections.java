@@ -3,6 +3,7 @@ package depot.raft.transport;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import depot.runtime.LargeHandshakes;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -12,12 +13,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.thirdparty.io.netty.buffer.ByteBuf;
 import org.apache.ratis.thirdparty.io.netty.buffer.ByteBufAllocator;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelHandlerContext;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelInboundHandlerAdapter;
+import org.apache.ratis.thirdparty.io.netty.channel.EventLoop;
 import org.apache.ratis.thirdparty.io.netty.channel.RecvByteBufAllocator;
 import org.apache.ratis.thirdparty.io.netty.channel.ServerChannel;
+import org.apache.ratis.thirdparty.io.netty.channel.ServerChannelRecvByteBufAllocator;
 import org.apache.ratis.thirdparty.io.netty.channel.socket.SocketChannel;
 import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketChannel;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /// would otherwise take all of the process's file descriptors, which its replicas need too.
 ///
 /// The oldest of the address with the most are closed, so a new connection is always accepted. Each
-/// is read only a little at a time, since the thread that parses it carries the heartbeats too.
+/// is read only [a little at a time][UnprovenReads], since the thread that parses it carries the
+/// heartbeats too.
 final class UnprovenConnections {
   static final int MAX_CONNECTIONS = 512;
   static final int BYTES_PER_TURN = 1024;
@@ -36,33 +41,41 @@ final class UnprovenConnections {
 
   private record Ends(@Nullable SocketAddress remote, @Nullable SocketAddress local) {}
 
-  private record Connection(Ends ends, InetAddress from, SocketChannel channel, ShortReads reads) {}
+  private record Connection(Ends ends, InetAddress from, UnprovenReads reads) {}
 
   private static final class ShortReads extends RecvByteBufAllocator.DelegatingHandle {
-    volatile boolean proven;
+    private final UnprovenReads reads;
 
     @SuppressWarnings("deprecation") // Netty's own method takes this type.
-    ShortReads(RecvByteBufAllocator.Handle usual) {
+    ShortReads(RecvByteBufAllocator.Handle usual, UnprovenReads reads) {
       super(usual);
+      this.reads = reads;
     }
 
     @Override
     public ByteBuf allocate(ByteBufAllocator buffers) {
-      return proven ? super.allocate(buffers) : buffers.ioBuffer(BYTES_PER_TURN);
+      return reads.isProven() ? super.allocate(buffers) : buffers.ioBuffer(BYTES_PER_TURN);
     }
 
     @Override
     public boolean continueReading() {
-      return proven && super.continueReading();
+      return reads.isProven() && super.continueReading();
     }
   }
 
   /// The oldest first.
   private final Map<Ends, Connection> connections = new LinkedHashMap<>();
 
+  private final Map<EventLoop, UnprovenReads.Turns> turns = new ConcurrentHashMap<>();
+  private final LargeHandshakes handshakes = new LargeHandshakes();
+
   /// A listening channel that reports what it accepts.
   ServerChannel newListener() {
     var listener = new NioServerSocketChannel();
+    // One in a round, so that a connection has had several turns before it is the oldest.
+    listener
+        .config()
+        .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1));
     listener
         .pipeline()
         .addLast(
@@ -70,8 +83,15 @@ final class UnprovenConnections {
               @Override
               public void channelRead(ChannelHandlerContext context, Object accepted) {
                 var channel = (SocketChannel) accepted;
-                var reads = new ShortReads(channel.config().getRecvByteBufAllocator().newHandle());
-                channel.config().setRecvByteBufAllocator(() -> reads);
+                var reads =
+                    new UnprovenReads(
+                        channel,
+                        loop -> turns.computeIfAbsent(loop, UnprovenReads.Turns::new),
+                        handshakes);
+                var sizes =
+                    new ShortReads(channel.config().getRecvByteBufAllocator().newHandle(), reads);
+                channel.config().setRecvByteBufAllocator(() -> sizes);
+                channel.pipeline().addFirst(reads);
                 // The next handler gives it the event loop on which it can be closed.
                 context.fireChannelRead(channel);
                 opened(channel, reads);
@@ -83,19 +103,18 @@ final class UnprovenConnections {
   /// Exempts a connection from now on.
   synchronized void proven(@Nullable SocketAddress remote, @Nullable SocketAddress local) {
     Optional.ofNullable(connections.remove(new Ends(remote, local)))
-        .ifPresent(connection -> connection.reads().proven = true);
+        .ifPresent(connection -> connection.reads().markProven());
   }
 
-  private void opened(SocketChannel channel, ShortReads reads) {
+  private void opened(SocketChannel channel, UnprovenReads reads) {
     InetSocketAddress remote = channel.remoteAddress();
     if (remote == null) {
       return;
     }
     var added =
-        new Connection(
-            new Ends(remote, channel.localAddress()), remote.getAddress(), channel, reads);
+        new Connection(new Ends(remote, channel.localAddress()), remote.getAddress(), reads);
     for (Connection evicted : add(added)) {
-      var _ = evicted.channel().close();
+      evicted.reads().closeAtOnce();
     }
     var _ = channel.closeFuture().addListener(_ -> remove(added));
   }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.io.ByteBufferPool;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.server.ConnectionFactory;
@@ -29,6 +30,8 @@ import org.slf4j.LoggerFactory;
 /// A [Router] on a port, with a virtual thread for each request.
 public final class HttpServer implements AutoCloseable {
   public static final int MAX_CONNECTIONS = 4096;
+
+  static final int INPUT_BUFFER_BYTES = 32 << 10;
 
   /// Sockets that have been accepted but are not yet in the [ConnectionTable].
   private static final int MAX_OPENING_CONNECTIONS = 256;
@@ -73,7 +76,9 @@ public final class HttpServer implements AutoCloseable {
     var threads = new QueuedThreadPool(16, 2);
     threads.setName("http");
     threads.setVirtualThreadsExecutor(Threads.virtualPerTask("http-request"));
-    server = new Server(threads);
+    // After a malformed request, Jetty may read into a buffer that it has released. From a pool,
+    // those bytes would begin another connection's request: see journal/shared-buffers.md.
+    server = new Server(threads, null, ByteBufferPool.NON_POOLING);
     var connections = new ConnectionTable(maxConnections);
     connector = connector(server, address, tls, connections);
     server.addConnector(connector);
@@ -111,10 +116,13 @@ public final class HttpServer implements AutoCloseable {
             UriCompliance.Violation.AMBIGUOUS_PATH_SEPARATOR,
             UriCompliance.Violation.AMBIGUOUS_PATH_ENCODING,
             UriCompliance.Violation.SUSPICIOUS_PATH_CHARACTERS));
+    // With no pool, direct buffers would be freed only long after their use.
+    http.setUseInputDirectByteBuffers(false);
+    http.setUseOutputDirectByteBuffers(false);
     http.setHeaderCacheSize(0);
     http.setHeaderCacheCaseSensitive(true);
     var factory = new HttpConnectionFactory(http);
-    factory.setInputBufferSize(32 << 10);
+    factory.setInputBufferSize(INPUT_BUFFER_BYTES);
     ConnectionFactory[] protocols =
         tls.isPresent()
             ? HttpsConnector.around(factory, tls.get(), handshakes)
@@ -155,6 +163,10 @@ public final class HttpServer implements AutoCloseable {
     Dispatcher.write(
         new ProblemException(response.getStatus(), detail).reply(), response, callback);
     return true;
+  }
+
+  ByteBufferPool buffers() {
+    return connector.getByteBufferPool();
   }
 
   public int port() {

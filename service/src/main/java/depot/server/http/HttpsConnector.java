@@ -1,11 +1,15 @@
 package depot.server.http;
 
+import depot.runtime.LargeHandshakes;
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLException;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.ssl.SslConnection;
 import org.eclipse.jetty.io.ssl.SslHandshakeListener;
@@ -29,12 +33,13 @@ final class HttpsConnector {
     settings.setSslContext(context);
     settings.setWantClientAuth(true);
     settings.setRenegotiationAllowed(false);
+    var large = new LargeHandshakes();
     var tls =
         new SslConnectionFactory(settings, http.getProtocol()) {
           @Override
           protected SslConnection newSslConnection(
               Connector connector, EndPoint socket, SSLEngine engine) {
-            var steps = new Steps(socket, handshakes, connector.getExecutor());
+            var steps = new Steps(socket, handshakes, large, connector.getExecutor());
             return new QueuedConnection(this, connector, socket, engine, steps);
           }
         };
@@ -48,14 +53,16 @@ final class HttpsConnector {
   private static final class Steps implements Executor, SslHandshakeListener {
     private final String address;
     private final FairHandshakes handshakes;
+    private final LargeHandshakes.Handshake size;
     private final Executor afterwards;
     private final Queue<Runnable> pending = new ConcurrentLinkedQueue<>();
     private final Runnable turn = this::runPending;
     private volatile boolean queued = true;
 
-    Steps(EndPoint socket, FairHandshakes handshakes, Executor afterwards) {
+    Steps(EndPoint socket, FairHandshakes handshakes, LargeHandshakes large, Executor afterwards) {
       this.address = AccessLog.addressOf(socket.getRemoteSocketAddress());
       this.handshakes = handshakes;
+      this.size = large.begin(() -> afterwards.execute(socket::close));
       this.afterwards = afterwards;
     }
 
@@ -78,10 +85,12 @@ final class HttpsConnector {
     @Override
     public void handshakeSucceeded(Event event) {
       queued = false;
+      size.end();
     }
 
     /// Whatever still waits would only shake hands with nobody.
     void closed() {
+      size.end();
       if (queued) {
         queued = false;
         handshakes.remove(address, turn);
@@ -91,6 +100,7 @@ final class HttpsConnector {
 
   private static final class QueuedConnection extends SslConnection {
     private final Steps steps;
+    private final KeyUpdateLimit keyUpdates = new KeyUpdateLimit();
 
     QueuedConnection(
         SslConnectionFactory tls,
@@ -117,6 +127,16 @@ final class HttpsConnector {
       } else {
         super.onFillable();
       }
+    }
+
+    @Override
+    protected SSLEngineResult unwrap(SSLEngine engine, ByteBuffer input, ByteBuffer output)
+        throws SSLException {
+      SSLEngineResult result = keyUpdates.unwrap(engine, input, output);
+      if (steps.queued) {
+        steps.size.received(result.bytesConsumed());
+      }
+      return result;
     }
 
     @Override

@@ -1,10 +1,12 @@
 package depot.server.http;
 
+import depot.runtime.Threads;
 import depot.runtime.Timing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import org.eclipse.jetty.io.ManagedSelector;
@@ -19,11 +21,19 @@ import org.jspecify.annotations.Nullable;
 final class SlicedEndPoint extends SocketChannelEndPoint {
   private static final long PAUSE_NANOS = 100_000;
 
+  /// A handshake or a probe takes fewer. Its slice may end all the same, on a busy machine.
+  private static final int MAX_STEPS_WITHOUT_QUEUEING = 32;
+
+  private static final int BYTES_PER_STEP = 1 << 10;
+
   /// Callers with no token pause one after another, so that together they take under one core.
   private final Lock strangersPause;
 
+  /// The reads, bytes, requests and pieces of bodies since the selector last found something to
+  /// read.
+  private final AtomicInteger steps = new AtomicInteger();
+
   private volatile Caller caller = Caller.UNKNOWN;
-  private volatile boolean hasPaused;
   private volatile boolean sliceHasBegun;
   private volatile long sliceBeganNanos;
 
@@ -47,35 +57,59 @@ final class SlicedEndPoint extends SocketChannelEndPoint {
   /// which finds the rest.
   @Override
   public int fill(ByteBuffer buffer) throws IOException {
-    return sliceIsOver() ? 0 : super.fill(buffer);
+    int bytes = sliceIsOver() ? 0 : super.fill(buffer);
+    steps.addAndGet(1 + bytes / BYTES_PER_STEP);
+    return bytes;
+  }
+
+  /// For input that never reaches a request, such as empty TLS records. The caller of this may hold
+  /// a lock, or be a thread of the handshakes, and so must not pause itself.
+  @Override
+  protected void needsFillInterest() {
+    if (mustQueue() && sliceIsOver()) {
+      Threads.virtual("http-pause")
+          .start(() -> {
+            pauseAmongStrangers();
+            super.needsFillInterest();
+          });
+    } else {
+      super.needsFillInterest();
+    }
   }
 
   @Override
   public @Nullable Runnable onSelected() {
+    steps.set(0);
     renewSlice();
     return super.onSelected();
   }
 
   /// For a virtual thread that works through what has been read already.
   void giveWayIfDue() {
+    steps.incrementAndGet();
     if (!sliceIsOver()) {
       return;
     }
-    // An honest probe may have spent its first slice on its handshake.
-    if (caller.isAuthenticated() || !hasPaused) {
+    if (mustQueue()) {
+      pauseAmongStrangers();
+    } else {
       // After a mere yield, the carrier would run its own queue, and take no new thread.
       LockSupport.parkNanos(PAUSE_NANOS);
-    } else {
-      pauseAmongStrangers();
     }
-    hasPaused = true;
     renewSlice();
+  }
+
+  private boolean mustQueue() {
+    return !caller.isAuthenticated() && steps.get() > MAX_STEPS_WITHOUT_QUEUEING;
   }
 
   private void pauseAmongStrangers() {
     strangersPause.lock();
     try {
-      LockSupport.parkNanos(2 * Timing.Http.READ_SLICE.toNanos());
+      // Closed connections would otherwise lengthen the queue without limit.
+      if (isOpen()) {
+        LockSupport.parkNanos(2 * Timing.Http.READ_SLICE.toNanos());
+      }
     } finally {
       strangersPause.unlock();
     }

@@ -3,7 +3,6 @@ package depot.raft.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import depot.KnownBug;
 import depot.raft.ProcessStart;
 import depot.raft.RaftMember;
 import depot.raft.Replication;
@@ -20,12 +19,16 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.Server;
@@ -49,6 +52,11 @@ class CallProofsTest {
   private static final byte[] NO_WINDOW = HexFormat.of().parseHex("000400000000");
 
   private static final byte[] POST_ROOT = HexFormat.of().parseHex("838684");
+
+  /// The setting of a table of headers that holds 2 GiB.
+  private static final byte[] HUGE_TABLE = HexFormat.of().parseHex("00017fffffff");
+
+  private static final byte UNKNOWN_FRAME = 99;
 
   private static final String HOST = "127.0.0.1";
   private static final Optional<String> SECRET = Optional.of("the-secret-of-the-cluster");
@@ -225,20 +233,63 @@ class CallProofsTest {
   }
 
   /// The stranger never acknowledges the port's limit on calls, and grants no window for the text
-  /// of their refusals, so each stays in the heap.
+  /// of their refusals, so each would stay in the heap.
   @Test
   void aStrangerCannotKeepAnyNumberOfCallsOpen() throws IOException {
     try (var server = serve("b", SECRET);
         var socket = new Socket(InetAddress.ofLiteral(HOST), server.port())) {
       socket.setSoTimeout((int) Duration.ofMinutes(1).toMillis());
 
-      KnownBug.expectFailure(
-          "KL27, open calls",
-          "calls left open",
-          () ->
-              assertThat(callsLeftOpen(socket, 4096))
-                  .as("calls left open")
-                  .isLessThanOrEqualTo(1024));
+      assertThat(callsLeftOpen(socket, 4096)).isLessThanOrEqualTo(1024);
+    }
+  }
+
+  /// Every refusal that names an unknown method would stay in that table.
+  @Test
+  void aStrangerCannotEnlargeTheTableOfHeaders() throws IOException {
+    try (var server = serve("b", SECRET);
+        var socket = new Socket(InetAddress.ofLiteral(HOST), server.port())) {
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+      out.writeBytes("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
+      writeFrame(out, Http2FrameTypes.SETTINGS, 0, 0, HUGE_TABLE);
+      writeFrame(out, UNKNOWN_FRAME, 0, 0, new byte[UnprovenConnections.BYTES_PER_TURN]);
+      writeFrame(out, Http2FrameTypes.PING, 0, 0, new byte[8]);
+      out.flush();
+
+      var in = new DataInputStream(socket.getInputStream());
+      assertThatIOException()
+          .isThrownBy(() -> skipToPing(in))
+          .isInstanceOfAny(EOFException.class, SocketException.class);
+    }
+  }
+
+  private static void skipToPing(DataInputStream in) throws IOException {
+    int lengthAndType = in.readInt();
+    while ((byte) lengthAndType != Http2FrameTypes.PING) {
+      in.skipNBytes(5 + (lengthAndType >>> 8));
+      lengthAndType = in.readInt();
+    }
+  }
+
+  /// They are all refused with the challenge, and some of them fill the connection's window.
+  @Test
+  void aPeersFirstCallsAreAllAnsweredHoweverMany() throws Exception {
+    try (var _ = serve("b", SECRET);
+        var callers = Executors.newVirtualThreadPerTaskExecutor()) {
+      var calls = new ArrayList<Callable<byte[]>>();
+      for (int call = 0; call < 1500; call++) {
+        byte[] message = new byte[call % 100 == 0 ? 1 << 20 : 100];
+        calls.add(() -> {
+          try (var stream = new ReplicationStream<>(client, "b", ReplicationMethod.HEARTBEATS)) {
+            return stream.ask(message, TIMEOUT);
+          }
+        });
+      }
+
+      for (Future<byte[]> reply : callers.invokeAll(calls)) {
+        assertThat(reply.get()).isNotEmpty();
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import depot.cluster.tls.CertificateAuthority;
 import depot.cluster.tls.HostNames;
 import depot.raft.RaftMember;
 import depot.raft.Replication;
+import depot.runtime.LargeHellos;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -66,6 +67,28 @@ class HandshakesTest {
       assertThat(handshakeThreads).isNotEmpty().noneMatch(Thread::isVirtual);
       assertThat(network.loop())
           .noneMatch(it -> handshakeThreads.stream().anyMatch(it::inEventLoop));
+    }
+  }
+
+  @Test
+  void unfinishedHandshakesAreBounded(@TempDir Path directory) throws IOException {
+    var files =
+        CertificateAuthority.in(directory, InstantSource.system()).issue(HostNames.parse(HOST), 30);
+    try (NettyResources network = NettyResources.create();
+        var server = new ReplicationServer()) {
+      server.start(
+          new Replication.Settings(
+              new UUID(0, 0),
+              new RaftMember("a", HOST + ":1"),
+              new InetSocketAddress(InetAddress.ofLiteral(HOST), 0),
+              directory,
+              Optional.empty(),
+              Optional.of(TlsContexts.trusting(files.authorities()))),
+          network,
+          new StartTable("a"),
+          _ -> {});
+
+      LargeHellos.assertBoundedAt(server.port());
     }
   }
 

@@ -14,6 +14,7 @@ import org.apache.ratis.thirdparty.io.netty.buffer.ByteBuf;
 import org.apache.ratis.thirdparty.io.netty.channel.Channel;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelFactory;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelHandlerContext;
+import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
 import org.apache.ratis.thirdparty.io.netty.channel.ServerChannel;
 import org.apache.ratis.thirdparty.io.netty.channel.SimpleChannelInboundHandler;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,50 @@ class UnprovenConnectionsTest {
       unproven.proven(socket.getLocalSocketAddress(), socket.getRemoteSocketAddress());
       send(socket);
       assertThat(mostBytesInATurn).hasValueGreaterThan(UnprovenConnections.BYTES_PER_TURN);
+    }
+  }
+
+  @Test
+  void aStrangerIsNotReadWhileItsRepliesAreUnsent() throws Exception {
+    var unproven = new UnprovenConnections();
+    ChannelFactory<ServerChannel> listeners = unproven::newListener;
+    var talker = new Talker();
+    try (NettyResources network = NettyResources.create();
+        var socket = new Socket()) {
+      socket.setReceiveBufferSize(1024);
+      socket.setSoTimeout(60_000);
+      socket.connect(
+          new ServerBootstrap()
+              .group(network.loop())
+              .channelFactory(listeners)
+              .childOption(ChannelOption.SO_SNDBUF, 1024)
+              .childHandler(talker)
+              .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+              .sync()
+              .channel()
+              .localAddress());
+
+      socket.getOutputStream().write(new byte[4 * UnprovenConnections.BYTES_PER_TURN]);
+      socket.getInputStream().skipNBytes(4 * Talker.REPLY_BYTES);
+
+      assertThat(talker.mostUnsent).hasValue(1);
+    }
+  }
+
+  /// Answers each piece with more than the sockets hold.
+  private static final class Talker extends SimpleChannelInboundHandler<ByteBuf> {
+    static final int REPLY_BYTES = 64 << 10;
+
+    final AtomicInteger mostUnsent = new AtomicInteger();
+    private int unsent;
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+      mostUnsent.accumulateAndGet(++unsent, Math::max);
+      var _ =
+          context
+              .writeAndFlush(context.alloc().buffer().writeZero(REPLY_BYTES))
+              .addListener(_ -> unsent--);
     }
   }
 

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import depot.KnownBug;
 import depot.client.tls.TlsContexts;
 import depot.cluster.tls.CertificateAuthority;
 import depot.cluster.tls.HostNames;
 import depot.cluster.tls.NodeTls;
 import depot.cluster.tls.TlsFiles;
+import depot.runtime.LargeHellos;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -90,19 +90,38 @@ class EndlessInputTest {
       assertThat(socket.getInputStream().read()).isPositive();
       assertThat(socket.getSession().getProtocol()).isEqualTo("TLSv1.3");
 
-      KnownBug.expectFailure(
-          "KL27, key updates",
-          "answered after its key updates",
-          () ->
-              assertThat(isAnsweredAfterKeyUpdates(socket))
-                  .as("answered after its key updates")
-                  .isFalse());
+      assertThat(isAnsweredAfterKeyUpdates(socket, 500)).isFalse();
     }
   }
 
-  private static boolean isAnsweredAfterKeyUpdates(SSLSocket socket) {
+  @Test
+  void aCallerMayUpdateItsKeysAFewTimes(@TempDir Path directory) throws Exception {
+    TlsFiles files =
+        CertificateAuthority.in(directory, InstantSource.system()).issue(HostNames.parse(HOST), 30);
+    try (var tls = new NodeTls(files, HOST, InstantSource.system());
+        var server = serve(tls);
+        var socket =
+            (SSLSocket) tls.context().getSocketFactory().createSocket(HOST, server.port())) {
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+
+      assertThat(isAnsweredAfterKeyUpdates(socket, 10)).isTrue();
+    }
+  }
+
+  @Test
+  void unfinishedHandshakesAndCachedSessionsAreBounded(@TempDir Path directory) throws Exception {
+    TlsFiles files =
+        CertificateAuthority.in(directory, InstantSource.system()).issue(HostNames.parse(HOST), 30);
+    try (var tls = new NodeTls(files, HOST, InstantSource.system());
+        var server = serve(tls)) {
+      LargeHellos.assertBoundedAt(server.port());
+      assertThat(tls.context().getServerSessionContext().getSessionCacheSize()).isBetween(1, 256);
+    }
+  }
+
+  private static boolean isAnsweredAfterKeyUpdates(SSLSocket socket, int count) {
     try {
-      for (int updates = 0; updates < 500; updates++) {
+      for (int updates = 0; updates < count; updates++) {
         socket.startHandshake(); // In TLS 1.3, a further one is a key update.
       }
       socket.getOutputStream().write((PROBE + "Connection: close\r\n\r\n").getBytes(ISO_8859_1));
