@@ -3,6 +3,7 @@ import http.client
 import itertools
 import json
 import random
+import re
 import struct
 import subprocess
 import threading
@@ -74,7 +75,7 @@ def command(name, *arguments, patience=150, **about):
         COMMANDS.append(process)
         try:
             output = "".join(process.communicate(timeout=patience))
-            event.update(code=process.returncode, output=output[-1500:])
+            event.update(code=process.returncode, output=output[-1500:], withdrew=[int(number) for listed in re.findall(r"Withdrew the plans \[(.*)]", output) for number in listed.split(",")])
         except subprocess.TimeoutExpired:
             process.kill()
             event.update(code=None, output="")

@@ -11,7 +11,7 @@ import time
 from exchanges import call, expect, insist, note, now
 from nodes import ARGS, NODES, SETUP
 from planners import COUNTER, keep_plan
-from rounds import cure, healthy, lose, named, others, revive, spoil, status, takes_batches
+from rounds import busy_planner, cure, cut, healthy, lose, named, others, revive, spoil, status, takes_batches
 from writers import batch, send, spec, strip
 
 DAY = 86400
@@ -186,6 +186,31 @@ def round_partial(rng):
     sound = [group["partition"] for group in groups if group["partition"] not in away]
     if expect(takes_batches(rest, sound, 40), 75, "a partition with a majority took no batch for 40 s"):
         expect(partial_plan() or partial_plan(), 56, f"only {sorted(away)} lack a majority, but partial plans got {answers}")
+
+
+def a_tenth(rng, *with_these):
+    chosen = list(dict.fromkeys(with_these))
+    return chosen + rng.sample(others(*chosen), max(0, max(2, len(NODES) // 10) - len(chosen)))
+
+
+def round_kills(rng):
+    """A tenth of the nodes die one after another, the catalog's leader first, and stay dead until repairs have begun. One returns with an empty disk."""
+    dead = a_tenth(rng, named(status()["catalog"].get("leader")))
+    for node in dead:
+        lose(rng, node, ways=["kill"]), time.sleep(rng.uniform(0, 2))
+    time.sleep(ARGS.repair_after + 3), spoil(rng, rng.choice(dead), ["empty"])
+
+
+def round_pauses(rng):
+    """A tenth of the nodes freeze together, the busy planner among them."""
+    lose(rng, *a_tenth(rng, busy_planner()), ways=["pause"]), time.sleep(rng.uniform(10, 15))
+
+
+def round_split(rng):
+    """A fifth of the nodes are cut off together, and then reach the others but cannot be reached."""
+    lose(rng, *(side := rng.sample(NODES, max(2, len(NODES) // 5))), ways=["cut"]), time.sleep(rng.uniform(8, 12))
+    cure(), note("fault", way="cut", nodes=[node.id for node in others(*side)], to=[node.id for node in side])
+    cut(others(*side), side), time.sleep(rng.uniform(4, 8))
 
 
 def round_quiet(rng):

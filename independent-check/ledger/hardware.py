@@ -15,6 +15,8 @@ from rounds import healthy, lose, must_serve, others, revive, status
 from writers import batch, retraction, send, spec, strip
 
 SYNC_SECONDS, NOTICE_SECONDS, REPAIR_SECONDS = 0.4, 5, 20
+SCRUB_SECONDS, PLAN_SCRUB_SECONDS = 30, 90  # The documents give a pass every 10 s at 8 MiB/s, and 200 MB of plans a minute.
+SCRUBBED_PARTS = itertools.cycle(["log", "checkpoint"])
 NOISY_PORTS = itertools.cycle([["api_links"], ["links"], ["api_links", "links"]])
 FULL_DISKS = itertools.cycle(["all refuse", "one refuses", "all say so"])
 
@@ -67,6 +69,76 @@ def round_rot(rng):
     if sound:  # The file of a deleted plan goes, and is not replaced.
         expect(f"{plan.name} is damaged" in news or not plan.exists(), 80, f"{node.id} did not say in time that {plan.name} was cut short")
         expect(until(lambda: read_if_there(plan) in (sound, None), due - now()), 80, f"{plan.name} was still cut short on {node.id} after {REPAIR_SECONDS} s")
+
+
+def flip_a_bit(rng, file, within=1.0):
+    """In that leading share of what has been written. The file keeps its size and times. Returns its written bytes as they now are."""
+    with contextlib.suppress(FileNotFoundError), open(file, "r+b") as opened:
+        about, content = os.fstat(opened.fileno()), bytearray(opened.read().rstrip(b"\0"))
+        if len(content) > 64:
+            content[at := rng.randrange(16, int(len(content) * within))] ^= 1 << rng.randrange(8)
+            os.pwrite(opened.fileno(), content[at:at + 1], at), os.utime(opened.fileno(), ns=(about.st_atime_ns, about.st_mtime_ns))
+            return bytes(content)
+
+
+def round_scrub(rng):
+    """Under a running node, one bit flips in a partition's log or checkpoint, and one in a plan's file. Nothing but a read can show that."""
+    groups, part = status()["partitions"], next(SCRUBBED_PARTS)
+    choices = [(group["partition"], node, file) for group in groups for node in replicas_of(group) for file in newest_files(node, group["partition"], part)]
+    if not choices:
+        return note("aim", reached=False, what=f"a flipped bit in a {part}, found by its node")
+    p, node, file = rng.choice(choices)
+    note("fault", way="cut", nodes=[node.id], flipped=str(file))
+    plan = min(node.dir.glob("plans/" + "[0-9a-f]" * 64), default=None)
+    logged, sound, due = os.path.getsize(node.log), plan and read_if_there(plan), now() + PLAN_SCRUB_SECONDS
+    damaged = flip_a_bit(rng, file)
+    if sound:
+        flip_a_bit(rng, plan)
+
+    def found():
+        return re.search(rf"(WARN|ERROR).* partition-{p}: .*damaged", Path(node.log).read_bytes()[logged:].decode())
+    if damaged:  # A file may also go in the ordinary way, with a later checkpoint.
+        expect(until(lambda: found() or not file.exists(), SCRUB_SECONDS), 80, f"{node.id} did not find a flipped bit in {file} within {SCRUB_SECONDS} s")
+        note("aim", reached=bool(found()), what=f"a flipped bit in a {part}, found by its node")
+        expect(until(lambda: not (read_if_there(file) or b"").startswith(damaged), REPAIR_SECONDS + SCRUB_SECONDS), 80, f"{file} is still damaged, and in its place")
+    if sound:
+        expect(until(lambda: read_if_there(plan) in (sound, None), due - now()), 80, f"{plan.name} still had a flipped bit on {node.id} after {PLAN_SCRUB_SECONDS} s")
+
+
+def newest_files(node, p, part):
+    group = node.dir / f"groups/partition-{p}"
+    with contextlib.suppress(FileNotFoundError, ValueError):
+        if part == "log":
+            return list(group.glob("*/current/log_inprogress_*"))
+        return list(max(group.glob("checkpoint-*"), key=lambda folder: int(folder.name.rsplit("-", 1)[1])).glob("files/*"))
+    return []
+
+
+def round_aside(rng):
+    """With one replica dead and fenced, the other two take a batch. One of them restarts with a bit flipped ahead of that batch in its log, while the other is frozen.
+    It must keep that log while it has no verified copy, and after its repair for as long as the third is away."""
+    def kept():
+        return any((read_if_there(file) or b"").startswith(damaged) for file in hurt.dir.glob(f"groups/partition-{p}*/**/*") if file.is_file())
+
+    def replica(node):
+        return next((entry for group in status(others(dead))["partitions"][p:p + 1] for entry in group["replicas"] if entry["node"] == node.id), {})
+    groups = status()["partitions"]
+    if not groups:
+        return
+    p, (hurt, other, dead) = (group := rng.choice(groups))["partition"], rng.sample(replicas_of(group), 3)
+    lose(rng, dead, ways=["kill"]), until(lambda: "fenced" in str(replica(dead)), 15), time.sleep(3)
+    for _ in range(10):
+        send(batch(p, spec(rng, 5, strip(p))), seconds=10)
+    lose(rng, other, ways=["pause"]), lose(rng, hurt, ways=["kill"])
+    damaged = next((flip_a_bit(rng, file, within=0.5) for file in newest_files(hurt, p, "log")), None)
+    revive(hurt), time.sleep(12)
+    expect(not damaged or kept(), 97, f"{hurt.id} gave up its damaged log of partition {p} while no peer answered")
+    revive(other)
+    repaired = bool(damaged) and until(lambda: replica(hurt).get("phase") == "running", 40, 1)
+    note("aim", reached=bool(repaired), what="a repair while a member is away")
+    if repaired:
+        time.sleep(8)
+        expect(kept(), 97, f"{hurt.id} deleted the log of partition {p} that it replaced, while {dead.id} was still away")
 
 
 def read_if_there(file):

@@ -450,13 +450,17 @@ class Judge:
         for plan in self.plans.values():
             by_tag[plan["question"]["epsilon"]]["plans"].append(plan)
         stays = {number for event in self.of["final list"] if event["status"] == 200 for number in event["body"]}
-        unseen, lost_unseen = max(self.plans, default=0) - len(self.plans), set()
+        claims = [(event["body"]["plan"], event["tag"]) for event in self.of["follow"] if event["status"] == 303] + [(event["id"], event["tag"]) for event in self.of["published"]]
+        owners = {number: plan["question"]["epsilon"] for number, plan in self.plans.items()}
+        for number, tag in claims:
+            self.expect(owners.setdefault(number, tag) == tag, 59, f"plan {number} belongs to the questions {owners[number]} and {tag}")
         for tag, q in self.asked.items():
             asks, follows, cancels, plans = (by_tag[tag][kind] for kind in ("ask", "follow", "cancel", "plans"))
             plans.sort(key=lambda plan: plan["id"])
             self.expect(not any(plan["id"] in stays for plan in plans[:-1]), 59, f"one request published the plans {[plan['id'] for plan in plans]}")
-            self.expect(len(plans) < 2 or self.run["old"], 204, f"a request was run again, and published the plans {[plan['id'] for plan in plans]}")
-            gone = any(plan["id"] not in stays for plan in plans) if plans else unseen > 0
+            own = [number for number, owner in owners.items() if owner == tag]  # with those that no client saw
+            self.expect(len(own) < 2 or self.run["old"], 204, f"a request was run again, and published the plans {own}")
+            gone = [number for number in own if number not in stays]
             limit, refusals = q["seconds"] + 10, [event for event in follows if event["status"] >= 400 and event["body"].get("state") == "refused"]
             cancelled = min((event["end"] for event in cancels if event["status"] == 204), default=NEVER)
             for event in asks:
@@ -482,22 +486,29 @@ class Judge:
                     self.expect(event["status"] != 404 or self.run["old"], 204, "a request was forgotten with its plan", event)
                 if event["status"] == 303 and event["body"]["plan"] in self.plans:
                     self.expect(self.plans[event["body"]["plan"]] in plans, 60, "the plan is another question's", event)
+                if event["status"] == 303 and not self.run["old"]:
+                    self.expect(not any(other["id"] == event["body"]["plan"] and other["status"] == 204 and other["end"] < event["start"] for other in self.of["delete"]),
+                                204, "a request still leads to its deleted plan", event)
             for event in (event for event in refusals if event["status"] == 503):
                 calm = any(span["start"] < asks[0]["start"] and event["end"] < span["end"] for span in self.of["calm"])
                 self.expect(not calm, 74, "an asynchronous question was refused in a calm period", event)
             for event in asks + refusals:
                 called_off = any(cancel["start"] < event["end"] for cancel in cancels)
-                self.check_refusal(event, q, called_off or gone and self.may_be_deleted(q, plans, event["end"]))
-                lost_unseen.update([tag] * (event["status"] == 410 and not called_off and not plans))
-        self.expect(len(lost_unseen) <= unseen, 64, f"the requests {sorted(lost_unseen)} got a 410, but only {unseen} plans went unseen")
+                self.check_refusal(event, q, called_off or event["status"] == 410 and any(self.was_deleted(number, q, event["end"]) for number in gone))
         for event in self.of["final requests"]:
             self.expect(event["status"] == 200 and not event["body"]["requests"], 62, "requests remain at rest", event)
 
-    def may_be_deleted(self, q, plans, time):
-        """Whether anything that deletes this question's plan had begun by then. A purge can take one that no client has seen."""
-        deletions = [event for event in self.of["delete"] if any(plan["id"] == event["id"] for plan in plans)]
+    def was_deleted(self, number, q, time):
+        """Whether this very plan can have left the archive by then: what took it had begun, and nobody was shown it afterwards."""
         purges = [event for event in self.of["command"] if event["name"] == "purge"]
-        return any(event["start"] < time for event in deletions + purges) or bool(q.get("name") and self.run.get("retention"))
+        named = [purge for purge in purges if number in purge.get("withdrew", [])]
+        if not named and number in self.plans and self.shows_removed(number, NEVER)[1]:
+            named = purges  # A node can die before it reports what it withdrew.
+        deletions = [event for event in self.of["delete"] if event["id"] == number]
+        expired = q.get("name") and number in self.plans and time - self.true_time(self.plans[number]["publishedAt"]) > (self.run.get("retention") or NEVER)
+        later = [event for kind in ("fetch", "latest", "list", "final list") for event in self.of[kind] if event["status"] == 200 and event["start"] > time]
+        shown = any(number in (event["body"] if isinstance(event["body"], list) else [event["body"]["id"]]) for event in later)
+        return not shown and bool(expired or any(event["start"] < time for event in deletions + named))
 
     def check_refusal(self, event, q, may_be_gone):
         status = event["status"]
@@ -561,8 +572,22 @@ def check_plan(number):
 
 # ---------------------------------------------------------------- forgeries
 
+def without_sights(events, number):
+    """The record, had no client seen that plan."""
+    def shows(event):
+        return event["kind"] == "plan" and event["plan"]["id"] == number or event["kind"] in ("ask", "latest", "fetch") and event["status"] in (200, 201) and event["body"].get("id") == number
+    return [event for event in events if not shows(event)]
+
+
+def gone_beside_a_gap(judge, purge):
+    times = {"start": purge["end"], "end": purge["end"] + 0.1, "tag": 0.2}
+    return [*without_sights(judge.events, min(purge["withdrew"])), {"kind": "question", "question": {"k": 3, "seconds": 1}, **times},
+            {"kind": "ask", "node": "any", "status": 410, "body": {}, **times}]
+
+
 def forgeries(judge):
-    """Yields (what is forged, the promise that must catch it, the event, the change to a copy of it, the plan to recompute)."""
+    """Yields (what is forged, the promise that must catch it, the event, the change to a copy of it, the plan to recompute).
+    A change may instead return a whole record."""
     def last(kind, holds=lambda event: True):
         return next((event for event in judge.of[kind][::-1] if holds(event)), None)
 
@@ -602,20 +627,33 @@ def forgeries(judge):
     kept = last("ask", lambda event: event["status"] == 201 and event["body"]["id"] in stays and event["tag"] in judge.asked
                 and not any(cancel["tag"] == event["tag"] for cancel in judge.of["cancel"]))
     yield "a 410 for a request whose plan stays", 64, kept, lambda event: event.update(status=410), None
+    purge = last("command", lambda event: event.get("withdrew") and min(event["withdrew"]) < max(judge.plans))
+    yield "a 410 for a request with no plan, after a purge took another's plan unseen", 64, purge, lambda event: gone_beside_a_gap(judge, event), None
+    read_later = last("ask", lambda event: event["status"] == 201 and event["body"]["id"] not in stays and event["tag"] in judge.asked
+                      and not any(cancel["tag"] == event["tag"] for cancel in judge.of["cancel"])
+                      and any(other["status"] == 200 and other["start"] > event["end"] and event["body"]["id"] in other["body"] for other in judge.of["list"]))
+    yield "a 410 for a request whose plan is deleted only later", 64, read_later, lambda event: event.update(status=410), None
+    led = last("follow", lambda event: event["status"] == 303 and not judge.run["old"])
+    yield "a request that leads to its deleted plan", 204, led, lambda event: [*judge.events, {"kind": "delete", "id": event["body"]["plan"], "status": 204, "start": judge.zero, "end": judge.zero}], None
     yield "a plan after a cancellation", 61, plan and last("cancel", lambda event: event["status"] == 204), lambda event: event.update(tag=plan["plan"]["question"]["epsilon"], end=judge.zero), None
+
+
+def is_caught(index):
+    judge, _, promise, event, change, number = FORGERIES[index]
+    whole = change(forged := copy.deepcopy(event))
+    record = whole if isinstance(whole, list) else [forged if other is event else other for other in judge.events]
+    return any(broken in np.ravel(promise) for broken, _ in set(Judge(record).check([number] * bool(number)).breaches) - set(judge.breaches))
 
 
 def report(events):
     judge = Judge(events).check()
     for trace in {event["trace"] for event in judge.of["recorder failed"]}:
         print("The check itself failed:", trace)
-    missed = []
-    for name, promise, event, change, number in forgeries(judge):
-        if event:
-            change(forged := copy.deepcopy(event))
-            found = set(Judge([forged if other is event else other for other in events]).check([number] * bool(number)).breaches) - set(judge.breaches)
-            judge.counts["forgeries caught"] += (caught := any(broken in np.ravel(promise) for broken, _ in found))
-            missed += [name] * (not caught)
+    global FORGERIES
+    FORGERIES = [(judge, *forgery) for forgery in forgeries(judge) if forgery[2]]
+    with ProcessPoolExecutor(min(8, len(os.sched_getaffinity(0))), multiprocessing.get_context("fork")) as pool:
+        missed = [forgery[1] for forgery, caught in zip(FORGERIES, pool.map(is_caught, range(len(FORGERIES)))) if not caught]
+    judge.counts["forgeries caught"] = len(FORGERIES) - len(missed)
     kinds = Counter(op["does"] for ledger in judge.ledgers for op in ledger.order)
     print(f"seed {judge.run['seed']}: {len(judge.of['round'])} rounds, {len(judge.of['fault'])} faults, {kinds['save']} batches, {kinds['retract']} retractions, {kinds['erase']} erasures,",
           f"{len(judge.plans)} plans ({sum(not plan['complete'] for plan in judge.plans.values())} partial), {sum(event['status'] == 503 for event in judge.of['ask'])} refusals,",

@@ -12,6 +12,8 @@ from judge import fingerprint, rows_of
 from nodes import ARGS, NODES
 from writers import polygon, spec, together
 
+MAX_BUSY_READERS = 10  # Every node has a reader. More of them take turns, or the recorder would be the bottleneck.
+
 
 def keep_plan(plan):
     """Records a plan's body once, and returns what identifies it."""
@@ -97,7 +99,7 @@ def reader(rng, node):
         ("version", f"/v1/partitions/{p}/versions/1", 1, lambda body: body), ("read", "/v1/requests", None, len),
         ("fetch", f"/v1/plans/{rng.choice(list(PLANS) or [1])}", 2, keep_plan)])
     call(kind, "GET", path, node=node, keep=keep, waits=waits, timeout=12)
-    time.sleep(0.5)
+    time.sleep(0.5 * max(1, len(NODES) / MAX_BUSY_READERS))
 
 
 def export(p, version=None, how=call, kind="export", **options):

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from exchanges import call, insist, note, now
 from nodes import ARGS, NODES, ROOMY, SETUP
 from planners import keep_plan
-from writers import batch, send, spec, strip
+from writers import batch, in_lanes, send, spec, strip
 
 
 def nft(*rules):
@@ -19,8 +19,8 @@ def nft(*rules):
 def cut(callers, callees, ports=("port", "raft_port")):
     def entrance(a, b, port):
         return links.entrances[a, b] if (links := SETUP.links if port == "raft_port" else SETUP.api_links) else getattr(b, port)
-    nft(*(f"add rule inet depot out meta skgid {a.group} tcp dport {entrance(a, b, port)} drop"
-          for a in callers for b in callees for port in ports if a is not b))
+    barred = {a: ", ".join(str(entrance(a, b, port)) for b in callees for port in ports if a is not b) for a in callers}
+    nft(*(f"add rule inet depot out meta skgid {a.group} tcp dport {{ {entrances} }} drop" for a, entrances in barred.items() if entrances))
 
 
 def others(*nodes):
@@ -83,7 +83,8 @@ def serves(nodes, seconds):
     """Whether every partition takes a batch, and a plan is made, through these nodes within that time."""
     rng, end, waiting = random.Random(), now() + seconds, [batch(p, spec(random, 1, strip(p))) for p in range(ARGS.partitions)]
     while now() < end:
-        waiting = [op for op in waiting if send(op, call, node=rng.choice(nodes), timeout=2)["status"] != 200]
+        replies = in_lanes(lambda op: send(op, call, node=rng.choice(nodes), timeout=2), waiting)
+        waiting = [op for op, reply in zip(waiting, replies) if reply["status"] != 200]
         if not waiting and call("ask", "POST", "/v1/plans", {"k": 3, "seconds": 0}, rng.choice(nodes), keep=keep_plan, tag=0, timeout=12)[0]["status"] == 201:
             return True
         time.sleep(0.3)

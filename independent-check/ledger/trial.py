@@ -17,14 +17,15 @@ import tempfile
 import threading
 import time
 import traceback
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import attacks
+import clients
 import hard_rounds
 import hardware
 import judge
 import manners
+import nights
 import rounds
 from attacks import forge_receipt, intrude_on_restore, slipper
 from exchanges import COMMANDS, EVENTS, LOADS, OPS, OVER, PLANS, STOP, command, expect, insist, note, now
@@ -33,19 +34,20 @@ from judge import QUIET_AREA
 from nodes import ARGS, HERE, Links, NODES, Node, SETUP, build_shim, found
 from planners import archive, archivist, asker, clock, curve, export, exporter, keep_plan, probe, reader, watcher
 from rounds import copy_disk, cure, healthy, lose, nft, revive, serves, status
-from writers import (MAX_TICKERS, backer, batch, commander, eraser, loader, marks_on_disk, patcher, purge, purger, roamer, send, spec,
-    strip, ticker, together)
+from writers import (MAX_TICKERS, backer, batch, commander, eraser, in_lanes, loader, marks_on_disk, patcher, purge, purger, roamer, send, spec,
+    strip, ticker)
 
-ROUNDS = {name[6:]: function for module in (rounds, hard_rounds, hardware, attacks, manners) for name, function in vars(module).items() if name.startswith("round_")}
+ROUNDS = {name[6:]: function for module in (rounds, hard_rounds, hardware, attacks, manners, nights, clients) for name, function in vars(module).items() if name.startswith("round_")}
 USUAL_ROUNDS = [name[6:] for name in vars(rounds) if name.startswith("round_")]
 
 
 def faults(rng, names, end):
-    """Plays the rounds in a random order, again and again until `end`, and at least one. Returns whether the cluster recovered from each."""
+    """Plays the rounds in a random order, again and again until `end`, and at least one; or with `--once`, each in turn.
+    Returns whether the cluster recovered from each."""
     shuffled = itertools.chain.from_iterable(rng.sample(names, len(names)) for _ in itertools.count())
-    for count, name in enumerate(shuffled):
-        if count and now() > end:
-            return True
+    for count, name in enumerate(names if ARGS.once else shuffled):
+        if count and now() > end and not ARGS.once:
+            break
         start = note("round", name=name)["start"]
         ROUNDS[name](rng), cure()
         cured, late = now(), None
@@ -60,38 +62,44 @@ def faults(rng, names, end):
             copy_disk(rng.choice(NODES))
         start = now()
         time.sleep(rng.uniform(1, 5)), note("calm", start=start)
+    return True
 
 
 def resend_acknowledged():
     """Of a cluster that has not recovered, we can still ask whether it has lost a batch."""
     keys = {event["key"] for event in list(EVENTS) if event["kind"] == "write" and event["status"] == 200}
     end = now() + 30
-    with ThreadPoolExecutor(6) as pool:
-        list(pool.map(lambda key: now() < end and send(OPS[key], seconds=3), sorted(keys)))
+    in_lanes(lambda key: now() < end and send(OPS[key], seconds=3), sorted(keys), 6)
 
 
 def settle():
     """At rest: every operation that was begun is sent again, and everything is read back, before and after a purge."""
     begun = {key for event in list(EVENTS) for key in ([event["key"]] if event["kind"] == "write" else event.get("keys", []))}
-    with ThreadPoolExecutor(6) as pool:
-        list(pool.map(lambda op: send(op, seconds=20), [op for key, op in OPS.items() if key in begun]))
+    in_lanes(lambda op: send(op, seconds=20), [op for key, op in OPS.items() if key in begun], 6)
     time.sleep(6), archive(insist)
     note("at rest"), healthy(30)
     insist("final status", "GET", "/v1/status"), insist("final requests", "GET", "/v1/requests")
     if ARGS.purge:
         purge(90)
         note("control", found=marks_on_disk([SETUP.control["key"]]))
-    for p in range(ARGS.partitions):
-        export(p, how=insist), insist("final loads", "GET", f"/v1/loads?partition={p}", p=p)
+    in_lanes(lambda p: (export(p, how=insist), insist("final loads", "GET", f"/v1/loads?partition={p}", p=p)), range(ARGS.partitions))
     insist("final list", "GET", "/v1/plans?limit=1000", keep=lambda body: [plan["id"] for plan in body["plans"]])
     for number in range(1, max(PLANS, default=0) + 1):
         insist("fetch", "GET", f"/v1/plans/{number}", keep=keep_plan, seconds=10, final=True)
 
 
+def note_publications():
+    """Whose plan each id of the first cluster was, by the planners' logs. Nothing else tells that of a plan that a purge took before any client saw it."""
+    if not any(event["kind"] == "refounded" for event in list(EVENTS)):
+        for node in NODES:
+            for number, tag in re.findall(r"Published plan (\d+) for .*?epsilon=([\d.]+)", Path(node.log).read_text(errors="replace")):
+                note("published", id=int(number), tag=float(tag))
+
+
 def refound():
     for node in NODES:
         node.kill(), shutil.rmtree(node.dir)
-    note("refounded"), revive(*NODES), healthy(90)
+    note_publications(), note("refounded"), revive(*NODES), healthy(ARGS.start_seconds)
 
 
 def restore_with_mishaps(rng, folder):
@@ -136,7 +144,7 @@ def restore(rng):
                     insist(None, "PUT", op["load"], LOADS[op["load"]]["manifest"], seconds=20)
                 send(op, kind="resend", seconds=20)
             export(ledger.p, how=insist, kind="resent export")
-        together(*[lambda ledger=ledger: again(ledger) for ledger in first.ledgers])
+        in_lanes(again, first.ledgers, ARGS.partitions if ARGS.lanes == 1 else 1)
         if ARGS.hostile:
             forge_receipt()
 
@@ -156,7 +164,7 @@ def record():
     rng = random.Random(ARGS.seed)
     names = ARGS.rounds.split(",")
     build_shim()
-    SETUP.node_options = manners.node_options() if "manners" in names else []
+    SETUP.node_options = manners.node_options() if "manners" in names else nights.node_options() if "nights" in names else []
     if "foreign" in names:
         found(SETUP.launcher, SETUP.work / "c"), hardware.put_disks_by()
     if ARGS.old:
@@ -173,23 +181,22 @@ def record():
     if {"stall", "vote"} & set(names):
         os.environ["DEPOT_LIBRARY_LOG"] = "info"
     note("run", **vars(ARGS)), revive(*NODES)
-    assert healthy(90), "the cluster did not start"
-    for p in range(ARGS.partitions):
-        send(batch(p, spec(rng, ARGS.drops // ARGS.partitions, strip(p))), timeout=30)
+    assert healthy(ARGS.start_seconds), "the cluster did not start"
+    in_lanes(lambda op: send(op, timeout=30), [batch(p, spec(rng, ARGS.drops // ARGS.partitions, strip(p))) for p in range(ARGS.partitions)])
     SETUP.control = batch(0, spec(rng, 5, QUIET_AREA, marked=True))
     send(SETUP.control), copy_disk(rng.choice(NODES))
     for node in NODES:
         spawn(probe, node, until=OVER)
     spawn(clock, until=OVER)
-    clients = [spawn(ticker, p) if ARGS.partitions <= MAX_TICKERS else spawn(roamer) for p in range(min(ARGS.partitions, MAX_TICKERS))]
-    clients += [spawn(reader, node) for node in NODES]
-    clients += map(spawn, [asker] * ARGS.askers + [patcher, eraser, loader, commander, backer, exporter, archivist, watcher] + [purger] * ARGS.purge)
-    clients += [spawn(asker, curve) for _ in range(ARGS.curves)] + [spawn(slipper) for _ in range(ARGS.hostile)]
+    callers = [spawn(ticker, p) for p in range(ARGS.partitions)] if ARGS.partitions <= MAX_TICKERS else [spawn(roamer) for _ in range(ARGS.roamers)]
+    callers += [spawn(reader, node) for node in NODES]
+    callers += map(spawn, [asker] * ARGS.askers + [patcher, eraser, loader, commander, backer, exporter, archivist, watcher] + [purger] * ARGS.purge)
+    callers += [spawn(asker, curve) for _ in range(ARGS.curves)] + [spawn(slipper) for _ in range(ARGS.hostile)]
     time.sleep(8)
     recovered = (not ARGS.old or faults(rng, ["upgrade"], 0)) and faults(rng, names, now() + ARGS.seconds)
     STOP.set()
     if recovered:
-        [client.join(200) for client in clients], settle(), restore(rng)
+        [caller.join(200) for caller in callers], settle(), restore(rng)
     else:
         resend_acknowledged()
 
@@ -203,6 +210,9 @@ def main():
         ("repair-after", 15, ""), ("retention", 0, "of named plans, in seconds"), ("askers", 3, "clients that ask for plans"),
         ("curves", 0, "clients that ask for eight k at once"), ("removals", 1.0, "scales their rate"), ("pace", 1.0, "scales the questions' seconds"),
         ("purge", 1, "0 for none"), ("hostile", 0, "1 to misspell dry runs, and to damage, interrupt and abuse the restore"),
+        ("roamers", MAX_TICKERS, f"clients that save small batches, if there are over {MAX_TICKERS} partitions"),
+        ("lanes", 1, "requests that the recorder sends at once, to try every partition"), ("start-seconds", 90, "for the cluster to start, before any traffic"),
+        ("once", 0, "1 to play each round once, in order, however long that takes"),
         ("rounds", ",".join(USUAL_ROUNDS), "of " + ", ".join(ROUNDS)), ("dir", "", "for the record and the logs"),
     ]:
         parser.add_argument("--" + name, type=type(default), default=default, help=f"{meaning} (default: {default!r})")
@@ -225,6 +235,7 @@ def main():
         traceback.print_exc(), sys.exit(2)
     finally:
         STOP.set(), OVER.set(), [node.kill() for node in NODES]
+        note_publications()
         events = list(EVENTS)
         for process in COMMANDS:
             process.kill()

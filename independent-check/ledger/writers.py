@@ -75,6 +75,12 @@ def together(*tasks):
         return [future.result() for future in [pool.submit(task) for task in tasks]]
 
 
+def in_lanes(task, items, least=1):
+    """The recorder's own work on every partition or batch, `--lanes` at a time."""
+    with ThreadPoolExecutor(max(least, ARGS.lanes)) as pool:
+        return list(pool.map(task, items))
+
+
 def ticker(rng, p):
     """Small batches at a steady rate, on few places, so that different batches share places. Some are repeated or contested."""
     op = batch(p, spec(rng, 1 if SETUP.tiny else rng.randint(1, 20), rng.choice([strip(p), box_in(random.Random(p), strip(p), 0.001)])))
