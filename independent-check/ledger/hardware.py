@@ -2,6 +2,7 @@
 import contextlib
 import itertools
 import os
+import random
 import re
 import shutil
 import time
@@ -11,7 +12,7 @@ from exchanges import call, expect, note, now
 from hard_rounds import contents, replicas_of, until, write_in_background
 from judge import SLACK
 from nodes import ARGS, FULL, NODES, REFUSING, SETUP
-from rounds import healthy, lose, must_serve, others, revive, status
+from rounds import healthy, is_fenced, lose, must_serve, others, revive, spoil, status
 from writers import batch, retraction, send, spec, strip
 
 SYNC_SECONDS, NOTICE_SECONDS, REPAIR_SECONDS = 0.4, 5, 20
@@ -33,6 +34,19 @@ def round_syncs(rng):
         send(op := batch(p := rng.randrange(ARGS.partitions), spec(rng, 2, strip(p))), seconds=10), send(retraction(op), seconds=10)
         time.sleep(2)
         note("slow syncs", start=start, delay=SYNC_SECONDS)
+
+
+def round_blackout(rng):
+    """Every node, or all but one, loses power, and with it the writes that it had not synced. Slow syncs make those many. One disk may be emptied too."""
+    note("fault", way="cut", nodes=[node.id for node in NODES])
+    for node in NODES:
+        node.delay_syncs(rng.choice([0, 0.02, 0.1, 0.3]))
+    time.sleep(rng.uniform(2, 5))
+    dark = rng.sample(NODES, len(NODES) - rng.choice([0, 0, 0, 1]))
+    lose(rng, *dark, ways=["pause"]), lose(rng, *dark, ways=["kill"])
+    lost = sum(node.lose_unsynced(random) for node in dark)
+    note("aim", reached=bool(lost), what="the loss of unsynced writes", lost=lost)
+    spoil(rng, rng.choice(dark), ["same", "empty", "empty"])
 
 
 def round_noise(rng):
@@ -126,7 +140,7 @@ def round_aside(rng):
     if not groups:
         return
     p, (hurt, other, dead) = (group := rng.choice(groups))["partition"], rng.sample(replicas_of(group), 3)
-    lose(rng, dead, ways=["kill"]), until(lambda: "fenced" in str(replica(dead)), 15), time.sleep(3)
+    lose(rng, dead, ways=["kill"]), until(lambda: is_fenced(dead), 15)
     for _ in range(10):
         send(batch(p, spec(rng, 5, strip(p))), seconds=10)
     lose(rng, other, ways=["pause"]), lose(rng, hurt, ways=["kill"])
@@ -134,7 +148,7 @@ def round_aside(rng):
     revive(hurt), time.sleep(12)
     expect(not damaged or kept(), 97, f"{hurt.id} gave up its damaged log of partition {p} while no peer answered")
     revive(other)
-    repaired = bool(damaged) and until(lambda: replica(hurt).get("phase") == "running", 40, 1)
+    repaired = bool(damaged) and until(lambda: replica(hurt).get("phase") in ("following", "leading"), 40, 1)
     note("aim", reached=bool(repaired), what="a repair while a member is away")
     if repaired:
         time.sleep(8)

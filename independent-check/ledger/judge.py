@@ -502,6 +502,8 @@ class Judge:
         """Whether this very plan can have left the archive by then: what took it had begun, and nobody was shown it afterwards."""
         purges = [event for event in self.of["command"] if event["name"] == "purge"]
         named = [purge for purge in purges if number in purge.get("withdrew", [])]
+        for logged in (event for event in self.of["withdrawn"] if number in event["ids"]):  # A purge that fails does not print its last round.
+            named += [purge for purge in purges if purge["start"] < logged["by"]][-1:]
         if not named and number in self.plans and self.shows_removed(number, NEVER)[1]:
             named = purges  # A node can die before it reports what it withdrew.
         deletions = [event for event in self.of["delete"] if event["id"] == number]

@@ -1,10 +1,13 @@
 """The nodes' processes, and the clocks, disks and links that they are given."""
 import argparse
+import io
 import itertools
 import json
 import mmap
 import os
+import shutil
 import signal
+import struct
 import subprocess
 import sys
 from pathlib import Path
@@ -35,10 +38,14 @@ class Node:
         self.process, self.copy = None, None
         self.controls_file = SETUP.work / f"{self.id}.controls"
         self.controls = shared_bytes(self.controls_file, 24 + 2 * 65536)  # see shim.c
+        self.unsynced = SETUP.work / f"{self.id}.unsynced"
 
     def start(self):
         if not self.process:
             environment = os.environ | {"LD_PRELOAD": str(SETUP.work / "shim.so"), "SHIM_CONTROLS": str(self.controls_file)}
+            if "blackout" in ARGS.rounds:
+                self.unsynced.mkdir(exist_ok=True)
+                environment["SHIM_UNSYNCED"] = str(self.unsynced)
             with open(self.log, "a") as log:
                 self.process = subprocess.Popen(self.command, stdout=log, stderr=log, env=environment,
                                                 group=self.group if SETUP.cuts else None)
@@ -61,6 +68,25 @@ class Node:
         """Into its log. The dump has the virtual threads that hold a carrier."""
         if self.process:
             self.process.send_signal(signal.SIGQUIT)
+
+    def lose_unsynced(self, rng):
+        """Of a node that is down. Each file loses all the writes since its last sync, or the later ones. Returns how many were lost.
+        Names, and whatever came before a truncation, count as synced."""
+        lost = 0
+        for listing in self.unsynced.glob("*.undo"):
+            data, writes = io.BytesIO(listing.read_bytes()), []
+            while len(header := data.read(32)) == 32:
+                size, offset, length, replaced = struct.unpack("4q", header)
+                if len(old := data.read(replaced)) == replaced:
+                    writes.append((size, offset, length, old))
+            with open(listing.with_suffix(".file"), "r+b", buffering=0) as file:
+                for size, offset, length, old in writes[rng.choice([0, 0, rng.randint(0, len(writes))]):][::-1]:
+                    if os.fstat(file.fileno()).st_size < max(size, offset + length):
+                        break
+                    os.pwrite(file.fileno(), old, offset), file.truncate(size)
+                    lost += os.fstat(file.fileno()).st_nlink > 1
+        shutil.rmtree(self.unsynced)
+        return lost
 
     def set_option(self, name, value):
         self.command[self.command.index(name) + 1] = str(value)

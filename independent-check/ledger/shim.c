@@ -1,17 +1,21 @@
 /* Preloaded into each node: a wrong time of day, slow syncs, a full disk, and connections that go through a relay.
-   The file that SHIM_CONTROLS names has the settings, which nodes.py changes while the node runs. */
+   The file that SHIM_CONTROLS names has the settings, which nodes.py changes while the node runs.
+   If SHIM_UNSYNCED names a directory, it gets what nodes.py needs to undo the writes that no sync has covered. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <netinet/in.h>
+#include <pthread.h>
 #include <stdint.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/time.h>
+#include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -30,8 +34,11 @@ struct controls {
 
 static struct controls none;
 static volatile struct controls *controls = &none;
+static const char *unsynced;
+static pthread_mutex_t undo_lock = PTHREAD_MUTEX_INITIALIZER;
 
 __attribute__((constructor)) static void map_controls(void) {
+  unsynced = getenv("SHIM_UNSYNCED");
   int file = open(getenv("SHIM_CONTROLS"), O_RDONLY | O_CLOEXEC);
   controls = mmap(NULL, sizeof none, PROT_READ, MAP_SHARED, file, 0);
   if (controls == MAP_FAILED) abort();
@@ -52,16 +59,65 @@ int gettimeofday(struct timeval *time, void *zone) {
   return result;
 }
 
+/* A file with unsynced writes has two entries, named by its inode: a hard link, and a list of what each write replaced. */
+struct undo_paths {
+  char link[512], list[512];
+};
+
+static int is_tracked(int file, struct undo_paths *paths) {
+  struct stat about;
+  if (!unsynced || file <= STDERR_FILENO || fstat(file, &about) || !S_ISREG(about.st_mode)) return 0;
+  snprintf(paths->link, sizeof paths->link, "%s/%lu.file", unsynced, about.st_ino);
+  snprintf(paths->list, sizeof paths->list, "%s/%lu.undo", unsynced, about.st_ino);
+  return 1;
+}
+
+/* Writes that overlap a sync count as covered by it, so the doubt goes to the node. */
+static int synced(int file, int result) {
+  struct undo_paths paths;
+  if (!result && is_tracked(file, &paths)) {
+    pthread_mutex_lock(&undo_lock);
+    unlink(paths.list), unlink(paths.link);
+    pthread_mutex_unlock(&undo_lock);
+  }
+  return result;
+}
+
+/* Returns whether it holds the lock, which the caller releases after the write. An offset of -1 is the file's own. */
+static int save_for_undo(int file, off64_t offset, size_t length) {
+  struct undo_paths paths;
+  struct stat about;
+  char self[64];
+  if (!is_tracked(file, &paths)) return 0;
+  int flags = fcntl(file, F_GETFL);
+  if (flags & O_DSYNC) return synced(file, 0);
+  pthread_mutex_lock(&undo_lock);
+  snprintf(self, sizeof self, "/proc/self/fd/%d", file);
+  if ((linkat(AT_FDCWD, self, AT_FDCWD, paths.link, AT_SYMLINK_FOLLOW) && errno != EEXIST) || fstat(file, &about)) return 1;
+  if (offset < 0) offset = flags & O_APPEND ? about.st_size : lseek64(file, 0, SEEK_CUR);
+  int source = open(paths.link, O_RDONLY | O_CLOEXEC), list = open(paths.list, O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
+  char *old = malloc(length + 1);
+  int64_t header[] = {about.st_size, offset, length, pread64(source, old, length, offset)};
+  if (header[3] < 0 || writev(list, (struct iovec[]){{header, sizeof header}, {old, header[3]}}, 2) < 0) abort();
+  free(old), close(source), close(list);
+  return 1;
+}
+
+static ssize_t written(int locked, ssize_t result) {
+  if (locked) pthread_mutex_unlock(&undo_lock);
+  return result;
+}
+
 int fsync(int file) {
   NEXT(fsync);
   if (controls->sync_delay_micros) usleep(controls->sync_delay_micros);
-  return next(file);
+  return synced(file, next(file));
 }
 
 int fdatasync(int file) {
   NEXT(fdatasync);
   if (controls->sync_delay_micros) usleep(controls->sync_delay_micros);
-  return next(file);
+  return synced(file, next(file));
 }
 
 #define REPORT_FULL(name)                                                            \
@@ -85,13 +141,17 @@ static int has_no_room(int file, off64_t offset, size_t length) {
 
 ssize_t write(int file, const void *bytes, size_t length) {
   NEXT(write);
-  return has_no_room(file, -1, length) ? -1 : next(file, bytes, length);
+  if (has_no_room(file, -1, length)) return -1;
+  int locked = save_for_undo(file, -1, length);
+  return written(locked, next(file, bytes, length));
 }
 
 #define REFUSE_GROWTH(name)                                                          \
   ssize_t name(int file, const void *bytes, size_t length, off64_t offset) {         \
     NEXT(name);                                                                      \
-    return has_no_room(file, offset, length) ? -1 : next(file, bytes, length, offset); \
+    if (has_no_room(file, offset, length)) return -1;                                \
+    int locked = save_for_undo(file, offset, length);                                \
+    return written(locked, next(file, bytes, length, offset));                       \
   }
 REFUSE_GROWTH(pwrite)
 REFUSE_GROWTH(pwrite64)

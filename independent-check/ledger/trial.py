@@ -89,11 +89,14 @@ def settle():
 
 
 def note_publications():
-    """Whose plan each id of the first cluster was, by the planners' logs. Nothing else tells that of a plan that a purge took before any client saw it."""
+    """Whose plan each id of the first cluster was, and which ones a purge took, by the nodes' logs. Nothing else tells that of a plan that no client saw."""
     if not any(event["kind"] == "refounded" for event in list(EVENTS)):
         for node in NODES:
-            for number, tag in re.findall(r"Published plan (\d+) for .*?epsilon=([\d.]+)", Path(node.log).read_text(errors="replace")):
+            text = Path(node.log).read_text(errors="replace")
+            for number, tag in re.findall(r"Published plan (\d+) for .*?epsilon=([\d.]+)", text):
                 note("published", id=int(number), tag=float(tag))
+            for time_of_day, listed in re.findall(r"(?m)^(\S+Z) .*withdrew plans \[(.+)]", text):
+                note("withdrawn", ids=list(map(int, listed.split(","))), by=judge.when(time_of_day))
 
 
 def refound():
