@@ -128,7 +128,7 @@ def restore(rng):
     """Empties every disk, restores a backup that was taken under traffic, and sends everything again in its first order."""
     backups = [event for event in EVENTS if event["kind"] == "backup" and event["cut"]]
     if not backups:
-        return
+        return print("The restore is left out: no backup was finished.")
     first = judge.Judge(EVENTS)
 
     def raced(backup):
@@ -164,7 +164,7 @@ def spawn(task, *arguments, until=STOP):
 
 
 def record():
-    rng = random.Random(ARGS.seed)
+    rng, began = random.Random(ARGS.seed), now()
     names = ARGS.rounds.split(",")
     build_shim()
     SETUP.node_options = manners.node_options() if "manners" in names else nights.node_options() if "nights" in names else []
@@ -199,7 +199,10 @@ def record():
     recovered = (not ARGS.old or faults(rng, ["upgrade"], 0)) and faults(rng, names, now() + ARGS.seconds)
     STOP.set()
     if recovered:
-        [caller.join(200) for caller in callers], settle(), restore(rng)
+        [caller.join(200) for caller in callers], settle()
+        if ARGS.restore_by and now() > began + ARGS.restore_by:
+            return print(f"The restore is left out: it could not begin within {ARGS.restore_by} s.")
+        restore(rng)
     else:
         resend_acknowledged()
 
@@ -215,7 +218,7 @@ def main():
         ("purge", 1, "0 for none"), ("hostile", 0, "1 to misspell dry runs, and to damage, interrupt and abuse the restore"),
         ("roamers", MAX_TICKERS, f"clients that save small batches, if there are over {MAX_TICKERS} partitions"),
         ("lanes", 1, "requests that the recorder sends at once, to try every partition"), ("start-seconds", 90, "for the cluster to start, before any traffic"),
-        ("once", 0, "1 to play each round once, in order, however long that takes"),
+        ("once", 0, "1 to play each round once, in order, however long that takes"), ("restore-by", 0, "seconds into the run after which the final restore is left out; 0 for never"),
         ("rounds", ",".join(USUAL_ROUNDS), "of " + ", ".join(ROUNDS)), ("dir", "", "for the record and the logs"),
     ]:
         parser.add_argument("--" + name, type=type(default), default=default, help=f"{meaning} (default: {default!r})")
