@@ -300,8 +300,55 @@ Most of its partitions' copies began after that. The thread dumps show busy node
 - The rule for a 410 is stricter for a request that has a plan or a cancellation, and **looser for one with neither**, which used to be a breach always. That case must be allowed, since a purge can take a plan unseen.
   But any earlier purge and any gap in the plans' ids excuse it, even a gap that another request left: such a forgery passed. So did a 410 in place of the 201 of a plan that was deleted later, as it would have before.
 
+## On 32bc6016
+
+Every run follows, each made once, on six cores of a 32-core machine whose load average was 30 to 320. Seeds 901 to 914 used the checker of that commit, and the others are of four new scenarios.
+**No run lost a batch or gave a wrong plan. The breaches were a purge that did not end, two slow reads, and one file that was not repaired.**
+
+| Scenario | Seed | Batches | Plans | Slowest recovery | Result |
+|---|---|---|---|---|---|
+| `crowded` | 901 | 1,288 | 14 | 39 s | Held |
+| `upgrade`, from 80a66a99 | 902 | 1,293 | 81 | 13 s | Held, from level 2 to 4 |
+| `removals` | 903 | 892 | 39 | | **IC11** |
+| `seeds` | 904 | 436 | 30 | 2 s | Held |
+| `moves` | 905 | 1,962 | 79 | 10 s | Held, with four moves under way. The judge first failed for lack of a file, and then judged the same record |
+| `stalls` | 906 | 843 | 70 | 6 s | Held. Two of six rounds reached RA1's order |
+| `hostile` | 907 | 559 | 29 | 0 s | Held, and reached an open restore |
+| `secured` | 908 | 1,303 | 157 | 31 s | One report under S1, [the check's own mistake](#the-checks-own-mistakes). Only three faults; 10 plans were late by T2 |
+| `zones` | 909 | 1,213 | 94 | 17 s | Held |
+| `mixed` | 910 | 1,238 | 103 | 30 s | **Promise 58:** a slow read |
+| `disks` | 911 | 777 | 65 | 9 s | **IC12** |
+| `clocks` | 912 | 1,411 | 87 | 1 s | Held |
+| `noise` | 913 | 580 | 47 | 6 s | Held |
+| `manners` | 914 | 927 | 49 | 1 s | Held |
+| `repairs` | 921 | 1,305 | 96 | 43 s | **Promise 58:** a slow read. It ran at low priority beside seeds 902 to 905, and misread the status, so it never saw a repair end |
+| `blackouts` | 922 | 907 | 68 | 13 s | Held. Each of ten power cuts lost unsynced writes |
+| `large`, with 9 nodes and 60 partitions | 923 | 2,156 | 50 | 13 s | Held |
+| `repairs` | 924 | 841 | 68 | 7 s | Held, and each round reached its aim |
+| `claims` | 925 | 1,187 | 84 | 1 s | Held, and each round reached its aim |
+| `blackouts`, with 19 of 20 calls of `fdatasync` ignored | 926 | 826 | 4 | None | A control, which had to fail, and did (71): the catalog found its logs damaged, and waited for an operator |
+| `large`, with 21 nodes and 240 partitions | 928 | 7,311 | 42 | 27 s | Held, in 380 s and about 7 GB |
+
+`procedures` did not run, nor did `large` at its full size.
+
+- **IC11. With no fault, a purge did not end in 40 s** (20). Plans 2 and 4 first showed a removed drop while it ran, and each cost it another round. [It has since been mended](purge-rounds.md).
+- **IC12. A plan's file that was cut short was not repaired in 20 s** (80). Its node logged the damage after 4 s, and the status was `healthy` from then on. The catalog had just refused two cuts, so the file was probably one that no plan lists,
+  and then the rule asks too much. The record cannot show that, and the rule is unchanged. It should damage only a file that is known to be listed on that node.
+- **Two pages of drops were slow** (58): a 200 of 1.2 MB in 3.9 s, and a 503 in 3.2 s. Each came from a node that had just restarted. They fit IC5, whose [fix](reads-waited-for-stuck-replicas.md) came later.
+
+**The rules that changed.** The records of seeds 901 to 914 were judged again by the new rules (908 by S1 alone), with the same results but for S1.
+
+- A 410 is excused only by the request's own plan, which a 303 or a planner's log names if no client saw it. What took that very plan must have begun before the reply, and nobody may be shown it afterwards.
+  Both forgeries that the fifth reader got through are now made on each record that allows them, and caught. A forged request whose own plan a purge took unseen still passes, as it must.
+- A request must not lead to its deleted plan (204), and no plan belongs to two requests (59). Plans that no client saw count towards "no second plan".
+- **The round `beside` had demanded nothing** (72), in any record that we still have. It looked for the word "fenced" on the dead replica, and the status puts it on the others. It now reads the status rightly, and says whether it reached its aim.
+
+**There are still two recorders and two judges.** The second has TLS and tokens, remote clusters, the operator's procedures, file formats and some what-ifs. To fold it in, the first needs those clients and drills, and then about 60 rules and 90 forgeries
+must be rewritten for its record. Only whole runs of both, at 30 minutes a pair, could show that no rule was lost.
+
 ## The check's own mistakes
 
+- S1 let a starting node answer a wrong token with 503 only if it said "starting". In seed 908 an emptied node, 0.9 s after it began to listen, said instead which peers it was waiting for. That text is now allowed too.
 - The first rule for a plan's file that is cut short took the file's name for its SHA-256, so no repaired file could pass. It now compares the bytes with those from before, and for a while allowed 60 s for the repair in place of 20.
   It also wants the damage logged within 6 s. In that run the line on the plan's file could stand in for the one on a partition's lost files; each now needs its own.
 - `shapes` blamed three plans with radii under a metre for their `farthestDrop`. Distances from unit vectors have too few digits
