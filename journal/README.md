@@ -124,6 +124,8 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A partition that moved before its founding was recorded](move-before-founding.md) | no id |
 | [An acknowledgment after a failed write](truncation-after-a-failed-write.md) | no id |
 | [Old files that were believed during a restart](old-files-at-a-restart.md) | no id |
+| [Calls that outlived their run of a replica](calls-that-outlive-their-run.md) | no id |
+| [A log that was reported without its latest members](log-without-its-members.md) | no id |
 | [Suspicions about replication](suspicions-replication.md) | no id |
 | [A failed handover that stopped all writes](failed-handover.md) | RB5 |
 | [A dead newcomer that blocked a busy group](newcomer-dies.md) | RA2 |

@@ -35,6 +35,16 @@ It took in Ratis's cache and writer of log files, its handover of leadership, an
 - **Handovers.** A late or repeated request starts an ordinary election at most.
 - **A stale commit index.** Ratis reads a leader's term and then its commit index, so in a group of five a sender that stalls between the two could commit a replaced entry on a follower of the old term.
   We tried that. A leader that steps down interrupts its senders, and gRPC sends nothing on an interrupted thread.
-- **A change of members that outlives its run** reaches the next run, perhaps under a fence. It is one step from the same three members, and no majority of such a list lacks a holder. This is by reading only.
 
-Not read: TLS, and Ratis's reader of log files.
+## The reading after that
+
+It added Ratis's reader of log files, its table of groups, and our table of starts. It found [a loss through a change of members that outlives its run](calls-that-outlive-their-run.md), which the reading before had taken for harmless,
+a late acknowledgment, and [a log without its members](log-without-its-members.md). So another reading is due. These held, by reading only:
+
+- **A fence that begins and ends within one call.** The request was complete before the promise, so the entry that both holders then commit comes after all of its entries.
+- **A rebuild before the founding is recorded.** A start that skips its peers reads the record first. So it either learns the fence, which it keeps until it hears of the rebuild, or voids it.
+- **A vote from a run that has failed or ended.** It counts only if it is stored, the storage closes before the run's last term is read, and a wrong list of members does not change which log wins.
+- **A division that Ratis has not closed after a minute.** Its run acknowledges no command and no append. If it still leads and its log's writer has stalled too, it could commit an entry that its next run lacks.
+  No client was told of that entry, and a follower that has applied it is [set aside](differing-replicas.md).
+
+Not read: TLS.

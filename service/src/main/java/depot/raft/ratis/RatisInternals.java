@@ -1,15 +1,22 @@
 package depot.raft.ratis;
 
+import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -24,6 +31,8 @@ public final class RatisInternals {
   private static final String PACKAGE = "org.apache.ratis.server.impl.";
   private static final Method RESET_ELECTION_TIMER;
   private static final Method STEP_DOWN;
+  private static final Method SET_MEMBERS;
+  private static final Method TRANSFER_LEADERSHIP;
 
   /// The kind of call that leaves Ratis's count of unfinished appends alone.
   private static final Object TIMER_UPDATE_TYPE;
@@ -42,6 +51,13 @@ public final class RatisInternals {
               .getDeclaredMethod(
                   "submitStepDownEvent", long.class, LeaderState.StepDownReason.class);
       STEP_DOWN.setAccessible(true);
+      Class<?> division = Class.forName(PACKAGE + "RaftServerImpl");
+      SET_MEMBERS =
+          division.getDeclaredMethod("setConfigurationAsync", SetConfigurationRequest.class);
+      SET_MEMBERS.setAccessible(true);
+      TRANSFER_LEADERSHIP =
+          division.getDeclaredMethod("transferLeadershipAsync", TransferLeadershipRequest.class);
+      TRANSFER_LEADERSHIP.setAccessible(true);
     } catch (ReflectiveOperationException e) {
       throw incompatibleRatis(e);
     }
@@ -79,6 +95,31 @@ public final class RatisInternals {
     try {
       STEP_DOWN.invoke(leader, term, LeaderState.StepDownReason.HIGHER_TERM);
     } catch (ReflectiveOperationException e) {
+      throw incompatibleRatis(e);
+    }
+  }
+
+  /// Ratis offers this only through its server, which looks the group up by its id. A call that had
+  /// stalled would there reach the replica's next run, which may have fenced a member.
+  static CompletableFuture<RaftClientReply> setMembers(
+      RaftServer.Division division, SetConfigurationRequest request) throws IOException {
+    return submit(SET_MEMBERS, division, request);
+  }
+
+  /// Reaches only this run, like [#setMembers].
+  static CompletableFuture<RaftClientReply> transferLeadership(
+      RaftServer.Division division, TransferLeadershipRequest request) throws IOException {
+    return submit(TRANSFER_LEADERSHIP, division, request);
+  }
+
+  private static CompletableFuture<RaftClientReply> submit(
+      Method method, RaftServer.Division division, RaftClientRequest request) throws IOException {
+    try {
+      var reply = (CompletableFuture<?>) method.invoke(division, request);
+      return reply.thenApply(RaftClientReply.class::cast);
+    } catch (InvocationTargetException e) {
+      throw new IOException(e.getCause());
+    } catch (IllegalAccessException e) {
       throw incompatibleRatis(e);
     }
   }

@@ -93,7 +93,7 @@ public final class RatisRequests {
             CallId.getAndIncrement(),
             RaftPeerId.valueOf(peerId),
             Timing.Raft.TRANSFER_TIMEOUT.toMillis());
-    return send(() -> division.getRaftServer().transferLeadershipAsync(request));
+    return send(() -> RatisInternals.transferLeadership(division, request));
   }
 
   /// Fails unless the members are still `expected`.
@@ -108,7 +108,7 @@ public final class RatisRequests {
     var request =
         new SetConfigurationRequest(
             ratisServer.client, division.getId(), groupId(), CallId.getAndIncrement(), arguments);
-    return send(() -> division.getRaftServer().setConfigurationAsync(request));
+    return send(() -> RatisInternals.setMembers(division, request));
   }
 
   public boolean leading() {

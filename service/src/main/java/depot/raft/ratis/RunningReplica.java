@@ -24,6 +24,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.LogEntryHeader;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -31,6 +32,9 @@ import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
 
 /// One run of a replica inside Ratis, from passing the `RestartGate` until it stops.
+///
+/// Every call goes to this run's own division. Ratis's server would pass a late one to the next
+/// run.
 public final class RunningReplica {
 
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(20);
@@ -165,7 +169,7 @@ public final class RunningReplica {
   }
 
   public RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
-    RequestVoteReplyProto reply = division.getRaftServer().requestVote(request);
+    RequestVoteReplyProto reply = ((RaftServerProtocol) division).requestVote(request);
     if (!request.getPreVote()) {
       // Ratis has renamed its vote into place, but syncs no directory.
       DurableFiles.sync(adapter.replicaDir().log());
@@ -189,7 +193,7 @@ public final class RunningReplica {
 
   public StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request)
       throws IOException {
-    return division.getRaftServer().startLeaderElection(request);
+    return ((RaftServerProtocol) division).startLeaderElection(request);
   }
 
   public DiskCheck diskCheck() {
@@ -198,7 +202,8 @@ public final class RunningReplica {
 
   /// The entry is read first, so that the term and the members are at least as new.
   ///
-  /// @throws IllegalStateException if the log has closed or can't be read
+  /// @throws IllegalStateException if the log has closed or can't be read, or its members are not
+  ///   known
   public PeerState peerState() {
     LogPosition last = lastEntry();
     long applied = adapter.getLastAppliedTermIndex().getIndex();

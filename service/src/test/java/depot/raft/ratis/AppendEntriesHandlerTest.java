@@ -1,6 +1,8 @@
 package depot.raft.ratis;
 
+import static depot.raft.Stalls.raiseTermWithoutLock;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -255,6 +257,89 @@ class AppendEntriesHandlerTest {
     }
   }
 
+  /// A restart within the process waits for no peer if it has all that the run is remembered to
+  /// have acknowledged. The thread of an append and the one that writes the log outlive the run.
+  @Test
+  void aRunAcknowledgesNothingBeyondWhatIsRememberedOfIt() throws Exception {
+    diskMayWrite.complete(true);
+    TestGroup.eventually(() -> takes(append(LogPosition.GENESIS, entry(2, 1, THREE))));
+    var resumeWriter = new CompletableFuture<Void>();
+    var resumeAppend = new CompletableFuture<Void>();
+    var stalled = new AtomicBoolean();
+    AppendEntriesRequestProto request = append(new LogPosition(2, 1), command(2, 2));
+    var repeated = new FutureTask<>(() -> acknowledges(request));
+    var thread = new Thread(repeated);
+    Stalls.holdSyncs(replica, resumeWriter);
+    Stalls.beforeSyncIsChecked(
+        replica,
+        () -> {
+          if (Thread.currentThread().equals(thread) && isWithholding(thread)) {
+            stalled.set(true);
+            resumeAppend.join();
+          }
+        });
+    RunningReplica.FinalState remembered;
+    try {
+      var _ = replica.adapter().getServer().join().appendEntriesAsync(request);
+      thread.start();
+      TestGroup.eventually(() -> stalled.get() && resumeWriter.getNumberOfDependents() > 0);
+      stopped = true;
+      remembered = replica.stop();
+      resumeWriter.complete(null);
+      TestGroup.eventually(() -> replica.log().getFlushIndex() == 2);
+    } finally {
+      resumeWriter.complete(null);
+      resumeAppend.complete(null);
+    }
+
+    assertThat(remembered.syncedIndex()).isEqualTo(1);
+    assertThat(repeated.get()).as("entry 2 is acknowledged").isFalse();
+  }
+
+  private static boolean isWithholding(Thread thread) {
+    return List.of(thread.getStackTrace()).toString().contains("withholdUntilSynced");
+  }
+
+  /// A starting peer waits only for the members that the most advanced log names. A stalled
+  /// election wakes between the two passes of a replacement, and the disk is slow.
+  @Test
+  void aLogIsNeverReportedWithoutItsLatestMembers() throws Exception {
+    diskMayWrite.complete(true);
+    TestGroup.eventually(() -> takes(append(LogPosition.GENESIS, entry(2, 1, THREE))));
+    var resumeWriter = new CompletableFuture<Void>();
+    // This keeps the writer from the truncation.
+    var _ = Stalls.beforeLogFileIsNamed(replica, resumeWriter::join);
+    Stalls.beforeEntriesJoinLog(
+        replica, () -> assertThatNoException().isThrownBy(() -> raiseTermWithoutLock(replica)));
+    AppendEntriesRequestProto request = append(LogPosition.GENESIS, entry(3, 1, FOUR));
+    var appending =
+        new FutureTask<>(() -> {
+          TestGroup.eventually(() -> acknowledges(request) || hasEntryOfTerm(3));
+          return true;
+        });
+    Thread.startVirtualThread(appending);
+    try {
+      TestGroup.eventually(() -> hasEntryOfTerm(3));
+
+      assertThat(reportedVoters()).isIn(Optional.empty(), Optional.of(FOUR));
+    } finally {
+      resumeWriter.complete(null);
+    }
+    appending.get();
+  }
+
+  private boolean hasEntryOfTerm(long term) {
+    return replica.lastEntry().term() == term;
+  }
+
+  private Optional<List<RaftMember>> reportedVoters() {
+    try {
+      return Optional.of(replica.peerState().voters());
+    } catch (IllegalStateException silent) {
+      return Optional.empty();
+    }
+  }
+
   private boolean acknowledges(AppendEntriesRequestProto request) {
     try {
       return takes(request);
@@ -418,7 +503,7 @@ class AppendEntriesHandlerTest {
       Thread.ofPlatform().start(granted);
       LockSupport.parkNanos(random.nextInt(300_000));
       try {
-        Stalls.raiseTermWithoutLock(replica);
+        raiseTermWithoutLock(replica);
       } catch (IOException secondVote) {
         // The election ends here.
       }
