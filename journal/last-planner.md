@@ -22,3 +22,6 @@
 After that hour the last planner takes it: those two look the same as two that the question ended, and a night's plan is worth more than a guard against a question that nobody knows. A planner that restarts forgets what it was told.
 
 **Tests.** In `AsynchronousDeadlineTest`: `aNewFollowerDoesNotGiveTheLastPlannerAQuestionThatHasEndedTwo`, `norDoesTheSchedulesNextAttempt`, `theScheduleGoesOnOnceOneOfThemIsRemoved` and `twoPlannersThatStayDownDoNotCostANightItsPlan`.
+
+**A bug of this fix.** A planner that had had the request never counted as left, even when it was back. With four planners, two down and one restarted, both that ran could refuse the request for an hour.
+Only those whose processes have ended are now taken off the count (`PlannerClientTest`).

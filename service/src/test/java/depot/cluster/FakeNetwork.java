@@ -41,6 +41,12 @@ public final class FakeNetwork implements ClusterMap {
   /// No longer members, though the map still knows them.
   public final Set<String> removed = ConcurrentHashMap.newKeySet();
 
+  /// Partitions that have no replicas yet.
+  public final Set<Integer> unplaced = ConcurrentHashMap.newKeySet();
+
+  /// How often the replicas of those were looked up.
+  public final AtomicInteger unplacedLookups = new AtomicInteger();
+
   /// Calls to these wait, and are answered if the node wakes in time.
   public final Set<String> paused = ConcurrentHashMap.newKeySet();
 
@@ -59,8 +65,14 @@ public final class FakeNetwork implements ClusterMap {
 
   /// The nodes are dealt to zones `z0`, `z1`... in turn.
   public FakeNetwork(int nodes, int partitions, int zones) {
+    this(nodes, partitions, zones, 3);
+  }
+
+  public FakeNetwork(int nodes, int partitions, int zones, int planners) {
     this.members =
-        IntStream.range(0, nodes).mapToObj(i -> numbered(i).inZone("z" + i % zones)).toList();
+        IntStream.range(0, nodes)
+            .mapToObj(i -> numbered(i, i < planners).inZone("z" + i % zones))
+            .toList();
     this.partitions = partitions;
   }
 
@@ -150,9 +162,9 @@ public final class FakeNetwork implements ClusterMap {
     }
   }
 
-  private static Member numbered(int number) {
+  private static Member numbered(int number, boolean planner) {
     List<NodeRole> roles =
-        number < 3 ? List.of(NodeRole.DATA, NodeRole.PLANNER) : List.of(NodeRole.DATA);
+        planner ? List.of(NodeRole.DATA, NodeRole.PLANNER) : List.of(NodeRole.DATA);
     return new Member("n" + number, "nowhere", 1, 2, "m" + number, roles, List.of());
   }
 
@@ -204,6 +216,10 @@ public final class FakeNetwork implements ClusterMap {
 
   @Override
   public List<Member> replicas(int partition) {
+    if (unplaced.contains(partition)) {
+      unplacedLookups.incrementAndGet();
+      return List.of();
+    }
     return IntStream.range(partition, partition + 3)
         .mapToObj(node -> members.get(node % members.size()))
         .toList();

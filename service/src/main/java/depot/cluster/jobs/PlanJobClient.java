@@ -185,7 +185,7 @@ final class PlanJobClient {
 
   static RequestState.Unavailable refusalAfterLosing(SortedSet<String> lost) {
     return new RequestState.Unavailable(
-        ("planners %s each stopped answering while they had this question, so it is given to no"
+        ("planners %s have each had this question and stopped answering, so it is given to no"
                 + " other. See 'depot status' and their logs before you ask again")
             .formatted(lost),
         List.of());

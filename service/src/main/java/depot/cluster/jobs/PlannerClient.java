@@ -13,7 +13,7 @@ import depot.search.Deadline;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -116,17 +116,22 @@ record PlannerClient(Topology topology, Peers peers) {
             .isPresent();
   }
 
-  /// Whether a question may have ended the planners that had it, and at most one other is left.
+  /// Whether a question may have ended the planners that had it, and at most one other is left. One
+  /// of them that answers again is left too.
   boolean mayEndTheLast(Set<String> had) {
-    if (had.size() < ENDED_PLANNERS_TO_SPARE_THE_LAST) {
+    if (!leaveOneAtMost(had)) {
       return false;
     }
+    var ended = callAll(planner -> had.contains(planner) && refusesCalls(planner));
+    return leaveOneAtMost(
+        ended.keySet().stream().filter(planner -> ended.getOrDefault(planner, false)).toList());
+  }
+
+  private boolean leaveOneAtMost(Collection<String> ended) {
     var others = new ArrayList<>(planners());
-    others.removeAll(had);
-    return peers.detector().unsuspected(others).size() <= 1
-        && Collections.frequency(
-                callAll(planner -> had.contains(planner) && refusesCalls(planner)).values(), true)
-            >= ENDED_PLANNERS_TO_SPARE_THE_LAST;
+    others.removeAll(ended);
+    return ended.size() >= ENDED_PLANNERS_TO_SPARE_THE_LAST
+        && peers.detector().unsuspected(others).size() <= 1;
   }
 
   /// Does not wait, so that a paused planner delays no takeover.
