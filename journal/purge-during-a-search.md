@@ -24,3 +24,6 @@ IC8.
 **Cost.** An optional field, `gone`, in the tree's responses. If a replica is silent, or it or a node above it runs an earlier release, the retries last 5 s as before.
 
 **Tests.** `PurgeDuringFinalAuditTest`, which now runs on the real tree; `AggregationTreeTest.aVersionThatNoReplicaHasAnyLongerIsNotAskedForAgain` and `oneThatAReplicaMayYetHaveIsAskedForUntilItDoes`.
+
+**A bug of this fix.** A partition that is not placed yet has no replicas, so all of them had said so. Its pin then ended at once and was begun again, 28,000 times in half a second, which took a core from a cluster that was forming.
+It is waited for again (`AggregationTreeTest.aPinWaitsForAPartitionThatIsNotPlacedYetAndDoesNotSpin`).

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -438,6 +439,16 @@ class AggregationTreeTest {
     behind.clear();
 
     assertWhole(answer.join());
+  }
+
+  /// Each round looks its replicas up, and the map does not change.
+  @Test
+  void aPinWaitsForAPartitionThatIsNotPlacedYetAndDoesNotSpin() {
+    network.unplaced.add(0);
+
+    assertThat(drops.pin(new TreeSet<>(Set.of(0)), deadline(0.5)).partitions()).isEmpty();
+
+    assertThat(network.unplacedLookups).hasValueLessThan(3);
   }
 
   /// Nodes wake while their hedges are under way, so that responses overlap.
