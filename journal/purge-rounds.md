@@ -13,4 +13,4 @@ A purge that gives up also says now that the plans which are still being examine
 
 With the same seed, all three purges then exited 0, and none withdrew plans in more than one round. That run had another breach, [IC4](starved-curve.md).
 
-**Test.** `PlanArchiveTest.aPurgesLaterRoundExaminesOnlyThePlansThatAreNewToIt`.
+**Tests.** `PlanArchiveTest.aPurgesLaterRoundExaminesOnlyThePlansThatAreNewToIt`. `PurgeRoundsTest` shows that a pass does not carry over to the next purge.
