@@ -15,7 +15,7 @@ Replies of up to a megabyte no longer wait (`AggregationTreeTest.aSmallQueryAsks
 
 **Many operations.** A plan has eight or more operations at once, and an inner node serves those of every planner, so the replies beyond the quarter still grew with the plans. Now only four operations
 at a time may go beyond it, in each *lane*, and the others queue. A lane is one depth in the tree, one priority, and bulk or not. An operation waits only for those at its own depth, and they only for deeper ones, so nodes that call each other cannot deadlock.
-The cost is that on a full heap, one what-if's nets may wait for another's. What an operation has merged so far is still not counted.
+The cost is that on a full heap, one what-if's nets may wait for another's. An operation keeps its turn while it waits out a silent node: with no memory to spare and five bad nodes of sixty, 24 queries at once took 7 to 23 s, against 2 to 10 s without turns. All were complete. What an operation has merged so far is still not counted.
 
 **Tests.** `AggregationTreeTest.aNodeAwaitsNoMoreRepliesThanItHasMemoryForAndOneForEachQuery`, `AggregationTreeTest.aDeepTreeWithNoMemoryToSpareStillAnswersAroundDeadAndStuckNodes`,
 `AggregationTreeTest.theRepliesThatANodeAwaitsDoNotGrowWithItsQueries`, `AggregationTreeTest.nodesWithNoMemoryToSpareDoNotWaitForEachOther`.
