@@ -16,8 +16,7 @@ public final class Timing {
   /// under two seconds. A read is cheap to repeat, and another node may be better placed.
   public static final Duration CLIENT_READ = Duration.ofMillis(1_850);
 
-  /// A virtual thread that has had no carrier for this long may never get one. A false alarm only
-  /// adds some threads for a while.
+  /// If every carrier has been blocked for this long, a virtual thread may never get one.
   public static final Duration CARRIER_CHECK_PERIOD = Duration.ofSeconds(2);
 
   private Timing() {}
