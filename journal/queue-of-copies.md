@@ -11,7 +11,7 @@ The catalog's copy was the thirteenth. By then its members had changed, so it ha
 
 **Cost.** Seven pieces in flight in place of three, each of up to about 5 MB.
 
-**Tests.** `CopyQueueTest`.
+**Tests.** `CopyQueueTest` and `LocalReplicasTest.onlyTheCatalogIsCopiedFirst`.
 
 **What remains.** The queue took 17 of the 74 s. The first 51 s went by before any copy had begun: 27 s to start the JVM and serve, which usually takes under 5 s, and the rest in slow calls, some of which timed out. The node got half a core.
 No fix keeps 60 s on a machine of any slowness, and no test can show that without comparing times.

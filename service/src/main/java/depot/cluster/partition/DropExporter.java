@@ -105,8 +105,6 @@ public final class DropExporter {
     peers.serve(READ_DIGEST, (request, _) -> serveDigest(request));
   }
 
-  /// Asks each replica in turn.
-  ///
   /// @param after the coordinates of the last place of the page before; none for the first page
   public Outcome page(int partition, long version, double[] after) {
     var request = new PageRequest(partition, version, after);

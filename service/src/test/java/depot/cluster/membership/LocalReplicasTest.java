@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import depot.cluster.catalog.CatalogState;
+import depot.cluster.catalog.GroupAssignment;
 import depot.raft.RaftMember;
+import depot.raft.Replica;
 import depot.raft.ReplicaStatus;
 import depot.raft.Replication;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +22,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LocalReplicasTest {
+  @Test
+  void onlyTheCatalogIsCopiedFirst() {
+    var calls = new ArrayList<String>();
+    var replicas =
+        new LocalReplicas(
+            ReplicaReconcilerTest.fake(
+                Replication.class,
+                (_, method, arguments) -> {
+                  calls.add(method.getName() + " " + arguments[0]);
+                  return ReplicaReconcilerTest.fake(Replica.class, (_, _, _) -> null);
+                }));
+    var machine = new CatalogState(Map.of(), _ -> {});
+
+    replicas.host(0, List.of(), machine);
+    replicas.host(GroupAssignment.CATALOG, List.of(), machine);
+
+    assertThat(calls).containsExactly("host partition-0", "copyFirst catalog", "host catalog");
+  }
+
   @Test
   void aReplicaThatStoppedButCouldNotBeRetiredNoLongerCountsAsHosted(@TempDir Path disk)
       throws IOException {
