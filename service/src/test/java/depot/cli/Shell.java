@@ -6,6 +6,7 @@ import depot.cluster.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 
 /// Runs scripts as a user would, with the repository in `$ROOT`.
@@ -14,6 +15,11 @@ public record Shell(Path directory, Map<String, String> variables) {
 
   /// The output of a script, every line of which must succeed.
   public String run(String script) throws IOException, InterruptedException {
+    return run(script, TestCluster.TIMEOUT);
+  }
+
+  /// The same for a script that runs a command with a long timeout of its own.
+  public String run(String script, Duration timeout) throws IOException, InterruptedException {
     Path output = Files.createTempFile(directory, "output", ".txt");
     var builder = new ProcessBuilder("bash", "-e", "-o", "pipefail", "-c", script);
     builder.environment().putAll(variables);
@@ -23,7 +29,7 @@ public record Shell(Path directory, Map<String, String> variables) {
     builder.directory(directory.toFile()).redirectErrorStream(true).redirectOutput(output.toFile());
     Process process = builder.start();
     try {
-      boolean succeeded = process.waitFor(TestCluster.TIMEOUT) && process.exitValue() == 0;
+      boolean succeeded = process.waitFor(timeout) && process.exitValue() == 0;
       assertThat(succeeded).as("%s%n%s", script, Files.readString(output)).isTrue();
       return Files.readString(output);
     } finally {

@@ -23,7 +23,7 @@ public final class AotCache {
   public static final String RECORD_OPTION = "--record-in";
 
   private static final String USE_OPTION = "-XX:AOTCache=";
-  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   private AotCache() {}
 

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cli.Shell;
+import depot.cluster.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -28,7 +30,9 @@ class AotCacheIT {
         mv elsewhere/* .
         ls "$(pwd -P)"/*.aot
         """;
-    String cache = run(script).strip();
+    // The training gives up by itself, and the script then fails.
+    Duration timeout = AotCache.TIMEOUT.plus(TestCluster.TIMEOUT);
+    String cache = new Shell(directory, Map.of()).run(script, timeout).strip();
     assertThat(startNode("-Xlog:class+load")).contains(FROM_CACHE, "192.0.2.1");
     List<String> plain = List.of("java", "-jar", directory.toRealPath() + "/depot.jar");
     var node = new ClusterFile.Entry("a", "http://a:1", 2, 0, "a", "a.log", plain);
