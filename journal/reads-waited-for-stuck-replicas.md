@@ -9,7 +9,7 @@ That fits the record, as 3 s and then a quick answer. But it has only the whole 
 
 **Fix.** `DropExporter` asks the next replica once a third of the read's 1.85 s is over. The earlier call goes on, and the first good reply counts.
 
-**Cost.** A page that takes over 0.6 s is made by two replicas, and one that takes over 1.2 s by three.
+**Cost.** A page that takes over 0.6 s is made by two replicas, and one that takes over 1.2 s by three. With three nodes on part of one core, a backup of 3 million drops beside a `verify` took 106 s, and 88 s with 32bc6016, in one run each.
 
 **Test.** `PartitionHostTest.aReadDoesNotWaitOutAReplicaThatAnswersOnlyPings`.
 
