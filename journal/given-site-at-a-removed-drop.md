@@ -9,6 +9,8 @@ Found by a randomized test of the planner.
 **Fix.** Given sites that cannot stay are left out too, if the limit forbids moving them and they would shorten the radius by 2% at most. Otherwise the answer is still 422: to close a depot that is needed is no way round the limit.
 Moves are judged by the radius that the sites have.
 
+The 2% are measured after the moves that are allowed. At first they were measured before, when a new city far from every site hid any loss: with `maxMoved` 1, two depots closed at a cost of 37%.
+
 **Cost.** None.
 
-**Tests.** `RemovedDropsTest.aGivenSiteAtARemovedDropIsLeftOutIfNoOtherIsNeeded`, `aMoveIsJudgedByTheRadiusThatTheSitesHave` and `aGivenSiteThatWouldGainOnePerCentIsLeftOutToo`; `aGivenSiteThatIsNeededIsNotClosedToKeepTheLimit` guards the other side.
+**Tests.** `RemovedDropsTest.aGivenSiteAtARemovedDropIsLeftOutIfNoOtherIsNeeded`, `aMoveIsJudgedByTheRadiusThatTheSitesHave` and `aGivenSiteThatWouldGainOnePerCentIsLeftOutToo`; `aGivenSiteThatIsNeededIsNotClosedToKeepTheLimit` and `givenSitesThatAreNeededAreNotClosedBecauseANewCityIsFartherStill` guard the other side.

@@ -159,6 +159,29 @@ class RemovedDropsTest {
     assertThat(outcome).isInstanceOf(PlanOutcome.Unanswerable.class);
   }
 
+  /// Until a site has moved to the new city, no other seems to matter.
+  @Test
+  void givenSitesThatAreNeededAreNotClosedBecauseANewCityIsFartherStill() {
+    drops.version = 2;
+    drops.after = Points.of(Space.GEO, 0, 19.5, 0, 17.6, 0, -19.5, 0, -17.6, 41.5, 50);
+    Question question =
+        Question.of(3, 0)
+            .withThreads(1)
+            .withEpsilon(1)
+            .withSiting(Siting.AT_DROPS)
+            .withFixed(Points.of(Space.GEO, 0, 18.4, 0, -18.4))
+            .withFrom(Points.of(Space.GEO, 0, 20, 0, -20))
+            .withMaxMoved(1);
+
+    PlanOutcome outcome =
+        new Planner(drops, PlanPublisher.ALONE, InstantSource.system(), 1)
+            .answer(question, Deadline.after(0, drops.clock), null, _ -> {});
+
+    assertThat(outcome).isInstanceOf(PlanOutcome.Unanswerable.class);
+    Points hardlyMissed = Points.of(Space.GEO, 0, 19, 0, -19);
+    assertThat(plan(question.withFixed(hardlyMissed), null).newSites().size()).isOne();
+  }
+
   private static Question fromHome(Points fixed, double seconds) {
     return Question.of(1, seconds)
         .withThreads(1)
