@@ -52,6 +52,11 @@ public final class ScoreCommand implements Callable<Integer> {
   @Mixin private ScopeOptions scope;
 
   @Option(
+      names = "--seconds",
+      description = "More time before it is refused as too slow; it never waits (default: 0).")
+  private double seconds;
+
+  @Option(
       names = "--allow-partial",
       description = "Accept a score that lists the partitions it could not reach; exit code 3.")
   private boolean allowPartial;
@@ -70,6 +75,7 @@ public final class ScoreCommand implements Callable<Integer> {
         Question.score(depots.points())
             .withColumns(
                 new SiteColumns.Given(depots.columns(), SiteColumns.NONE, SiteColumns.NONE))
+            .withSeconds(seconds)
             .withAllowPartial(allowPartial)
             .withThreads(threads.asked())
             .withName(name)

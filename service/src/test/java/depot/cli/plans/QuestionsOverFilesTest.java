@@ -52,6 +52,14 @@ class QuestionsOverFilesTest {
     assertThat(verified("within").radius()).isGreaterThan(proposal.radius());
   }
 
+  /// A refusal of slow polygons, or of slow nodes, tells the user to.
+  @Test
+  void aScoreCanBeAllowedMoreSeconds() throws IOException {
+    depot("score", today, drops, "--seconds", 3_000, "--out", out).exits(0);
+
+    assertThat(verified("within").question().seconds()).isEqualTo(3_000);
+  }
+
   @Test
   void aBadGeocodeIsSuspectedAndThenLeftOutAndCounted() throws IOException {
     assertThat(plan("-k", 50).exits(0).out()).contains("suspects");
