@@ -13,7 +13,7 @@ For 5,000 drops under 48,000 edges, 123 million tests became the equivalent of h
 
 **A bug of this fix.** Every skipped run counted as eight tests towards an erasure's limit. With 900 districts in no order, a drop counted 1,150 tests in place of 17, so the erasure was refused
 beyond 170,000 drops in a partition, a second's work. Now the line of a skipped run counts as one test, as an edge does, and so does a strip within one ring that is tested in vain. `Area` also puts polygons
-in order of y, so that a ray passes few runs. Those districts count 12 tests a drop, and a spiral about as many as before combs were mended (`PolygonEdgeIndexTest.districtsInNoOrderCountAsFewTests`).
+[in order](fields-in-a-row.md), so that a ray passes few runs. Those districts count under 18 tests a drop, and a spiral about as many as before combs were mended (`PolygonEdgeIndexTest.districtsInNoOrderCountAsFewTests`).
 
 **Spirals.** A polygon that winds around a drop thousands of times, or thousands of long polygons across each other, are as slow as before, and are [refused at once](spiral-polygons.md) over many drops.
 

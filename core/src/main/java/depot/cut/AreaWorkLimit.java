@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 /// polygons that wind around drops, or lie across each other, about a thousand times can be, and no
 /// others cost a query.
 public final class AreaWorkLimit {
-  /// A coast of 100,000 vertices takes 60 steps for a drop, and 20,000 streets take 600.
+  /// A coast of 100,000 vertices takes 60 steps for a drop, and 2,000 long roads take 700.
   private static final int MAX_ORDINARY_STEPS = 2_000;
 
   /// For one pass over the drops. A core does half as many, and a plan needs several passes.

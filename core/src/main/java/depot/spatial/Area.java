@@ -43,16 +43,26 @@ public final class Area {
     return new Area(space, within, List.of(), index(within, onEdgeTests));
   }
 
-  /// The order of polygons and of holes changes no answer. From the bottom up, a ray meets the
-  /// bounds of few.
+  /// The order of polygons and of holes changes no answer. In Z-order, those that follow each other
+  /// lie near each other, so the bounds of few runs hold a point.
   static PolygonEdgeIndex index(List<Polygon> polygons, IntConsumer onEdgeTests) {
-    Comparator<Points> byFirstY = Comparator.comparingDouble(ring -> ring.coordinates()[1]);
+    Comparator<Points> order =
+        Comparator.comparing(Area::startOnGrid, (a, b) -> NestedGrid.compare(a, 0, b, 0, 2));
     return new PolygonEdgeIndex(
         polygons.stream()
-            .sorted(Comparator.comparing(polygon -> polygon.rings().getFirst(), byFirstY))
-            .map(polygon -> withHolesSorted(polygon, byFirstY))
+            .sorted(Comparator.comparing(polygon -> polygon.rings().getFirst(), order))
+            .map(polygon -> withHolesSorted(polygon, order))
             .toList(),
         onEdgeTests);
+  }
+
+  /// A polygon of the library may reach beyond the grid.
+  private static double[] startOnGrid(Points ring) {
+    double limit = Space.MAX_MAGNITUDE;
+    return new double[] {
+      Math.clamp(ring.coordinate(0, 0), -limit, limit),
+      Math.clamp(ring.coordinate(0, 1), -limit, limit)
+    };
   }
 
   private static Polygon withHolesSorted(Polygon polygon, Comparator<Points> order) {

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PolygonEdgeIndexTest {
   private static final int POINTS = 500;
@@ -98,6 +99,36 @@ class PolygonEdgeIndexTest {
       assertThat(streets.contains(drop, 0)).isEqualTo(drop[0] % 1 > 0.5 || drop[1] % 1 > 0.5);
       assertThat(streets.stepsAt(drop, 0)).isLessThan(2_000);
     }
+  }
+
+  /// In order of y, any run of them would reach from one end of the row to the other.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDropIsTestedAgainstFewOfTheFieldsInARow(boolean areHoles) {
+    int count = 5_000;
+    var random = new SplittableRandom(1);
+    List<Polygon> fields =
+        IntStream.range(0, count)
+            .mapToObj(x -> Polygon.rectangle(x, random.nextDouble(), x + 0.5, 10))
+            .toList();
+    var rings = new ArrayList<>(Polygon.rectangle(-1, -1, count, 11).rings());
+    fields.forEach(field -> rings.addAll(field.rings()));
+    var row =
+        new Area(Space.EUCLIDEAN_2, areHoles ? List.of(new Polygon(rings)) : fields, List.of());
+
+    for (int point = 0; point < POINTS; point++) {
+      double[] drop = {random.nextDouble(count), 5};
+      assertThat(row.contains(drop, 0)).isEqualTo(areHoles == drop[0] % 1 > 0.5);
+      assertThat(row.stepsAt(drop, 0)).isLessThan(200);
+    }
+  }
+
+  @Test
+  void polygonsMayReachFartherThanAnyDrop() {
+    var halves = List.of(Polygon.rectangle(1e30, 1e20, 0, 0), Polygon.rectangle(1e20, 1e40, 1, -1));
+
+    assertThat(new Area(Space.EUCLIDEAN_2, halves, List.of()).contains(new double[] {2, 2}, 0))
+        .isTrue();
   }
 
   /// On a lattice, many points are on edges, or level with vertices.
