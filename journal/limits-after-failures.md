@@ -12,7 +12,7 @@ Up to 80a66a99 the documents gained these limits, each after a failed trial or a
 | A starting node answers 503 in place of 403 | No bug: it refuses either way, and a 503 promises nothing about the token |
 | A suspect serves at least one drop; a score takes no `fixed` | No bug: these define the field and the question. A score's sites are all fixed |
 | With k = 20,000 a plan of one second takes several | [The quadratic work is mended](work-in-k-squared.md). The rest is the first plan's own cost, and the interface lets such a plan be late |
-| A comb can take many minutes | [Mended](comb-polygons.md). Spirals are [refused at once](spiral-polygons.md) |
+| A comb can take many minutes | [Mended](comb-polygons.md). Most spirals are [refused at once](spiral-polygons.md) |
 | No limit on the replication port or on handshakes; the secret goes to whoever listens | [Connections](idle-replication-connections.md) are limited, [handshakes](handshakes-at-the-api.md) take turns, and [the secret](secret-to-a-stranger.md) is no longer sent |
 | Silent second disks, and damage that the page cache hides | The first [has no fix](second-faulty-disk.md), and the second is [mended](scrub-reads-the-disk.md) |
 | A death during founding needs an operator | [Mended](death-before-founding.md) for partitions. The catalog's own founding has no fix |

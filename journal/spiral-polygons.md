@@ -7,7 +7,7 @@ that invited a retry. Over files it took many minutes. So did one polygon with 1
 
 **Cause.** `PolygonEdgeIndex` skips a run of edges only if its bounds do not hold the drop. Every turn around a drop holds it, and so does every run of holes from all over the polygon.
 
-**Fix.** `Area` puts holes in order of y, as it does polygons: 20,000 steps for a drop became 170. For the rest, an index would need memory in the square of the edges, and every node builds one for every query.
+**Fix.** `Area` [sorts holes](fields-in-a-row.md), as it does polygons: 20,000 steps for a drop became under 200. For the rest, an index would need memory in the square of the edges, and every node builds one for every query.
 So `AreaWorkLimit` refuses what cannot be done in the question's time, before any drop is tested on a node:
 
 1. The planner measures the steps at the middles of some edges. If none takes over 2,000, that is all, and no query is sent.
@@ -17,11 +17,17 @@ So `AreaWorkLimit` refuses what cannot be done in the question's time, before an
 | Polygons of up to 100,000 vertices | Steps for a drop |
 |---|---|
 | A circle, a jagged coast, a comb | Up to 60 |
-| 3,000 overlapping discs, 20,000 squares, 19,000 holes | 70 to 170 |
-| 20,000 short streets; 2,000 long roads | 600; 1,100 |
-| 20,000 long slivers across each other; a spiral | 50,000; 67,000 |
+| 3,000 overlapping discs, 20,000 squares, 19,000 holes | 50 to 210 |
+| 20,000 short streets; 2,000 long roads | 130; 730 |
+| 20,000 long slivers across each other; a spiral | 45,000; 67,000 |
 
 **Cost.** The limit is about what eight cores can do. A larger cluster is refused some spirals that it could have answered, until the question allows more seconds. A smaller one may still refuse late,
-as it does any question that is too much for it, and so may any if the samples miss the slow edges. No point changes sides, so erasures are applied as before.
+as it does any question that is too much for it. Beyond 65,536 places, drops at one place count singly. No point changes sides, so erasures are applied as before.
+`depot score` had no way to allow more seconds, so it gained `--seconds`.
 
-**Tests.** `SlowPolygonsTest`, and `PolygonEdgeIndexTest.aDropIsTestedAgainstFewOfTheHolesOfAPolygonInAnyOrder`.
+**Tests.** `SlowPolygonsTest`, `PolygonEdgeIndexTest.aDropIsTestedAgainstFewOfTheHolesOfAPolygonInAnyOrder` and `QuestionsOverFilesTest.aScoreCanBeAllowedMoreSeconds`.
+
+## Still open
+
+The samples can miss. Too few of the edges may be slow, or the rectangle may be mostly quick country between two slow spots, since a net samples places and not drops. The question is then tried, and is as slow as before.
+`SlowPolygonsTest.soIsASpiralOverACityWithAnotherFarAway` is expected to fail.

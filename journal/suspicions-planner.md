@@ -6,7 +6,7 @@ The items under "Suspected" in the reviews of the planner, the discs and the tre
 |---|---|
 | `--max-moved` does not count closed sites | [Shown and mended](closed-under-a-limit.md) |
 | A site counts as unmoved beside *any* starting site | That is the documented meaning. A randomized test also counts the starting sites that are left, and after the fix above found no plan over its limit. It is not proved that two sites never crowd one |
-| The verifier may be slow on a true certificate in four dimensions | Shown only for made-up ones, with rows in clumps of 10⁻⁵ of the bound and a margin of 10⁻⁶: 2 of 1,200 took 25 s and over 110 s on a busy machine. None of 349 plans for such drops took 3 s. Not mended |
+| The verifier may be slow on a true certificate in four dimensions | [Shown for made-up ones, and open](clumped-rows.md) |
 | Two plans on the real clock ran 10 to 13 s late | Not settled. They did not recur then, nor in new runs on the real clock |
 | `--radius` in four dimensions spent 8 to 18 s on its first cover | Mostly [time in k²](work-in-k-squared.md), now mended. On a million drops and three busy cores, covers of 821, 7,627 and 44,963 sites take 0.5, 1.3 and 5.3 s, which is no worse than linear |
 | With k = 20,000 a plan of one second takes several | Still so: 3 s on a map and 7 s in four dimensions, on a million drops and three busy cores. Most of it goes to the audits and repairs that the guaranteed factor needs, which no time limit may cut short |

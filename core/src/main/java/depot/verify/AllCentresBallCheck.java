@@ -44,6 +44,7 @@ final class AllCentresBallCheck {
   private final double radius;
   private final double maxEnumerationRadius;
   private final double minRegionRadius;
+  private Runnable onRegion = () -> {};
   private volatile @Nullable OverweightBall found;
 
   AllCentresBallCheck(
@@ -84,6 +85,12 @@ final class AllCentresBallCheck {
     }
   }
 
+  /// @param onRegion is told of each region that is searched, and may throw
+  AllCentresBallCheck metered(Runnable onRegion) {
+    this.onRegion = onRegion;
+    return this;
+  }
+
   Optional<OverweightBall> run(int threads) {
     try (var pool = new ForkJoinPool(threads)) {
       int[] allRows = IntStream.range(0, weights.length).toArray();
@@ -118,6 +125,7 @@ final class AllCentresBallCheck {
 
     /// @param inside the weight known to be in all the balls, beside the rows at `[from, to)`
     private void search(CentreRegion region, int from, int to, long inside, int[] nearDiscs) {
+      onRegion.run();
       if (2 * to - from > stack.length) {
         stack = Arrays.copyOf(stack, 2 * (2 * to - from));
       }

@@ -1,5 +1,6 @@
 package depot.spatial;
 
+import static depot.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ForkJoinPool;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -55,6 +57,23 @@ class SlowPolygonsTest {
   void soIsASmallSpiralOverACityAmongOtherDrops() {
     assertThat(objection(DROPS.concat(drops(PLANE, 100_000, -1_000, 1_000)), SPIRAL, 0))
         .isPresent();
+  }
+
+  /// The rectangle around both is mostly country, where drops are quick to test.
+  @Test
+  void soIsASpiralOverACityWithAnotherFarAway() {
+    double[] far =
+        DoubleStream.of(SPIRAL.getFirst().rings().getFirst().coordinates())
+            .map(coordinate -> coordinate + 1_000)
+            .toArray();
+    var spirals = List.of(SPIRAL.getFirst(), new Polygon(List.of(new Points(PLANE, far))));
+    Points drops = DROPS.concat(drops(PLANE, 100_000, 0, 1_000));
+
+    assertThat(objection(drops, SPIRAL, 0)).isPresent();
+    expectFailure(
+        "KL18",
+        "the refusal",
+        () -> assertThat(objection(drops, spirals, 0)).as("the refusal").isPresent());
   }
 
   @Test
