@@ -11,3 +11,7 @@ Found in a review. It has no id.
 **Cost.** Through such a proxy, a backup or a verification now fails even if each partition has only one page.
 
 **Test.** `BackupThroughProxyIT.aPageWithoutItsHeadersEndsNoBackup`.
+
+**The list of loads** had the same fault. Without `Link` it ended after 500 loads of a partition, so a backup exited 0 without the rest, and `depot loads` left them out. No node ends a page early before it has 500 loads and senders.
+After such a page the client now asks for the next, with or without a link, at the cost of at most one more request. The other lists need no header: receipts end with an empty page, and plans have `next` in the body.
+Test: `BackupThroughProxyIT.aListOfLoadsIsWholeWithoutItsLinks`; `LoadRoutesTest` holds the nodes to that length.

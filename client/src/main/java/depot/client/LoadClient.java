@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /// Opens, fills, lists and closes loads. Every call is safe to repeat, and any number of clients
@@ -25,6 +24,9 @@ public final class LoadClient {
 
   /// The partition reads all its receipts before a restore ends.
   private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(2);
+
+  /// A load and each of its senders are one record.
+  private static final int MIN_RECORDS_OF_A_FULL_PAGE = 500;
 
   private final ClusterConnection connection;
   private final PartitionClient partitions;
@@ -146,15 +148,34 @@ public final class LoadClient {
   private List<Load> list(OptionalInt partition, String filter) throws IOException {
     String query = (partition.isPresent() ? "&partition=" + partition.getAsInt() : "") + filter;
     var loads = new ArrayList<Load>();
-    var next = Optional.of("/v1/loads" + query.replaceFirst("&", "?"));
+    var next = Optional.of(listPath(query));
     while (next.isPresent()) {
       HttpResponse<byte[]> page = connection.send(ApiRequest.get(next.get()));
-      for (JsonNode load : ClusterConnection.json(page, "loads").path("loads")) {
-        loads.add(LoadJson.read(load));
-      }
+      List<Load> listed =
+          ClusterConnection.json(page, "loads")
+              .path("loads")
+              .valueStream()
+              .map(LoadJson::read)
+              .toList();
+      loads.addAll(listed);
       next = PartitionClient.nextPage(page);
+      // A proxy may have left the link out.
+      if (next.isEmpty() && mayHaveNextPage(listed)) {
+        String cursor = listed.getLast().partition() + ":" + listed.getLast().id();
+        next = Optional.of(listPath(query + "&after=" + URLEncoder.encode(cursor, UTF_8)));
+      }
     }
     return loads;
+  }
+
+  /// False only for the last page of a list. No node ends a page early before it is this long.
+  public static boolean mayHaveNextPage(List<Load> page) {
+    return page.stream().mapToInt(load -> 1 + load.rowsBySender().size()).sum()
+        >= MIN_RECORDS_OF_A_FULL_PAGE;
+  }
+
+  private static String listPath(String query) {
+    return "/v1/loads" + query.replaceFirst("&", "?");
   }
 
   private Load load(ApiRequest request) throws IOException {

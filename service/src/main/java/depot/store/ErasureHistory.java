@@ -73,15 +73,15 @@ public final class ErasureHistory {
     return restoredErasures().notErasedAfter(time, drops);
   }
 
-  /// One page of the records for a backup of a version. The pages stop short of [#END] if there has
-  /// been a later erasure, which may have replaced an earlier one of the same polygon.
+  /// One page of the records for a backup of a version. The pages stop short of [#END] if later
+  /// erasures may have replaced an earlier one of the same polygon.
   List<BackupReceipt> page(long version, Optional<Digest> after) {
-    if (after.equals(Optional.of(END))
-        || contents.removals.lastErased().values().stream().anyMatch(last -> last > version)) {
+    Optional<Map<Polygon, Long>> erased = contents.removals.lastErasedAt(version);
+    if (after.equals(Optional.of(END)) || erased.isEmpty()) {
       return List.of();
     }
     if (after.isEmpty() || after.get().high() == PIECE) {
-      Optional<byte[]> polygons = encodedPolygons();
+      Optional<byte[]> polygons = encodedPolygons(erased.get());
       if (polygons.isEmpty()) {
         return List.of();
       }
@@ -92,7 +92,7 @@ public final class ErasureHistory {
     }
     List<BackupReceipt> times = times(version, after);
     return times.isEmpty()
-        ? encodedPolygons().stream()
+        ? encodedPolygons(erased.get()).stream()
             .map(polygons -> record(END, new Digest(polygons.length, restoredTime() + version)))
             .toList()
         : times;
@@ -127,7 +127,7 @@ public final class ErasureHistory {
 
   /// The same bytes on every replica. Empty if there are too many, or the restored ones are
   /// damaged.
-  private Optional<byte[]> encodedPolygons() {
+  private Optional<byte[]> encodedPolygons(Map<Polygon, Long> sinceRestore) {
     var lastErased = new HashMap<Polygon, Long>();
     try {
       lastErased.putAll(restoredErasures().lastErased());
@@ -135,10 +135,7 @@ public final class ErasureHistory {
       return Optional.empty();
     }
     long restored = restoredTime();
-    contents
-        .removals
-        .lastErased()
-        .forEach((polygon, version) -> lastErased.put(polygon, restored + version));
+    sinceRestore.forEach((polygon, version) -> lastErased.put(polygon, restored + version));
     List<byte[]> each =
         lastErased.entrySet().stream().map(ErasureHistory::encode).sorted(Arrays::compare).toList();
     long length = each.stream().mapToLong(bytes -> bytes.length).sum();

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,14 +40,25 @@ final class RemovalTable {
   /// The version of the latest erasure of each polygon.
   private final Map<Polygon, Long> lastErased = new LinkedHashMap<>();
 
+  /// The version of the erasure before that, or 0 for none. A checkpoint does not keep it, so it is
+  /// known only for the polygons that have been erased since this table was loaded.
+  private final Map<Polygon, Long> erasedBefore = new HashMap<>();
+
   RemovalTable(List<Removal> removals) {
     removals.forEach(this::add);
+    erasedBefore.clear();
   }
 
   /// Replaces any of the same version.
   void add(Removal removal) {
     byVersion.put(removal.version(), removal);
-    removal.erased().forEach(polygon -> lastErased.merge(polygon, removal.version(), Math::max));
+    for (Polygon polygon : removal.erased()) {
+      long last = lastErased.getOrDefault(polygon, 0L);
+      if (last < removal.version()) {
+        erasedBefore.put(polygon, last);
+        lastErased.put(polygon, removal.version());
+      }
+    }
   }
 
   void forgetRetraction(long version) {
@@ -87,6 +99,24 @@ final class RemovalTable {
 
   Map<Polygon, Long> lastErased() {
     return Collections.unmodifiableMap(lastErased);
+  }
+
+  /// What [#lastErased] was at a version. Empty if that is no longer known, as after two later
+  /// erasures of one polygon.
+  Optional<Map<Polygon, Long>> lastErasedAt(long version) {
+    var then = new HashMap<Polygon, Long>();
+    for (Map.Entry<Polygon, Long> erased : lastErased.entrySet()) {
+      long last =
+          erased.getValue() <= version
+              ? erased.getValue()
+              : erasedBefore.getOrDefault(erased.getKey(), Long.MAX_VALUE);
+      if (last > version) {
+        return Optional.empty();
+      } else if (last > 0) {
+        then.put(erased.getKey(), last);
+      }
+    }
+    return Optional.of(then);
   }
 
   Optional<Removal> at(long version) {

@@ -10,6 +10,7 @@ import depot.load.LoadManifest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -130,14 +131,52 @@ class ErasureHistoryTest {
     }
   }
 
-  /// The later erasure may have replaced the polygon of an earlier one.
   @Test
-  void aBackupThatAnErasureOvertakesHasNoHistory() throws Exception {
+  void aBackupThatErasuresOvertakeHasTheHistoryOfItsVersion() throws Exception {
     startAgainWithAnErasureBetweenTwoBatches();
+    rig.restore(rig.checkpoint());
     long version = rig.store.version();
-    erase(1, 1, 4);
+    List<BackupReceipt> history = historyOf(version);
 
-    assertThat(all(after -> rig.store.erasures(version, after))).isEmpty();
+    erase(1, 1, 4);
+    for (int repeat = 0; repeat < 3; repeat++) {
+      save(BATCH);
+      erase(5, 5, 4 + repeat);
+    }
+
+    assertThat(historyOf(version)).isNotEmpty().isEqualTo(history);
+  }
+
+  /// Later erasures may have replaced the polygon of an earlier one.
+  @Test
+  void theHistoryOfAnEarlierVersionIsRightOrAbsent() throws Exception {
+    var random = new SplittableRandom(1);
+    var histories = new HashMap<Long, List<BackupReceipt>>();
+    var answered = new HashSet<Boolean>();
+    for (int step = 0; step < 150; step++) {
+      switch (step == 40 ? -1 : random.nextInt(sent.isEmpty() ? 1 : 12)) {
+        case -1 -> {
+          restore(UnaryOperator.identity());
+          histories.clear();
+        }
+        case 0, 1, 2, 3, 4 ->
+            save(new Points(SPACE, random.ints(12, 0, 3).asDoubleStream().toArray()));
+        case 5 -> rig.compactFully();
+        case 6 -> rig.restore(rig.checkpoint());
+        default -> erase(random.nextInt(3), random.nextInt(3), 4);
+      }
+      histories.forEach((version, history) -> {
+        List<BackupReceipt> now = historyOf(version);
+        assertThat(now).isIn(history, List.of());
+        answered.add(!now.isEmpty());
+      });
+      histories.put(rig.store.version(), historyOf(rig.store.version()));
+    }
+    assertThat(answered).hasSize(2);
+  }
+
+  private List<BackupReceipt> historyOf(long version) {
+    return all(after -> rig.store.erasures(version, after));
   }
 
   @Test

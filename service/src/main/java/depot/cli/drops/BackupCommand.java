@@ -51,7 +51,10 @@ import picocli.CommandLine.Spec;
 /// `depot backup`.
 @Command(
     name = "backup",
-    description = "Copies a cut of a running cluster, with every batch saved so far, into files.",
+    description = {
+      "Copies a cut of a running cluster, with every batch saved so far, into files.",
+      "Exits with 3 if the backup has all the drops and ids, but could not get a partition's erased polygons."
+    },
     mixinStandardHelpOptions = true)
 public final class BackupCommand implements Callable<Integer> {
   /// Half of the pages that one node sends at once.
@@ -60,8 +63,8 @@ public final class BackupCommand implements Callable<Integer> {
   /// How often a partition is copied, while erasures keep overtaking the copy.
   private static final int MAX_COPIES = 4;
 
-  /// @param lacksErasures whether drops were erased there, and their history is not in the backup
-  private record Copy(BackupManifest.Part part, boolean lacksErasures) {}
+  /// @param partial whether drops were erased there, and their history is not in the backup
+  private record Copy(BackupManifest.Part part, boolean partial) {}
 
   @Spec private CommandSpec command;
   @Mixin private ClusterOptions cluster;
@@ -84,16 +87,16 @@ public final class BackupCommand implements Callable<Integer> {
     try (ClusterConnection connection = cluster.connect();
         Terminal terminal = Terminal.of(command)) {
       PartitionClient.Shape shape = new PartitionClient(connection).shape();
-      var parts = new ConcurrentLinkedQueue<BackupManifest.Part>();
+      var copies = new ConcurrentLinkedQueue<Copy>();
       List<Integer> partitions = IntStream.range(0, shape.partitions()).boxed().toList();
       try {
         ParallelTasks.forEach(
             partitions,
             PARTITIONS_AT_ONCE,
             partition -> {
-              parts.add(copyWhole(connection, shape.space(), partition, terminal));
+              copies.add(copyWhole(connection, shape.space(), partition, terminal));
               terminal.progress(
-                  "Copied %s of %s partitions".formatted(parts.size(), shape.partitions()));
+                  "Copied %s of %s partitions".formatted(copies.size(), shape.partitions()));
             });
         for (int partition : partitions) {
           Path file = BackupManifest.fileOf(directory, partition);
@@ -104,11 +107,11 @@ public final class BackupCommand implements Callable<Integer> {
           draftOf(partition).close();
         }
       }
-      var backup = new BackupManifest(shape.space().toString(), List.copyOf(parts));
+      var backup = new BackupManifest(shape.space().toString(), copies.stream().map(Copy::part).toList());
       backup.write(directory);
       terminal.result("Backed up %,d drops to %s".formatted(backup.drops(), directory));
+      return copies.stream().anyMatch(Copy::partial) ? ExitCode.PARTIAL : ExitCode.DONE;
     }
-    return ExitCode.DONE;
   }
 
   /// Makes the directory, if there is none, for its owner alone and so that it survives a power
@@ -131,23 +134,22 @@ public final class BackupCommand implements Callable<Integer> {
     return new DraftFile(directory.resolve(".%s.csv.draft".formatted(partition)));
   }
 
-  /// A node has the history of a version only until the next erasure. The partition is then copied
-  /// again, at a later version.
-  private BackupManifest.Part copyWhole(
+  /// Later erasures may cost a node the history of a version. The partition is then copied again,
+  /// at a later version. A cluster that serves no history has no more to give than this copy.
+  private Copy copyWhole(
       ClusterConnection connection, Space space, int partition, Terminal terminal)
       throws IOException {
     Copy copy = copy(connection, space, partition);
-    for (int copies = 1;
-        copy.lacksErasures() && copies < MAX_COPIES && servesErasures(connection);
-        copies++) {
+    boolean expected = copy.partial() && servesErasures(connection);
+    for (int copies = 1; expected && copy.partial() && copies < MAX_COPIES; copies++) {
       copy = copy(connection, space, partition);
     }
-    if (copy.lacksErasures()) {
+    if (copy.partial()) {
       terminal.warn(
           "the backup lacks the erased polygons of partition %s, so what it restores there cannot be retracted. If erasures or an upgrade were under way, take it again"
               .formatted(partition));
     }
-    return copy.part();
+    return new Copy(copy.part(), expected && copy.partial());
   }
 
   private static boolean servesErasures(ClusterConnection connection) throws IOException {

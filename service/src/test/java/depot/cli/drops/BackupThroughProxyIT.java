@@ -5,22 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import depot.cli.CommandRun;
+import depot.cli.common.ParallelTasks;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
+import depot.client.LoadClient;
 import depot.client.PartitionClient;
 import depot.client.RemovalClient;
 import depot.cluster.TestCluster;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import depot.load.LoadManifest;
+import depot.store.LoadQuery;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,11 +35,13 @@ import org.junit.jupiter.api.io.TempDir;
 class BackupThroughProxyIT {
   private static final Points EARLY = Points.of(Space.GEO, 1, 1, 11, 11, 21, 21);
   private static final Points LATE = Points.of(Space.GEO, 1, 1);
+  private static final String[] ALL_HEADERS = {"Content-Type", "Link", "Depot-Version"};
 
   private interface Step {
     void before(String path) throws IOException;
   }
 
+  private final AtomicInteger ids = new AtomicInteger();
   @TempDir private Path directory;
 
   @Test
@@ -47,11 +56,11 @@ class BackupThroughProxyIT {
       Step eraseOnce =
           path -> {
             if (path.endsWith("/receipts") && !overtaken.getAndSet(true)) {
-              removals.erase(0, "second", around(11));
+              eraseTwice(connection);
             }
           };
 
-      backUp(connection, eraseOnce, "Content-Type", "Link", "Depot-Version").exits(0);
+      backUp(connection, eraseOnce, ALL_HEADERS).exits(0);
 
       assertThat(overtaken).isTrue();
     }
@@ -79,6 +88,78 @@ class BackupThroughProxyIT {
       }
     }
     assertThat(directory.resolve("backup")).isEmptyDirectory();
+  }
+
+  @Test
+  void aBackupIsWholeThoughErasuresOvertakeEveryCopy() throws IOException {
+    try (var old = TestCluster.up(directory.resolve("old"), 1, 1, "--single-copy");
+        ClusterConnection connection = old.connect()) {
+      new PartitionClient(connection).save(0, "early", EARLY);
+      new RemovalClient(connection, false).erase(0, "first", around(1));
+      Step erase =
+          path -> {
+            if (path.endsWith("/receipts")) {
+              saveAndErase(connection, 30 + ids.get());
+            }
+          };
+
+      assertThat(backUp(connection, erase, ALL_HEADERS).exits(0).err()).doesNotContain("lacks");
+    }
+    try (var fresh = TestCluster.up(directory.resolve("new"), 1, 1, "--single-copy");
+        ClusterConnection connection = fresh.connect()) {
+      CommandRun.depot("restore", directory.resolve("backup"), "--url", fresh.url()).exits(0);
+
+      assertThat(new RemovalClient(connection, false).retract(0, "early", EARLY).removed())
+          .isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aBackupThatLacksItsErasuresIsKeptButPartial() throws IOException {
+    try (var cluster = TestCluster.up(directory.resolve("old"), 1, 1, "--single-copy");
+        ClusterConnection connection = cluster.connect()) {
+      new PartitionClient(connection).save(0, "early", EARLY);
+      eraseTwice(connection);
+      Step erase =
+          path -> {
+            if (path.endsWith("/receipts")) {
+              eraseTwice(connection);
+            }
+          };
+
+      assertThat(backUp(connection, erase, ALL_HEADERS).exits(3).err()).contains("partition 0");
+    }
+    assertThat(BackupManifest.read(directory.resolve("backup")).drops()).isEqualTo(2);
+  }
+
+  @Test
+  void aListOfLoadsIsWholeWithoutItsLinks() throws IOException {
+    int loads = LoadQuery.MAX_LOADS_PER_PAGE + 1;
+    try (var cluster = TestCluster.up(directory.resolve("old"), 1, 1, "--single-copy");
+        ClusterConnection connection = cluster.connect()) {
+      var client = new LoadClient(connection);
+      ParallelTasks.forEach(
+          IntStream.range(0, loads).boxed().toList(),
+          16,
+          load -> client.open(0, new LoadManifest("a+b:" + load, 1, 1, "0".repeat(64), false)));
+
+      backUp(connection, _ -> {}, "Content-Type", "Depot-Version").exits(0);
+    }
+    assertThat(Files.readAllLines(BackupManifest.loadsOf(directory.resolve("backup"), 0)))
+        .hasSize(loads)
+        .doesNotHaveDuplicates();
+  }
+
+  /// A node then no longer knows when that polygon was erased before.
+  private void eraseTwice(ClusterConnection connection) throws IOException {
+    saveAndErase(connection, 11);
+    saveAndErase(connection, 11);
+  }
+
+  private void saveAndErase(ClusterConnection connection, double at) throws IOException {
+    int id = ids.incrementAndGet();
+    new PartitionClient(connection).save(0, "batch-" + id, Points.of(Space.GEO, at, at));
+    new RemovalClient(connection, false).erase(0, "erasure-" + id, around(at));
   }
 
   private CommandRun backUp(ClusterConnection node, Step step, String... passedHeaders)

@@ -2,6 +2,7 @@ package depot.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.client.LoadClient;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.store.LoadQuery;
@@ -37,6 +38,7 @@ class LoadRoutesTest {
       assertThat(page.loads().size() * (1 + senders)).isLessThan(25_000);
       listed.addAll(page.loads());
       more = page.more();
+      assertThat(!more || LoadClient.mayHaveNextPage(page.loads())).isTrue();
     }
 
     assertThat(listed).isEqualTo(all.stream().flatMap(List::stream).toList());
