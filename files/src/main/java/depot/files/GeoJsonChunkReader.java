@@ -136,12 +136,19 @@ final class GeoJsonChunkReader implements ChunkReader {
       throw refusal("line %s does not begin a GeoJSON object".formatted(line));
     } else if (!hasFeatures) {
       add(outer, outerLine, rows);
-    } else if ((outer.hasNonNull("geometry") || outer.hasNonNull("coordinates"))
-        && !outer.path("type").asString("").equals("FeatureCollection")) {
+    } else if (isFeatureOrGeometry(outer)) {
       throw refusal(
-          "line %s has both a geometry and 'features', which only a collection may have; rename that member"
+          "line %s is a feature or a geometry, but has 'features', which only a collection may have; rename that member"
               .formatted(outerLine));
     }
+  }
+
+  /// A feature needs no geometry if its coordinates are properties.
+  private static boolean isFeatureOrGeometry(JsonNode object) {
+    String type = object.path("type").asString("");
+    return type.equals("Feature")
+        || (!type.equals("FeatureCollection")
+            && Stream.of("geometry", "geometries", "coordinates").anyMatch(object::hasNonNull));
   }
 
   private void readMember(String name) {

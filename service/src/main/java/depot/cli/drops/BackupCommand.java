@@ -107,7 +107,8 @@ public final class BackupCommand implements Callable<Integer> {
           draftOf(partition).close();
         }
       }
-      var backup = new BackupManifest(shape.space().toString(), copies.stream().map(Copy::part).toList());
+      var backup =
+          new BackupManifest(shape.space().toString(), copies.stream().map(Copy::part).toList());
       backup.write(directory);
       terminal.result("Backed up %,d drops to %s".formatted(backup.drops(), directory));
       return copies.stream().anyMatch(Copy::partial) ? ExitCode.PARTIAL : ExitCode.DONE;
