@@ -46,6 +46,11 @@ status alternated for ever between "waiting" and "copying from" a peer that coul
 **The digests of entries and the peers' starts** added 208 cells, which were walked once on 32bc6016. 202 recovered. Three rounds, of two cells each, missed the 60 s: on three clusters in the same minute, with over 200
 runnable threads on the machine. In one of them a node with no fault took over a minute to start. No other cause was found in their logs. Those six cells were then run three times on one cluster, and recovered each time.
 
+In one of those rounds the catalog's status was `healthy`, while reads through the victim failed. The disks show why. The catalog had one leader from 7 s after the fault ended, and committed the victim's reads throughout. But
+the victim stood still for about 10 s at a time: it wrote the new terms of two partitions, and closed a log file, 7 to 10 s after its peers, and five of its reads then arrived within 1.5 s. The check needs eight answers in a row, each within 4 s.
+All seven partitions held elections in that minute, with no fault in any. So the process was short of CPU, as were those of the other two clusters; the rig's nodes share one scheduling group, so the kernel gave all nine the share of one busy program.
+That last step is inferred, since nothing recorded their CPU time. When we held each node to 0.02 cores after that fault, reads failed in the same way, and the cells recovered within 10 s of the release. At 0.003 cores for the whole minute, they missed the limit.
+
 **Power loss.** On the repaired code a trace of 8,845 operations gave 2,843 crash points and 132,520 distinct states, and none failed. At 651 of the points every subset was tried. At the
 others more than eight changes were pending. To see that the test can fail, we removed one of the 47 syncs of a log's directory from a short trace: 76 of 8,208 states then lacked an
 acknowledged entry or failed otherwise. On 8e57a56 the run was stopped after some minutes with no failure, so this test has not found a defect yet.

@@ -6,6 +6,6 @@ Found in a review. It has no id.
 
 **Cause.** The reader took any outermost object with that member for a collection.
 
-**Fix.** An object that has it and a geometry is refused, unless its type says that it is a collection. So is one of type `Feature` with no geometry, whose coordinates may be properties. RFC 7946 forbids that member in a feature, and the reader has streamed its elements by the time that it knows.
+**Fix.** An object that has it and a geometry is refused, unless its type says that it is a collection. So is a feature with no geometry, whose coordinates may be properties. RFC 7946 forbids that member in a feature, and the reader has streamed its elements by the time that it knows.
 
 **Test.** `MisreadInputTest.aFeatureWithAListOfFeaturesIsNotTakenForAnEmptyCollection` and `norIsOneWhoseCoordinatesAreProperties`.
