@@ -263,6 +263,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A small Parquet file filled the heap](parquet-page-sizes.md) | KL26 |
 | [`assign` and `sites.csv` changed what they copied](copied-columns.md) | IN21 |
 | [Zero bytes in place of rows were read as text or space](zeros-for-rows.md) | KL5 |
+| [`assign` replaced the link that `--out` named](assign-to-a-link.md) | |
 | [A GeoJSON feature with a member `features` was skipped](feature-with-features.md) | |
 | [Overlapping and cut exports: open](overlapping-and-cut-exports.md) | KL5 |
 

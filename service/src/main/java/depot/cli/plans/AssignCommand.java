@@ -123,8 +123,9 @@ public final class AssignCommand implements Callable<Integer> {
 
   private void requireNotAnInput() throws IOException {
     InputPaths.requireNotAnInput(spec, "--out", out);
-    if (Files.exists(out) && !Files.isRegularFile(out)) {
-      throw new BadInputException(out.toString(), "--out must be a plain file");
+    // The rows would replace a link itself, even /dev/stdout.
+    if (Files.isSymbolicLink(out) || (Files.exists(out) && !Files.isRegularFile(out))) {
+      throw new BadInputException(out.toString(), "--out must be a plain file, and no link to one");
     }
   }
 
