@@ -10,7 +10,7 @@ ST7.
 A strict retraction of a restored batch reads them. The next backup carries them on. If a record is missing, the retraction is refused as before.
 
 **Cost.** Backups now hold the erased polygons, which may be drawn closely around an address, and the export token can read them. Each batch of such a partition takes 36 bytes more in the backup, and a second receipt
-after the restore. `backup.json` has one more optional field. A backup that [erasures keep overtaking](overtaken-backup.md), or that would hold over 32 MiB of polygons for a partition, has no history there, and exits with 3.
+after the restore. `backup.json` has one more optional field. A backup that [erasures keep overtaking](overtaken-backup.md), or that would hold over 32 MiB of polygons for a partition, has no history there, and exits with 1.
 
 **Test.** `ErasureHistoryTest` checks retractions over 25 restores in a row against a model. `RemovalsIT.aBackupRemembersRemovals`.
 

@@ -53,7 +53,7 @@ import picocli.CommandLine.Spec;
     name = "backup",
     description = {
       "Copies a cut of a running cluster, with every batch saved so far, into files.",
-      "Exits with 3 if the backup has all the drops and ids, but could not get a partition's erased polygons."
+      "If it cannot get a partition's erased polygons, it exits with 1 but keeps the backup, which has all the drops and ids."
     },
     mixinStandardHelpOptions = true)
 public final class BackupCommand implements Callable<Integer> {
@@ -111,7 +111,7 @@ public final class BackupCommand implements Callable<Integer> {
           new BackupManifest(shape.space().toString(), copies.stream().map(Copy::part).toList());
       backup.write(directory);
       terminal.result("Backed up %,d drops to %s".formatted(backup.drops(), directory));
-      return copies.stream().anyMatch(Copy::partial) ? ExitCode.PARTIAL : ExitCode.DONE;
+      return copies.stream().anyMatch(Copy::partial) ? ExitCode.FAILED : ExitCode.DONE;
     }
   }
 

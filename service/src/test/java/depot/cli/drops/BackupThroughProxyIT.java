@@ -127,7 +127,7 @@ class BackupThroughProxyIT {
             }
           };
 
-      assertThat(backUp(connection, erase, ALL_HEADERS).exits(3).err()).contains("partition 0");
+      assertThat(backUp(connection, erase, ALL_HEADERS).exits(1).err()).contains("partition 0");
     }
     assertThat(BackupManifest.read(directory.resolve("backup")).drops()).isEqualTo(2);
   }
