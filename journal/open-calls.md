@@ -14,3 +14,5 @@ A shared budget of calls was not used. A peer's first calls are all refused with
 **Cost.** None for a connection that has shown the secret. During a flood, a peer's new connection waits its turn among the strangers for each kibibyte until then. A refused call may now be followed by a reset, which earlier versions ignore.
 
 **Tests.** `CallProofsTest.aStrangerCannotKeepAnyNumberOfCallsOpen`, `aStrangerCannotEnlargeTheTableOfHeaders` and `aPeersFirstCallsAreAllAnsweredHoweverMany`; `UnprovenConnectionsTest`.
+
+**A race in the fix.** A connection was listed as unproven only after it had been handed to its thread. If that thread was quicker, a peer's first proof found no entry, and its calls were reset like a stranger's. It is now listed first: `UnprovenConnectionsTest.aProofCountsAsSoonAsTheConnectionIsHandedOn`.

@@ -348,6 +348,9 @@ public final class Timing {
     /// up on a node.
     public static final Duration MAX_REFUSAL_DELAY = Duration.ofMillis(1_500);
 
+    /// Requests with no token that follow each other sooner on one connection may be held.
+    public static final Duration MIN_PROBE_GAP = Duration.ofMillis(900);
+
     /// A connection may update its TLS keys a few times in each such period.
     public static final Duration KEY_UPDATE_PERIOD = Duration.ofMinutes(1);
 

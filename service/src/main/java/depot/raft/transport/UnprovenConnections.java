@@ -92,9 +92,7 @@ final class UnprovenConnections {
                     new ShortReads(channel.config().getRecvByteBufAllocator().newHandle(), reads);
                 channel.config().setRecvByteBufAllocator(() -> sizes);
                 channel.pipeline().addFirst(reads);
-                // The next handler gives it the event loop on which it can be closed.
-                context.fireChannelRead(channel);
-                opened(channel, reads);
+                admit(context, channel, reads);
               }
             });
     return listener;
@@ -106,16 +104,19 @@ final class UnprovenConnections {
         .ifPresent(connection -> connection.reads().markProven());
   }
 
-  private void opened(SocketChannel channel, UnprovenReads reads) {
+  /// The next handler gives the connection its event loop. From then on it can be closed, and may
+  /// be proven at any moment, so it must be listed by then.
+  private void admit(ChannelHandlerContext context, SocketChannel channel, UnprovenReads reads) {
     InetSocketAddress remote = channel.remoteAddress();
     if (remote == null) {
+      context.fireChannelRead(channel);
       return;
     }
     var added =
         new Connection(new Ends(remote, channel.localAddress()), remote.getAddress(), reads);
-    for (Connection evicted : add(added)) {
-      evicted.reads().closeAtOnce();
-    }
+    List<Connection> evicted = add(added);
+    context.fireChannelRead(channel);
+    evicted.forEach(connection -> connection.reads().closeAtOnce());
     var _ = channel.closeFuture().addListener(_ -> remove(added));
   }
 

@@ -1,5 +1,6 @@
 package depot.server.api;
 
+import depot.formats.RequestIntegrity;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
@@ -31,11 +32,13 @@ public final class MapRoutes {
     router.get("/", _ -> page()).get("/v1/basemap.pmtiles", this::archiveRange);
   }
 
-  /// Built once, on first use, since this route needs no token.
+  /// Built and hashed once, on first use, since this route needs no token.
   private synchronized HttpReply page() {
     if (page == null) {
+      byte[] html = MapPage.served(basemap);
       page =
-          HttpReply.of(200, "text/html; charset=utf-8", MapPage.served(basemap))
+          HttpReply.of(200, "text/html; charset=utf-8", html)
+              .withHeader(RequestIntegrity.DIGEST_HEADER, RequestIntegrity.digest(html))
               .withHeader("Content-Security-Policy", securityPolicy());
     }
     return page;

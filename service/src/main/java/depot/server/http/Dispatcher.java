@@ -10,6 +10,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.NetworkChannel;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -43,6 +44,11 @@ final class Dispatcher extends Handler.Abstract {
   private final ConnectionTable connections;
   private final AccessLog accessLog;
   private final RefusalPacer refusals;
+
+  /// Without it, thousands of strangers could each have a request in line for a core, ahead of
+  /// every step of every other request.
+  private final RefusalPacer strangers = new RefusalPacer(Integer.MAX_VALUE);
+
   private final BatchAllowance batches = new BatchAllowance();
   private final ListingLimit listings = new ListingLimit();
   private final UnsentReplies unsent = new UnsentReplies(Runtime.getRuntime().maxMemory());
@@ -128,7 +134,11 @@ final class Dispatcher extends Handler.Abstract {
         proof.isPresent()
             ? Caller.WITH_SECRET
             : credentials.identify(Optional.ofNullable(request.getHeaders().get("Authorization")));
-    JettyHttpCall.socketOf(request).requestBegan(caller);
+    SlicedEndPoint socket = JettyHttpCall.socketOf(request);
+    socket.requestBegan(caller);
+    if (!caller.isAuthenticated()) {
+      socket.paceStranger(headChars(request), strangers::awaitTurn);
+    }
     var call =
         new JettyHttpCall(
             request,
@@ -143,7 +153,8 @@ final class Dispatcher extends Handler.Abstract {
     if (betweenNodes(match)) {
       reply = proofs.complete(reply, proof);
     }
-    if (request.getHeaders().contains(RequestIntegrity.WANT_DIGEST_HEADER)) {
+    if (request.getHeaders().contains(RequestIntegrity.WANT_DIGEST_HEADER)
+        && !reply.headers().containsKey(RequestIntegrity.DIGEST_HEADER)) {
       reply =
           reply.withHeader(RequestIntegrity.DIGEST_HEADER, RequestIntegrity.digest(reply.body()));
     }
@@ -157,6 +168,13 @@ final class Dispatcher extends Handler.Abstract {
       limitSendBuffer(request);
     }
     write(reusable ? reply : reply.withHeader("Connection", "close"), response, callback);
+  }
+
+  private static int headChars(Request request) {
+    return request.getHttpURI().asString().length()
+        + request.getHeaders().stream()
+            .mapToInt(field -> field.getName().length() + Objects.toString(field.getValue(), "").length())
+            .sum();
   }
 
   private static boolean betweenNodes(Router.Match match) {

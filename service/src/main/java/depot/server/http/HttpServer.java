@@ -16,7 +16,6 @@ import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -121,7 +120,7 @@ public final class HttpServer implements AutoCloseable {
     http.setUseOutputDirectByteBuffers(false);
     http.setHeaderCacheSize(0);
     http.setHeaderCacheCaseSensitive(true);
-    var factory = new HttpConnectionFactory(http);
+    var factory = new FewFieldsFactory(http);
     factory.setInputBufferSize(INPUT_BUFFER_BYTES);
     ConnectionFactory[] protocols =
         tls.isPresent()

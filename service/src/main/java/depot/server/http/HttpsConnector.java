@@ -2,10 +2,13 @@ package depot.server.http;
 
 import depot.runtime.LargeHandshakes;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import javax.net.ssl.ExtendedSSLSession;
+import javax.net.ssl.SNIServerName;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /// TLS on the port that clients and nodes share. A client needs no certificate, and a node does.
 final class HttpsConnector {
+  /// That of a name in the DNS.
+  private static final int MAX_NAME_BYTES = 255;
+
   private HttpsConnector() {}
 
   /// Plain HTTP is still parsed, but only so that [#check] can tell its sender what is wrong.
@@ -83,7 +89,8 @@ final class HttpsConnector {
     }
 
     @Override
-    public void handshakeSucceeded(Event event) {
+    public void handshakeSucceeded(Event event) throws SSLException {
+      requireFewNames(event.getSSLEngine());
       queued = false;
       size.end();
     }
@@ -95,6 +102,16 @@ final class HttpsConnector {
         queued = false;
         handshakes.remove(address, turn);
       }
+    }
+  }
+
+  /// The session keeps the names that its caller asked for, which may take 50 KiB.
+  private static void requireFewNames(SSLEngine engine) throws SSLException {
+    List<SNIServerName> names =
+        ((ExtendedSSLSession) engine.getSession()).getRequestedServerNames();
+    if (names.size() > 1
+        || names.stream().anyMatch(name -> name.getEncoded().length > MAX_NAME_BYTES)) {
+      throw new SSLException("the caller names more than one host");
     }
   }
 

@@ -7,7 +7,7 @@ import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
-/// Bounds the processor time that a node spends on answering 429.
+/// Bounds the processor time that a node spends on answering 429, or on callers with no token.
 ///
 /// Reading and refusing a request costs about a sixth as much as saving a small batch, so a flood
 /// of them could take all the time. Up to a rate, refusals leave at once. Beyond it they are held

@@ -25,6 +25,7 @@ final class SlicedEndPoint extends SocketChannelEndPoint {
   private static final int MAX_STEPS_WITHOUT_QUEUEING = 32;
 
   private static final int BYTES_PER_STEP = 1 << 10;
+  private static final int MAX_PROBE_CHARS = 2 << 10;
 
   /// Callers with no token pause one after another, so that together they take under one core.
   private final Lock strangersPause;
@@ -36,6 +37,7 @@ final class SlicedEndPoint extends SocketChannelEndPoint {
   private volatile Caller caller = Caller.UNKNOWN;
   private volatile boolean sliceHasBegun;
   private volatile long sliceBeganNanos;
+  private volatile long unhurriedFromNanos = System.nanoTime();
 
   SlicedEndPoint(
       SocketChannel channel,
@@ -51,6 +53,18 @@ final class SlicedEndPoint extends SocketChannelEndPoint {
   void requestBegan(Caller caller) {
     this.caller = caller;
     giveWayIfDue();
+  }
+
+  /// For a request with no token. It waits for nobody if it is short, and the connection's first for
+  /// a while, as a probe is. A long one may have cost a whole slice, and so queues.
+  void paceStranger(int headChars, Runnable pacer) {
+    if (headChars > MAX_PROBE_CHARS) {
+      pauseAmongStrangers();
+      renewSlice();
+    } else if (System.nanoTime() - unhurriedFromNanos < 0) {
+      pacer.run();
+    }
+    unhurriedFromNanos = System.nanoTime() + Timing.Http.MIN_PROBE_GAP.toNanos();
   }
 
   /// Once the slice is over, there seems to be nothing to read. Jetty then waits for the selector,

@@ -14,6 +14,7 @@ import org.apache.ratis.thirdparty.io.netty.buffer.ByteBuf;
 import org.apache.ratis.thirdparty.io.netty.channel.Channel;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelFactory;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelHandlerContext;
+import org.apache.ratis.thirdparty.io.netty.channel.ChannelInboundHandlerAdapter;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
 import org.apache.ratis.thirdparty.io.netty.channel.ServerChannel;
 import org.apache.ratis.thirdparty.io.netty.channel.SimpleChannelInboundHandler;
@@ -46,6 +47,40 @@ class UnprovenConnectionsTest {
 
       unproven.proven(socket.getLocalSocketAddress(), socket.getRemoteSocketAddress());
       send(socket);
+      assertThat(mostBytesInATurn).hasValueGreaterThan(UnprovenConnections.BYTES_PER_TURN);
+    }
+  }
+
+  /// The thread that reads a connection may be at its first call before the one that accepted it
+  /// has gone on.
+  @Test
+  void aProofCountsAsSoonAsTheConnectionIsHandedOn() throws Exception {
+    var unproven = new UnprovenConnections();
+    ChannelFactory<ServerChannel> listeners = unproven::newListener;
+    var quickReader =
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object accepted) {
+            var channel = (Channel) accepted;
+            unproven.proven(channel.remoteAddress(), channel.localAddress());
+            context.fireChannelRead(channel);
+          }
+        };
+    try (NettyResources network = NettyResources.create();
+        var socket = new Socket()) {
+      socket.connect(
+          new ServerBootstrap()
+              .group(network.loop())
+              .channelFactory(listeners)
+              .handler(quickReader)
+              .childHandler(new Counter())
+              .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+              .sync()
+              .channel()
+              .localAddress());
+
+      send(socket);
+
       assertThat(mostBytesInATurn).hasValueGreaterThan(UnprovenConnections.BYTES_PER_TURN);
     }
   }

@@ -78,6 +78,30 @@ class SlicedEndPointTest {
     await().atMost(Duration.ofMinutes(1)).until(() -> queued.get() == 1);
   }
 
+  @Test
+  void onlyARequestThatSoonFollowsAnotherIsPaced() throws InterruptedException {
+    var paced = new AtomicInteger();
+    socket.paceStranger(100, paced::incrementAndGet);
+    Thread.sleep(Timing.Http.MIN_PROBE_GAP);
+    socket.paceStranger(100, paced::incrementAndGet);
+    assertThat(paced).hasValue(0);
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInterval(Duration.ofMillis(1))
+        .until(() -> {
+          socket.paceStranger(100, paced::incrementAndGet);
+          return paced.get() > 0;
+        });
+  }
+
+  @Test
+  void aLongRequestQueuesThoughItIsTheFirst() {
+    socket.paceStranger(8000, () -> {});
+
+    assertThat(queued).hasValue(1);
+  }
+
   private static void outlastTheSlice() throws InterruptedException {
     Thread.sleep(Timing.Http.READ_SLICE.multipliedBy(2));
   }

@@ -1,0 +1,15 @@
+# Thousands of strangers, each within its slice, delayed everybody
+
+KL27. Found by an attack on the other fixes.
+
+**Seen.** 2,000 connections with no token sent `HEAD /` with `Want-Content-Digest`, eight at a time. Probes and saves waited 8 to 10 s, and a plan was refused. With paths of 8 KiB, they waited 3 to 5 s. The machine was busy.
+
+**Cause.** The node hashed the map's 3.9 MB for each such request. And a stranger [queued](endless-input.md) only if it sent much at once. Thousands who sent a little each could all be in line for a core, ahead of every step of every other request.
+
+**Fix.** The map is hashed once. A request with no token queues among the strangers if it has over 2 KiB of headers and path. A shorter one that follows another on its connection within 0.9 s is held like [a refusal](overload.md): for up to 1.5 s, and only while there are over 1,000 of them a second for each core.
+
+**Cost.** During such a flood, a prober that keeps its connection and asks more often than once a second waits up to 1.5 s. A browser with long cookies waits among the strangers for the map's page.
+
+**What remains.** A flood of new connections is not held, since an honest caller's first request looks the same. Nor are the requests of those who hold a token.
+
+**Tests.** `HeldByStrangersTest.theMapIsHashedOnlyOnce`, `aReplyThatHasItsDigestIsNotHashedAgain`; `SlicedEndPointTest.onlyARequestThatSoonFollowsAnotherIsPaced`, `aLongRequestQueuesThoughItIsTheFirst`.

@@ -1,0 +1,13 @@
+# Strangers filled the heap with small headers
+
+KL27. Found by an attack on the other fixes.
+
+**Seen.** On a cluster with TLS and tokens, 4,000 connections with no token each sent 1,600 headers of five bytes. A planner on a machine of 2 GiB then held 1,042 MB of its 1,074, and answered nobody for over ten seconds.
+
+**Cause.** Jetty limits a request's headers to 8 KiB, but not their number, and each takes 130 bytes of heap. A TLS session also keeps every name that its caller asked for: [the cache of sessions](large-hellos.md) was bounded, but an open connection could still hold 50 KiB of them.
+
+**Fix.** A request may have 100 headers and trailers (`FewFieldsFactory`), and gets a 431 beyond that. A connection whose handshake names several hosts, or one of over 255 bytes, is closed.
+
+**Cost.** Those two limits, which no usual client or proxy reaches.
+
+**Tests.** `HeldByStrangersTest`.
