@@ -10,6 +10,11 @@ KL27. Found by an attack on the other fixes.
 
 **Cost.** During such a flood, a prober that keeps its connection and asks more often than once a second waits up to 1.5 s. A browser with long cookies waits among the strangers for the map's page.
 
-**What remains.** A flood of new connections is not held, since an honest caller's first request looks the same. Nor are the requests of those who hold a token.
-
 **Tests.** `HeldByStrangersTest.theMapIsHashedOnlyOnce`, `aReplyThatHasItsDigestIsNotHashedAgain`; `SlicedEndPointTest.onlyARequestThatSoonFollowsAnotherIsPaced`, `aLongRequestQueuesThoughItIsTheFirst`.
+
+## Still open
+
+A request is held only after it has been decrypted and parsed, and a connection's first short one is not held at all, since an honest probe looks the same. Nor are those with a token.
+So when 4,050 connections each sent 40 KiB at the same moment, other callers of that node waited over 10 s on a very busy machine. The node recovered by itself, but a stranger can repeat the wave.
+
+A fix would keep a connection on [the threads of the handshakes](handshakes-at-the-api.md), where addresses take turns, until it has shown a token. That was not tried.

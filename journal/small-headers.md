@@ -11,3 +11,5 @@ KL27. Found by an attack on the other fixes.
 **Cost.** Those two limits, which no usual client or proxy reaches.
 
 **Tests.** `HeldByStrangersTest`.
+
+With the fix, the worst that was found holds 400 MB in 4,050 connections. Their number does not follow the heap, and that memory is not taken out of the share of plans.

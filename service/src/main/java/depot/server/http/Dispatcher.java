@@ -173,7 +173,8 @@ final class Dispatcher extends Handler.Abstract {
   private static int headChars(Request request) {
     return request.getHttpURI().asString().length()
         + request.getHeaders().stream()
-            .mapToInt(field -> field.getName().length() + Objects.toString(field.getValue(), "").length())
+            .mapToInt(
+                field -> field.getName().length() + Objects.toString(field.getValue(), "").length())
             .sum();
   }
 

@@ -55,8 +55,8 @@ final class SlicedEndPoint extends SocketChannelEndPoint {
     giveWayIfDue();
   }
 
-  /// For a request with no token. It waits for nobody if it is short, and the connection's first for
-  /// a while, as a probe is. A long one may have cost a whole slice, and so queues.
+  /// For a request with no token. It waits for nobody if it is short, and the connection's first
+  /// for a while, as a probe is. A long one may have cost a whole slice, and so queues.
   void paceStranger(int headChars, Runnable pacer) {
     if (headChars > MAX_PROBE_CHARS) {
       pauseAmongStrangers();

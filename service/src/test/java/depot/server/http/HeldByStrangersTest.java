@@ -3,6 +3,7 @@ package depot.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.KnownBug;
 import depot.client.tls.TlsContexts;
 import depot.cluster.tls.CertificateAuthority;
 import depot.cluster.tls.HostNames;
@@ -16,9 +17,12 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SNIServerName;
 import javax.net.ssl.SSLContext;
@@ -95,8 +99,38 @@ class HeldByStrangersTest {
   void aReplyThatHasItsDigestIsNotHashedAgain() throws IOException {
     router.get("/", _ -> HttpReply.json(200, 0).withHeader("Content-Digest", "known"));
     try (var server = serve(Optional.empty())) {
-      assertThat(ask(server, "HEAD / HTTP/1.1\r\nHost: a\r\nWant-Content-Digest: sha-256=1\r\n" + END))
+      assertThat(
+              ask(server, "HEAD / HTTP/1.1\r\nHost: a\r\nWant-Content-Digest: sha-256=1\r\n" + END))
           .contains("Content-Digest: known");
+    }
+  }
+
+  /// The route stands in for the work of reading and answering, which waits for a core.
+  @Test
+  void aWaveOfStrangersIsNotAtWorkAllAtOnce() throws Exception {
+    int wave = 300;
+    var atWork = new CountDownLatch(wave);
+    var strangers = new ArrayList<Socket>();
+    router.get(
+        "/",
+        _ -> {
+          atWork.countDown();
+          return HttpReply.json(200, atWork.await(1, TimeUnit.MINUTES));
+        });
+    try (var server = serve(Optional.empty())) {
+      while (strangers.size() < wave) {
+        strangers.add(new Socket(InetAddress.ofLiteral(HOST), server.port()));
+        send(strangers.getLast(), "GET / HTTP/1.1\r\nHost: localhost\r\n" + END);
+      }
+
+      KnownBug.expectFailure(
+          "KL27, a wave",
+          "all at work at once",
+          () -> assertThat(atWork.await(1, TimeUnit.MINUTES)).as("all at work at once").isFalse());
+    } finally {
+      for (Socket socket : strangers) {
+        socket.close();
+      }
     }
   }
 
@@ -132,7 +166,11 @@ class HeldByStrangersTest {
 
   private static String ask(Socket socket, String request) throws IOException {
     socket.setSoTimeout(60_000);
-    socket.getOutputStream().write(request.getBytes(ISO_8859_1));
+    send(socket, request);
     return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+  }
+
+  private static void send(Socket socket, String request) throws IOException {
+    socket.getOutputStream().write(request.getBytes(ISO_8859_1));
   }
 }
