@@ -15,6 +15,6 @@ KL27. Found by an attack on the other fixes.
 ## Still open
 
 A request is held only after it has been decrypted and parsed, and a connection's first short one is not held at all, since an honest probe looks the same. Nor are those with a token.
-So when 4,050 connections each sent 40 KiB at the same moment, other callers of that node waited over 10 s on a very busy machine. The node recovered by itself, but a stranger can repeat the wave.
+So when 4,050 connections each sent 40 KiB at the same moment, other callers of that node waited 3 s on a very busy machine, and over 10 s in runs in which its heap was also being measured. The node recovered by itself, but a stranger can repeat the wave.
 
 A fix would keep a connection on [the threads of the handshakes](handshakes-at-the-api.md), where addresses take turns, until it has shown a token. That was not tried.
