@@ -10,4 +10,12 @@
 
 **Fix.** A leader treats a recorded replica that must join again as a newcomer, and reports it if it is silent. Once it is away, in the first two cases, the leader makes its present members the map's target. Ordinary repair follows.
 
+**Three gaps in the first version,** in which a group still stayed at two copies. Review found them, and 6,000 random states of one group and its nodes showed no step that the catalog and the leader undo in turn.
+
+| Gap | Fix | Test |
+|---|---|---|
+| D had been declared lost, so the catalog skipped the step | `PlacementPolicy.aroundMembers` puts another node in its place | `aCalledOffRepairIsTakenUpAgainThoughItsNewcomerIsLost` |
+| The newcomers of two moves shared a machine, so the catalog refused it | It keeps one of them | `aCalledOffRepairIsNotTakenUpWithTwoReplicasOnOneMachine` |
+| The map saw no majority, and the node that was awaited was a dead newcomer | The leader acts then too | `aCalledOffRepairIsTakenUpAgainIfTheNextNewcomerDiesToo` |
+
 **Cost.** None. No format changes.

@@ -2,6 +2,8 @@ package depot.cluster.catalog;
 
 import depot.cluster.catalog.MapChange.PlaceGroups.Step;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,8 +47,27 @@ public final class PlacementPolicy {
   /// Usable nodes that are already meant to hold it stay. Empty if there are too few machines.
   public static Optional<List<String>> aroundSurvivor(
       CatalogMap map, GroupAssignment group, String survivor) {
+    return filledUp(map, group, List.of(survivor));
+  }
+
+  /// The nearest target to the members that a group has in Raft. It keeps those that the catalog
+  /// would accept, one for each machine, and those that are away last.
+  public static Optional<List<String>> aroundMembers(
+      CatalogMap map, GroupAssignment group, List<String> members) {
+    var byMachine = new LinkedHashMap<String, String>();
+    members.stream()
+        .flatMap(node -> map.nodeRecord(node).stream())
+        .filter(it -> it.standing().member() || group.hosts().contains(it.member().id()))
+        .sorted(Comparator.comparing(NodeRecord::away))
+        .forEach(it -> byMachine.putIfAbsent(it.member().machine(), it.member().id()));
+    return filledUp(
+        map, group, byMachine.values().stream().limit(group.replicas().size()).toList());
+  }
+
+  private static Optional<List<String>> filledUp(
+      CatalogMap map, GroupAssignment group, List<String> kept) {
     var counts = new ReplicaCounts(map);
-    var nodes = new ArrayList<>(List.of(survivor));
+    var nodes = new ArrayList<>(kept);
     while (nodes.size() < group.replicas().size()) {
       Optional<String> next =
           group.target().stream()

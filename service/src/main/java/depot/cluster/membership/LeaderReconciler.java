@@ -7,7 +7,7 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
-import depot.cluster.catalog.NodeRecord;
+import depot.cluster.catalog.PlacementPolicy;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
@@ -239,29 +239,28 @@ final class LeaderReconciler {
   }
 
   /// A move may be called off after it has ended in Raft, and the node that should return may then
-  /// die. The catalog replaces that one only in a group that stands still and has a majority on the
-  /// map. Any other group must first record the members that it has.
+  /// die. The catalog replaces that one only in a group that stands still, and does nothing for one
+  /// that has no majority on the map. Such a group must first record the members that it has.
   private static boolean awaitsReturnInVain(CatalogMap map, LedGroup led) {
     GroupAssignment group = led.group();
     List<String> away =
-        group.replicas().stream().filter(node -> map.requireNode(node).away()).toList();
+        group.hosts().stream().filter(node -> map.requireNode(node).away()).toList();
+    boolean lacksMajority =
+        2 * group.replicas().stream().filter(away::contains).count() > group.replicas().size();
     return group.group() != GroupAssignment.CATALOG
-        && led.absent().stream().anyMatch(away::contains)
-        && (group.moving() || 2 * away.size() > group.replicas().size())
+        && led.absent().stream()
+            .filter(away::contains)
+            .anyMatch(node -> lacksMajority || (group.moving() && group.replicas().contains(node)))
         && led.members().size() >= group.replicas().size();
   }
 
   private void aimAtPresentMembers(CatalogMap map, LedGroup led) {
     GroupAssignment group = led.group();
-    List<String> present =
-        led.members().stream()
-            .sorted(
-                Comparator.comparing(
-                    node -> map.nodeRecord(node).map(NodeRecord::away).orElse(true)))
-            .limit(group.replicas().size())
-            .toList();
-    var step = new MapChange.PlaceGroups.Step(group.group(), group.epoch(), present);
-    catalog.change(new MapChange.PlaceGroups(List.of(step)), Timing.Membership.BACKGROUND_COMMIT);
+    PlacementPolicy.aroundMembers(map, group, led.members())
+        .map(target -> new MapChange.PlaceGroups.Step(group.group(), group.epoch(), target))
+        .ifPresent(step ->
+            catalog.change(
+                new MapChange.PlaceGroups(List.of(step)), Timing.Membership.BACKGROUND_COMMIT));
   }
 
   /// A move that was called off takes no further step. It would otherwise remove a member that

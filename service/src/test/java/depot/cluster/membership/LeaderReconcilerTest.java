@@ -14,6 +14,7 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
+import depot.cluster.catalog.NodeState;
 import depot.cluster.catalog.PlacementPolicy;
 import depot.geometry.Space;
 import depot.raft.RaftMember;
@@ -113,6 +114,58 @@ class LeaderReconcilerTest {
     reconcile(0, "013");
 
     assertThat(assignment(0).replicas()).isEqualTo(nodes("013"));
+  }
+
+  /// The map takes no lost node into a group, not even to record it.
+  @Test
+  void aCalledOffRepairIsTakenUpAgainThoughItsNewcomerIsLost() {
+    place(0, "012");
+    place(0, "042");
+    markAway("23");
+    change(MapChange.SetNodeState.on(cache.map(), "n3", NodeState.LOST));
+
+    reconcile(0, "013");
+    reconcile(0, "013");
+
+    assertThat(assignment(0).replicas()).isEqualTo(nodes("014"));
+  }
+
+  /// The catalog calls off no move of a group that has no majority on the map.
+  @Test
+  void aCalledOffRepairIsTakenUpAgainIfTheNextNewcomerDiesToo() {
+    place(0, "012");
+    place(0, "014");
+    markAway("124");
+
+    reconcile(0, "013");
+    reconcile(0, "013");
+
+    assertThat(assignment(0).replicas()).containsExactlyInAnyOrderElementsOf(nodes("013"));
+  }
+
+  /// The newcomers of two moves may share a machine, and no group may move to such a list.
+  @Test
+  void aCalledOffRepairIsNotTakenUpWithTwoReplicasOnOneMachine() {
+    Member n5 = cache.map().requireNode("n5").member();
+    change(
+        new MapChange.Join(
+            new Member(
+                n5.id(),
+                n5.host(),
+                n5.port(),
+                n5.replicationPort(),
+                cache.map().requireNode("n3").member().machine(),
+                n5.zone(),
+                n5.roles(),
+                n5.homes(),
+                n5.formatLevels())));
+    place(0, "012");
+    place(0, "052");
+    markAway("12");
+
+    reconcile(0, "0135");
+
+    assertThat(assignment(0).target()).containsExactlyInAnyOrderElementsOf(nodes("013"));
   }
 
   /// It is no follower, and may be in no other group.
@@ -228,6 +281,13 @@ class LeaderReconcilerTest {
     var step = new MapChange.PlaceGroups.Step(group, epoch, nodes(target));
     change(new MapChange.PlaceGroups(List.of(step)));
     change(new MapChange.Founded(List.of(group)));
+  }
+
+  private void markAway(String digits) {
+    for (String node : nodes(digits)) {
+      network.dead.add(node);
+      change(new MapChange.MarkAway(node, cache.map().requireNode(node).epoch()));
+    }
   }
 
   private void change(MapChange change) {
