@@ -11,4 +11,7 @@ the former members could still run without the batches since:
 
 Only the first was forced as far as the old list running. The other two tests check whom a start would ask.
 
+**A race that the third fix brought in.** The map could have a changed record of the lost node, still as active. If the peer acted on that map after the declaration had come, it withdrew the declaration, and a catalog without a majority
+went on waiting. Now only a record that is later than the one at the declaration withdraws it: `LostNodesTest.onlyALaterRecordWithdrawsADeclaration`.
+
 **Cost.** A start beside a lost node also waits for a dead newcomer, until the move is called off or that one is declared lost too. The command makes one more call to each peer.

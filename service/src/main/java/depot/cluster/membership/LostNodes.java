@@ -123,13 +123,14 @@ final class LostNodes {
     if (current) {
       log.warn(
           "an operator has declared {} lost: replicas stop waiting for it", declaration.node());
-      stopWaitingFor(declaration.node(), declaration.asOf().nanos());
+      stopWaitingFor(cache.map(), declaration.node(), declaration.asOf().nanos());
     }
     return current;
   }
 
-  private void stopWaitingFor(String lost, long asOfNanos) {
-    replicas.stopWaitingFor(lost, asOfNanos, group -> witnesses(cache.map(), group, lost));
+  private void stopWaitingFor(CatalogMap seen, String lost, long asOfNanos) {
+    long epoch = seen.nodeRecord(lost).map(NodeRecord::epoch).orElse(0L);
+    replicas.stopWaitingFor(lost, epoch, asOfNanos, group -> witnesses(cache.map(), group, lost));
   }
 
   /// A node stays lost long after its groups have replaced it, so those that hold a group now must
@@ -189,7 +190,7 @@ final class LostNodes {
       long askedAtNanos = System.nanoTime();
       if (map.nodeRecord(peer).filter(record -> record.standing() == NodeState.LOST).isPresent()
           && catalog.confirmAndRefresh(new MapChange.ConfirmLost(peer), Timeouts.CALL)) {
-        stopWaitingFor(peer, askedAtNanos);
+        stopWaitingFor(map, peer, askedAtNanos);
       }
     }
   }

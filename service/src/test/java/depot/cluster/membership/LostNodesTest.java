@@ -1,5 +1,6 @@
 package depot.cluster.membership;
 
+import static depot.cluster.membership.ReplicaReconcilerTest.fake;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
@@ -13,8 +14,12 @@ import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.NodeState;
 import depot.geometry.Space;
 import depot.raft.RaftMember;
+import depot.raft.Replica;
 import depot.raft.Replication;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -31,7 +36,7 @@ class LostNodesTest {
     CatalogMap old =
         new MapChange.Found("identity", new ClusterConfig(Space.GEO, 1, 3, 3), founders).firstMap();
     CatalogMap current = new MapChange.Join(network.members().getLast()).applyTo(old);
-    Replication replication = ReplicaReconcilerTest.fake(Replication.class, (_, _, _) -> null);
+    Replication replication = fake(Replication.class, (_, _, _) -> null);
     var n0 =
         new TestNode(network, founders.get(0), current, replication, Optional::empty, directory);
     var n1 = new TestNode(network, founders.get(1), old, replication, Optional::empty, directory);
@@ -42,6 +47,47 @@ class LostNodesTest {
     assertThat(n0.replicas.declaredLost()).containsExactly("n2");
     assertThat(n1.replicas.declaredLost()).containsExactly("n2");
     assertThat(n1.cache.map().epoch()).isEqualTo(current.epoch());
+  }
+
+  /// The catalog has no majority, so the map that comes with the declaration has the node as
+  /// active.
+  @Test
+  void onlyALaterRecordWithdrawsADeclaration(@TempDir Path directory) throws IOException {
+    var network = new FakeNetwork(3, 1);
+    List<Member> founders = network.members();
+    CatalogMap old =
+        new MapChange.Found("identity", new ClusterConfig(Space.GEO, 1, 3, 3), founders).firstMap();
+    CatalogMap current = new MapChange.MarkAway("n2", old.epoch()).applyTo(old);
+    var withdrawn = new ArrayList<Object>();
+    Replica replica = fake(Replica.class, (_, _, _) -> null);
+    Replication replication =
+        fake(
+            Replication.class,
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "stored" -> List.of();
+                  case "withdrawLoss" -> withdrawn.add(arguments[0]);
+                  default -> replica;
+                });
+    var n0 =
+        new TestNode(network, founders.get(0), current, replication, Optional::empty, directory);
+    var n1 = new TestNode(network, founders.get(1), old, replication, Optional::empty, directory);
+    var _ = new LostNodes(n1.transport, n1.cache, n1.catalog, n1.replicas);
+    var reconciler = new ReplicaReconciler(n1.parts, n1.partitions, n1.reports, Duration.ZERO);
+    reconciler.hostAll();
+    withdrawn.clear();
+
+    new LostNodes(n0.transport, n0.cache, n0.catalog, n0.replicas).announce("n2");
+    reconciler.hostAll();
+
+    assertThat(withdrawn).isEmpty();
+    assertThat(n1.replicas.declaredLost()).containsExactly("n2");
+
+    n1.cache.adopt(new MapChange.Join(founders.get(2)).applyTo(current));
+    reconciler.hostAll();
+
+    assertThat(withdrawn).containsExactly("n2");
+    assertThat(n1.replicas.declaredLost()).isEmpty();
   }
 
   @ParameterizedTest
