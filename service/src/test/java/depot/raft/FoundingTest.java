@@ -9,6 +9,7 @@ import depot.raft.TestGroup.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
@@ -95,6 +96,34 @@ class FoundingTest {
     recordFounding();
     assertThat(group.leader().replica().status().term()).isGreaterThan(first + 100_000);
     group.assertNothingLost(List.of(a, b));
+  }
+
+  /// The log of `c` would otherwise pass for the most advanced, once that node is activated.
+  @Test
+  void aFoundingBesideALostMemberSkipsTheTermsOfTheFirst() throws Exception {
+    var _ = registry.submit(new FenceCommand.Start());
+    a.start();
+    c.start();
+    eventually(() -> a.phase() == Phase.LEADING || c.phase() == Phase.LEADING);
+    long first = Math.max(a.replica().status().term(), c.replica().status().term());
+    group.stopAll();
+    a.wipe();
+    registry.repairDelay = Duration.ofDays(1);
+
+    a.start();
+    b.start();
+    eventually(() -> {
+      for (Node node : List.of(a, b)) {
+        node.replication().declareLost("c", System.nanoTime(), _ -> List.of());
+      }
+      return a.phase() == Phase.LEADING || b.phase() == Phase.LEADING;
+    });
+
+    assertThat(Math.max(a.replica().status().term(), b.replica().status().term()))
+        .isGreaterThan(first + 100_000);
+    c.start();
+    recordFounding();
+    group.assertNothingLost();
   }
 
   /// `c` has committed empty entries that only `a` also held.

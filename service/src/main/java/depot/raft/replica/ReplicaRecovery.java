@@ -102,6 +102,12 @@ final class ReplicaRecovery {
       return waiting(gate.awaitedInPlaceOfLost() + ", since the group has moved to them");
     }
     if (gate.isNewGroup()) {
+      if (gate.skipsLostMember() && startRecord.require()) {
+        return attempt(inviter);
+      }
+      if (gate.skipsLostMember() && startRecord.isMissing()) {
+        return waiting("the catalog, to learn which terms a lost member may have used");
+      }
       stored.foundGroup(knownMembers);
       long term = firstTerm(LogPosition.GENESIS.term(), gate.skipsLostMember());
       return new Ready(new RecoveryTarget(term, LogPosition.GENESIS), false);
@@ -171,13 +177,14 @@ final class ReplicaRecovery {
     return catchUp(gate, new RecoveryTarget(firstTerm(term, skips), target));
   }
 
-  /// In an unfounded group, nobody that has answered may know the terms that an earlier start
-  /// skipped to. The epoch, which each such start raises, leads beyond those too.
+  /// Nobody that has answered may know the terms that an earlier start skipped to. The epoch, which
+  /// each such start raises, leads beyond those too.
   private long firstTerm(long known, boolean skipsMember) {
-    if (skipsMember && startRecord.isUnfounded()) {
-      return Math.max(known, (startRecord.latest().orElseThrow().epoch() + 1) * TERMS_AFTER_LOSS);
+    if (!skipsMember) {
+      return known;
     }
-    return known + (skipsMember ? TERMS_AFTER_LOSS : 0);
+    long byEpoch = startRecord.latest().map(it -> (it.epoch() + 1) * TERMS_AFTER_LOSS).orElse(0L);
+    return Math.max(byEpoch, known + (startRecord.isUnfounded() ? 0 : TERMS_AFTER_LOSS));
   }
 
   /// Present if this replica must not go on: it is outvoted, or would copy from one that differs.
