@@ -15,3 +15,6 @@ Only the first was forced as far as the old list running. The other two tests ch
 went on waiting. Now only a record that is later than the one at the declaration withdraws it: `LostNodesTest.onlyALaterRecordWithdrawsADeclaration`.
 
 **Cost.** A start beside a lost node also waits for a dead newcomer, until the move is called off or that one is declared lost too. The command makes one more call to each peer.
+
+**What remains,** by reading. The map forgets a newcomer whose move is called off, though Raft may have added it. If the member that it replaced is then lost, nobody asks the newcomer. With an old disk as well, that is a second faulty disk
+among the group's recorded members, of which `admin lost` warns.
