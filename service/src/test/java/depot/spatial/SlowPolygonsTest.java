@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,36 @@ class SlowPolygonsTest {
     var streets = new Area(PLANE, bars(20_000, 0.02, 2e-4), List.of());
 
     assertThat(streets.aroundEdgesSlowerThan(2_000, 128)).isEmpty();
+  }
+
+  /// An erasure may take 200 million tests in a partition, so this would allow it 11 million drops.
+  @Test
+  void nestedDiscsCountAsFewTestsInAnErasure() {
+    var random = new SplittableRandom(1);
+    List<Polygon> discs =
+        IntStream.range(0, 1_000)
+            .mapToObj(i -> disc(random.nextDouble(50, 51), random.nextDouble(50, 51), 1 + i * 0.04))
+            .toList();
+    Points drops = drops(PLANE, 100_000, 0, 100);
+    var tests = new AtomicLong();
+
+    assertThat(Segment.of(drops).clippedTo(Area.metered(PLANE, discs, tests::addAndGet)).drops())
+        .isPositive();
+
+    expectFailure(
+        "Nested polygons",
+        "the tests of a drop",
+        () -> assertThat(tests.get() / drops.size()).as("the tests of a drop").isLessThan(18));
+  }
+
+  private static Polygon disc(double x, double y, double radius) {
+    int corners = 32;
+    var ring = new Points.Builder(PLANE);
+    for (int vertex = 0; vertex <= corners; vertex++) {
+      double angle = 2 * Math.PI * (vertex % corners) / corners;
+      ring.add(new double[] {x + radius * Math.cos(angle), y + radius * Math.sin(angle)}, 0);
+    }
+    return new Polygon(List.of(ring.build()));
   }
 
   private static Optional<String> objection(Points drops, List<Polygon> polygons, double seconds) {
