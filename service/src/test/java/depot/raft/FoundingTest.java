@@ -148,6 +148,30 @@ class FoundingTest {
     group.assertNothingLost();
   }
 
+  /// Only `a` is left to say that `c` differs, which is no majority.
+  @Test
+  void aMemberOfTheFirstFoundingJoinsTheSecondBesideALostMember() throws Exception {
+    registry.mayFence = false;
+    a.start();
+    c.start();
+    eventually(() -> c.replica().status().appliedIndex() >= 2);
+    a.stop();
+    c.stop();
+    a.wipe();
+    a.start();
+    b.start();
+    recordFounding();
+    group.write(2);
+    b.stop();
+
+    c.start();
+    c.replication().declareLost("b", System.nanoTime(), _ -> List.of());
+
+    eventually(() -> c.phase().running() || c.replica().status().detail().contains("which log"));
+    assertThat(c.replica().status().detail()).doesNotContain("which log");
+    group.assertNothingLost(List.of(a, c));
+  }
+
   /// The first leader fenced `b` and died before it could report the founding.
   @Test
   void aGroupThatWasRebuiltBeforeItsFoundingWasRecordedIsNotFoundedAgain() throws Exception {

@@ -41,7 +41,8 @@ final class ReplicaRecovery {
 
   record Blocked(ReplicaStatus.Phase phase, String detail) implements Outcome {}
 
-  /// A majority has committed another entry than this replica has.
+  /// A majority has committed another entry than this replica has, or, if it holds no command,
+  /// every peer that is left.
   record Outvoted(String detail) implements Outcome {}
 
   private final SharedRatisServer ratisServer;
@@ -188,7 +189,8 @@ final class ReplicaRecovery {
   }
 
   /// Present if this replica must not go on: it is outvoted, or would copy from one that differs.
-  private Optional<Outcome> compareLogs(RestartGate gate) {
+  /// One that holds no command gives way without a majority, if no peer is left to take its side.
+  private Optional<Outcome> compareLogs(RestartGate gate) throws IOException {
     LogComparison.Result result =
         new LogComparison(
                 ratisServer.peerClient,
@@ -202,14 +204,21 @@ final class ReplicaRecovery {
             .filter(holder -> stored.log().last().precedes(holder.getValue().last()))
             .map(Map.Entry::getKey)
             .toList();
-    return result
-        .outvoted()
-        .<Outcome>map(it -> new Outvoted(it.describe()))
-        .or(() ->
-            result.differences().stream()
-                .filter(it -> it.peers().stream().anyMatch(ahead::contains))
-                .findFirst()
-                .map(it -> waiting("a majority to show which log is right: " + it.describe())));
+    Optional<LogComparison.Difference> withSource =
+        result.differences().stream()
+            .filter(it -> it.peers().stream().anyMatch(ahead::contains))
+            .findFirst();
+    if (result.outvoted().isPresent()) {
+      return Optional.of(new Outvoted(result.outvoted().get().describe()));
+    }
+    List<String> holders = gate.holders().stream().map(Map.Entry::getKey).toList();
+    boolean alone =
+        gate.awaited().isEmpty()
+            && withSource.filter(it -> it.peers().containsAll(holders)).isPresent();
+    if (alone && stored.isUnused()) {
+      return withSource.map(it -> new Outvoted(it.describe()));
+    }
+    return withSource.map(it -> waiting("a majority to show which log is right: " + it.describe()));
   }
 
   /// One round of questions. It ends early if more answers could not change what happens next.
