@@ -169,6 +169,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A repair that was called off late could leave two copies for good](called-off-too-late.md) | no id |
 | [A first founding's member was set aside, and other stalls around a founding](after-a-second-founding.md) | KL24, in part |
 | [A lost node could return with later terms than its group had skipped](later-terms-of-a-lost-node.md) | no id |
+| [Nobody asked a newcomer that the map had forgotten](forgotten-newcomer.md) | no id |
 | [After five starts, the wrong one of two processes ended](five-starts.md) | KL1, in part |
 | [What is still open in membership and repair](open-in-membership.md) | KL1, KL7, KL11, KL20, KL21, KL24 |
 

@@ -16,5 +16,4 @@ went on waiting. Now only a record that is later than the one at the declaration
 
 **Cost.** A start beside a lost node also waits for a dead newcomer, until the move is called off or that one is declared lost too. The command makes one more call to each peer.
 
-**What remains,** by reading. The map forgets a newcomer whose move is called off, though Raft may have added it. If the member that it replaced is then lost, nobody asks the newcomer. With an old disk as well, that is a second faulty disk
-among the group's recorded members, of which `admin lost` warns.
+**What remained** was [a newcomer that the map had forgotten](forgotten-newcomer.md).

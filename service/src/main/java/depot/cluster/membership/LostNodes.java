@@ -1,5 +1,6 @@
 package depot.cluster.membership;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.GroupAssignment;
@@ -14,6 +15,7 @@ import depot.cluster.rpc.Timeouts;
 import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
 import depot.runtime.Timing;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,7 +46,14 @@ final class LostNodes {
   record ClockReading(String process, long nanos) {}
 
   /// @param asOf read from the receiver during the command, so that a delayed message does no harm
-  record Declaration(String node, ClockReading asOf) {}
+  /// @param unlisted those that were [found][#findUnlisted], if any. Earlier versions send none
+  record Declaration(
+      String node,
+      ClockReading asOf,
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<List<UnlistedMember>> unlisted) {}
+
+  /// A node that is a member of a group by its own log, though not on the map.
+  record UnlistedMember(int group, String node) {}
 
   /// @param recordEpoch of the record that has the node as lost, so that a delayed message cannot
   ///   undo a later declaration
@@ -55,13 +64,20 @@ final class LostNodes {
   private final MapCache cache;
   private final CatalogClient catalog;
   private final LocalReplicas replicas;
+  private final NodeReporter reports;
   private final String process = UUID.randomUUID().toString();
 
-  LostNodes(RpcTransport transport, MapCache cache, CatalogClient catalog, LocalReplicas replicas) {
+  LostNodes(
+      RpcTransport transport,
+      MapCache cache,
+      CatalogClient catalog,
+      LocalReplicas replicas,
+      NodeReporter reports) {
     this.transport = transport;
     this.cache = cache;
     this.catalog = catalog;
     this.replicas = replicas;
+    this.reports = reports;
     transport.serve(READ_CLOCK, (_, _) -> new ClockReading(process, System.nanoTime()));
     transport.serve(DECLARE, (declaration, _) -> accept(declaration));
     transport.serve(
@@ -123,14 +139,58 @@ final class LostNodes {
     if (current) {
       log.warn(
           "an operator has declared {} lost: replicas stop waiting for it", declaration.node());
-      stopWaitingFor(cache.map(), declaration.node(), declaration.asOf().nanos());
+      stopWaitingFor(
+          cache.map(),
+          declaration.node(),
+          declaration.asOf().nanos(),
+          declaration.unlisted().orElse(List.of()));
     }
     return current;
   }
 
-  private void stopWaitingFor(CatalogMap seen, String lost, long asOfNanos) {
+  private void stopWaitingFor(
+      CatalogMap seen, String lost, long asOfNanos, List<UnlistedMember> unlisted) {
     long epoch = seen.nodeRecord(lost).map(NodeRecord::epoch).orElse(0L);
-    replicas.stopWaitingFor(lost, epoch, asOfNanos, group -> witnesses(cache.map(), group, lost));
+    replicas.stopWaitingFor(
+        lost,
+        epoch,
+        asOfNanos,
+        group -> {
+          CatalogMap map = cache.map();
+          Stream<RaftMember> found =
+              unlisted.stream()
+                  .filter(it -> it.group() == group)
+                  .flatMap(it -> map.member(it.node()).stream())
+                  .map(LocalReplicas::peer);
+          return Stream.concat(witnesses(map, group, lost).stream(), found).toList();
+        });
+  }
+
+  /// The map forgets a newcomer whose move is called off, though Raft may have added it. Beside an
+  /// old disk, only the lost node may have known that. So every node is asked what it holds of the
+  /// groups in which the lost one has yet to be replaced.
+  private List<UnlistedMember> findUnlisted(CatalogMap map, String lost) {
+    List<GroupAssignment> groups = map.assignmentsOf(lost);
+    if (groups.isEmpty()) {
+      return List.of();
+    }
+    var unlisted = new ArrayList<UnlistedMember>();
+    reports
+        .of(map.members().stream().filter(it -> !it.id().equals(lost)).toList())
+        .forEach((node, report) -> {
+          for (GroupAssignment group : groups) {
+            if (!group.hosts().contains(node) && isMemberByItsLog(node, report, group.group())) {
+              unlisted.add(new UnlistedMember(group.group(), node));
+            }
+          }
+        });
+    return unlisted;
+  }
+
+  private static boolean isMemberByItsLog(String node, NodeReport report, int group) {
+    return report.replica(group).stream()
+        .flatMap(held -> held.status().members().stream())
+        .anyMatch(member -> member.id().equals(node));
   }
 
   /// A node stays lost long after its groups have replaced it, so those that hold a group now must
@@ -151,25 +211,29 @@ final class LostNodes {
   /// among the groups that wait, even for a node that the map no longer lists in it.
   void announce(String lost) {
     CatalogMap map = cache.map();
-    List<Member> peers =
+    List<UnlistedMember> unlisted = findUnlisted(map, lost);
+    Stream<String> listed =
         Stream.concat(
                 map.assignment(GroupAssignment.CATALOG).stream(), map.assignmentsOf(lost).stream())
-            .flatMap(group -> group.hosts().stream())
+            .flatMap(group -> group.hosts().stream());
+    List<Member> peers =
+        Stream.concat(listed, unlisted.stream().map(UnlistedMember::node))
             .distinct()
             .filter(peer -> !peer.equals(lost))
             .map(peer -> map.requireNode(peer).member())
             .toList();
-    BoundedFanOut.map(peers, peer -> tell(peer, lost));
+    BoundedFanOut.map(peers, peer -> tell(peer, lost, unlisted));
   }
 
   /// The peer finds the witnesses on its map, which may be an old disk's.
-  private boolean tell(Member peer, String lost) {
+  private boolean tell(Member peer, String lost, List<UnlistedMember> unlisted) {
+    Optional<List<UnlistedMember>> ifAny = Optional.of(unlisted).filter(it -> !it.isEmpty());
     return (peer.id().equals(cache.self().id()) || cache.exchange(peer.endpoint()))
         && transport
             .tryCall(peer.endpoint(), READ_CLOCK, new RpcMethod.Empty(), Timeouts.CALL)
             .flatMap(clock ->
                 transport.tryCall(
-                    peer.endpoint(), DECLARE, new Declaration(lost, clock), Timeouts.CALL))
+                    peer.endpoint(), DECLARE, new Declaration(lost, clock, ifAny), Timeouts.CALL))
             .isPresent();
   }
 
@@ -187,10 +251,12 @@ final class LostNodes {
           }
         });
     for (String peer : peers) {
-      long askedAtNanos = System.nanoTime();
-      if (map.nodeRecord(peer).filter(record -> record.standing() == NodeState.LOST).isPresent()
-          && catalog.confirmAndRefresh(new MapChange.ConfirmLost(peer), Timeouts.CALL)) {
-        stopWaitingFor(map, peer, askedAtNanos);
+      if (map.nodeRecord(peer).filter(record -> record.standing() == NodeState.LOST).isPresent()) {
+        List<UnlistedMember> unlisted = findUnlisted(map, peer);
+        long askedAtNanos = System.nanoTime();
+        if (catalog.confirmAndRefresh(new MapChange.ConfirmLost(peer), Timeouts.CALL)) {
+          stopWaitingFor(map, peer, askedAtNanos, unlisted);
+        }
       }
     }
   }

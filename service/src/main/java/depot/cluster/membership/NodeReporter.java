@@ -214,6 +214,11 @@ public final class NodeReporter {
     return nodes.stream().filter(node -> !answering.contains(node.id())).toList();
   }
 
+  /// The reports of those that answer, by name.
+  Map<String, NodeReport> of(List<Member> nodes) {
+    return collector.of(nodes);
+  }
+
   Optional<NodeReport> of(Member node) {
     return collector.of(node);
   }

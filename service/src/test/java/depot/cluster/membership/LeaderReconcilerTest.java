@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogState;
@@ -166,6 +167,23 @@ class LeaderReconcilerTest {
     reconcile(0, "0135");
 
     assertThat(assignment(0).target()).containsExactlyInAnyOrderElementsOf(nodes("013"));
+  }
+
+  /// Two moves were called off after Raft had added their newcomers. Three of the five are alive.
+  @Test
+  void aGroupOfFiveKeepsTheNewcomersThatItsMajorityNeeds() {
+    place(0, "012");
+    markAway("12");
+
+    reconcile(0, "01234");
+
+    KnownBug.expectFailure(
+        "KL20",
+        "the lists that the leader asks for",
+        () ->
+            assertThat(askedFor)
+                .as("the lists that the leader asks for")
+                .doesNotContain(peers("012")));
   }
 
   /// It is no follower, and may be in no other group.

@@ -15,6 +15,7 @@ import depot.cluster.catalog.NodeState;
 import depot.geometry.Space;
 import depot.raft.RaftMember;
 import depot.raft.Replica;
+import depot.raft.ReplicaStatus.Phase;
 import depot.raft.Replication;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,9 +41,9 @@ class LostNodesTest {
     var n0 =
         new TestNode(network, founders.get(0), current, replication, Optional::empty, directory);
     var n1 = new TestNode(network, founders.get(1), old, replication, Optional::empty, directory);
-    var _ = new LostNodes(n1.transport, n1.cache, n1.catalog, n1.replicas);
+    var _ = new LostNodes(n1.transport, n1.cache, n1.catalog, n1.replicas, n1.reports);
 
-    new LostNodes(n0.transport, n0.cache, n0.catalog, n0.replicas).announce("n2");
+    new LostNodes(n0.transport, n0.cache, n0.catalog, n0.replicas, n0.reports).announce("n2");
 
     assertThat(n0.replicas.declaredLost()).containsExactly("n2");
     assertThat(n1.replicas.declaredLost()).containsExactly("n2");
@@ -59,7 +60,7 @@ class LostNodesTest {
         new MapChange.Found("identity", new ClusterConfig(Space.GEO, 1, 3, 3), founders).firstMap();
     CatalogMap current = new MapChange.MarkAway("n2", old.epoch()).applyTo(old);
     var withdrawn = new ArrayList<Object>();
-    Replica replica = fake(Replica.class, (_, _, _) -> null);
+    Replica replica = fake(Replica.class, (_, _, _) -> TestNode.leaderless(Phase.WAITING));
     Replication replication =
         fake(
             Replication.class,
@@ -72,12 +73,12 @@ class LostNodesTest {
     var n0 =
         new TestNode(network, founders.get(0), current, replication, Optional::empty, directory);
     var n1 = new TestNode(network, founders.get(1), old, replication, Optional::empty, directory);
-    var _ = new LostNodes(n1.transport, n1.cache, n1.catalog, n1.replicas);
+    var _ = new LostNodes(n1.transport, n1.cache, n1.catalog, n1.replicas, n1.reports);
     var reconciler = new ReplicaReconciler(n1.parts, n1.partitions, n1.reports, Duration.ZERO);
     reconciler.hostAll();
     withdrawn.clear();
 
-    new LostNodes(n0.transport, n0.cache, n0.catalog, n0.replicas).announce("n2");
+    new LostNodes(n0.transport, n0.cache, n0.catalog, n0.replicas, n0.reports).announce("n2");
     reconciler.hostAll();
 
     assertThat(withdrawn).isEmpty();
