@@ -305,6 +305,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [The library took a ring that was open by a hair](ring-open-by-a-hair.md) | |
 | [Nothing limited the replies that a node awaited](replies-in-flight.md) | |
 | [A removal that waited for disk space stopped all merges](merges-behind-a-removal.md) | |
+| [One far drop made a plan fetch nearly all the drops](packing-for-a-far-drop.md) | LR1 |
 | [Suspicions about the planner and the tree](suspicions-planner.md) | |
 
 ### Callers and queries

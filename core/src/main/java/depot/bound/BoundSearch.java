@@ -42,7 +42,7 @@ import java.util.stream.IntStream;
 /// volumes a [SolidVolumeSearch]: see [BoundMethod].
 public final class BoundSearch {
   /// A greedy packing is sought up to this multiple of the bound that is known.
-  private static final double MAX_PACKING_GAIN = 1.5;
+  public static final double MAX_PACKING_GAIN = 1.5;
 
   /// Where drops fill areas, it reaches about this multiple.
   private static final double USUAL_PACKING_GAIN = 1.2;

@@ -87,9 +87,18 @@ record DraftPlan(
   DraftPlan repaired(double factor, AuditFindings findings, NetSource nets, Cut cut) {
     Net working = exhaustive(coarseNet(problem, nets));
     double radius = findings.radius();
-    DraftPlan best = meetsFactor(factor, radius) ? this : withPackingBound(nets);
+    DraftPlan best = this;
+    boolean packed = false;
     Points latest = sites;
     for (int round = 0; !best.meetsFactor(factor, radius); round++) {
+      // A packing needs a much finer net, and is of no use while a new place has no site.
+      if (!packed && best.meetsFactor(BoundSearch.MAX_PACKING_GAIN * factor, radius)) {
+        packed = true;
+        best = best.withPackingBound(nets);
+        if (best.meetsFactor(factor, radius)) {
+          break;
+        }
+      }
       int before = working.size();
       working = working.merge(exhaustive(findings.violators()), Integer.MAX_VALUE);
       if (round > 0 && working.size() == before) {

@@ -15,11 +15,13 @@ import depot.search.schedule.WorkClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
 
 /// One partition that takes batches, as on a cluster. Each query costs time on a [WorkClock].
 final class GrowingDrops implements DropSource {
   final WorkClock clock = new WorkClock();
+  final List<PartitionQuery<?>> queries = new CopyOnWriteArrayList<>();
 
   private final Space space;
   private final double latencySeconds;
@@ -76,6 +78,7 @@ final class GrowingDrops implements DropSource {
 
   @Override
   public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
+    queries.add(query);
     clock.advance((long) (latencySeconds * 1e9));
     return at((int) cut.versionOf(0)).ask(cut, query, deadline);
   }

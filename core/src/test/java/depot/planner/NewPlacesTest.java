@@ -11,6 +11,7 @@ import depot.index.Segment;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Siting;
+import depot.query.NetQuery;
 import depot.search.Deadline;
 import depot.solver.greedy.FarthestFirst;
 import depot.spatial.NearestNeighbourIndex;
@@ -74,6 +75,24 @@ class NewPlacesTest {
     Plan plan = plan(drops, cache, MANY_SITES);
 
     assertThat(plan.factor()).isLessThan(calm.factor() + 0.01);
+  }
+
+  /// LR1. No bound could excuse a drop that far from every site, so none is worth a finer net.
+  @Test
+  void aFarDropCostsAPlanWithNoSearchNoNewNet() {
+    GrowingDrops drops = courier();
+    var cache = new NetCache();
+    Question question = Question.of(900, 0).withThreads(1);
+    var _ = plan(drops, cache, question);
+    drops.save(Points.of(Space.GEO, -60, 100));
+    drops.queries.clear();
+
+    var _ = plan(drops, cache, question);
+
+    assertThat(drops.queries)
+        .filteredOn(NetQuery.class::isInstance)
+        .singleElement()
+        .matches(query -> !query.isBulk(), "asks only for the new cells");
   }
 
   @Test
