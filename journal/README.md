@@ -335,6 +335,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [TLS key updates silenced a node](key-updates.md) | KL27 |
 | [Large TLS hellos stayed in the heap](large-hellos.md) | KL27 |
 | [Strangers filled the heap with small headers](small-headers.md) | KL27 |
+| [A node kept 4,096 connections, whatever its heap](connections-and-the-heap.md) | KL27 |
 | [Thousands of strangers, each within its slice, delayed everybody](many-small-requests.md) | KL27 |
 | [A stranger's bytes began another caller's request](shared-buffers.md) | no id |
 | [One token's replays shut an administrator out](flood-of-replays.md) | SE9 |

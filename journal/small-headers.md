@@ -2,7 +2,7 @@
 
 KL27. Found by an attack on the other fixes.
 
-**Seen.** On a cluster with TLS and tokens, 4,000 connections with no token each sent 1,600 headers of five bytes. A planner on a machine of 2 GiB then had 97% of its heap in use after a full collection.
+**Seen.** On a cluster with TLS and tokens, 4,000 connections with no token each sent 1,600 headers of five bytes. A data node then had 1,040 MB in use after a full collection, which is 97% of a planner's heap on a machine of 2 GiB.
 
 **Cause.** Jetty limits a request's headers to 8 KiB, but not their number, and each takes 130 bytes of heap. A TLS session also keeps every name that its caller asked for: [the cache of sessions](large-hellos.md) was bounded, but an open connection could still hold 50 KiB of them.
 
@@ -12,4 +12,4 @@ KL27. Found by an attack on the other fixes.
 
 **Tests.** `HeldByStrangersTest`.
 
-With the fix, 4,050 connections were seen to hold 400 MB, and may hold about 130 KiB each. Their number does not follow the heap, and that memory is not taken out of the share of plans.
+With the fix, 4,050 connections were seen to hold 400 to 570 MB, which is up to 137 KiB each. So their number [follows the heap](connections-and-the-heap.md).

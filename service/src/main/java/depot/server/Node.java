@@ -52,7 +52,8 @@ public final class Node implements AutoCloseable {
           new InetSocketAddress(settings.bindHost(), settings.self().port()),
           settings.credentials(),
           settings.allowedHosts(),
-          HttpServer.MAX_CONNECTIONS,
+          HttpServer.clientConnectionsFor(
+              Runtime.getRuntime().maxMemory(), settings.self().has(NodeRole.PLANNER)),
           tls,
           router,
           metrics);

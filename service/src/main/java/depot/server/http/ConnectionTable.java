@@ -15,7 +15,8 @@ import org.eclipse.jetty.io.EndPoint;
 /// a new connection can always be accepted.
 ///
 /// A connection belongs to the token of its last authorized request. Until then it is anonymous,
-/// however often it calls the probes. Connections from other nodes are never closed.
+/// however often it calls the probes. Connections from other nodes are never closed, and count only
+/// towards [HttpServer#MAX_CONNECTIONS], since a small node may be part of a large cluster.
 final class ConnectionTable {
   /// Choosing takes a pass over the table, so each pass frees up to this fraction of it.
   private static final int EVICTED_FRACTION = 64;
@@ -33,6 +34,7 @@ final class ConnectionTable {
     }
   }
 
+  /// For clients.
   private final int capacity;
 
   /// The least recently used first. An anonymous connection keeps the position that it got when it
@@ -82,6 +84,9 @@ final class ConnectionTable {
       return List.of();
     }
     List<Entry> clients = entries.values().stream().filter(entry -> !entry.peer).toList();
+    if (clients.size() <= capacity && entries.size() <= HttpServer.MAX_CONNECTIONS) {
+      return List.of();
+    }
     List<Entry> evicted =
         largestGroup(largestGroup(clients, entry -> entry.owner), entry -> entry.address).stream()
             .sorted(Comparator.comparing(entry -> entry.busy))

@@ -28,7 +28,11 @@ import org.slf4j.LoggerFactory;
 
 /// A [Router] on a port, with a virtual thread for each request.
 public final class HttpServer implements AutoCloseable {
-  public static final int MAX_CONNECTIONS = 4096;
+  /// With those of other nodes.
+  static final int MAX_CONNECTIONS = 4096;
+
+  /// About the most that a caller can make one connection hold: buffers, headers and a TLS session.
+  private static final int CONNECTION_BYTES = 128 << 10;
 
   static final int INPUT_BUFFER_BYTES = 32 << 10;
 
@@ -40,6 +44,13 @@ public final class HttpServer implements AutoCloseable {
       new FairHandshakes(Runtime.getRuntime().availableProcessors());
   private final Server server;
   private final ServerConnector connector;
+
+  /// The connections of clients that fit a heap. Plans and their nets may fill all but an eighth of
+  /// a planner's.
+  public static int clientConnectionsFor(long heapBytes, boolean planner) {
+    long share = heapBytes / 8 * (planner ? 1 : 3);
+    return Math.clamp(share / CONNECTION_BYTES, 1, MAX_CONNECTIONS);
+  }
 
   /// Starts the server, accepting only local host names.
   public HttpServer(
@@ -59,7 +70,7 @@ public final class HttpServer implements AutoCloseable {
       InetSocketAddress address,
       Credentials credentials,
       AllowedHosts hosts,
-      int maxConnections,
+      int maxClientConnections,
       Optional<SSLContext> tls,
       Router router,
       PrometheusRegistry metrics)
@@ -78,10 +89,10 @@ public final class HttpServer implements AutoCloseable {
     // After a malformed request, Jetty may read into a buffer that it has released. From a pool,
     // those bytes would begin another connection's request: see journal/shared-buffers.md.
     server = new Server(threads, null, ByteBufferPool.NON_POOLING);
-    var connections = new ConnectionTable(maxConnections);
+    var connections = new ConnectionTable(maxClientConnections);
     connector = connector(server, address, tls, connections);
     server.addConnector(connector);
-    server.addBean(new NetworkConnectionLimit(maxConnections + MAX_OPENING_CONNECTIONS, server));
+    server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS + MAX_OPENING_CONNECTIONS, server));
     server.setHandler(
         new Dispatcher(
             router, credentials, hosts, tls.isPresent(), connections, accessLog, metrics));

@@ -240,6 +240,30 @@ class HttpServerTest {
     }
   }
 
+  @Test
+  void otherNodesTakeNoneOfTheClientsConnections() throws IOException {
+    var sockets = new ArrayList<Socket>();
+    try {
+      for (int i = 0; i < 2 * MAX_CONNECTIONS; i++) {
+        boolean peer = i < MAX_CONNECTIONS;
+        sockets.add(
+            open(peer ? keptAlive("POST /wire/n/m", SECRET) : keptAlive("GET /echo/a", TOKEN)));
+        assertThat(nextStatus(sockets.getLast())).isEqualTo(200);
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1024, true, 1024", "16384, true, 4096", "256, false, 768", "1500, false, 4096"})
+  void theConnectionsOfClientsFollowTheHeap(long heapMebibytes, boolean planner, int connections) {
+    assertThat(HttpServer.clientConnectionsFor(heapMebibytes << 20, planner))
+        .isEqualTo(connections);
+  }
+
   @ParameterizedTest
   @CsvSource(
       textBlock =
