@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /// Schedules in which a partition's replica C falls silent and is fenced, so that A and B are its
 /// holders. B's disk may be damaged. With fewer than [#MIN_MACHINES] nothing is fenced, and the
@@ -20,6 +21,8 @@ final class FencingSchedules {
 
   /// Less than [Nemesis#REPAIR_AFTER_SECONDS], after which C is replaced.
   private static final int FENCE_SECONDS = 8;
+
+  private static final int START_SECONDS = 30;
 
   private FencingSchedules() {}
 
@@ -65,22 +68,35 @@ final class FencingSchedules {
 
   /// A dies too, and B returns with a copy from just after the fence. It must not take C's answer
   /// for A's, nor rebuild the group.
+  ///
+  /// The holders are cut off, and not C, so that the catalog goes on without them. One that had
+  /// dropped C would stop when both die, and B would never learn of the fence.
   static void oldCopyOfAHolder(FaultContext context) throws IOException, InterruptedException {
     GroupRoles roles = announce("old-copy-of-a-holder", context);
-    try (var cut = roles.cutReplication(roles.c())) {
-      awaitFence(roles);
+    try (var cut = roles.cutReplication(List.of(roles.a().getFirst(), roles.b()))) {
+      await(roles, FENCE_SECONDS, "fenced", status -> isFenced(status, roles));
       roles.b().disk().copy();
       roles.commit();
       roles.a().forEach(FaultyMachine::kill);
-      // The catalog drops A meanwhile.
       context.waitSeconds(5, 6);
       roles.b().kill();
       cut.breakConnections();
     }
     roles.b().disk().rollBack();
     roles.b().start();
+    await(roles, START_SECONDS, "at the restart gate", status -> hasReachedGate(status, roles));
     roles.commit();
     OldDiskSchedules.sendTrafficToB(roles);
+  }
+
+  /// Whether B waits for A, or runs.
+  private static boolean hasReachedGate(ClusterStatus status, GroupRoles roles) {
+    String waiting = "waiting for [" + roles.a().getFirst().id();
+    return status.partitions().get(roles.partition()).replicas().stream()
+        .filter(copy -> copy.node().equals(roles.b().id()))
+        .anyMatch(copy ->
+            List.of("leading", "following").contains(copy.phase())
+                || copy.detail().orElse("").startsWith(waiting));
   }
 
   /// A dies or freezes too, and the partition must be rebuilt from B. Then A and C return, and
@@ -124,24 +140,34 @@ final class FencingSchedules {
   private static boolean awaitFence(GroupRoles roles) throws InterruptedException {
     FaultContext context = roles.context();
     long machines = context.status().nodes().stream().filter(node -> node.replicas() > 0).count();
-    boolean fenced =
-        context.await(
-            FENCE_SECONDS, () -> status(context).filter(it -> showsFence(it, roles)).isPresent());
-    context.faultLog().note(fenced ? "  fenced" : "  not fenced");
+    boolean fenced = await(roles, FENCE_SECONDS, "fenced", status -> showsFence(status, roles));
     return fenced && machines >= MIN_MACHINES;
+  }
+
+  /// Notes whether the status came to show that state in time.
+  private static boolean await(
+      GroupRoles roles, int seconds, String state, Predicate<ClusterStatus> shown)
+      throws InterruptedException {
+    FaultContext context = roles.context();
+    boolean reached = context.await(seconds, () -> status(context).filter(shown).isPresent());
+    context.faultLog().note((reached ? "  " : "  not ") + state);
+    return reached;
+  }
+
+  private static boolean isFenced(ClusterStatus status, GroupRoles roles) {
+    String c = roles.c().getFirst().id();
+    return status.partitions().get(roles.partition()).replicas().stream()
+        .anyMatch(copy -> copy.detail().orElse("").startsWith(c + " is fenced"));
   }
 
   private static boolean showsFence(ClusterStatus status, GroupRoles roles) {
     String c = roles.c().getFirst().id();
-    boolean fenced =
-        status.partitions().get(roles.partition()).replicas().stream()
-            .anyMatch(copy -> copy.detail().orElse("").startsWith(c + " is fenced"));
     // The leader reports a lag for each of its followers.
     boolean inCatalog =
         status.catalog().leader().filter(leader -> !leader.equals(c)).isEmpty()
             || status.catalog().replicas().stream()
                 .anyMatch(copy -> copy.node().equals(c) && copy.lag().isPresent());
-    return fenced && !inCatalog;
+    return isFenced(status, roles) && !inCatalog;
   }
 
   private static Optional<ClusterStatus> status(FaultContext context) {
