@@ -47,4 +47,15 @@ a late acknowledgment, and [a log without its members](log-without-its-members.m
 - **A division that Ratis has not closed after a minute.** Its run acknowledges no command and no append. If it still leads and its log's writer has stalled too, it could commit an entry that its next run lacks.
   No client was told of that entry, and a follower that has applied it is [set aside](differing-replicas.md).
 
+## The latest reading
+
+It asked who can count on a replica that its start does not know of, and found [a loss through a vote for a newcomer](vote-for-a-newcomer.md). So another reading is due. These held, by reading only:
+
+- **A request for a vote that outlives its run** is noted by the next run. That one has already spent the term, and can be elected only in a later one.
+- **Members under a fence.** Ratis answers a change only once it is committed, has failed or has lost its leader. A leader gives no promise until then, and a fence without that leader ignores it.
+- **A newcomer's forgotten acknowledgment.** Until the joint list is committed, every entry is also on a majority of the former members. After that, the newcomer's start sees the list.
+
+Not settled: a newcomer that *leads* while no answer to a start names it. That needs a voter that then loses the unsynced list in a crash, beside the emptied disk.
+It could count a forgotten acknowledgment of its first entry. It takes no command before that entry is committed, so we see no loss, but a replica could be [set aside](differing-replicas.md).
+
 Not read: TLS.

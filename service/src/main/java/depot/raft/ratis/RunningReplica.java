@@ -8,6 +8,7 @@ import depot.raft.recovery.RecoveryTarget;
 import depot.raft.storage.GroupMembers;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.PeerState;
+import depot.raft.transport.AppendedStarts;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.time.Duration;
@@ -175,6 +176,9 @@ public final class RunningReplica {
       DurableFiles.sync(adapter.replicaDir().log());
       if (reply.getServerReply().getSuccess()) {
         requireVoteStored(request);
+        var listed = new ArrayList<>(members().everyone());
+        listed.add(ratisServer.self);
+        return AppendedStarts.addTo(reply, listed, ratisServer.peerClient.starts());
       }
     }
     return reply;

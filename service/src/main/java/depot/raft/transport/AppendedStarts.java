@@ -7,14 +7,19 @@ import depot.raft.storage.ReplicationJson;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 
 /// Sends the members' [starts][StartTable] along with each list of members. A start does not ask a
 /// newcomer that is not listed yet. Under a new list, that one could make a majority with the
 /// earlier process.
+///
+/// They also go with each vote. The newcomer may hold one from the earlier process, and learns of
+/// the later from any other member whose vote it gets afterwards.
 public final class AppendedStarts {
   /// A number that Ratis does not use, so that earlier releases pass over the field.
   private static final int FIELD = 1000;
@@ -31,21 +36,47 @@ public final class AppendedStarts {
             .map(entry -> GroupMembers.of(entry.getIndex(), entry.getConfigurationEntry()))
             .flatMap(members -> members.everyone().stream())
             .toList();
-    if (listed.isEmpty()) {
-      return request;
-    }
+    return listed.isEmpty()
+        ? request
+        : request.toBuilder().setUnknownFields(encode(listed, table)).build();
+  }
+
+  /// Call it once the vote has been cast.
+  ///
+  /// @param listed the voter and its members
+  public static RequestVoteReplyProto addTo(
+      RequestVoteReplyProto vote, List<RaftMember> listed, StartTable table) {
+    return vote.toBuilder().setUnknownFields(encode(listed, table)).build();
+  }
+
+  private static UnknownFieldSet encode(List<RaftMember> listed, StartTable table) {
     ByteString json = ByteString.copyFrom(ReplicationJson.encode(new Starts(table.ofAll(listed))));
     var field = UnknownFieldSet.Field.newBuilder().addLengthDelimited(json).build();
-    return request.toBuilder()
-        .setUnknownFields(UnknownFieldSet.newBuilder().addField(FIELD, field).build())
-        .build();
+    return UnknownFieldSet.newBuilder().addField(FIELD, field).build();
   }
 
   /// Call it before the entries join the log.
   public static void learnFrom(AppendEntriesRequestProto request, StartTable table)
       throws IOException {
-    for (ByteString json : request.getUnknownFields().getField(FIELD).getLengthDelimitedList()) {
-      ReplicationJson.decode(json.toByteArray(), Starts.class).byNode().forEach(table::learn);
-    }
+    decode(request.getUnknownFields()).forEach(table::learn);
+  }
+
+  /// Call it before the vote is counted.
+  ///
+  /// @return whether the process that voted is still the voter's latest. Always true of an earlier
+  ///   release, which does not say
+  public static BooleanSupplier learnFrom(
+      RequestVoteReplyProto vote, String voter, StartTable table) throws IOException {
+    Map<String, ProcessStart> starts = decode(vote.getUnknownFields());
+    starts.forEach(table::learn);
+    ProcessStart votedAs = starts.get(voter);
+    return () -> votedAs == null || table.isLatest(voter, votedAs);
+  }
+
+  private static Map<String, ProcessStart> decode(UnknownFieldSet fields) throws IOException {
+    List<ByteString> values = fields.getField(FIELD).getLengthDelimitedList();
+    return values.isEmpty()
+        ? Map.of()
+        : ReplicationJson.decode(values.getLast().toByteArray(), Starts.class).byNode();
   }
 }

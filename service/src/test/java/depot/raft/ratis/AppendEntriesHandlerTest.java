@@ -400,7 +400,7 @@ class AppendEntriesHandlerTest {
   @Test
   void aReplicaThatVotedForAnotherDoesNotCountItsOwnVote() throws IOException {
     replica.log().persistMetadata(RaftStorageMetadata.valueOf(9, RaftPeerId.valueOf("x")));
-    replica.adapter().noteVote("y", 9);
+    replica.adapter().noteVote("y", 9, () -> true);
 
     assertThatThrownBy(() -> replica.adapter().requireElected(9))
         .hasMessageContaining("has not been elected");
