@@ -212,3 +212,20 @@ On eight-core machines, one cluster to each.
 | | Two trials with the rounds for fences, zones and removals: 56 faults | No violation; 33.5 s |
 | | The simulation: 100,000 faults, 80,499 plans | No violation |
 | | The independent check, seed 72 | No breach, and 92 of 92 forgeries caught. Of 847 plans, 42 were over 3.5 s late |
+
+## After the fixes to correctness
+
+Each run was made once, on six or eight cores of a machine whose other cores were overloaded.
+
+| Commit | Run | Result |
+|---|---|---|
+| `32bc601` | `faults --seed 31000`: ten trials, 1,074 faults, 173,673 batches, 6,622 plans | **One violation,** in the trial of seed 31007: the first plan after a round came at 63.4 s ([LR1](packing-for-a-far-drop.md)). Nothing was lost or wrong. The median of the 130 recoveries was 5.4 s |
+| | `procedures --seed 31200`, on three nodes and five | No violation; the worst recovery took 20.4 s |
+| | `disk-matrix`, all 1,596 cells | 1,500 recovered, and 96 with two faulty disks waited. [The cells that were added later](disk-fault-matrix.md) ran separately |
+| | `power-loss`: 3,035 crash points, 205,976 states | None failed. It took over an hour on a busy disk |
+| | `simulate --seed 3100000`: 100,000 faults, 79,991 plans | No violation |
+| | `sabotage --seed 31500` | **Twelve of thirteen were found;** `holder-starts-alone` was missed, since its schedule now stopped the catalog first. With a schedule that does not, it was found |
+| `81a7159` | The 97 scripts that first showed the bugs, three at a time on twelve cores that they shared with the build's tests | 88 held. SE7 showed its known remainder. **PL2 and RQ11 were refused as too slow.** Six could not finish, five because a fix refuses their set-up, and RQ4 since it stops a majority of the catalog |
+| `9bed84a` | PL2 and RQ11 again, on four cores of their own | Both held. So a shortage of processor time still gets such questions refused, as in KL25 |
+| | Copies of the six, with another set-up: SE2 (on `81a7159`), SE8, KN2, KN7, OP11, RQ4 | All held |
+| `9bed84a` | Two of three nodes upgraded from `80a66a9` under load, with 600 partitions and a secret | Healthy after 14 and 18 s, and no batch was refused. On overloaded cores an earlier try had not been healthy after 150 s |
