@@ -30,3 +30,7 @@ The same seed, run once with the fix, had no violation. Its recoveries took 10.4
 **Cost.** A plan that is repaired without the packing may prove a weaker bound, though always within the guaranteed factor. With 900 sites for 300,000 courier drops and one far drop, the radius was the same and the factor 1.87, where it had been 1.62.
 
 **Test.** `NewPlacesTest.aFarDropCostsAPlanWithNoSearchNoNewNet` counts the queries for nets: five before, and now one, for the new cells alone.
+
+**Under a limit on moves** the packing still comes first. Without it a repair could meet the factor by moving too many sites, and leave a bound too weak for those that had to stay: the question was refused.
+That befell 17 of 400 squares of 3,000 drops with 50 sites at drops, three far drops and three moves. `MoveLimitTest.farDropsDoNotCostTheBoundThatLetsTheOtherSitesStay` has one of them.
+So a far drop still costs such a plan the finer net.

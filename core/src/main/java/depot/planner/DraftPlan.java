@@ -84,7 +84,11 @@ record DraftPlan(
   /// factor 2+ε fails, the farthest drop is therefore about εg/4 from all of the working set, and
   /// joins it. Only finitely many drops can be that far apart, so the rounds end. Among candidates
   /// the same holds with 3 in place of 2.
-  DraftPlan repaired(double factor, AuditFindings findings, NetSource nets, Cut cut) {
+  ///
+  /// @param fewMoves the sites may be taken back for moving too much. Those that then replace them
+  ///   have a longer radius, and may need a packing's bound even where these do not
+  DraftPlan repaired(
+      double factor, boolean fewMoves, AuditFindings findings, NetSource nets, Cut cut) {
     Net working = exhaustive(coarseNet(problem, nets));
     double radius = findings.radius();
     DraftPlan best = this;
@@ -92,7 +96,8 @@ record DraftPlan(
     Points latest = sites;
     for (int round = 0; !best.meetsFactor(factor, radius); round++) {
       // A packing needs a much finer net, and is of no use while a new place has no site.
-      if (!packed && best.meetsFactor(BoundSearch.MAX_PACKING_GAIN * factor, radius)) {
+      if (!packed
+          && (fewMoves || best.meetsFactor(BoundSearch.MAX_PACKING_GAIN * factor, radius))) {
         packed = true;
         best = best.withPackingBound(nets);
         if (best.meetsFactor(factor, radius)) {

@@ -56,6 +56,18 @@ class MoveLimitTest {
         .isInstanceOf(PlanOutcome.Unanswerable.class);
   }
 
+  /// A repair that moves every site needs no packing here, but the sites that stay do.
+  @Test
+  void farDropsDoNotCostTheBoundThatLetsTheOtherSitesStay() {
+    Points square = Workload.named("uniform-2d", 3_000, 1, 20).partition(0);
+    var drops = new GrowingDrops(square, Segment.of(square), 0);
+    Question question = Question.of(50, 0).withThreads(1).withSiting(Siting.AT_DROPS);
+    Plan earlier = plan(drops, question, null);
+    drops.save(Points.of(square.space(), 100, 100, 200, 100, 300, 100));
+
+    assertThat(moved(plan(drops, question.withMaxMoved(3), earlier))).isEqualTo(3);
+  }
+
   @Test
   void dropsThatArriveAfterTheMovesAreSpentStillGetTheirSites() {
     GrowingDrops drops = drops();
