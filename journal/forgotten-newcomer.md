@@ -16,3 +16,6 @@ The declaration has an optional field, which earlier versions ignore.
 
 A newcomer that is down, or has not yet read its disk, is not found: `ForgottenNewcomerTest.oneThatIsDownIsAwaited`. All three of the group's true members are then faulty at once, which is outside the fault model.
 To wait for every silent node would stall each declared loss beside an unrelated dead one. The map would have to remember such newcomers, which needs a new format level.
+
+The fix brought in one case. A former member that never saw its removal looks just like such a newcomer. If every present member is lost or emptied, its old log is the most advanced, and the group runs on that where it used to wait:
+`ForgottenNewcomerTest.aFormerMemberIsNotTakenForOne`. Every copy of the later batches is gone by then. If any member that still has them is up or merely down, it is awaited as before.

@@ -165,10 +165,11 @@ class FoundingTest {
     b.stop();
 
     c.start();
+    eventually(() -> c.replica().status().detail().contains("which log"));
     c.replication().declareLost("b", System.nanoTime(), _ -> List.of());
 
-    eventually(() -> c.phase().running() || c.replica().status().detail().contains("which log"));
-    assertThat(c.replica().status().detail()).doesNotContain("which log");
+    eventually(() -> c.phase().running());
+    assertThat(isSetAside(c)).as("it is set aside").isFalse();
     group.assertNothingLost(List.of(a, c));
   }
 

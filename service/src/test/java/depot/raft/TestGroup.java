@@ -137,7 +137,7 @@ public final class TestGroup implements AutoCloseable {
 
     /// In one step, since a replica that runs may add a marker to a directory that is being
     /// emptied.
-    Path wipe() throws IOException {
+    public Path wipe() throws IOException {
       if (Files.exists(directory)) {
         DurableFiles.deleteTree(Files.move(directory, directory.resolveSibling(id() + "-wiped")));
       }

@@ -54,12 +54,6 @@ class ForgottenNewcomerTest {
 
   @BeforeEach
   void forgetTheNewcomer() throws Exception {
-    catalog = new CatalogState(Map.of(), next -> map = next);
-    List<Member> founders = Stream.of("a", "b", "c").map(ForgottenNewcomerTest::member).toList();
-    var config = new ClusterConfig(Space.GEO, 1, 3, 3);
-    var founding = new MapChange.Found("identity", config, founders);
-    map = founding.firstMap();
-    catalog.apply(CatalogState.founding(founding));
     group = new TestGroup(directory, 3, 4);
     a = group.node("a");
     c = group.node("c");
@@ -73,7 +67,17 @@ class ForgottenNewcomerTest {
     group.assertNothingLost(List.of(a, b, d));
     group.stopAll();
     rollBack.call();
-    var step = new MapChange.PlaceGroups.Step(0, 0, List.of("a", "b", "c"));
+    startCatalogWith(List.of("a", "b", "c"));
+  }
+
+  private void startCatalogWith(List<String> replicas) {
+    catalog = new CatalogState(Map.of(), next -> map = next);
+    List<Member> founders = Stream.of("a", "b", "c").map(ForgottenNewcomerTest::member).toList();
+    var config = new ClusterConfig(Space.GEO, 1, 3, 3);
+    var founding = new MapChange.Found("identity", config, founders);
+    map = founding.firstMap();
+    catalog.apply(CatalogState.founding(founding));
+    var step = new MapChange.PlaceGroups.Step(0, 0, replicas);
     change(new MapChange.Join(member("d")));
     change(new MapChange.PlaceGroups(List.of(step)));
   }
@@ -113,6 +117,31 @@ class ForgottenNewcomerTest {
         () -> assertThat(a.replica().status().detail()).as("the old disk runs").contains("[d]"));
   }
 
+  /// Here the move was recorded, and no member has a copy left. The group should stay unavailable.
+  @Test
+  void aFormerMemberIsNotTakenForOne() throws Exception {
+    startCatalogWith(List.of("a", "b", "d"));
+    a.wipe();
+    d.wipe();
+    a.knownMembers = TestGroup.peers(List.of(group.node("b"), d));
+    d.knownMembers = TestGroup.peers(List.of(a, group.node("b")));
+    c.knownMembers = TestGroup.peers(List.of(a, group.node("b"), d));
+    List<LostNodes> nodes = List.of(start("a"), start("c"), start("d"));
+
+    eventually(() -> {
+      nodes.getFirst().announce("b");
+      return a.phase().running();
+    });
+
+    KnownBug.expectFailure(
+        "A former member's copy",
+        "the old log runs",
+        () ->
+            assertThat(a.replica().status().members())
+                .as("the old log runs")
+                .noneMatch(it -> it.id().equals("c")));
+  }
+
   /// The declaration is repeated, since one of its calls may time out.
   private void assertNothingLostAfter(Runnable declaration) {
     eventually(() -> d.replica().status().term() > 0);
@@ -144,6 +173,8 @@ class ForgottenNewcomerTest {
             });
     var parts = new TestNode(network, member(id), map, replication, Optional::empty, directory);
     parts.replicas.host(0, List.of(), parts.state);
+    // The first report loads many classes, and one that is late counts as that of a dead node.
+    eventually(() -> parts.reports.of(member(id)).isPresent());
     return new LostNodes(
         parts.transport, parts.cache, clientOf(parts.cache), parts.replicas, parts.reports);
   }
