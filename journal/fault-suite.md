@@ -229,3 +229,4 @@ Each run was made once, on six or eight cores of a machine whose other cores wer
 | `9bed84a` | PL2 and RQ11 again, on four cores of their own | Both held. So a shortage of processor time still gets such questions refused, as in KL25 |
 | | Copies of the six, with another set-up: SE2 (on `81a7159`), SE8, KN2, KN7, OP11, RQ4 | All held |
 | `9bed84a` | Two of three nodes upgraded from `80a66a9` under load, with 600 partitions and a secret | Healthy after 14 and 18 s, and no batch was refused. On overloaded cores an earlier try had not been healthy after 150 s |
+| `0f008e3` | `faults --one --seed 31500`, with the new `old-copy-of-a-holder` three times and `restart-beside-dead-node` | No violation; 10.7 s. On overloaded cores, two earlier tries had not recovered from their start, before any fault |
