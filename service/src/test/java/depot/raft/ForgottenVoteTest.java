@@ -72,6 +72,8 @@ class ForgottenVoteTest {
 
         resumeAppend.complete(null);
         reach(() -> running(a).members().includes("d"));
+        // Once it has had no leader for long, a would copy b's entries from c.
+        group.link(a, c).cut(true);
         ignore(a, "c");
         ignore(c, "a");
       } finally {
@@ -82,6 +84,7 @@ class ForgottenVoteTest {
       Callable<Boolean> hasLed = () -> running(a).peerState().last().term() > firstTerm;
       var _ = happensWithin(BRIEFLY, () -> !newcomer.alive() || hasLed.call());
       boolean led = hasLed.call();
+      group.link(a, c).cut(false);
       ignore(a);
       ignore(c);
       // If d has led, c takes its entries for those that it has from b, which are of the same term.
