@@ -88,7 +88,7 @@ class Faults:
         return target
 
     def replace_disk(self, node, copy=None):
-        self.record.note("damage", node=node.id, put_back=copy and copy.name)
+        self.record.note("damage", node=node.id, url=node.url, put_back=copy and copy.name)
         shutil.rmtree(node.dir)
         if copy:
             shutil.copytree(copy, node.dir)

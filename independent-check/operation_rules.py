@@ -104,15 +104,18 @@ def a_night_has_one_plan(history):
                 yield "N1", f"{reply['url']}{reply['path']} at {reply['end']} got {reply['body']}; its plans are {ids}"
 
 
-def is_starting(detail):
-    """A node with an empty disk is still starting while it asks its peers which cluster is theirs."""
-    return detail == "starting" or detail.startswith("waiting for [") and ": this disk is empty, and only [" in detail
+def is_starting(history, attempt):
+    """A node that we have emptied is still starting while it asks its peers which cluster is theirs. That ends before the cluster is whole again."""
+    detail = attempt["body"]["detail"]
+    whole = max((event["at"] for event in history.kinds["whole"] if event["at"] < attempt["start"]), default=0)
+    emptied = any(event.get("url") == attempt["url"] and not event["put_back"] and whole < event["at"] < attempt["end"] for event in history.kinds["damage"])
+    return detail == "starting" or emptied and detail.startswith("waiting for [") and ": this disk is empty, and only [" in detail
 
 
 def strangers_are_refused(history):
     for attempt in history.kinds["stranger"]:
         status, refusals = attempt["status"], attempt["refusals"]
-        if status == 0 or status == 503 and refusals == [403] and is_starting(attempt["body"]["detail"]):
+        if status == 0 or status == 503 and refusals == [403] and is_starting(history, attempt):
             continue
         if status not in refusals if refusals else status in (401, 403):
             yield "S1", f"{attempt['method']} {attempt['path']} with {attempt['token']} got {status}"

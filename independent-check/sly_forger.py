@@ -153,3 +153,5 @@ class SlyForger(Forger):
     def of_stranger(self, attempt):
         yield "S1", "a token that opens another duty", self.added(attempt, status=200)
         yield "S1", "a token refused for its own duty", self.added(attempt, status=403, refusals=[])
+        empty = {"detail": "waiting for [a]: this disk is empty, and only [b] vouch for cluster c", "missing": []}
+        yield "S1", "a 503 for an empty disk from a node that was not emptied", self.added(attempt, status=503, body=empty, **self.late())

@@ -332,8 +332,7 @@ Every run follows, each made once, on six cores of a 32-core machine whose load 
 `procedures` did not run, nor did `large` at its full size.
 
 - **IC11. With no fault, a purge did not end in 40 s** (20). Plans 2 and 4 first showed a removed drop while it ran, and each cost it another round. [It has since been mended](purge-rounds.md).
-- **IC12. A plan's file that was cut short was not repaired in 20 s** (80). Its node logged the damage after 4 s, and the status was `healthy` from then on. The catalog had just refused two cuts, so the file was probably one that no plan lists,
-  and then the rule asks too much. The record cannot show that, and the rule is unchanged. It should damage only a file that is known to be listed on that node.
+- **IC12. A plan's file that was cut short was not repaired in 20 s** (80). Its node logged the damage after 4 s, and the status was `healthy` from then on. No plan listed that file, so this was [the check's own mistake](#ic12-was-no-bug).
 - **Two pages of drops were slow** (58): a 200 of 1.2 MB in 3.9 s, and a 503 in 3.2 s. Each came from a node that had just restarted. They fit IC5, whose [fix](reads-waited-for-stuck-replicas.md) came later.
 
 **The rules that changed.** The records of seeds 901 to 914 were judged again by the new rules (908 by S1 alone), with the same results but for S1.
@@ -346,9 +345,44 @@ Every run follows, each made once, on six cores of a 32-core machine whose load 
 **There are still two recorders and two judges.** The second has TLS and tokens, remote clusters, the operator's procedures, file formats and some what-ifs. To fold it in, the first needs those clients and drills, and then about 60 rules and 90 forgeries
 must be rewritten for its record. Only whole runs of both, at 30 minutes a pair, could show that no rule was lost.
 
+## After the fixes to 32bc6016
+
+Every run follows, each made once. All but `large` had six cores of a 32-core machine, which builds at low priority shared.
+
+| Scenario | Code | Seed | Batches | Plans | Slowest recovery | Result |
+|---|---|---|---|---|---|---|
+
+### IC12 was no bug
+
+On an idle cluster of four nodes at 81a71594, we cut the last byte from three kinds of file:
+
+| The file | Repaired | Status |
+|---|---|---|
+| Of a plan that is listed on that node, three times | After 5.7, 4.2 and 4.5 s | `degraded` with one missing copy, from the first reply until the repair |
+| Of a deleted plan | Not in 30 s | `healthy` once the listed file was repaired |
+| A fourth copy, of a plan that is listed on three other nodes | Not in 30 s | The same |
+
+A file's name begins with a digest of its plan's JSON, so the names of all 65 plans of seed 911 can be recomputed from its record. The damaged file is none of them. The same computation gave the right name for seven other files.
+The node's warning says "will be copied again" of an unlisted file too, which is untrue.
+
+The rounds `rot` and `scrub` now damage a file only if its plan is in the archive and lacks no copy, and just three nodes have that file. They choose a node that has one, and say whether they found one.
+The time limits are the same. A file that is gone used to count as repaired. Now only the plan's deletion excuses a missing repair.
+
+### A sixth reader
+
+This reader compared the rules with those of 32bc6016.
+
+- **The rule for a 410** is stricter in every case. It reads two lines of the nodes' logs and one of the purge's output, and all three are still printed: in seed 1001 the logs named all 33 plans, and the same 30 withdrawn ones as the purges did.
+  If the lines about a purge changed, the check would blame too much. If the one about a publication did, the rules below would silently see less, so a run without it now fails.
+- **Promises 59 and 204** only gained rules. A 303 that leads to a plan which a purge took, and not a `DELETE`, still passes.
+- **The round `beside`** demands more than it did. If no fence is made within 5 s it only reports a missed aim, so it does not check the "about three seconds" of promise 72.
+- **S1 had become looser than was needed.** The documents have always allowed a starting node's 503, but any node could give the text about an empty disk, at any time. Now only a node that we have emptied may, until the cluster is whole again.
+  The reply of seed 908 passes. It fails if it is moved to another node, to an earlier or a later time, or to a false token, and each run makes such a forgery.
+
 ## The check's own mistakes
 
-- S1 let a starting node answer a wrong token with 503 only if it said "starting". In seed 908 an emptied node, 0.9 s after it began to listen, said instead which peers it was waiting for. That text is now allowed too.
+- The rounds that damage a plan's file took any file in `plans/`, and so could demand the repair of one that no plan lists ([IC12](#ic12-was-no-bug)).
+- S1 let a starting node answer a wrong token with 503 only if it said "starting". In seed 908 an emptied node, 0.9 s after it began to listen, said instead which peers it was waiting for. That text is now allowed too, from a node that was just emptied.
 - The first rule for a plan's file that is cut short took the file's name for its SHA-256, so no repaired file could pass. It now compares the bytes with those from before, and for a while allowed 60 s for the repair in place of 20.
   It also wants the damage logged within 6 s. In that run the line on the plan's file could stand in for the one on a partition's lost files; each now needs its own.
 - `shapes` blamed three plans with radii under a metre for their `farthestDrop`. Distances from unit vectors have too few digits

@@ -1,6 +1,7 @@
 """Disks that are slow, full, foreign or losing files, and a network that flips bits."""
 import contextlib
 import itertools
+import json
 import os
 import random
 import re
@@ -8,7 +9,7 @@ import shutil
 import time
 from pathlib import Path
 
-from exchanges import call, expect, note, now
+from exchanges import PLANS, call, expect, insist, note, now
 from hard_rounds import contents, replicas_of, until, write_in_background
 from judge import SLACK
 from nodes import ARGS, FULL, NODES, REFUSING, SETUP
@@ -61,15 +62,41 @@ def round_noise(rng):
     note("aim", reached=flips >= 20, what="20 flipped bits", flips=flips)
 
 
+def listed_files():
+    """For each node that has one, the id and the file of a plan that the catalog surely lists on it: the plan lacks no copy, and only three nodes have that file.
+    Other files need no repair. They are those of deleted plans, of plans that were never published, and spare copies."""
+    def unpublished(plan):
+        return {field: value for field, value in plan.items() if field not in ("id", "superseded", "publishedAt")}
+    reply, body = insist(None, "GET", "/v1/plans?limit=1000", timeout=4, seconds=10)
+    if reply["status"] != 200 or not until(lambda: status().get("plans", {}).get("missingCopies") == 0, 10):
+        return {}
+    plans, found = [PLANS[plan["id"]] for plan in body["plans"] if plan["id"] in PLANS], {}
+    for name in sorted({file.name for node in NODES for file in node.dir.glob("plans/" + "[0-9a-f]" * 64)}):
+        copies = {node: content for node in NODES if (content := read_if_there(node.dir / "plans" / name))}
+        if len(copies) == 3 and len(set(copies.values())) == 1:
+            content = min(copies.values())  # a byte for the format, four for the length of the JSON, and then that
+            stored = unpublished(json.loads(content[5:5 + int.from_bytes(content[1:5], "big")]))
+            for plan in (plan for plan in plans if unpublished(plan) == stored):
+                found = {node: (plan["id"], node.dir / "plans" / name) for node in copies} | found
+    return found
+
+
+def is_repaired_by(due, number, file, sound):
+    """Only a plan that has been deleted meanwhile needs no copy. That is asked last, since a read could find the damage for the node."""
+    return until(lambda: read_if_there(file) == sound, due - now()) or insist(None, "GET", f"/v1/plans/{number}", timeout=4, seconds=10)[0]["status"] == 410
+
+
 def round_rot(rng):
     """A running node loses its open log file or all the files of a partition, and a plan's file loses a byte."""
     groups = status()["partitions"]
     if not groups:
         return
-    p, node = (group := rng.choice(groups))["partition"], rng.choice(replicas_of(group))
+    listed, group = listed_files(), rng.choice(groups)
+    p, node = group["partition"], rng.choice([node for node in replicas_of(group) if node in listed] or replicas_of(group))
     note("fault", way="cut", nodes=[node.id])
     pattern = rng.choice([f"groups/partition-{p}/*/current/log_inprogress_*", f"groups/partition-{p}/**/*"])
-    plan = min(node.dir.glob("plans/" + "[0-9a-f]" * 64), default=None)
+    number, plan = listed.get(node, (None, None))
+    note("aim", reached=bool(plan), what="damage to a listed plan's file")
     sound, logged = plan and read_if_there(plan), os.path.getsize(node.log)
     for file in [file for file in node.dir.glob(pattern) if file.is_file()]:
         file.unlink(missing_ok=True)
@@ -80,9 +107,9 @@ def round_rot(rng):
     time.sleep(NOTICE_SECONDS + SLACK)
     news = Path(node.log).read_bytes()[logged:].decode()
     expect(re.search(rf"(WARN|ERROR).* partition-{p}: .*(damaged|the log can't be written)", news), 80, f"{node.id} did not say in time that it had lost {pattern}")
-    if sound:  # The file of a deleted plan goes, and is not replaced.
+    if sound:
         expect(f"{plan.name} is damaged" in news or not plan.exists(), 80, f"{node.id} did not say in time that {plan.name} was cut short")
-        expect(until(lambda: read_if_there(plan) in (sound, None), due - now()), 80, f"{plan.name} was still cut short on {node.id} after {REPAIR_SECONDS} s")
+        expect(is_repaired_by(due, number, plan, sound), 80, f"{plan.name} was still cut short on {node.id} after {REPAIR_SECONDS} s")
 
 
 def flip_a_bit(rng, file, within=1.0):
@@ -97,13 +124,14 @@ def flip_a_bit(rng, file, within=1.0):
 
 def round_scrub(rng):
     """Under a running node, one bit flips in a partition's log or checkpoint, and one in a plan's file. Nothing but a read can show that."""
-    groups, part = status()["partitions"], next(SCRUBBED_PARTS)
+    listed, groups, part = listed_files(), status()["partitions"], next(SCRUBBED_PARTS)
     choices = [(group["partition"], node, file) for group in groups for node in replicas_of(group) for file in newest_files(node, group["partition"], part)]
     if not choices:
         return note("aim", reached=False, what=f"a flipped bit in a {part}, found by its node")
-    p, node, file = rng.choice(choices)
+    p, node, file = rng.choice([choice for choice in choices if choice[1] in listed] or choices)
     note("fault", way="cut", nodes=[node.id], flipped=str(file))
-    plan = min(node.dir.glob("plans/" + "[0-9a-f]" * 64), default=None)
+    number, plan = listed.get(node, (None, None))
+    note("aim", reached=bool(plan), what="damage to a listed plan's file")
     logged, sound, due = os.path.getsize(node.log), plan and read_if_there(plan), now() + PLAN_SCRUB_SECONDS
     damaged = flip_a_bit(rng, file)
     if sound:
@@ -116,7 +144,7 @@ def round_scrub(rng):
         note("aim", reached=bool(found()), what=f"a flipped bit in a {part}, found by its node")
         expect(until(lambda: not (read_if_there(file) or b"").startswith(damaged), REPAIR_SECONDS + SCRUB_SECONDS), 80, f"{file} is still damaged, and in its place")
     if sound:
-        expect(until(lambda: read_if_there(plan) in (sound, None), due - now()), 80, f"{plan.name} still had a flipped bit on {node.id} after {PLAN_SCRUB_SECONDS} s")
+        expect(is_repaired_by(due, number, plan, sound), 80, f"{plan.name} still had a flipped bit on {node.id} after {PLAN_SCRUB_SECONDS} s")
 
 
 def newest_files(node, p, part):

@@ -97,6 +97,8 @@ def note_publications():
                 note("published", id=int(number), tag=float(tag))
             for time_of_day, listed in re.findall(r"(?m)^(\S+Z) .*withdrew plans \[(.+)]", text):
                 note("withdrawn", ids=list(map(int, listed.split(","))), by=judge.when(time_of_day))
+        if PLANS and not any(event["kind"] == "published" for event in list(EVENTS)):
+            note("recorder failed", trace="no node's log names a published plan: has the wording changed?")
 
 
 def refound():
