@@ -351,6 +351,15 @@ Every run follows, each made once. All but `large` had six cores of a 32-core ma
 
 | Scenario | Code | Seed | Batches | Plans | Slowest recovery | Result |
 |---|---|---|---|---|---|---|
+| `removals` | 81a71594 | 1001 | 818 | 33 | 6 s | Held, with three purges. One question was refused while the nodes were cold and a second cluster started on their cores |
+| `moves` | 81a71594 | 1002 | 1,738 | 84 | 11 s | Held, with three moves under way |
+| `upgrade`, from 80a66a99 | 81a71594 | 1003 | 1,551 | 86 | 26 s | Held, from level 2 to 4 |
+| `crowded` | 81a71594 | 1004 | 1,202 | 6 | 39 s | Held |
+| `disks`, only `rot` and `scrub` | 81a71594 | 1005 | 491 | 36 | 8 s | Held. All four rounds damaged a listed plan's file |
+| `secured` | 81a71594 | 1006 | 1,117 | 124 | 30 s | Held, in only three faults. 15 plans were late by T2 |
+| `seeds` | c81fa676 | 1007 | 483 | 40 | 3 s | Held |
+
+The other scenarios did not run.
 
 ### IC12 was no bug
 
