@@ -347,7 +347,7 @@ must be rewritten for its record. Only whole runs of both, at 30 minutes a pair,
 
 ## After the fixes to 32bc6016
 
-Every run follows, each made once. All but `large` had six cores of a 32-core machine, which builds at low priority shared.
+Every run follows, each made once. All but `large` had six cores of a 32-core machine, which other work shared at times.
 
 | Scenario | Code | Seed | Batches | Plans | Slowest recovery | Result |
 |---|---|---|---|---|---|---|
@@ -358,8 +358,20 @@ Every run follows, each made once. All but `large` had six cores of a 32-core ma
 | `disks`, only `rot` and `scrub` | 81a71594 | 1005 | 491 | 36 | 8 s | Held. All four rounds damaged a listed plan's file |
 | `secured` | 81a71594 | 1006 | 1,117 | 124 | 30 s | Held, in only three faults. 15 plans were late by T2 |
 | `seeds` | c81fa676 | 1007 | 483 | 40 | 3 s | Held |
+| `upgrade`, from 32bc6016 | c81fa676 | 1008 | 1,274 | 69 | 17 s | Held |
+| `stalls` | 4e47e6bd | 1009 | 872 | 74 | 5 s | Held. Two of seven rounds reached RA1's order |
+| `hostile` | 4e47e6bd | 1010 | 564 | 32 | 0 s | Held, but did not reach an open restore |
+| `mixed` | 4e47e6bd | 1011 | 1,327 | 102 | 11 s | Held |
+| `repairs` | 4e47e6bd | 1012 | 873 | 79 | 9 s | Held, with two restarts beside a fenced node |
+| `blackouts` | 4e47e6bd | 1013 | 141 | 7 | 150 s | **IC13** |
+| `disks` | 4e47e6bd | 1014 | 100 | 2 | 123 s | **IC13**, in its first round, so that no other ran |
+| `removals` | 4e47e6bd | 1015 | 903 | 32 | 4 s | Held, with four purges and no refusal |
+| `large` | 4e47e6bd | 1100 | 8,573 | 38 | 21 s | Held at its full size, 51 nodes and 600 partitions on 20 cores, with the restore, in 309 s |
 
-The other scenarios did not run.
+**No run lost a batch or gave a wrong plan. Two recovered late.** `zones`, `clocks`, `noise`, `manners`, `claims` and `procedures` did not run. The load average was 45 to 195. From seed 1003 on, the checker had the changes below.
+
+**IC13. Two recoveries took 150 and 123 s** (71), after a power cut with an emptied disk and after full disks. In the first, a read also got its 503 only after 4.1 s (58). Both runs shared their cores with the whole test suite, by mistake.
+Nodes were `unreachable` by turns, and elections went on. The thread dumps show no deadlock, and carriers that were at work but had had under 0.8 s of processor time each in 60 to 105 s. That fits starvation, and does not prove it. Neither run was repeated.
 
 ### IC12 was no bug
 
