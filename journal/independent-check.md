@@ -371,7 +371,8 @@ Every run follows, each made once. All but `large` had six cores of a 32-core ma
 **No run lost a batch or gave a wrong plan. Two recovered late.** `zones`, `clocks`, `noise`, `manners`, `claims` and `procedures` did not run. The load average was 45 to 195. From seed 1003 on, the checker had the changes below.
 
 **IC13. Two recoveries took 150 and 123 s** (71), after a power cut with an emptied disk and after full disks. In the first, a read also got its 503 only after 4.1 s (58). Both runs shared their cores with the whole test suite, by mistake.
-Nodes were `unreachable` by turns, and elections went on. The thread dumps show no deadlock, and carriers that were at work but had had under 0.8 s of processor time each in 60 to 105 s. That fits starvation, and does not prove it. Neither run was repeated.
+Nodes were `unreachable` by turns, and elections went on. The thread dumps show no deadlock, and carriers that were at work but had had under 0.8 s of processor time each in 60 to 105 s. That fits starvation, and does not prove it.
+To test that, each seed ran once more, at 0f008e3a and on eight cores of its own. Both held, and their slowest recoveries took 13 and 6 s.
 
 ### IC12 was no bug
 
