@@ -133,7 +133,8 @@
   </build>
 
   <profiles>
-    <!-- Static checks run unless -Dquick is given, as it is when ./depot builds for a user. -->
+    <!-- Static checks run unless -Dquick is given. That gains a shorter build, by how much was not measured. It is off so
+         that no change escapes them. Give it to build code that has passed, as ./depot does. No journal entry covers it. -->
     <profile>
       <id>strict</id>
       <activation>

@@ -22,6 +22,11 @@ def parse():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=240, help="of faults under traffic")
     parser.add_argument("--space", default="geo", choices=["geo", "euclidean:2", "euclidean:3", "euclidean:4"])
+    # These four are off so that a plain run is typical, needs no root, and checks all that it can. Their gains were not
+    # measured; journal/independent-check.md has the runs. --awkward gains extreme coordinates: turn it on after a
+    # change to the geometry. --cuts gains network faults: turn it on wherever you are root. --secure gains the checks
+    # of TLS and tokens: turn it on after a change to either. --no-commands gains a shorter run: turn it on only to
+    # trace one fault.
     parser.add_argument("--awkward", action="store_true", help="plant drops at the poles, or of sizes up to 1e18")
     parser.add_argument("--cuts", action="store_true", help="cut the network too; needs root, unshare and ip")
     parser.add_argument("--faults", nargs="+", choices=DRILLS + PROCESS_FAULTS + NETWORK_FAULTS, metavar="NAME",

@@ -10,6 +10,8 @@ import java.nio.file.NoSuchFileException;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 
+// Gains the stack trace; there is nothing to measure. Off, so that a failure is one clear line. Set
+// it to report a bug. No journal entry covers it.
 /// Turns whatever ends a command into one line and an exit code. `DEPOT_DEBUG=1` adds the stack
 /// trace.
 final class ErrorHandler {

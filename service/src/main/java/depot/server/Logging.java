@@ -29,7 +29,10 @@ public final class Logging extends ContextAwareBase implements Configurator {
     stderr.start();
     Logger root = loggers.getLogger(Logger.ROOT_LOGGER_NAME);
     root.addAppender(stderr);
-    // Ratis warns many times a second for as long as a peer is down.
+    // DEPOT_LIBRARY_LOG=info gains the libraries' account of elections and connections, and
+    // DEPOT_LOG=debug depot's own detail; neither gain nor cost was measured. Both are off to keep
+    // the log readable: Ratis warns many times a second for as long as a peer is down. Set them to
+    // trace a fault. No journal entry covers them.
     root.setLevel(Level.toLevel(System.getenv("DEPOT_LIBRARY_LOG"), Level.ERROR));
     loggers.getLogger("depot").setLevel(Level.toLevel(System.getenv("DEPOT_LOG"), Level.INFO));
     // The access log stays on, whatever the level of the other logs.
@@ -51,6 +54,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
     return output;
   }
 
+  // Gains lines that a log collector can parse; there is nothing to measure. Off, because people
+  // read text more easily. Turn it on where logs are collected. No journal entry covers it.
   private static boolean isJson() {
     return "json".equalsIgnoreCase(System.getenv("DEPOT_LOG_FORMAT"));
   }

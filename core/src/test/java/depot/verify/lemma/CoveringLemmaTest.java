@@ -26,7 +26,9 @@ class CoveringLemmaTest {
     tables.forEach(table -> assertThat(CoveringLemma.objectionWithoutTriangles(table)).isEmpty());
   }
 
-  /// It takes about a quarter of an hour of processor time.
+  /// Gains the machine proof of the lemma on which certificates with discs rest. Off, because it
+  /// takes 990 processor seconds. Turn it on after changing a kernel or the prover; `.ci/run`
+  /// always does. See journal/verifying-discs.md.
   @Test
   @EnabledIfSystemProperty(named = "depot.proveKernels", matches = "true")
   void theLemmaHoldsForEveryShippedKernel() throws IOException {

@@ -29,6 +29,9 @@ final class BenchmarkOptions {
   @Option(names = "--traffic", description = "Drops a second, in small batches, during plans.")
   double trafficDropsPerSecond;
 
+  // Gains runs that compare with those from before new places; factors differed by under 0.01. Off,
+  // because real traffic reaches new places. Turn it on for such a comparison. See
+  // journal/new-places.md.
   @Option(names = "--calm", description = "No drops fall in new places.")
   boolean calm;
 

@@ -28,6 +28,8 @@ public final class FactorBenchmark implements Callable<Integer> {
   @Option(names = "--threads", description = "The planner's threads.")
   private int threads = 16;
 
+  // Gains a breakdown of the time; there is nothing to measure. Off, to keep the table short. Turn
+  // it on to trace a slow plan. No journal entry covers it.
   @Option(names = "--steps", description = "Also prints where each plan's time went.")
   private boolean showSteps;
 

@@ -38,6 +38,8 @@ public final class MainBenchmark implements Callable<Integer> {
   @Option(names = "--repeats", description = "Runs, each with its own cluster and seed.")
   private int repeats = 1;
 
+  // Gains a figure for a plan under a fault. Off, because that run no longer compares with the
+  // others. Turn it on to measure failover at this size. No journal entry covers it.
   @Option(names = "--kill", description = "In the last run, kills a data node in mid-plan.")
   private boolean kill;
 

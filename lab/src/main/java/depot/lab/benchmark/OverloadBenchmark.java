@@ -56,6 +56,9 @@ public final class OverloadBenchmark implements Callable<Integer> {
   @Option(names = "--connections", description = "The most batches under way in the open loop.")
   private int connections = 3_000;
 
+  // Gains a flood that is forwarded too; the difference was not measured. Off, to measure the
+  // leader alone. Turn it on to imitate clients that do not know the leader. See
+  // journal/overload.md.
   @Option(
       names = "--all-nodes",
       description = "Sends to every node in turn, not only to the leader.")

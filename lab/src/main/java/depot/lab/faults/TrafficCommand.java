@@ -50,6 +50,9 @@ public final class TrafficCommand implements Callable<Integer> {
   @Option(names = "--pace", description = "From 1 to 8; 8 is 60 batches and 2 plans a second.")
   private int pace = 8;
 
+  // Gains a run with no false alarms from clocks; there is nothing to measure. Off, because the
+  // checker then cannot trust the nodes' times. Turn it on if you set clocks wrong. No journal
+  // entry covers it.
   @Option(names = "--wrong-clocks", description = "Clocks will be off by over 100 ms.")
   private boolean wrongClocks;
 

@@ -51,12 +51,19 @@ public final class FactorCurve implements Runnable {
   @Option(names = "--threads", defaultValue = "0")
   private int threads;
 
+  // Gains figures for sites at drops. Off, because sites anywhere are the default, and better:
+  // 0.1237 against 0.136 in the 4-cube. Turn it on after changing that search. See
+  // journal/sites-at-drops.md.
   @Option(names = "--at-drops")
   private boolean atDrops;
 
+  // Gains figures for the classic algorithm. Off, because it was five times slower on a map, and
+  // gives only a bound. Turn it on to repeat the comparison in journal/rounds.md.
   @Option(names = "--one-round")
   private boolean oneRound;
 
+  // Gains the course of a search; there is nothing to measure. Off, to keep the table short. Turn
+  // it on to see where a search stalls. No journal entry covers it.
   @Option(names = "--progress", description = "Prints every improvement.")
   private boolean showProgress;
 

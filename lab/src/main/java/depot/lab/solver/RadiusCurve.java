@@ -20,6 +20,9 @@ import picocli.CommandLine.Option;
 public final class RadiusCurve implements Runnable {
   @Mixin private SearchBenchmarkOptions options;
 
+  // Gains figures for sites at drops. Off, because sites anywhere are the default, and better:
+  // 0.1237 against 0.136 in the 4-cube. Turn it on after changing that search. See
+  // journal/sites-at-drops.md.
   @Option(names = "--at-drops")
   private boolean atDrops;
 

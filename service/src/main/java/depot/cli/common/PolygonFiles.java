@@ -16,6 +16,9 @@ import picocli.CommandLine.Option;
 public final class PolygonFiles {
   private static final int MAX_BYTES = 512 << 20;
 
+  // Gains the use of polygons that would be refused; there is no figure for that. Off, because the
+  // area of a ring that crosses itself is a guess. Turn it on when you cannot mend the file, and
+  // check how many drops the result covers. See journal/reading-other-formats.md.
   @Option(
       names = "--repair-polygons",
       description = "Repair polygons that are not valid, such as those that cross themselves.")

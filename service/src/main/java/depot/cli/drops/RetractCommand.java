@@ -47,6 +47,9 @@ public final class RetractCommand implements Callable<Integer> {
   @Mixin private LoadOptions loads;
   @Mixin private ClusterOptions cluster;
 
+  // Gains a count before a removal that cannot be undone; its benefit was not measured. Off,
+  // because it removes nothing. Turn it on before any removal that you have not tried. See
+  // journal/misspelt-dry-run.md.
   @Option(names = "--dry-run", description = "Says how many drops would go, and changes nothing.")
   private boolean dryRun;
 

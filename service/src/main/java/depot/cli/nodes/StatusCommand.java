@@ -34,9 +34,13 @@ public final class StatusCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ClusterOptions cluster;
 
+  // Gains a line for every partition; there is nothing to measure. Off, because hundreds of healthy
+  // ones would hide the others. Turn it on to see where replicas are. No journal entry covers it.
   @Option(names = "--all", description = "Lists every partition, however many are healthy.")
   private boolean all;
 
+  // Gains output that a program can read; there is nothing to measure. Off, because people read the
+  // table more easily. Turn it on in scripts. No journal entry covers it.
   @Option(names = "--json", description = "Prints the body of GET /v1/status instead.")
   private boolean json;
 

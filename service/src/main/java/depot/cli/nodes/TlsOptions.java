@@ -25,6 +25,9 @@ final class TlsOptions {
       description = "The CAs that sign the certificates of this cluster's nodes.")
   private @Nullable Path authorities;
 
+  // Gains the cost of TLS: 6 to 17% of the nodes' work in a backfill, and up to half its time on
+  // one shared core. Off, because tokens and drops then travel in the clear. Turn it on only on a
+  // network that you trust. See journal/tls.md.
   @Option(
       names = "--no-tls",
       // Or else picocli would make the flag the opposite of what a configuration file says.

@@ -98,11 +98,17 @@ public final class PlanCommand implements Callable<Integer> {
 
   @Mixin private ScopeOptions scope;
 
+  // Gains a plan while some partitions are unavailable; how often that helps was not measured. Off,
+  // because such a plan ignores their drops. Turn it on when a plan for the rest is better than
+  // none. See journal/healthy-partitions-named-as-missing.md.
   @Option(
       names = "--allow-partial",
       description = "Accept a plan that lists the partitions it could not reach; exit code 3.")
   private boolean allowPartial;
 
+  // Gains a search that owes nothing to earlier plans: ten fresh seconds ended 0.3 to 0.6% below
+  // one warm second. Off, because the sites then move and get new ids. Turn it on to compare runs,
+  // or when the earlier plan cannot be read. See journal/warm-plans.md.
   @Option(names = "--fresh", description = "Do not start from any of the cluster's earlier plans.")
   private boolean fresh;
 
@@ -119,6 +125,10 @@ public final class PlanCommand implements Callable<Integer> {
           "Move at most N sites by over a tenth of the radius, from those of --from or of the cluster's last plan. If the guaranteed factor needs more, there is no plan.")
   private int maxMoved = Question.MAX_SITES;
 
+  // Gains the classic algorithm, with one exchange and no audit. No gain in time was found: on 100
+  // million drops it took 0.54 s against 0.10. Off, because its radius is only a bound, and it
+  // refused uniform data at the default epsilon. Turn it on to compare with the literature. See
+  // journal/rounds.md.
   @Option(
       names = "--one-round",
       description =

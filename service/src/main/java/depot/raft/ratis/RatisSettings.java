@@ -39,11 +39,20 @@ final class RatisSettings {
     LeaderElection.setLeaderStepDownWaitTime(properties, toRatis(Timing.Raft.STEP_DOWN_WAIT));
     RaftServerConfigKeys.setStagingCatchupGap(properties, 64);
 
+    // These two would take the wait for a sync off the log's writer; we did not measure the gain.
+    // Off, because an acknowledgment must mean that the entry is on disk, and every fault test ran
+    // with a plain sync. Never turn on the first, and the second only after repeating the tests of
+    // power loss. journal/ratis-settings.md has the other settings, and no trial of these.
     Log.setUnsafeFlushEnabled(properties, false);
     Log.setAsyncFlushEnabled(properties, false);
-    // With this on, a re-sent append can be acknowledged and never stored.
+    // This would let a re-sent append join the one in progress; we did not measure the gain. Off,
+    // because such an append can be acknowledged and never stored. Turn it on only with a Ratis
+    // that has mended that. journal/ratis-settings.md has no trial of it.
     Log.setAppendEntriesComposeEnabled(properties, false);
-    // Recording the commit index doubles the syncs, and a new leader finds it anyway.
+    // This would let a restarted replica apply its log before it hears of a leader; we did not
+    // measure the gain. Off, because recording the commit index doubles the syncs, and a new leader
+    // finds it anyway. Turn it on only if that replay comes to matter, and then repeat the fault
+    // tests. journal/ratis-settings.md has no trial of it.
     Log.setLogMetadataEnabled(properties, false);
 
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_APPEND_BYTES));

@@ -156,6 +156,9 @@ public final class RemovalRoutes {
   private boolean admit(HttpCall call) {
     call.requireOnlyParameters("dryRun");
     requireFormatLevel(FormatLevels.REMOVALS);
+    // Gains a count before a removal that cannot be undone; its benefit was not measured. Off,
+    // because it removes nothing. Turn it on before any untried removal. See
+    // journal/misspelt-dry-run.md.
     return switch (call.query("dryRun").orElse("false")) {
       case "true" -> true;
       case "false" -> false;

@@ -117,6 +117,8 @@ public final class HttpServer implements AutoCloseable {
   private ServerConnector connector(
       Server server, InetSocketAddress address, Optional<SSLContext> tls, ConnectionTable table) {
     var http = new HttpConfiguration();
+    // This would name Jetty's version in each reply, which gains a client nothing and helps an
+    // attacker. Turn it on only to debug a proxy. No journal entry covers it.
     http.setSendServerVersion(false);
     // A batch id may hold any character. Paths name no files, and are split before they are
     // decoded.
@@ -126,7 +128,9 @@ public final class HttpServer implements AutoCloseable {
             UriCompliance.Violation.AMBIGUOUS_PATH_SEPARATOR,
             UriCompliance.Violation.AMBIGUOUS_PATH_ENCODING,
             UriCompliance.Violation.SUSPICIOUS_PATH_CHARACTERS));
-    // With no pool, direct buffers would be freed only long after their use.
+    // Direct buffers would save a copy; we did not measure the gain. Off, because with no pool they
+    // would be freed only long after their use. Turn them on only with a pool that is safe: see
+    // journal/shared-buffers.md.
     http.setUseInputDirectByteBuffers(false);
     http.setUseOutputDirectByteBuffers(false);
     http.setHeaderCacheSize(0);

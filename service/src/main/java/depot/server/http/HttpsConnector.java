@@ -38,6 +38,8 @@ final class HttpsConnector {
     var settings = new SslContextFactory.Server();
     settings.setSslContext(context);
     settings.setWantClientAuth(true);
+    // Renegotiation gains our clients nothing, and would let a caller demand handshakes without
+    // end. Leave it off. No journal entry measures it; journal/key-updates.md has a like attack.
     settings.setRenegotiationAllowed(false);
     var large = new LargeHandshakes();
     var tls =
@@ -49,7 +51,9 @@ final class HttpsConnector {
             return new QueuedConnection(this, connector, socket, engine, steps);
           }
         };
-    // It would refuse a Host header that the certificate does not name, as a probe's may be.
+    // This would refuse a Host header that the certificate does not name; there is nothing to
+    // measure. Off, because a probe's header may be one. Turn it on only if every caller uses a
+    // certified name. No journal entry covers it.
     tls.setEnsureSecureRequestCustomizer(false);
     return new ConnectionFactory[] {new DetectorConnectionFactory(tls), http};
   }

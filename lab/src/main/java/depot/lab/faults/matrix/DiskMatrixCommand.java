@@ -33,6 +33,8 @@ public final class DiskMatrixCommand implements Callable<Integer> {
       description = "Only the cells whose names contain a match.")
   private Pattern only = Pattern.compile("");
 
+  // Gains the names to choose from; there is nothing to measure. Off, because it tests nothing.
+  // Turn it on to write a pattern. journal/disk-fault-matrix.md describes the cells.
   @Option(names = "--list", description = "Prints the cells' names, and runs none.")
   private boolean list;
 
