@@ -227,6 +227,6 @@ Each run was made once, on six or eight cores of a machine whose other cores wer
 | | `sabotage --seed 31500` | **Twelve of thirteen were found;** `holder-starts-alone` was missed, since its schedule now stopped the catalog first. With a schedule that does not, it was found |
 | `81a7159` | The 97 scripts that first showed the bugs, three at a time on twelve cores that they shared with the build's tests | 88 held. SE7 showed its known remainder. **PL2 and RQ11 were refused as too slow.** Six could not finish, five because a fix refuses their set-up, and RQ4 since it stops a majority of the catalog |
 | `9bed84a` | PL2 and RQ11 again, on four cores of their own | Both held. So a shortage of processor time still gets such questions refused, as in KL25 |
-| | Copies of the six, with another set-up: SE2 (on `81a7159`), SE8, KN2, KN7, OP11, RQ4 | All held |
+| | Copies of the six, with another set-up: SE2 (on `81a7159`), SE8, KN2, KN7, OP11, RQ4 | Five held. The copy for KN2 was less strict than its original, so its pass does not count |
 | `9bed84a` | Two of three nodes upgraded from `80a66a9` under load, with 600 partitions and a secret | Healthy after 14 and 18 s, and no batch was refused. On overloaded cores an earlier try had not been healthy after 150 s |
 | `0f008e3` | `faults --one --seed 31500`, with the new `old-copy-of-a-holder` three times and `restart-beside-dead-node` | No violation; 10.7 s. On overloaded cores, two earlier tries had not recovered from their start, before any fault |
