@@ -372,6 +372,19 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [Suspicions about files and commands](suspicions-commands.md) | |
 | [An error ended a periodic task for good](periodic-task-errors.md) | suspected beside OP4 |
 
+### Found by testers
+
+The ids are new: TK for the core, TC for the clients, and TO for the operator's tools.
+
+| Entry | Ids |
+|---|---|
+| [Two backups at once left one that could not be restored](two-backups-at-once.md) | TO6 |
+| [An unset variable in the configuration founded an empty cluster](unset-variable.md) | TO5 |
+| [The columns of a table of sites were taken for the drops'](columns-of-the-sites.md) | TC2 |
+| [The Python client gave a new site the id of a closed one](python-closed-site.md) | TC3 |
+| [A polygon's reference system was ignored](polygons-in-another-system.md) | TC5 |
+| [Tables that are directories were misnumbered, or read twice](tables-of-parts.md) | TC6, TC7 |
+
 ### Found by the independent check
 
 | Entry | Ids |

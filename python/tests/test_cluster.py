@@ -60,6 +60,9 @@ class ClusterTest(unittest.TestCase):
         renumbered = plan.to_frame().assign(id=range(70, 75))
         kept = self.cluster.plan(5, seconds=0, only=[1], from_=renumbered, max_moved=0)
         self.assertCountEqual(kept.to_frame()["id"], range(70, 75))
+        after_closures = depot.Plan({**kept.json, "nextSiteId": 90})
+        grown = self.cluster.plan(6, seconds=0, only=[1], from_=after_closures)
+        self.assertGreaterEqual(max(grown.to_frame()["id"]), 90)
 
     def test_a_load_is_the_same_as_a_file_of_its_rows(self):
         drops = np.vstack([random_drops(10, seed=2), [[-0.0, 5]]])

@@ -187,6 +187,9 @@ def _columns_of_sites(fields):
     for field in ("from", "score", "fixed", "sites"):
         wanted = ["id"] if field == "from" else ["id", "name"]
         table = _labels(fields.get(field), wanted)
+        if field == "from" and isinstance(start := fields.get(field), Plan):
+            if "nextSiteId" in start.json:  # so that no new site gets the id of one that closed
+                table["nextSiteId"] = [str(start.json["nextSiteId"])] + [""] * (len(start.sites) - 1)
         size = sum(map(len, table.values()))
         if size > room:
             warnings.warn(f"the ids and names in {field} are too many to send", stacklevel=3)

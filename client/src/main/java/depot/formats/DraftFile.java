@@ -13,11 +13,26 @@ public record DraftFile(Path path) implements AutoCloseable {
   private static final Set<Path> OPENED = new HashSet<>();
   private static boolean abandoned;
 
+  /// Creates the file, empty. Of several processes that try, only one succeeds.
+  ///
+  /// @throws java.nio.file.FileAlreadyExistsException if it exists; it is then not ours to close
+  public static DraftFile createNew(Path path) throws IOException {
+    synchronized (OPENED) {
+      requireNotAbandoned();
+      OPENED.add(Files.createFile(path));
+      return new DraftFile(path);
+    }
+  }
+
+  private static void requireNotAbandoned() throws InterruptedIOException {
+    if (abandoned) {
+      throw new InterruptedIOException("the program is ending");
+    }
+  }
+
   public OutputFile open() throws IOException {
     synchronized (OPENED) {
-      if (abandoned) {
-        throw new InterruptedIOException("the program is ending");
-      }
+      requireNotAbandoned();
       OPENED.add(path);
       return new OutputFile(path);
     }

@@ -8,6 +8,7 @@ import depot.geometry.Space;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -20,8 +21,14 @@ public final class GeoJsonPolygons {
   /// @param validator throws [IllegalArgumentException] for a polygon that it refuses
   /// @throws BadInputException naming the place in the document
   public static List<Polygon> read(String source, byte[] json, Consumer<Polygon> validator) {
+    return read(source, json, validator, _ -> {});
+  }
+
+  /// @param systems gets each reference system that is declared, as GeoJSON could before RFC 7946
+  public static List<Polygon> read(
+      String source, byte[] json, Consumer<Polygon> validator, Consumer<String> systems) {
     try {
-      return read(JsonValue.parse(json), validator);
+      return read(JsonValue.parse(json), validator, systems);
     } catch (IllegalArgumentException e) {
       throw new BadInputException(source, String.valueOf(e.getMessage()));
     }
@@ -29,8 +36,13 @@ public final class GeoJsonPolygons {
 
   /// @param check throws [IllegalArgumentException] for a polygon that it refuses
   static List<Polygon> read(JsonValue json, Consumer<Polygon> check) {
+    return read(json, check, _ -> {});
+  }
+
+  private static List<Polygon> read(
+      JsonValue json, Consumer<Polygon> check, Consumer<String> systems) {
     var polygons = new ArrayList<Polygon>();
-    collect(json, check, polygons);
+    collect(json, check, systems, polygons);
     if (polygons.isEmpty()) {
       throw new IllegalArgumentException((json.path() + " holds no polygon").strip());
     }
@@ -52,17 +64,22 @@ public final class GeoJsonPolygons {
     return tree;
   }
 
-  private static void collect(JsonValue json, Consumer<Polygon> check, List<Polygon> polygons) {
+  private static void collect(
+      JsonValue json, Consumer<Polygon> check, Consumer<String> systems, List<Polygon> polygons) {
+    JsonNode system = json.node().path("crs").path("properties").path("name");
+    if (system.isString()) {
+      systems.accept(system.asString());
+    }
     JsonValue type = json.get("type");
     switch (type.text()) {
       case "Polygon" -> polygons.add(polygon(json.get("coordinates"), check));
       case "MultiPolygon" ->
           json.get("coordinates").list().forEach(one -> polygons.add(polygon(one, check)));
-      case "Feature" -> collect(json.get("geometry"), check, polygons);
+      case "Feature" -> collect(json.get("geometry"), check, systems, polygons);
       case "FeatureCollection" ->
-          json.get("features").list().forEach(one -> collect(one, check, polygons));
+          json.get("features").list().forEach(one -> collect(one, check, systems, polygons));
       case "GeometryCollection" ->
-          json.get("geometries").list().forEach(one -> collect(one, check, polygons));
+          json.get("geometries").list().forEach(one -> collect(one, check, systems, polygons));
       default ->
           throw new IllegalArgumentException(
               "%s must be Polygon or MultiPolygon, or a feature or collection of them, not %s"

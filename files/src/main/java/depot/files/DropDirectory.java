@@ -28,7 +28,7 @@ public final class DropDirectory {
 
   /// What Hadoop, Spark, macOS and fsck keep beside the data.
   private static final Set<String> WORKING_DIRECTORIES =
-      Set.of("_temporary", "_logs", "_spark_metadata", "__MACOSX", "lost+found");
+      Set.of("_temporary", "_logs", "__MACOSX", "lost+found");
 
   private static final String BACKUP_MANIFEST = "backup.json";
   private static final Pattern BACKUP_FILE =
@@ -90,7 +90,8 @@ public final class DropDirectory {
         }
       }
     }
-    var files = new ArrayList<>(withoutTwins(tables));
+    var files = new ArrayList<>(tables);
+    var named = new ArrayList<>(tables);
     for (Path entry : directories) {
       List<DropFile> below = filesBelow(entry);
       boolean isPart = nameOf(entry).contains("=") || DropFile.of(entry).stem().isPresent();
@@ -99,8 +100,12 @@ public final class DropDirectory {
       } else if (!below.isEmpty() && !isPart && nameOf(entry).startsWith("_")) {
         throw notRead(entry, "its name begins with '_'");
       }
+      if (!below.isEmpty() && DropFile.of(entry).stem().isPresent()) {
+        named.add(DropFile.of(entry));
+      }
       files.addAll(below);
     }
+    var _ = withoutTwins(named);
     if (!files.isEmpty() && !geoJson.isEmpty()) {
       throw notRead(geoJson.getFirst().path(), "it is GeoJSON beside other files of drops");
     }
@@ -142,6 +147,10 @@ public final class DropDirectory {
       kind = "a Delta";
     } else if (Files.isDirectory(directory.resolve(".hoodie"))) {
       kind = "a Hudi";
+    } else if (Files.isDirectory(directory.resolve("_spark_metadata"))) {
+      throw new BadInputException(
+          directory.toString(),
+          "Spark streams into it, so its files may repeat rows of failed attempts; export it as plain Parquet");
     } else if (Files.isDirectory(metadata)
         && list(metadata).stream().anyMatch(file -> nameOf(file).contains(".metadata.json"))) {
       kind = "an Iceberg";

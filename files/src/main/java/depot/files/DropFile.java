@@ -29,8 +29,28 @@ public record DropFile(Path path, Path content) {
     return new DropFile(path, path);
   }
 
-  /// 17 for `17.csv`, `17.csv.gz` and `17.parquet`.
+  /// 17 for `17.csv`, `17.csv.gz` and `17.parquet`, and for the parts in a directory of such a
+  /// name, which is how Spark and Dask write a table.
   public OptionalInt partitionInName() {
+    OptionalInt own = numberIn(path);
+    return own.isPresent() ? own : numberOfTable();
+  }
+
+  /// Whether it is named for one partition, and is part of a table that is named for another.
+  boolean isNamedForTwoPartitions() {
+    OptionalInt table = numberOfTable();
+    return table.isPresent() && !table.equals(partitionInName());
+  }
+
+  private OptionalInt numberOfTable() {
+    Path table = path.normalize().getParent();
+    while (table != null && String.valueOf(table.getFileName()).contains("=")) {
+      table = table.getParent();
+    }
+    return table == null ? OptionalInt.empty() : numberIn(table);
+  }
+
+  private static OptionalInt numberIn(Path path) {
     Matcher name = NUMBERED_NAME.matcher(String.valueOf(path.getFileName()));
     return name.matches() ? OptionalInt.of(Integer.parseInt(name.group(1))) : OptionalInt.empty();
   }

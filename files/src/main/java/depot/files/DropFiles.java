@@ -81,6 +81,13 @@ public record DropFiles(
   /// @throws BadInputException if a file is absent, or is given twice and so would count twice
   public static DropFiles of(List<Path> paths, ColumnMapping columns) {
     List<DropFile> files = expand(paths);
+    for (DropFile file : files) {
+      if (columns.partition().isEmpty() && file.isNamedForTwoPartitions()) {
+        throw new BadInputException(
+            file.toString(),
+            "it is named for one partition, and its directory for another; rename one of them");
+      }
+    }
     var byNumber = new TreeMap<Integer, DropFile>();
     files.forEach(file -> file.partitionInName().ifPresent(it -> byNumber.putIfAbsent(it, file)));
     int free = 0;

@@ -176,8 +176,7 @@ final class GeoJsonChunkReader implements ChunkReader {
       ReferenceSystemCheck.requireSame(source, system, "an earlier object", referenceSystem.get());
     }
     referenceSystem = Optional.of(system);
-    if (!system.matches("(?i).*(CRS:?84|EPSG:.*\\b(4326|4269|4258))")
-        && options.columns().space().isEmpty()) {
+    if (!ReferenceSystemCheck.isInDegrees(system) && options.columns().space().isEmpty()) {
       throw refusal(
           "its reference system %s is not known to be in degrees; give --columns lon=x,lat=y or x=x,y=y"
               .formatted(quote(system)));

@@ -4,6 +4,8 @@ import static depot.formats.BadInputException.quote;
 
 import depot.formats.BadInputException;
 import depot.geometry.Space;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +13,32 @@ import org.jspecify.annotations.Nullable;
 /// Refuses to mix planes, such as two UTM zones, in which equal numbers are different places. Safe
 /// for any number of threads.
 public final class ReferenceSystemCheck implements Consumer<DropFiles.Chunk> {
-  private record Declaration(DropFile file, String system) {}
+  private record Declaration(String file, String system) {}
 
+  private final List<Declaration> areas = new ArrayList<>();
   private @Nullable Declaration first;
+
+  /// Adds a file of polygons, which must fit the other such files, and every plane that is read.
+  public synchronized void declareArea(String file, String system) {
+    var area = new Declaration(file, system);
+    areas.forEach(other -> requireFit(area, other));
+    if (first != null) {
+      requireFit(area, first);
+    }
+    if (!areas.contains(area)) {
+      areas.add(area);
+    }
+  }
+
+  private static void requireFit(Declaration area, Declaration other) {
+    if (!isInDegrees(area.system()) || !isInDegrees(other.system())) {
+      requireSame(area.file(), area.system(), other.file(), other.system());
+    }
+  }
+
+  static boolean isInDegrees(String system) {
+    return system.matches("(?i).*(CRS:?84|EPSG:.*\\b(4326|4269|4258))");
+  }
 
   @Override
   public void accept(DropFiles.Chunk chunk) {
@@ -24,9 +49,11 @@ public final class ReferenceSystemCheck implements Consumer<DropFiles.Chunk> {
 
   private synchronized void compare(DropFile file, String system) {
     if (first == null) {
-      first = new Declaration(file, system);
+      var plane = new Declaration(file.toString(), system);
+      areas.forEach(area -> requireFit(area, plane));
+      first = plane;
     }
-    requireSame(file.toString(), system, first.file().toString(), first.system());
+    requireSame(file.toString(), system, first.file(), first.system());
   }
 
   static void requireSame(String source, String system, String other, String expected) {

@@ -90,6 +90,12 @@ public final class FileOptions {
     return files;
   }
 
+  /// Holds the reference systems of the drops and the sites, to which a question's polygons are
+  /// added.
+  public ReferenceSystemCheck referenceSystems() {
+    return systems;
+  }
+
   public ColumnMapping columns() {
     return ColumnMapping.parse(coordinates, Optional.ofNullable(partition))
         .withCount(Optional.ofNullable(count));
@@ -146,13 +152,14 @@ public final class FileOptions {
     }
   }
 
-  /// Notes beside a plan which columns were read, if not the usual ones.
+  /// Notes beside a plan which columns of its drops were read, if not the usual ones. With no files
+  /// of drops, the options describe only tables of sites.
   public void saveColumns(List<Path> paths, Path planDirectory) throws IOException {
     Path note = planDirectory.resolve(PlanFiles.COLUMNS);
     if (PlanFiles.isOfPlan(note)) {
       Files.deleteIfExists(note);
     }
-    if (!columns().equals(ColumnMapping.DEFAULT)) {
+    if (!paths.isEmpty() && !columns().equals(ColumnMapping.DEFAULT)) {
       JsonMapper.shared()
           .writeValue(note, new SavedColumns(namesOf(paths), coordinates, partition, count));
     }
@@ -211,9 +218,11 @@ public final class FileOptions {
 
   private static SavedColumns readNote(Path note) {
     try {
-      return Objects.requireNonNullElse(
-          JsonMapper.shared().readValue(note, SavedColumns.class),
-          new SavedColumns(null, null, null, null));
+      SavedColumns saved = JsonMapper.shared().readValue(note, SavedColumns.class);
+      // Earlier releases also noted the columns of a table of sites, with no files of drops.
+      return saved == null || List.of().equals(saved.files())
+          ? new SavedColumns(null, null, null, null)
+          : saved;
     } catch (JacksonException bad) {
       throw new BadInputException(note.toString(), "it is damaged; delete it, and give --columns");
     }

@@ -1,6 +1,7 @@
 package depot.cli.common;
 
 import depot.files.PolygonValidator;
+import depot.files.ReferenceSystemCheck;
 import depot.formats.BadInputException;
 import depot.formats.GeoJsonPolygons;
 import depot.geometry.Polygon;
@@ -9,6 +10,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import picocli.CommandLine.Option;
 
@@ -25,10 +27,16 @@ public final class PolygonFiles {
   private boolean repair;
 
   public List<Polygon> read(List<Path> files) {
-    return files.stream().flatMap(file -> read(file).stream()).toList();
+    return read(files, new ReferenceSystemCheck());
   }
 
-  private List<Polygon> read(Path file) {
+  /// @param systems is told of the reference systems that the files declare
+  public List<Polygon> read(List<Path> files, ReferenceSystemCheck systems) {
+    return files.stream().flatMap(file -> read(file, systems).stream()).toList();
+  }
+
+  private List<Polygon> read(Path file, ReferenceSystemCheck systems) {
+    var declared = new LinkedHashSet<String>();
     var validator = new PolygonValidator();
     var polygons = new ArrayList<Polygon>();
     GeoJsonPolygons.read(
@@ -41,7 +49,9 @@ public final class PolygonFiles {
             validator.requireValid(polygon, "; see --repair-polygons");
             polygons.add(polygon);
           }
-        });
+        },
+        declared::add);
+    declared.forEach(system -> systems.declareArea(file.toString(), system));
     // No polygons would mean no limit on the area.
     if (polygons.isEmpty()) {
       throw new BadInputException(file.toString(), "its polygons enclose no area");

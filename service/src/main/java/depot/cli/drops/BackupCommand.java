@@ -30,6 +30,7 @@ import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.ByteBuffer;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -79,11 +80,34 @@ public final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     createPrivately(directory.toAbsolutePath());
+    requireNothingBut(List.of());
+    try (DraftFile claim = claimDirectory()) {
+      // Another backup may have begun and ended since the first look.
+      requireNothingBut(List.of(claim.path()));
+      return backUp();
+    }
+  }
+
+  /// Two backups that start together both find the directory empty.
+  private DraftFile claimDirectory() throws IOException {
+    try {
+      return DraftFile.createNew(directory.resolve(".backup-in-progress"));
+    } catch (FileAlreadyExistsException _) {
+      throw new IllegalArgumentException(
+          "another backup is being written to %s; give each its own directory"
+              .formatted(directory));
+    }
+  }
+
+  private void requireNothingBut(List<Path> own) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
-      if (files.findAny().isPresent()) {
+      if (!files.allMatch(own::contains)) {
         throw new IllegalArgumentException(directory + " is not empty; a backup replaces nothing");
       }
     }
+  }
+
+  private int backUp() throws IOException {
     try (ClusterConnection connection = cluster.connect();
         Terminal terminal = Terminal.of(command)) {
       PartitionClient.Shape shape = new PartitionClient(connection).shape();

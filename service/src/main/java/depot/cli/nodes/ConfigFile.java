@@ -25,6 +25,10 @@ final class ConfigFile implements IDefaultValueProvider {
   static final String OPTION = "--config";
 
   private static final Pattern SETTING = Pattern.compile("([a-z-]{1,20})\\s*=\\s*(.+)");
+
+  /// One with no `:-default`. picocli would take it, if unset, for "null" or for no value at all.
+  private static final Pattern VARIABLE = Pattern.compile("(?<!\\$)\\$\\{(env:|sys:)?([^:${}]+)}");
+
   private static final List<String> NOT_SETTINGS = List.of(OPTION, "--help", "--version");
 
   private @Nullable Map<String, String> values;
@@ -71,9 +75,24 @@ final class ConfigFile implements IDefaultValueProvider {
           command.optionsMap().containsKey(option) && !NOT_SETTINGS.contains(option),
           number,
           "has the unknown setting '%s'".formatted(name));
+      requireVariablesSet(setting.group(2), number);
       require(values.put(option, setting.group(2)) == null, number, "repeats '" + name + "'");
     }
     return values;
+  }
+
+  private static void requireVariablesSet(String value, int line) {
+    for (Matcher variable = VARIABLE.matcher(value); variable.find(); ) {
+      String name = variable.group(2);
+      String found = "env:".equals(variable.group(1)) ? null : System.getProperty(name);
+      if (found == null && !"sys:".equals(variable.group(1))) {
+        found = System.getenv(name);
+      }
+      require(
+          found != null && !found.isEmpty(),
+          line,
+          "needs the variable %s, which is unset or empty".formatted(name));
+    }
   }
 
   private static void require(boolean condition, int line, String complaint) {

@@ -181,7 +181,7 @@ public final class PlanCommand implements Callable<Integer> {
             .withColumns(
                 new SiteColumns.Given(columnsOf(depots), columnsOf(candidates), columnsOf(start)))
             .withMaxMoved(maxMoved)
-            .withScope(scope.scope());
+            .withScope(scope.scope(reading.referenceSystems()));
     List<Path> directories =
         PlanOutput.directories(out, question.forEachK().stream().map(Question::k).toList());
     PlanOutput.requireWritable(spec, out, directories);

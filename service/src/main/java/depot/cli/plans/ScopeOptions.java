@@ -2,6 +2,7 @@ package depot.cli.plans;
 
 import depot.cli.common.PartitionRanges;
 import depot.cli.common.PolygonFiles;
+import depot.files.ReferenceSystemCheck;
 import depot.plan.Scope;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,10 +39,10 @@ final class ScopeOptions {
     return only.isEmpty() && within.isEmpty() && exclude.isEmpty();
   }
 
-  Scope scope() {
+  Scope scope(ReferenceSystemCheck systems) {
     return new Scope(
         PartitionRanges.parse("--only", only, MAX_PARTITIONS),
-        polygons.read(within),
-        polygons.read(exclude));
+        polygons.read(within, systems),
+        polygons.read(exclude, systems));
   }
 }

@@ -82,7 +82,7 @@ public final class ScoreCommand implements Callable<Integer> {
             .withAllowPartial(allowPartial)
             .withThreads(threads.asked())
             .withName(name)
-            .withScope(scope.scope());
+            .withScope(scope.scope(reading.referenceSystems()));
     if (out != null) {
       PlanOutput.requireWritable(spec, out);
     }

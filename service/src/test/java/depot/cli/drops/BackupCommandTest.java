@@ -14,6 +14,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,6 +42,34 @@ class BackupCommandTest {
     CommandRun.depot("plan", backup, "-k=1", "--seconds=0", "--out", directory.resolve("plan"))
         .complains("there is no CSV");
     assertThat(backup).isEmptyDirectory();
+  }
+
+  @Test
+  void aSecondBackupIsRefusedBeforeTheFirstHasWrittenAnything() throws IOException {
+    Path backup = directory.resolve("backup");
+    var second = new AtomicReference<CommandRun>();
+    var begun = new AtomicBoolean();
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    String url = "http://127.0.0.1:" + node.getAddress().getPort();
+    try (var threads = Executors.newCachedThreadPool()) {
+      node.setExecutor(threads);
+      node.createContext(
+          "/",
+          exchange -> {
+            if (!begun.getAndSet(true)) {
+              second.set(CommandRun.depot("backup", "--url", url, "--out", backup));
+            }
+            answer(exchange);
+          });
+      node.start();
+      try {
+        var _ = CommandRun.depot("backup", "--url", url, "--out", backup);
+      } finally {
+        node.stop(0);
+      }
+    }
+
+    Objects.requireNonNull(second.get()).complains("is not empty");
   }
 
   private static void answer(HttpExchange exchange) throws IOException {

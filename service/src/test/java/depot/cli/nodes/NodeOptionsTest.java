@@ -2,6 +2,7 @@ package depot.cli.nodes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.cli.CommandRun;
 import depot.cluster.catalog.NodeRole;
@@ -73,6 +74,17 @@ class NodeOptionsTest {
     node("nightly-at = 02:00 UTC\nnightly-question = {\"kay\": 7}")
         .complains("--nightly-question", "kay");
     node("nightly-at = 02:00 UTC\nnightly-question = {\"k\"").complains("--nightly-question");
+  }
+
+  @Test
+  void aVariableThatIsNotSetIsRefused() throws IOException {
+    for (String variable : List.of("env:DEPOT_UNSET", "sys:DEPOT_UNSET", "DEPOT_UNSET")) {
+      String file = config("id = n${%s}".formatted(variable)).toString();
+      assertThatThrownBy(() -> new CommandLine(new NodeCommand()).parseArgs("--config", file))
+          .hasMessageContaining("line 3 needs the variable DEPOT_UNSET");
+    }
+    assertThat(settings("--config " + config("id = n${env:DEPOT_UNSET:-7}")).self().id())
+        .isEqualTo("n7");
   }
 
   @Test
