@@ -12,10 +12,27 @@ The declaration has an optional field, which earlier versions ignore.
 
 **Tests.** `ForgottenNewcomerTest.theOperatorsCommandFindsIt` and `ForgottenNewcomerTest.soDoesANodeThatLearnsOfTheLossFromTheCatalog`.
 
-## Still open
+## A newcomer that is down
 
-A newcomer that is down, or has not yet read its disk, is not found: `ForgottenNewcomerTest.oneThatIsDownIsAwaited`. All three of the group's true members are then faulty at once, which is outside the fault model.
-To wait for every silent node would stall each declared loss beside an unrelated dead one. The map would have to remember such newcomers, which needs a new format level.
+**How it showed.** A reading of that fix found it, and it stayed on the list of known bugs. A newcomer that was down, or had not yet read its disk, gave no report of the group, and the old disk ran.
 
-The fix brought in one case. A former member that never saw its removal looks just like such a newcomer. If every present member is lost or emptied, its old log is the most advanced, and the group runs on that where it used to wait:
-`ForgottenNewcomerTest.aFormerMemberIsNotTakenForOne`. Every copy of the later batches is gone by then. If any member that still has them is up or merely down, it is awaited as before.
+**Fix.** Any node may be such a newcomer unless it reports that it has no replica of the group. A report says whether its node has started its replicas yet. A start that skips the lost node waits for all the others (`RestartGate.awaitedAmong`).
+It need not if a majority of the members run, or a fence records them, or the group has not been founded. So an unrelated dead node stops neither a repair nor a restart beside a fence.
+The map could have remembered its newcomers instead, at a new format level, but not those of earlier moves.
+
+**Cost.** Where a group has no running majority and no fence, as after a power cut, `admin lost` releases it only once every other data node has been started or declared lost too. For the catalog, that is every node. The status names them.
+A report has one more optional field, which earlier releases ignore. One that is declared lost too takes with it what only it and the first held.
+
+**What no rule can do.** If every node that is left has a map from before the newcomer joined the *cluster*, nothing shows that it exists. That is the risk of an old disk which the command states.
+
+**Tests.** In `ForgottenNewcomerTest`: `oneThatIsDownIsAwaited`, `soIsOneThatHasYetToStartItsReplicas`, `oneThatIsDeclaredLostTooIsNot`, `norIsANodeThatReportsNoReplica`. Also `RestartGateTest.anUnlistedNodeIsAwaitedOnlyIfTheLogMayBeAnOldDisks`.
+
+## A former member's copy
+
+**How it showed.** The first fix brought it in, as a reading of that fix found. A former member that never saw its removal looks just like such a newcomer. If every present member was lost or emptied, the group ran on its old log, where it used to wait.
+
+**Fix.** Nodes that the map does not list are asked only once a log has been found without them. They can then add to what the members hold, but never stand for the group alone.
+
+**Cost.** The mirror case waits as well: a true newcomer has the only copy, and the recorded members are all lost or emptied. The answers are the same, so [an operator must choose](../docs/operations.md#lost-for-good) that copy.
+
+**Tests.** `ForgottenNewcomerTest.aFormerMemberIsNotTakenForOne`, `ForgottenNewcomerTest.theOnlyCopyIsUsedOnceItIsPutOnAMembersDisk`.

@@ -173,7 +173,7 @@ public final class TestGroup implements AutoCloseable {
   }
 
   /// Like `cp -r` on a running node: what vanishes meanwhile is left out.
-  private static void copyTree(Path from, Path to) throws IOException {
+  public static void copyTree(Path from, Path to) throws IOException {
     try {
       Files.copy(from, to);
     } catch (NoSuchFileException vanished) {

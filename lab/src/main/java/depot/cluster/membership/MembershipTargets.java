@@ -69,7 +69,8 @@ public final class MembershipTargets {
             2,
             List.of(new NodeReport.Held(1, status, Optional.empty())),
             Optional.of("0.1.0"),
-            Optional.of(List.of("n1"))));
+            Optional.of(List.of("n1")),
+            Optional.of(true)));
     return calls;
   }
 }

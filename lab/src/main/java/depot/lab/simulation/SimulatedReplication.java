@@ -100,7 +100,10 @@ final class SimulatedReplication implements Replication {
 
   @Override
   public void declareLost(
-      String peerId, long asOfNanos, Function<String, List<RaftMember>> witnesses) {
+      String peerId,
+      long asOfNanos,
+      Function<String, List<RaftMember>> witnesses,
+      Function<String, List<RaftMember>> unlisted) {
     lostAsOfNanos.merge(peerId, asOfNanos, Math::max);
   }
 

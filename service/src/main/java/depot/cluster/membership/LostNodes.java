@@ -8,6 +8,7 @@ import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
+import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.NodeState;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
@@ -52,7 +53,7 @@ final class LostNodes {
       ClockReading asOf,
       @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<List<UnlistedMember>> unlisted) {}
 
-  /// A node that is a member of a group by its own log, though not on the map.
+  /// A node that may be a member of a group, though not on the map.
   record UnlistedMember(int group, String node) {}
 
   /// @param recordEpoch of the record that has the node as lost, so that a delayed message cannot
@@ -155,42 +156,60 @@ final class LostNodes {
         lost,
         epoch,
         asOfNanos,
-        group -> {
-          CatalogMap map = cache.map();
-          Stream<RaftMember> found =
-              unlisted.stream()
-                  .filter(it -> it.group() == group)
-                  .flatMap(it -> map.member(it.node()).stream())
-                  .map(LocalReplicas::peer);
-          return Stream.concat(witnesses(map, group, lost).stream(), found).toList();
-        });
+        group -> witnesses(cache.map(), group, lost),
+        group -> stillUnlisted(cache.map(), group, lost, unlisted));
+  }
+
+  /// Once the lost node has been replaced, the map has the group's members again.
+  private static List<RaftMember> stillUnlisted(
+      CatalogMap map, int group, String lost, List<UnlistedMember> unlisted) {
+    if (map.assignment(group).filter(held -> !held.hosts().contains(lost)).isPresent()) {
+      return List.of();
+    }
+    return unlisted.stream()
+        .filter(it -> it.group() == group)
+        .flatMap(it -> map.nodeRecord(it.node()).stream())
+        .filter(record -> record.standing().member())
+        .map(record -> LocalReplicas.peer(record.member()))
+        .toList();
+  }
+
+  /// Every other node's report, if the lost one has yet to be replaced anywhere.
+  private Map<String, NodeReport> collectReports(CatalogMap map, String lost) {
+    return map.assignmentsOf(lost).isEmpty()
+        ? Map.of()
+        : reports.of(map.members().stream().filter(it -> !it.id().equals(lost)).toList());
   }
 
   /// The map forgets a newcomer whose move is called off, though Raft may have added it. Beside an
-  /// old disk, only the lost node may have known that. So every node is asked what it holds of the
-  /// groups in which the lost one has yet to be replaced.
-  private List<UnlistedMember> findUnlisted(CatalogMap map, String lost) {
-    List<GroupAssignment> groups = map.assignmentsOf(lost);
-    if (groups.isEmpty()) {
-      return List.of();
-    }
+  /// old disk, only the lost node may have known that. So in the groups in which the lost one has
+  /// yet to be replaced, any node may be a member unless it reports that it has no replica.
+  private static List<UnlistedMember> findUnlisted(
+      CatalogMap map, String lost, Map<String, NodeReport> reports) {
     var unlisted = new ArrayList<UnlistedMember>();
-    reports
-        .of(map.members().stream().filter(it -> !it.id().equals(lost)).toList())
-        .forEach((node, report) -> {
-          for (GroupAssignment group : groups) {
-            if (!group.hosts().contains(node) && isMemberByItsLog(node, report, group.group())) {
-              unlisted.add(new UnlistedMember(group.group(), node));
-            }
-          }
-        });
+    for (GroupAssignment group : map.assignmentsOf(lost)) {
+      for (Member node : map.members()) {
+        if (!group.hosts().contains(node.id())
+            && mayHold(node, Optional.ofNullable(reports.get(node.id())), group)) {
+          unlisted.add(new UnlistedMember(group.group(), node.id()));
+        }
+      }
+    }
     return unlisted;
   }
 
-  private static boolean isMemberByItsLog(String node, NodeReport report, int group) {
-    return report.replica(group).stream()
-        .flatMap(held -> held.status().members().stream())
-        .anyMatch(member -> member.id().equals(node));
+  /// A node that has changed machines starts no partition, and so reports none.
+  private static boolean mayHold(Member node, Optional<NodeReport> report, GroupAssignment group) {
+    if (report.flatMap(it -> it.replica(group.group())).isPresent()) {
+      return true;
+    }
+    boolean catalog = group.group() == GroupAssignment.CATALOG;
+    boolean listsAll =
+        report
+            .filter(it -> it.starting().isEmpty())
+            .filter(it -> catalog || it.machine().equals(node.machine()))
+            .isPresent();
+    return !listsAll && (catalog || node.has(NodeRole.DATA));
   }
 
   /// A node stays lost long after its groups have replaced it, so those that hold a group now must
@@ -211,13 +230,14 @@ final class LostNodes {
   /// among the groups that wait, even for a node that the map no longer lists in it.
   void announce(String lost) {
     CatalogMap map = cache.map();
-    List<UnlistedMember> unlisted = findUnlisted(map, lost);
+    Map<String, NodeReport> answers = collectReports(map, lost);
+    List<UnlistedMember> unlisted = findUnlisted(map, lost, answers);
     Stream<String> listed =
         Stream.concat(
                 map.assignment(GroupAssignment.CATALOG).stream(), map.assignmentsOf(lost).stream())
             .flatMap(group -> group.hosts().stream());
     List<Member> peers =
-        Stream.concat(listed, unlisted.stream().map(UnlistedMember::node))
+        Stream.concat(listed, unlisted.stream().map(UnlistedMember::node).filter(answers::containsKey))
             .distinct()
             .filter(peer -> !peer.equals(lost))
             .map(peer -> map.requireNode(peer).member())
@@ -252,7 +272,7 @@ final class LostNodes {
         });
     for (String peer : peers) {
       if (map.nodeRecord(peer).filter(record -> record.standing() == NodeState.LOST).isPresent()) {
-        List<UnlistedMember> unlisted = findUnlisted(map, peer);
+        List<UnlistedMember> unlisted = findUnlisted(map, peer, collectReports(map, peer));
         long askedAtNanos = System.nanoTime();
         if (catalog.confirmAndRefresh(new MapChange.ConfirmLost(peer), Timeouts.CALL)) {
           stopWaitingFor(map, peer, askedAtNanos, unlisted);

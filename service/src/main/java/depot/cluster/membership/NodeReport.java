@@ -12,6 +12,7 @@ import java.util.Optional;
 /// @param problem why it is not ready
 /// @param version of depot. Versions of format level 1 do not send it
 /// @param stuckNewcomers from a leader, if there are [any][StuckNewcomers]
+/// @param starting present until it has started the replicas on its disk: `replicas` may lack some
 public record NodeReport(
     String machine,
     @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> allowedArea,
@@ -20,7 +21,8 @@ public record NodeReport(
     long diskTotalBytes,
     List<Held> replicas,
     @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> version,
-    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<List<String>> stuckNewcomers) {
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<List<String>> stuckNewcomers,
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Boolean> starting) {
   /// One of its replicas. The catalog's has no contents.
   public record Held(
       int group, ReplicaStatus status, Optional<PartitionLifecycle.Contents> contents) {}

@@ -41,6 +41,7 @@ public final class NodeReporter {
   private final Map<Integer, Long> leaderlessSinceNanos = new HashMap<>();
   private volatile List<Integer> longLeaderless = List.of();
   private volatile List<String> stuckNewcomers = List.of();
+  private volatile boolean started;
 
   NodeReporter(
       RpcTransport transport,
@@ -62,6 +63,8 @@ public final class NodeReporter {
   }
 
   public NodeReport own() {
+    // Before the replicas, so that a list that lacks some is never taken for the whole.
+    Optional<Boolean> starting = started ? Optional.empty() : Optional.of(true);
     List<NodeReport.Held> held =
         replicas.all().entrySet().stream()
             .map(it ->
@@ -75,7 +78,13 @@ public final class NodeReporter {
         directory.toFile().getTotalSpace(),
         held,
         Optional.of(Release.VERSION),
-        Optional.of(stuckNewcomers).filter(nodes -> !nodes.isEmpty()));
+        Optional.of(stuckNewcomers).filter(nodes -> !nodes.isEmpty()),
+        starting);
+  }
+
+  /// The node has started the replicas on its disk.
+  void noteStarted() {
+    started = true;
   }
 
   void noteStuckNewcomers(Set<String> nodes) {

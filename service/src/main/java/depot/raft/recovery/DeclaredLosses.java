@@ -1,6 +1,7 @@
 package depot.raft.recovery;
 
 import depot.raft.RaftMember;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,15 +15,22 @@ import java.util.function.Function;
 /// entries are then safe even if no withdrawal arrives, and no disk or cache can bring an old
 /// declaration back.
 public final class DeclaredLosses {
-  private record Loss(long asOfNanos, Function<String, List<RaftMember>> witnesses) {}
+  private record Loss(
+      long asOfNanos,
+      Function<String, List<RaftMember>> witnesses,
+      Function<String, List<RaftMember>> unlisted) {}
 
   private final Map<String, Loss> byPeer = new ConcurrentHashMap<>();
   private final Map<String, Long> stoppedAtNanos = new ConcurrentHashMap<>();
 
-  public void declare(String peer, long asOfNanos, Function<String, List<RaftMember>> witnesses) {
+  public void declare(
+      String peer,
+      long asOfNanos,
+      Function<String, List<RaftMember>> witnesses,
+      Function<String, List<RaftMember>> unlisted) {
     byPeer.merge(
         peer,
-        new Loss(asOfNanos, witnesses),
+        new Loss(asOfNanos, witnesses, unlisted),
         (old, given) -> given.asOfNanos - old.asOfNanos > 0 ? given : old);
   }
 
@@ -35,16 +43,25 @@ public final class DeclaredLosses {
     stoppedAtNanos.put(group, System.nanoTime());
   }
 
-  /// The peers that the group's replica, which is not running, may start without. Each comes with
-  /// the members that must answer in its place.
-  public Map<String, List<RaftMember>> covering(String group) {
+  /// The declarations that cover a replica, as of one moment.
+  ///
+  /// @param standIns the peers that it may start without, each with the members that must answer in
+  ///   its place
+  /// @param unlisted see [RestartGate#awaitedAmong]
+  public record Covering(Map<String, List<RaftMember>> standIns, List<RaftMember> unlisted) {}
+
+  /// For a replica that is not running.
+  public Covering covering(String group) {
     Long stoppedAt = stoppedAtNanos.get(group);
-    var covering = new HashMap<String, List<RaftMember>>();
+    var standIns = new HashMap<String, List<RaftMember>>();
+    var unlisted = new ArrayList<RaftMember>();
     byPeer.forEach((peer, loss) -> {
       if (stoppedAt == null || loss.asOfNanos - stoppedAt > 0) {
-        covering.put(peer, loss.witnesses.apply(group));
+        // In this order, a map that arrives in between leaves neither list short.
+        unlisted.addAll(loss.unlisted.apply(group));
+        standIns.put(peer, loss.witnesses.apply(group));
       }
     });
-    return covering;
+    return new Covering(standIns, unlisted);
   }
 }

@@ -23,12 +23,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /// Asks peers for their [PeerState]. The requests of all this node's groups for one peer are
 /// batched. A request joins only a batch that has not been sent yet, so no answer is stale.
 public final class PeerStateCollector {
   private static final int MAX_PEERS = 64;
+  private static final int MAX_FURTHER_PEERS = 16;
 
   private record Batch(Set<String> groups, CompletableFuture<PeerStates> answers) {}
 
@@ -50,6 +52,17 @@ public final class PeerStateCollector {
   public Map<String, PeerState> ask(
       String group, Collection<RaftMember> known, Predicate<Map<String, PeerState>> enough)
       throws InterruptedException {
+    return ask(group, known, _ -> List.of(), enough);
+  }
+
+  /// @param further who else is needed, given the answers so far. Only the first few are asked, so
+  ///   that many silent ones cannot crowd out a member
+  public Map<String, PeerState> ask(
+      String group,
+      Collection<RaftMember> known,
+      Function<Map<String, PeerState>, List<RaftMember>> further,
+      Predicate<Map<String, PeerState>> enough)
+      throws InterruptedException {
     var answers = new TreeMap<String, PeerState>();
     var asked = new HashSet<>(Set.of(self));
     var answeredAs = new HashMap<String, ProcessStart>();
@@ -64,7 +77,10 @@ public final class PeerStateCollector {
             }
           }
         };
+    Runnable askFurther =
+        () -> askAll.accept(further.apply(answers).stream().limit(MAX_FURTHER_PEERS).toList());
     askAll.accept(known);
+    askFurther.run();
     for (int arrived = 0; arrived < asked.size() - 1; arrived++) {
       Arrival next =
           enough.test(answers)
@@ -78,6 +94,7 @@ public final class PeerStateCollector {
         answers.put(next.id, answer);
         next.reply.starts().map(it -> it.get(next.id)).ifPresent(it -> answeredAs.put(next.id, it));
         askAll.accept(answer.referrals());
+        askFurther.run();
       }
     }
     // One peer may have revealed that another's answer came from a process that has been replaced.

@@ -177,6 +177,26 @@ public record RestartGate(
         .toList();
   }
 
+  /// Which of the nodes that the map does not list must answer too. A lost member may have been the
+  /// only one beside an old disk to know that the group has added one of them. That cannot be if
+  /// [the group runs][#groupRuns], or a fence records these voters.
+  ///
+  /// They are not asked until a log has been found without them. A former member that never saw its
+  /// removal looks just like such a newcomer, and its old log would pass for the group's.
+  public List<RaftMember> awaitedAmong(List<RaftMember> unlisted) {
+    if (unlisted.isEmpty()
+        || (mostAdvanced().isEmpty() && !isNewGroup())
+        || groupRuns()
+        || fenceEndsWait(voters())) {
+      return List.of();
+    }
+    return unlisted.stream()
+        .filter(node -> !node.id().equals(self))
+        .filter(node -> !standIns.containsKey(node.id()) && !answers.containsKey(node.id()))
+        .distinct()
+        .toList();
+  }
+
   /// Whether every committed entry is on one that runs: they are a majority, or one is a fence's
   /// holder. A newcomer counts the members, since the voters may include a dead one that has left.
   private boolean groupRuns() {

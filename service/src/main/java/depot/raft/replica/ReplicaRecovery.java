@@ -5,6 +5,7 @@ import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
 import depot.raft.ratis.SharedRatisServer;
 import depot.raft.recovery.CatchUp;
+import depot.raft.recovery.DeclaredLosses;
 import depot.raft.recovery.FencePromise;
 import depot.raft.recovery.RebuildEntries;
 import depot.raft.recovery.RecoveryTarget;
@@ -45,6 +46,9 @@ final class ReplicaRecovery {
   /// every peer that is left.
   record Outvoted(String detail) implements Outcome {}
 
+  /// One round of answers, and the nodes outside the map's list that have yet to give theirs.
+  private record Round(RestartGate gate, List<RaftMember> awaitedUnlisted) {}
+
   private final SharedRatisServer ratisServer;
   private final StoredReplica stored;
   private final List<RaftMember> knownMembers;
@@ -74,7 +78,7 @@ final class ReplicaRecovery {
     this.self = ratisServer.self.id();
   }
 
-  private Map<String, List<RaftMember>> losses() {
+  private DeclaredLosses.Covering losses() {
     return ratisServer.losses.covering(stored.replicaDir().group());
   }
 
@@ -92,7 +96,8 @@ final class ReplicaRecovery {
     if (promise.rebuild().isPresent()) {
       RebuildEntries.append(promise.rebuild().get(), stored);
     }
-    RestartGate gate = askPeers(record, inviter);
+    Round round = askPeers(record, inviter);
+    RestartGate gate = round.gate();
     Map<String, PeerState> answers = gate.answers();
     if (!answers.isEmpty()) {
       startRecord.noteAnswer();
@@ -108,6 +113,9 @@ final class ReplicaRecovery {
       }
       if (gate.skipsLostMember() && startRecord.isMissing()) {
         return waiting("the catalog, to learn which terms a lost member may have used");
+      }
+      if (!round.awaitedUnlisted().isEmpty()) {
+        return waitingForUnlisted(round);
       }
       stored.foundGroup(knownMembers);
       long term = firstTerm(LogPosition.GENESIS.term(), gate.skipsLostMember());
@@ -143,6 +151,9 @@ final class ReplicaRecovery {
     }
     if (!forgotNothing && !gate.awaited().isEmpty()) {
       return waiting(gate.awaited() + ", since this disk may have been rolled back");
+    }
+    if (!forgotNothing && !round.awaitedUnlisted().isEmpty()) {
+      return waitingForUnlisted(round);
     }
     boolean retired = stored.replicaDir().retiredState().isPresent();
     boolean outside =
@@ -222,31 +233,37 @@ final class ReplicaRecovery {
   }
 
   /// One round of questions. It ends early if more answers could not change what happens next.
-  private RestartGate askPeers(Optional<FenceRecord> record, Optional<String> inviter)
+  private Round askPeers(Optional<FenceRecord> record, Optional<String> inviter)
       throws InterruptedException {
     PeerState own = handle.publish(stored);
     var known = new ArrayList<>(knownMembers);
     known.addAll(own.referrals());
     known.addAll(successors());
-    losses().values().forEach(known::addAll);
+    losses().standIns().values().forEach(known::addAll);
     if (promise.isBeforeRebuild(own.last())) {
       known.addAll(promise.rebuild().orElseThrow().members());
     }
-    Function<Map<String, PeerState>, RestartGate> gateOf =
+    Function<Map<String, PeerState>, Round> roundOf =
         answers -> {
-          Map<String, List<RaftMember>> losses = losses();
+          DeclaredLosses.Covering losses = losses();
+          Map<String, List<RaftMember>> standIns = losses.standIns();
           Predicate<String> lost =
-              id -> losses.containsKey(id) || (startRecord.isUnfounded() && !id.equals(self));
-          return new RestartGate(self, knownMembers, own, answers, lost, record, losses);
+              id -> standIns.containsKey(id) || (startRecord.isUnfounded() && !id.equals(self));
+          var gate = new RestartGate(self, knownMembers, own, answers, lost, record, standIns);
+          // A group moves only once it is founded.
+          return new Round(
+              gate, startRecord.isUnfounded() ? List.of() : gate.awaitedAmong(losses.unlisted()));
         };
-    return gateOf.apply(
+    return roundOf.apply(
         ratisServer.peerStateCollector.ask(
             stored.replicaDir().group(),
             known,
-            answers -> suffices(gateOf.apply(answers), inviter)));
+            answers -> roundOf.apply(answers).awaitedUnlisted(),
+            answers -> suffices(roundOf.apply(answers), inviter)));
   }
 
-  private boolean suffices(RestartGate gate, Optional<String> inviter) {
+  private boolean suffices(Round round, Optional<String> inviter) {
+    RestartGate gate = round.gate();
     if (!gate.awaitedInPlaceOfLost().isEmpty()) {
       return false;
     }
@@ -255,6 +272,7 @@ final class ReplicaRecovery {
     boolean passes =
         belongs
             && gate.awaited().isEmpty()
+            && round.awaitedUnlisted().isEmpty()
             && gate.awaitedIfOutside().isEmpty()
             && !gate.isOlderThan(stored.leftAt())
             && !promise.isBeforeRebuild(gate.target().entry())
@@ -357,6 +375,13 @@ final class ReplicaRecovery {
                 silent.isEmpty() ? "a member" : silent + " or another member",
                 stored.leftAt().index(),
                 stored.replicaDir().discardedAt(stored.leftAt())));
+  }
+
+  private Blocked waitingForUnlisted(Round round) {
+    return waiting(
+        ids(round.awaitedUnlisted())
+            + ", which may have joined the group beside the lost node. Start each, or declare it"
+            + " lost too");
   }
 
   private Blocked waitingForOperator(List<String> damaged) {

@@ -2,10 +2,10 @@ package depot.cluster.membership;
 
 import static depot.cluster.membership.ReplicaReconcilerTest.fake;
 import static depot.raft.TestGroup.eventually;
+import static depot.raft.TestGroup.holdsThroughout;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
@@ -26,6 +26,7 @@ import depot.raft.Replication;
 import depot.raft.TestGroup;
 import depot.raft.TestGroup.Node;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -106,40 +107,91 @@ class ForgottenNewcomerTest {
   void oneThatIsDownIsAwaited() throws Exception {
     List<LostNodes> nodes = List.of(start("a"), start("c"));
 
-    eventually(() -> {
-      nodes.getFirst().announce("b");
-      return a.phase().running() || a.replica().status().detail().contains("for [d]");
-    });
+    assertWaitsForD(nodes.getFirst());
 
-    KnownBug.expectFailure(
-        "A forgotten newcomer",
-        "the old disk runs",
-        () -> assertThat(a.replica().status().detail()).as("the old disk runs").contains("[d]"));
+    start("d");
+    assertNothingLostAfter(() -> nodes.getFirst().announce("b"));
   }
 
-  /// Here the move was recorded, and no member has a copy left. The group should stay unavailable.
+  /// It answers, and its report lists no replica.
+  @Test
+  void soIsOneThatHasYetToStartItsReplicas() throws Exception {
+    LostNodes node = start("a");
+    start("c");
+    startWithoutReplicas("d");
+
+    assertWaitsForD(node);
+  }
+
+  @Test
+  void oneThatIsDeclaredLostTooIsNot() throws Exception {
+    List<LostNodes> nodes = List.of(start("a"), start("c"));
+    assertWaitsForD(nodes.getFirst());
+
+    eventually(() -> {
+      nodes.getFirst().announce("d");
+      return a.phase().running() && c.phase().running();
+    });
+  }
+
+  @Test
+  void norIsANodeThatReportsNoReplica() throws Exception {
+    LostNodes node = start("a");
+    start("c");
+    startWithoutReplicas("d").reports.noteStarted();
+
+    eventually(() -> {
+      node.announce("b");
+      return a.phase().running() && c.phase().running();
+    });
+  }
+
+  /// Here the move was recorded, and no member has a copy left.
   @Test
   void aFormerMemberIsNotTakenForOne() throws Exception {
     startCatalogWith(List.of("a", "b", "d"));
+
+    assertEmptiedMembersWaitBeside(c, d);
+  }
+
+  /// It answers just as that former member does, so an operator has to choose its copy.
+  @Test
+  void theOnlyCopyIsUsedOnceItIsPutOnAMembersDisk() throws Exception {
+    assertEmptiedMembersWaitBeside(d, c);
+
+    group.stopAll();
     a.wipe();
-    d.wipe();
-    a.knownMembers = TestGroup.peers(List.of(group.node("b"), d));
-    d.knownMembers = TestGroup.peers(List.of(a, group.node("b")));
-    c.knownMembers = TestGroup.peers(List.of(a, group.node("b"), d));
+    Files.createDirectories(a.replicaDir().directory().getParent());
+    TestGroup.copyTree(d.replicaDir().directory(), a.replicaDir().directory());
     List<LostNodes> nodes = List.of(start("a"), start("c"), start("d"));
 
-    eventually(() -> {
+    assertNothingLostAfter(() -> nodes.getFirst().announce("b"));
+  }
+
+  private void assertEmptiedMembersWaitBeside(Node holder, Node emptied) throws Exception {
+    Node b = group.node("b");
+    a.wipe();
+    emptied.wipe();
+    a.knownMembers = TestGroup.peers(List.of(b, emptied));
+    emptied.knownMembers = TestGroup.peers(List.of(a, b));
+    holder.knownMembers = TestGroup.peers(List.of(a, b, emptied));
+    List<LostNodes> nodes = List.of(start("a"), start("c"), start("d"));
+    eventually(() -> holder.replica().status().term() > 0);
+
+    holdsThroughout(() -> {
       nodes.getFirst().announce("b");
-      return a.phase().running();
+      return Stream.of(a, emptied).allMatch(it -> it.replica().status().term() == 0);
     });
 
-    KnownBug.expectFailure(
-        "A former member's copy",
-        "the old log runs",
-        () ->
-            assertThat(a.replica().status().members())
-                .as("the old log runs")
-                .noneMatch(it -> it.id().equals("c")));
+    eventually(() -> a.replica().status().detail().contains("or one that holds it"));
+  }
+
+  private void assertWaitsForD(LostNodes operatorsNode) {
+    eventually(() -> {
+      operatorsNode.announce("b");
+      assertThat(a.phase().running()).as("the old disk runs").isFalse();
+      return a.replica().status().detail().contains("for [d], which may have joined");
+    });
   }
 
   /// The declaration is repeated, since one of its calls may time out.
@@ -163,11 +215,13 @@ class ForgottenNewcomerTest {
             (_, method, arguments) -> {
               if (method.getName().equals("declareLost")) {
                 var witnesses = (Function<String, List<RaftMember>>) arguments[2];
+                var unlisted = (Function<String, List<RaftMember>>) arguments[3];
                 node.replication()
                     .declareLost(
                         (String) arguments[0],
                         (long) arguments[1],
-                        _ -> witnesses.apply(LocalReplicas.name(0)));
+                        _ -> witnesses.apply(LocalReplicas.name(0)),
+                        _ -> unlisted.apply(LocalReplicas.name(0)));
               }
               return node.replica();
             });
@@ -177,6 +231,13 @@ class ForgottenNewcomerTest {
     eventually(() -> parts.reports.of(member(id)).isPresent());
     return new LostNodes(
         parts.transport, parts.cache, clientOf(parts.cache), parts.replicas, parts.reports);
+  }
+
+  private TestNode startWithoutReplicas(String id) {
+    Replication none = fake(Replication.class, (_, _, _) -> null);
+    var parts = new TestNode(network, member(id), map, none, Optional::empty, directory);
+    eventually(() -> parts.reports.of(member(id)).isPresent());
+    return parts;
   }
 
   private void change(MapChange change) {

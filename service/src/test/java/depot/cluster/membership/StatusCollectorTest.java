@@ -40,6 +40,7 @@ class StatusCollectorTest {
                 0,
                 List.of(),
                 Optional.of("0.1.0"),
+                Optional.empty(),
                 Optional.empty()));
   }
 }

@@ -33,6 +33,26 @@ class RestartGateTest {
         .containsExactly("c");
   }
 
+  /// Otherwise a dead node that has nothing to do with the group would stop its repair.
+  @Test
+  void anUnlistedNodeIsAwaitedOnlyIfTheLogMayBeAnOldDisks() {
+    PeerState running = answer(list("bcd"), true);
+    PeerState stopped = answer(list("abc"), false);
+    var fence = new FenceRecord.Fence("c", List.of("a", "b"));
+    var fenced =
+        Optional.of(new FenceRecord(1, Optional.of(fence), Optional.empty(), Optional.empty()));
+    List<RaftMember> unlisted = members("x");
+
+    assertThat(gate(Map.of("b", running, "d", running), Optional.empty()).awaitedAmong(unlisted))
+        .isEmpty();
+    assertThat(gate(Map.of("b", stopped), fenced).awaitedAmong(unlisted)).isEmpty();
+    assertThat(gate(Map.of(), Optional.empty()).awaitedAmong(unlisted)).isEmpty();
+    assertThat(gate(Map.of("b", stopped), Optional.empty()).awaitedAmong(unlisted))
+        .isEqualTo(unlisted);
+    assertThat(gate(Map.of("b", running), Optional.empty()).awaitedAmong(unlisted))
+        .isEqualTo(unlisted);
+  }
+
   private static RestartGate gate(Map<String, PeerState> answers, Optional<FenceRecord> record) {
     PeerState own = PeerState.withNothing(PeerState.Kind.ELSEWHERE, members("bc"));
     return new RestartGate("a", members("bc"), own, answers, _ -> false, record);
