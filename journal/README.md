@@ -168,7 +168,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A replica that had left waited for a dead node, and other suspected stalls](suspicions-stalls.md) | no id; KL21 |
 | [A node that had deleted its replica could still run with an older log](entry-at-leaving.md) | no id |
 | [Those who answer in place of a lost node were too few](stand-ins.md) | no id |
-| [A repair that was called off late could leave two copies for good](called-off-too-late.md) | no id |
+| [A repair that was called off late could leave two copies for good](called-off-too-late.md) | KL20, in part |
 | [A first founding's member was set aside, and other stalls around a founding](after-a-second-founding.md) | KL24, in part |
 | [A lost node could return with later terms than its group had skipped](later-terms-of-a-lost-node.md) | no id |
 | [Nobody asked a newcomer that the map had forgotten](forgotten-newcomer.md) | no id |

@@ -19,3 +19,15 @@
 | The map saw no majority, and the node that was awaited was a dead newcomer | The leader acts then too | `aCalledOffRepairIsTakenUpAgainIfTheNextNewcomerDiesToo` |
 
 **Cost.** None. No format changes.
+
+## A group of five (KL20, in part)
+
+**How it showed.** By reading; it was on the list of known bugs. Two moves that are called off late leave both newcomers in the group. If two of the three recorded members died then, three of five were alive.
+The leader still removed a newcomer, and the group waited until one of the two returned.
+
+**Fix.** A leader with two members too many removes none unless a majority of its target answers. Once that majority is marked away, it makes its live members the target, as above.
+If the two die between that question and the removal, the group waits, as any group of three would.
+
+**Cost.** One call to each member of the target before such a group shrinks.
+
+**Tests.** `LeaderReconcilerTest.aGroupOfFiveKeepsTheNewcomersThatItsMajorityNeeds`, `LeaderReconcilerTest.itKeepsThemBeforeTheDeadAreMarkedAway`.

@@ -95,6 +95,13 @@ final class LeaderReconciler {
       return group.target().stream().filter(node -> !members().contains(node)).toList();
     }
 
+    /// Two moves were called off after their newcomers had joined. Such a partition can outlive a
+    /// majority of its target.
+    boolean hasTwoTooMany() {
+      return group.group() != GroupAssignment.CATALOG
+          && members().size() >= group.target().size() + 2;
+    }
+
     /// A replica that has just started may hold the whole log, and still be replaying it.
     boolean isAppliedBy(ReplicaStatus other) {
       return other.phase().running()
@@ -137,7 +144,7 @@ final class LeaderReconciler {
               .findFirst();
       if (relief.isPresent()) {
         inBackground(one, () -> transferLeadership(map, one, relief.get()));
-      } else if (awaitsReturnInVain(map, one)) {
+      } else if (awaitsReturnInVain(map, one) || livesOnSurplusMembers(map, one)) {
         inBackground(one, () -> aimAtPresentMembers(map, one));
       } else if (!one.matchesMap()) {
         inBackground(one, () -> move(map, one));
@@ -215,7 +222,8 @@ final class LeaderReconciler {
     if (led.isSettledAs(wanted)
         || !(catalog.change(confirm, Timing.Membership.BACKGROUND_COMMIT)
             instanceof CatalogClient.Outcome.Accepted)
-        || !(led.consistsOf(wanted) || notifyJoiningNodes(map, led))) {
+        || !(led.consistsOf(wanted) || notifyJoiningNodes(map, led))
+        || (led.hasTwoTooMany() && !majorityAnswers(map, wanted))) {
       return;
     }
     List<RaftMember> target = LocalReplicas.peers(map, wanted);
@@ -254,9 +262,25 @@ final class LeaderReconciler {
         && led.members().size() >= group.replicas().size();
   }
 
+  /// It must keep the newcomers of moves that were called off, so the map has to list them again.
+  private static boolean livesOnSurplusMembers(CatalogMap map, LedGroup led) {
+    List<String> target = led.group().target();
+    return led.hasTwoTooMany()
+        && 2 * target.stream().filter(node -> map.requireNode(node).away()).count() > target.size();
+  }
+
+  private boolean majorityAnswers(CatalogMap map, List<String> nodes) {
+    List<Boolean> answered =
+        BoundedFanOut.map(
+            map.requireMembers(nodes),
+            node -> node.id().equals(cache.self().id()) || cache.exchange(node.endpoint()));
+    return 2 * answered.stream().filter(it -> it).count() > nodes.size();
+  }
+
   private void aimAtPresentMembers(CatalogMap map, LedGroup led) {
     GroupAssignment group = led.group();
     PlacementPolicy.aroundMembers(map, group, led.members())
+        .filter(target -> !target.equals(group.target()))
         .map(target -> new MapChange.PlaceGroups.Step(group.group(), group.epoch(), target))
         .ifPresent(step ->
             catalog.change(

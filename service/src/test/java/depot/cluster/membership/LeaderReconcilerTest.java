@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogState;
@@ -177,13 +176,28 @@ class LeaderReconcilerTest {
 
     reconcile(0, "01234");
 
-    KnownBug.expectFailure(
-        "KL20",
-        "the lists that the leader asks for",
-        () ->
-            assertThat(askedFor)
-                .as("the lists that the leader asks for")
-                .doesNotContain(peers("012")));
+    assertThat(askedFor).isEmpty();
+    assertThat(assignment(0).target()).containsExactlyInAnyOrderElementsOf(nodes("034"));
+
+    reconcile(0, "01234");
+
+    assertThat(askedFor).containsExactly(peers("034"));
+    assertThat(assignment(0).replicas()).containsExactlyInAnyOrderElementsOf(nodes("034"));
+  }
+
+  @Test
+  void itKeepsThemBeforeTheDeadAreMarkedAway() {
+    place(0, "012");
+    network.dead.addAll(nodes("12"));
+
+    reconcile(0, "01234");
+
+    assertThat(askedFor).isEmpty();
+
+    network.dead.remove("n1");
+    reconcile(0, "01234");
+
+    assertThat(askedFor).containsExactly(peers("012"));
   }
 
   /// It is no follower, and may be in no other group.
