@@ -10,7 +10,20 @@ Id: KL1, in part.
 
 **Cost.** One more number in each start. Earlier releases read a list of any length.
 
-**What remains.** On a *copy* of the first disk, the first process looks like any that has ended, and is pushed out after five starts. Further changes of disk can push it out too. Any list has an end, and a process that stopped without
-that proof would lock out an emptied node. `TwoProcessesTest.theEarlierProcessEndsHoweverOftenACopyOfItsDiskHasRestarted` is expected to fail.
-
 **Test.** `TwoProcessesTest.theEarlierProcessEndsHoweverOftenTheLaterHasRestarted`.
+
+## On a copy of the disk
+
+**How it showed.** It stayed on the list of known bugs. On a *copy* of the first disk, the first process looked like any that had ended, and was pushed out after five starts.
+
+**Fix.** `starts.json` records the address and the directory's inode with which it was written. A start that finds others gives the list's second place to the recorded process, and later restarts leave it there.
+A wrong guess only changes which of the replaced processes is forgotten first.
+
+**Cost.** One more number in each start, and an optional field in that file, which earlier releases ignore.
+
+**Tests.** `TwoProcessesTest.theEarlierProcessEndsHoweverOftenACopyOfItsDiskHasRestarted`, `TwoProcessesTest.aRecordOfStartsFromAnEarlierReleaseIsRead`.
+
+## What remains
+
+Each further disk or copy takes one of those two places, and a clone of the whole machine with the same address looks like a restart. `TwoProcessesTest.theEarlierProcessEndsHoweverOftenItsDiskIsCopiedOn` is expected to fail.
+Any list has an end, and a process that stopped without that proof would lock out an emptied node. Peers could remember more, but the first process also hears of the later one from the catalog, and from peers that have restarted.

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 /// @param predecessors a few of the processes that it has replaced. Each of them is certain to have
 ///   been running before this start took its number
 public record ProcessStart(long number, long process, List<Long> predecessors) {
-  private static final int MAX_PREDECESSORS = 5;
+  private static final int MAX_PREDECESSORS = 6;
 
   public ProcessStart {
     predecessors = List.copyOf(predecessors);
@@ -23,9 +23,11 @@ public record ProcessStart(long number, long process, List<Long> predecessors) {
 
   /// The same, for the start that the disk has recorded. That process has ended, unless the disk is
   /// a copy. So the first place stays with the last one that a peer named, which may only be
-  /// paused.
-  public ProcessStart afterRestartOf(ProcessStart recorded) {
-    return after(recorded, recorded.predecessors.stream().limit(1).toList());
+  /// paused, and the second with the last one from which the disk may have been copied.
+  ///
+  /// @param inSamePlace whether that start had the same address and directory as this one
+  public ProcessStart afterRestartOf(ProcessStart recorded, boolean inSamePlace) {
+    return after(recorded, recorded.predecessors.stream().limit(inSamePlace ? 2 : 1).toList());
   }
 
   private ProcessStart after(ProcessStart other, List<Long> first) {

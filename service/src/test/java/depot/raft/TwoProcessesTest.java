@@ -288,24 +288,48 @@ class TwoProcessesTest {
     assertRefusesTheFirst(group, group.node("b"));
   }
 
-  /// Nothing on a copy of the disk shows that its last process has not ended.
   @Test
   void theEarlierProcessEndsHoweverOftenACopyOfItsDiskHasRestarted() throws Exception {
     TestGroup group = open(new TestGroup(root, 3, 3));
+    copyStartsFrom(restartAndIsolateTheFirst(group));
+
+    startAndStopNamesakes(group, 12);
+
+    assertRefusesTheFirst(group, group.node("b"));
+  }
+
+  /// Nothing on a copy of a disk shows that its last process has ended, or that it has not.
+  @Test
+  void theEarlierProcessEndsHoweverOftenItsDiskIsCopiedOn() throws Exception {
+    TestGroup group = open(new TestGroup(root, 3, 3));
+    Path disk = restartAndIsolateTheFirst(group);
+
+    for (int copy = 0; copy < 6; copy++) {
+      copyStartsFrom(disk);
+      startAndStopNamesakes(group, 1);
+      disk = Files.move(root.resolve("second"), root.resolve("copy-" + copy));
+    }
+
+    KnownBug.expectFailure(
+        "KL1",
+        "the first process is answered",
+        () -> assertRefusesTheFirst(group, group.node("b")));
+  }
+
+  /// Returns its directory.
+  private static Path restartAndIsolateTheFirst(TestGroup group) throws IOException {
     Node a = group.node("a");
     a.stop();
     a.start();
     Path starts = a.directory.resolve("starts.json");
     eventually(() -> Files.readString(starts).contains("\"a\":{\"number\":2,"));
     group.isolate(a, true);
-    Files.copy(starts, Files.createDirectory(root.resolve("second")).resolve("starts.json"));
+    return a.directory;
+  }
 
-    startAndStopNamesakes(group, 5);
-
-    KnownBug.expectFailure(
-        "KL1",
-        "the first process is answered",
-        () -> assertRefusesTheFirst(group, group.node("b")));
+  private void copyStartsFrom(Path disk) throws IOException {
+    Path second = Files.createDirectory(root.resolve("second"));
+    Files.copy(disk.resolve("starts.json"), second.resolve("starts.json"));
   }
 
   private void startAndStopNamesakes(TestGroup group, int starts) throws Exception {
@@ -428,6 +452,20 @@ class TwoProcessesTest {
     group.assertNothingLost();
     a.stop();
     assertThat(file).content().contains("\"number\":1,").doesNotContain("\"number\":9");
+  }
+
+  @Test
+  void aRecordOfStartsFromAnEarlierReleaseIsRead() throws Exception {
+    Node a = open(new TestGroup(root, 3, 3)).node("a");
+    a.stop();
+    Path file = a.directory.resolve("starts.json");
+    String earlier = Files.readString(file).replaceFirst(",\"place\":\"[^\"]*\"", "");
+    assertThat(earlier).doesNotContain("place");
+    Files.writeString(file, earlier);
+
+    a.listen();
+
+    assertThat(startsOf(a.replication()).own().number()).isEqualTo(2);
   }
 
   private static boolean answers(TestGroup group, Node from, Node to) {

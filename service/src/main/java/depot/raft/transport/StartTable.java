@@ -73,9 +73,9 @@ public final class StartTable {
   }
 
   /// Takes note of a start from this node's disk, before any call is made.
-  synchronized void load(String node, ProcessStart recorded) {
+  synchronized void load(String node, ProcessStart recorded, boolean inSamePlace) {
     if (node.equals(self)) {
-      own = own.afterRestartOf(recorded);
+      own = own.afterRestartOf(recorded, inSamePlace);
     } else {
       learn(node, recorded);
     }

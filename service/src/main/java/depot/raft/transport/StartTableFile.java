@@ -1,5 +1,6 @@
 package depot.raft.transport;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.raft.ProcessStart;
 import depot.raft.storage.CheckpointManifest;
 import depot.raft.storage.ReplicationJson;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -33,9 +35,15 @@ public final class StartTableFile implements AutoCloseable {
   private static final String NAME = "starts.json";
 
   /// @param digest of the cluster's identity and the starts
-  public record Saved(SortedMap<String, ProcessStart> starts, String digest) {}
+  /// @param place where it was written. It only orders a start's predecessors, so it needs no
+  ///   digest. Earlier releases ignore it
+  public record Saved(
+      SortedMap<String, ProcessStart> starts,
+      String digest,
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> place) {}
 
   private final Path directory;
+  private final String address;
   private final UUID cluster;
   private final StartTable table;
   private final ExecutorService writer = Threads.serial("saving-starts");
@@ -47,8 +55,9 @@ public final class StartTableFile implements AutoCloseable {
   /// Only the writer uses it.
   private boolean failing;
 
-  public StartTableFile(Path directory, UUID cluster, StartTable table) {
+  public StartTableFile(Path directory, String address, UUID cluster, StartTable table) {
     this.directory = directory;
+    this.address = address;
     this.cluster = cluster;
     this.table = table;
     load();
@@ -66,11 +75,22 @@ public final class StartTableFile implements AutoCloseable {
       if (!saved.digest().equals(digest(saved.starts()))) {
         throw new IOException("it is damaged, or from another cluster");
       }
-      saved.starts().forEach(table::load);
+      boolean inSamePlace = saved.place().equals(place());
+      saved.starts().forEach((node, start) -> table.load(node, start, inSamePlace));
     } catch (NoSuchFileException _) {
       LOG.debug("no starts are recorded in {}", directory);
     } catch (IOException e) {
       LOG.warn("{} is unreadable, and will be written again: {}", file, e.toString());
+    }
+  }
+
+  /// A copy of the disk has another address or another inode, unless it is of the whole machine.
+  private Optional<String> place() {
+    try {
+      return Optional.of(
+          address + " " + Files.readAttributes(directory, BasicFileAttributes.class).fileKey());
+    } catch (IOException _) {
+      return Optional.empty();
     }
   }
 
@@ -104,7 +124,8 @@ public final class StartTableFile implements AutoCloseable {
     SortedMap<String, ProcessStart> starts = table.all();
     Path file = directory.resolve(NAME);
     try {
-      DurableFiles.replace(file, ReplicationJson.encode(new Saved(starts, digest(starts))));
+      var saved = new Saved(starts, digest(starts), place());
+      DurableFiles.replace(file, ReplicationJson.encode(saved));
       DurableFiles.sync(directory);
       failing = false;
     } catch (IOException | RuntimeException e) {
