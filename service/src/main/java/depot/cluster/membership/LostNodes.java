@@ -237,7 +237,8 @@ final class LostNodes {
                 map.assignment(GroupAssignment.CATALOG).stream(), map.assignmentsOf(lost).stream())
             .flatMap(group -> group.hosts().stream());
     List<Member> peers =
-        Stream.concat(listed, unlisted.stream().map(UnlistedMember::node).filter(answers::containsKey))
+        Stream.concat(
+                listed, unlisted.stream().map(UnlistedMember::node).filter(answers::containsKey))
             .distinct()
             .filter(peer -> !peer.equals(lost))
             .map(peer -> map.requireNode(peer).member())
