@@ -456,7 +456,9 @@ class TwoProcessesTest {
 
   @Test
   void aRecordOfStartsFromAnEarlierReleaseIsRead() throws Exception {
-    Node a = open(new TestGroup(root, 3, 3)).node("a");
+    TestGroup group = open(new TestGroup(root, 3, 3));
+    Node a = group.node("a");
+    group.write(1);
     a.stop();
     Path file = a.directory.resolve("starts.json");
     String earlier = Files.readString(file).replaceFirst(",\"place\":\"[^\"]*\"", "");

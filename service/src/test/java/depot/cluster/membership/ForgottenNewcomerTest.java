@@ -129,7 +129,7 @@ class ForgottenNewcomerTest {
     assertWaitsForD(nodes.getFirst());
 
     eventually(() -> {
-      nodes.getFirst().announce("d");
+      List.of("b", "d").forEach(nodes.getFirst()::announce);
       return a.phase().running() && c.phase().running();
     });
   }
