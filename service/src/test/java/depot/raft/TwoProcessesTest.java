@@ -555,7 +555,7 @@ class TwoProcessesTest {
   private final class Namesake {
     private final Node first;
     private final Optional<FenceRegistry> fences;
-    private final InetSocketAddress bind;
+    private volatile InetSocketAddress bind = new InetSocketAddress(0);
     private final Replication replication;
     private final Map<Node, List<TcpRelay>> links = new HashMap<>();
     private Optional<Replica> replica = Optional.empty();
@@ -563,14 +563,22 @@ class TwoProcessesTest {
     Namesake(Node first, Optional<FenceRegistry> fences) throws IOException {
       this.first = first;
       this.fences = fences;
-      try (var probe = new ServerSocket(0)) {
-        bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), probe.getLocalPort());
+      replication = open(listen());
+    }
+
+    /// Another test may take the port between the probe and the start.
+    private Replication listen() throws IOException {
+      for (int attempt = 0; ; attempt++) {
+        try (var probe = new ServerSocket(0)) {
+          bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), probe.getLocalPort());
+        }
+        try {
+          return Replication.start(
+              new Replication.Settings(first.peer, bind, root.resolve("second"), first.secret));
+        } catch (IOException portTaken) {
+          assertThat(attempt).as("%s", portTaken).isLessThan(3);
+        }
       }
-      replication =
-          open(
-              Replication.start(
-                  new Replication.Settings(
-                      first.peer, bind, root.resolve("second"), first.secret)));
     }
 
     void connect(Node peer) throws IOException {
