@@ -288,24 +288,48 @@ class TwoProcessesTest {
     assertRefusesTheFirst(group, group.node("b"));
   }
 
-  /// Nothing on a copy of the disk shows that its last process has not ended.
   @Test
   void theEarlierProcessEndsHoweverOftenACopyOfItsDiskHasRestarted() throws Exception {
     TestGroup group = open(new TestGroup(root, 3, 3));
+    copyStartsFrom(restartAndIsolateTheFirst(group));
+
+    startAndStopNamesakes(group, 12);
+
+    assertRefusesTheFirst(group, group.node("b"));
+  }
+
+  /// Nothing on a copy of a disk shows that its last process has ended, or that it has not.
+  @Test
+  void theEarlierProcessEndsHoweverOftenItsDiskIsCopiedOn() throws Exception {
+    TestGroup group = open(new TestGroup(root, 3, 3));
+    Path disk = restartAndIsolateTheFirst(group);
+
+    for (int copy = 0; copy < 6; copy++) {
+      copyStartsFrom(disk);
+      startAndStopNamesakes(group, 1);
+      disk = Files.move(root.resolve("second"), root.resolve("copy-" + copy));
+    }
+
+    KnownBug.expectFailure(
+        "KL1",
+        "the first process is answered",
+        () -> assertRefusesTheFirst(group, group.node("b")));
+  }
+
+  /// Returns its directory.
+  private static Path restartAndIsolateTheFirst(TestGroup group) throws IOException {
     Node a = group.node("a");
     a.stop();
     a.start();
     Path starts = a.directory.resolve("starts.json");
     eventually(() -> Files.readString(starts).contains("\"a\":{\"number\":2,"));
     group.isolate(a, true);
-    Files.copy(starts, Files.createDirectory(root.resolve("second")).resolve("starts.json"));
+    return a.directory;
+  }
 
-    startAndStopNamesakes(group, 5);
-
-    KnownBug.expectFailure(
-        "KL1",
-        "the first process is answered",
-        () -> assertRefusesTheFirst(group, group.node("b")));
+  private void copyStartsFrom(Path disk) throws IOException {
+    Path second = Files.createDirectory(root.resolve("second"));
+    Files.copy(disk.resolve("starts.json"), second.resolve("starts.json"));
   }
 
   private void startAndStopNamesakes(TestGroup group, int starts) throws Exception {
@@ -430,6 +454,22 @@ class TwoProcessesTest {
     assertThat(file).content().contains("\"number\":1,").doesNotContain("\"number\":9");
   }
 
+  @Test
+  void aRecordOfStartsFromAnEarlierReleaseIsRead() throws Exception {
+    TestGroup group = open(new TestGroup(root, 3, 3));
+    Node a = group.node("a");
+    group.write(1);
+    a.stop();
+    Path file = a.directory.resolve("starts.json");
+    String earlier = Files.readString(file).replaceFirst(",\"place\":\"[^\"]*\"", "");
+    assertThat(earlier).doesNotContain("place");
+    Files.writeString(file, earlier);
+
+    a.listen();
+
+    assertThat(startsOf(a.replication()).own().number()).isEqualTo(2);
+  }
+
   private static boolean answers(TestGroup group, Node from, Node to) {
     var peer = new RaftMember(to.id(), group.link(from, to).address());
     return from.replication().answers(peer, List.of());
@@ -515,7 +555,7 @@ class TwoProcessesTest {
   private final class Namesake {
     private final Node first;
     private final Optional<FenceRegistry> fences;
-    private final InetSocketAddress bind;
+    private volatile InetSocketAddress bind = new InetSocketAddress(0);
     private final Replication replication;
     private final Map<Node, List<TcpRelay>> links = new HashMap<>();
     private Optional<Replica> replica = Optional.empty();
@@ -523,14 +563,22 @@ class TwoProcessesTest {
     Namesake(Node first, Optional<FenceRegistry> fences) throws IOException {
       this.first = first;
       this.fences = fences;
-      try (var probe = new ServerSocket(0)) {
-        bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), probe.getLocalPort());
+      replication = open(listen());
+    }
+
+    /// Another test may take the port between the probe and the start.
+    private Replication listen() throws IOException {
+      for (int attempt = 0; ; attempt++) {
+        try (var probe = new ServerSocket(0)) {
+          bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), probe.getLocalPort());
+        }
+        try {
+          return Replication.start(
+              new Replication.Settings(first.peer, bind, root.resolve("second"), first.secret));
+        } catch (IOException portTaken) {
+          assertThat(attempt).as("%s", portTaken).isLessThan(3);
+        }
       }
-      replication =
-          open(
-              Replication.start(
-                  new Replication.Settings(
-                      first.peer, bind, root.resolve("second"), first.secret)));
     }
 
     void connect(Node peer) throws IOException {
