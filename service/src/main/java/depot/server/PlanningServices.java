@@ -5,6 +5,7 @@ import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.Requester;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.LeaderTime;
+import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.ClusterCalendar;
@@ -200,8 +201,8 @@ final class PlanningServices implements AutoCloseable {
     nightly.runIfDue();
   }
 
-  /// Starts to delete the named plans that are older than the retention period. One planner does
-  /// it.
+  /// Starts to delete the named plans that are older than the retention period. Every planner does
+  /// it, since the map may never learn that one without replicas has died.
   void expireNamedPlans(Topology topology, Duration retention) {
     Duration delay = Timing.Archive.expiryDelay(retention);
     planExpiry =
@@ -211,13 +212,18 @@ final class PlanningServices implements AutoCloseable {
                 delay,
                 delay,
                 () -> {
-                  if (topology.isFirstPlanner()) {
+                  if (isPlanningMember(topology)) {
                     archive
                         .expireNamed(retention)
                         .forEach(
                             id -> log.info("Plan {} was deleted at the end of its retention", id));
                   }
                 }));
+  }
+
+  private static boolean isPlanningMember(Topology topology) {
+    return topology.self().has(NodeRole.PLANNER)
+        && topology.map().members().stream().map(Member::id).anyMatch(topology.self().id()::equals);
   }
 
   PlanArchive archive() {

@@ -33,7 +33,8 @@ public interface Topology {
     return zoneOf(node).equals(self().zone());
   }
 
-  /// Whether this node is the first choice for every question while it is idle.
+  /// Whether this node is the first choice for every question while it is idle. The first planner
+  /// may be dead for good, so only speed may depend on this.
   default boolean isFirstPlanner() {
     return map().membersWith(NodeRole.PLANNER).stream()
         .limit(1)

@@ -3,6 +3,7 @@ package depot.cli.drops;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import depot.cli.CommandRun;
 import depot.client.ApiRequest;
@@ -211,6 +212,31 @@ class RemovalsIT {
       }
       assertThatThrownBy(() -> plans.get(named)).hasMessageContaining("410");
       assertThat(plans.get(unnamed).id()).isEqualTo(unnamed);
+    }
+  }
+
+  /// Three nodes with a long repair delay: the map goes on naming the dead one as first planner.
+  @Test
+  void namedPlansExpireWhileTheFirstPlannerIsDead() throws IOException {
+    try (var cluster =
+        TestCluster.up(
+            directory.resolve("cluster"),
+            3,
+            1,
+            "--",
+            "--repair-after=3600",
+            "--plan-retention-days=0.0001")) {
+      cluster.kill("node-00");
+      try (ClusterConnection connection = cluster.connect()) {
+        new PartitionClient(connection).save(0, "a", STRAYS);
+        var plans = new PlanClient(connection);
+        long named = plans.ask(Question.of(1, 0).withName("monday")).await(_ -> {}).id();
+
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .untilAsserted(
+                () -> assertThatThrownBy(() -> plans.get(named)).hasMessageContaining("410"));
+      }
     }
   }
 
