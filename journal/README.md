@@ -385,6 +385,7 @@ The ids are new: TK for the core, TC for the clients, and TO for the operator's 
 | [A polygon's reference system was ignored](polygons-in-another-system.md) | TC5 |
 | [Tables that are directories were misnumbered, or read twice](tables-of-parts.md) | TC6, TC7 |
 | [Retention stopped while the first planner was dead](retention-without-first-planner.md) | TO1 |
+| [Nodes that came back with each other's addresses never recovered](exchanged-addresses.md) | TO7 |
 
 ### Found by the independent check
 

@@ -24,7 +24,9 @@ public record Member(
   /// The zone of a node that was given none.
   public static final String DEFAULT_ZONE = "default";
 
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,99}");
+  private static final int MAX_NAME_LENGTH = 100;
+  private static final Pattern NAME =
+      Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0," + (MAX_NAME_LENGTH - 1) + "}");
 
   public Member {
     if (!NAME.matcher(id).matches()
@@ -66,6 +68,13 @@ public record Member(
 
   public Member inZone(String name) {
     return new Member(id, host, port, replicationPort, machine, name, roles, homes, formatLevels);
+  }
+
+  /// This node under a label that says to which machine it is moving, and claims no machine.
+  public Member inTransit() {
+    String label = "moving-to-" + machine;
+    label = label.substring(0, Math.min(label.length(), MAX_NAME_LENGTH));
+    return new Member(id, host, port, replicationPort, label, zone, roles, homes, formatLevels);
   }
 
   public boolean has(NodeRole role) {

@@ -4,6 +4,7 @@ import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
 import depot.raft.FailureStreak;
 import depot.raft.ReplicaStatus.Phase;
@@ -60,9 +61,11 @@ final class NodeRegistration {
           Timing.Membership.NODE_STATE_COMMIT);
     } else if (!failing
         && record.filter(it -> !it.away() && it.member().equals(cache.self())).isEmpty()) {
-      if (catalog.change(new MapChange.Join(cache.self()), Timing.Membership.NODE_STATE_COMMIT)
-          instanceof CatalogClient.Outcome.Accepted) {
+      CatalogClient.Outcome outcome = join(cache.self());
+      if (outcome instanceof CatalogClient.Outcome.Accepted) {
         log.info("joined the cluster at epoch {}", cache.map().epoch());
+      } else if (outcome instanceof CatalogClient.Outcome.Refused) {
+        releaseFormerMachine();
       }
     }
     DiskLevel level = disk.get();
@@ -70,6 +73,25 @@ final class NodeRegistration {
       log.warn("this node's disk space is now {}", ClusterStatus.word(level));
       catalog.change(
           new MapChange.ReportDisk(cache.self().id(), level), Timing.Membership.NODE_STATE_COMMIT);
+    }
+  }
+
+  private CatalogClient.Outcome join(Member member) {
+    return catalog.change(new MapChange.Join(member), Timing.Membership.NODE_STATE_COMMIT);
+  }
+
+  /// Nodes that have exchanged machines would each wait for the other's old label. So one that is
+  /// refused gives its own up. It still runs no partition, since the map's label is not its own.
+  /// That is said only once: it must not keep returning if its groups report it away.
+  private void releaseFormerMachine() {
+    Member self = cache.self();
+    Member inTransit = self.inTransit();
+    if (cache
+        .map()
+        .member(self.id())
+        .filter(it -> !it.machine().equals(self.machine()) && !it.equals(inTransit))
+        .isPresent()) {
+      var _ = join(inTransit);
     }
   }
 

@@ -9,6 +9,7 @@ import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.Member;
 import depot.geometry.Space;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
@@ -23,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -65,6 +67,93 @@ class NodeRegistrationTest {
     assertThat(away.subList(41, away.size())).containsOnly(false);
   }
 
+  @Test
+  void nodesThatHaveExchangedMachinesAreAllAdmitted() {
+    var cluster = new MovedNodes("m1", "m2", "m0");
+
+    cluster.checkAll();
+
+    assertThat(cluster.labels()).containsExactly("m1", "m2", "m0");
+  }
+
+  @Test
+  void twoNodesOnOneMachineAreNeverBothAdmitted() {
+    var cluster = new MovedNodes("m1", "m0", "m0");
+
+    cluster.checkAll();
+
+    assertThat(cluster.labels()).containsExactly("m1", "m0", "moving-to-m0");
+    assertThat(cluster.nodes.getLast().reports.formerMachine()).isPresent();
+  }
+
+  /// Its replicas would otherwise never be moved elsewhere.
+  @Test
+  void aNodeOnItsPeersMachineStaysAwayOnceItIsReported() {
+    var cluster = new MovedNodes("m0", "m1", "m0");
+    cluster.checkAll();
+    TestNode first = cluster.nodes.getFirst();
+    long epoch = first.cache.map().requireNode("n2").epoch();
+    first.catalog.change(new MapChange.MarkAway("n2", epoch), Duration.ofMinutes(1));
+
+    cluster.checkAll();
+
+    assertThat(first.cache.map().requireNode("n2").away()).isTrue();
+  }
+
+  /// The three members of a catalog, which were on `m0`, `m1` and `m2`. The first leads.
+  private final class MovedNodes {
+    final List<TestNode> nodes = new ArrayList<>();
+
+    MovedNodes(String... machines) {
+      var network = new FakeNetwork(3, 1);
+      var found =
+          new MapChange.Found("identity", new ClusterConfig(Space.GEO, 1, 3, 3), network.members());
+      Replica leader = leader(() -> nodes.getFirst().state);
+      for (Member old : network.members()) {
+        String machine = machines[nodes.size()];
+        Optional<Replica> local = nodes.isEmpty() ? Optional.of(leader) : Optional.empty();
+        nodes.add(
+            new TestNode(
+                network,
+                new Member(old.id(), old.host(), 1, 2, machine, old.roles(), old.homes()),
+                found.firstMap(),
+                TestNode.hosting(() -> TestNode.leaderless(Phase.FOLLOWING)),
+                () -> local,
+                directory));
+      }
+      nodes.getFirst().state.apply(CatalogState.founding(found));
+    }
+
+    void checkAll() {
+      for (int round = 0; round < 3; round++) {
+        for (TestNode node : nodes) {
+          new NodeRegistration(
+                  node.cache,
+                  node.catalog,
+                  node.replicas,
+                  () -> DiskLevel.AMPLE,
+                  REPAIR_DELAY,
+                  () -> 0)
+              .check();
+        }
+      }
+    }
+
+    List<String> labels() {
+      return nodes.getFirst().cache.map().members().stream().map(Member::machine).toList();
+    }
+  }
+
+  private static Replica leader(Supplier<CatalogState> state) {
+    return fake(
+        Replica.class,
+        (_, method, arguments) ->
+            method.getName().equals("submit")
+                ? CompletableFuture.completedFuture(
+                    new RaftReply.Done(state.get().apply((byte[]) arguments[0])))
+                : TestNode.leaderless(Phase.LEADING));
+  }
+
   /// @param cycle the replica's phase in each second, over and over
   private boolean asksToBeReplaced(Phase... cycle) {
     return awayInEachSecond(second -> cycle[second % cycle.length]).getLast();
@@ -75,15 +164,7 @@ class NodeRegistrationTest {
     var found =
         new MapChange.Found("identity", new ClusterConfig(Space.GEO, 1, 3, 3), network.members());
     var state = new AtomicReference<CatalogState>();
-    Replica leader =
-        fake(
-            Replica.class,
-            (_, method, arguments) ->
-                method.getName().equals("submit")
-                    ? CompletableFuture.completedFuture(
-                        new RaftReply.Done(
-                            requireNonNull(state.get()).apply((byte[]) arguments[0])))
-                    : TestNode.leaderless(Phase.LEADING));
+    Replica leader = leader(() -> requireNonNull(state.get()));
     var second = new AtomicInteger();
     Replication replication =
         TestNode.hosting(() -> TestNode.leaderless(phaseInSecond.apply(second.get())));
