@@ -386,6 +386,7 @@ The ids are new: TK for the core, TC for the clients, and TO for the operator's 
 | [Tables that are directories were misnumbered, or read twice](tables-of-parts.md) | TC6, TC7 |
 | [Retention stopped while the first planner was dead](retention-without-first-planner.md) | TO1 |
 | [Nodes that came back with each other's addresses never recovered](exchanged-addresses.md) | TO7 |
+| [A small cluster of single copies could not drain its plans](drain-of-single-copies.md) | TO3 |
 
 ### Found by the independent check
 

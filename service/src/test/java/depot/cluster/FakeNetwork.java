@@ -57,6 +57,7 @@ public final class FakeNetwork implements ClusterMap {
   private final int partitions;
   private final Map<String, RpcTransport.Handler<byte[], byte[]>> handlers =
       new ConcurrentHashMap<>();
+  private volatile int copiesToSave = 2;
   private volatile int formatLevel = FormatLevels.supported().newest();
 
   public FakeNetwork(int nodes, int partitions) {
@@ -194,7 +195,11 @@ public final class FakeNetwork implements ClusterMap {
 
   @Override
   public int copiesToSave() {
-    return 2;
+    return copiesToSave;
+  }
+
+  public void keepSingleCopies() {
+    copiesToSave = 1;
   }
 
   @Override
@@ -212,6 +217,11 @@ public final class FakeNetwork implements ClusterMap {
   @Override
   public Optional<Member> member(String id) {
     return Optional.of(members.get(Integer.parseInt(id.substring(1))));
+  }
+
+  @Override
+  public boolean isLeaving(String id) {
+    return draining.contains(id) || removed.contains(id);
   }
 
   @Override

@@ -121,6 +121,11 @@ final class ModelCluster implements ClusterMap, PartitionAccess {
   }
 
   @Override
+  public boolean isLeaving(String id) {
+    return false;
+  }
+
+  @Override
   public List<Member> replicas(int partition) {
     return IntStream.range(partition, partition + replicas)
         .mapToObj(node -> members.get(node % partitions()))

@@ -71,8 +71,7 @@ final class BodyLocations {
   }
 
   PlanCopies summarize(List<PlanListing> plans) {
-    // Three where two make a majority, and one in a cluster of single copies.
-    int promised = 2 * map.copiesToSave() - 1;
+    int promised = map.copiesToKeep();
     List<PlanListing> kept = plans.stream().filter(plan -> !lost(plan)).toList();
     List<PlanListing> lacking = kept.stream().filter(plan -> count(plan) < promised).toList();
     boolean zoned = promised > 1 && PlanBodyClient.zonesOf(map).size() > 1;

@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
@@ -185,7 +186,21 @@ final class PlanRepair {
             move(
                 plan,
                 Stream.concat(holders.stream(), others).distinct().limit(PlanBodyClient.COPIES));
+      } else if (hasPromisedCopies(holders)) {
+        // A small cluster of single copies has no node to list in place of one that leaves.
+        ClusterMap map = topology.map();
+        List<String> staying =
+            plan.holders().stream().filter(node -> !map.isLeaving(node)).toList();
+        if (staying.size() < plan.holders().size() && staying.containsAll(holders)) {
+          var _ = move(plan, staying.stream());
+        }
       }
+    }
+
+    /// Of the holders that [stay][#stays], all but the silent ones have just shown a sound copy.
+    private boolean hasPromisedCopies(List<String> holders) {
+      return holders.stream().filter(node -> !silentSinceNanos.containsKey(node)).count()
+          >= topology.map().copiesToKeep();
     }
 
     private static boolean hasExtraHolders(PlanListing plan) {

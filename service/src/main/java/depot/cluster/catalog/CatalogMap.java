@@ -230,6 +230,11 @@ public final class CatalogMap implements ClusterMap {
   }
 
   @Override
+  public boolean isLeaving(String id) {
+    return nodeRecord(id).filter(record -> record.standing() != NodeState.ACTIVE).isPresent();
+  }
+
+  @Override
   public List<Member> replicas(int partition) {
     return assignment(partition).map(GroupAssignment::hosts).orElse(List.of()).stream()
         .map(id -> requireNode(id).member())

@@ -24,6 +24,11 @@ public interface ClusterMap {
   /// cluster whose operator gave up that promise.
   int copiesToSave();
 
+  /// The copies that are promised: three where two make a majority, and otherwise one.
+  default int copiesToKeep() {
+    return 2 * copiesToSave() - 1;
+  }
+
   /// The nodes, in order of id. Some may be down.
   List<Member> members();
 
@@ -31,6 +36,9 @@ public interface ClusterMap {
   List<Member> membersWith(NodeRole role);
 
   Optional<Member> member(String id);
+
+  /// Whether the operator has drained or removed a node, or declared it lost.
+  boolean isLeaving(String id);
 
   /// The nodes that hold a partition, its preferred leader first. Empty until the cluster has
   /// formed; one more than usual while a replica moves.

@@ -226,6 +226,38 @@ class PlanRepairTest {
   }
 
   @Test
+  void withSingleCopiesADrainedNodeGivesUpItsPlansThoughNoSpareIsLeft() throws IOException {
+    network.keepSingleCopies();
+    network.draining.addAll(List.of("n0", "n2", "n3", "n4"));
+
+    tendAll();
+
+    assertThat(listings()).allMatch(plan -> plan.holders().equals(List.of("n1")));
+    assertThat(count().missingCopies()).isZero();
+    assertThat(count().lost()).isEmpty();
+  }
+
+  @Test
+  void withSingleCopiesADrainedNodeKeepsItsPlansWhileTheOtherHolderIsSilent() throws IOException {
+    network.keepSingleCopies();
+    network.draining.addAll(List.of("n0", "n2", "n3", "n4"));
+    network.dead.add("n1");
+
+    archive("n0").maintain();
+
+    assertThat(listings()).allMatch(plan -> plan.holders().contains("n0"));
+  }
+
+  @Test
+  void withThreeCopiesADrainedNodeKeepsItsPlansWhileNoSpareIsLeft() throws IOException {
+    network.draining.addAll(List.of("n0", "n3", "n4"));
+
+    tendAll();
+
+    assertThreeSoundCopies();
+  }
+
+  @Test
   void aPlanWithNoCopyLeftIsReportedAndKeepsNoNodeFromBeingReady() throws IOException {
     PlanListing plan = listings().getFirst();
     for (String node : plan.holders()) {
