@@ -387,6 +387,7 @@ The ids are new: TK for the core, TC for the clients, and TO for the operator's 
 | [Retention stopped while the first planner was dead](retention-without-first-planner.md) | TO1 |
 | [Nodes that came back with each other's addresses never recovered](exchanged-addresses.md) | TO7 |
 | [A small cluster of single copies could not drain its plans](drain-of-single-copies.md) | TO3 |
+| [A drain that was called off hid a catalog of one copy](unlisted-catalog-leader.md) | TO8 |
 
 ### Found by the independent check
 

@@ -52,6 +52,7 @@ public final class CatalogClient implements Catalog {
   private final MapCache cache;
   private final CatalogState state;
   private final Function<Member, RpcEndpoint> endpoints;
+  private final Supplier<Optional<Replica>> local;
 
   private volatile String likelyLeader = "";
   private volatile KnownLeader successor = new KnownLeader("", System.nanoTime());
@@ -70,6 +71,7 @@ public final class CatalogClient implements Catalog {
     this.cache = cache;
     this.state = state;
     this.endpoints = endpoints;
+    this.local = local;
     peers.serve(
         SUBMIT,
         (command, deadline) -> {
@@ -248,11 +250,19 @@ public final class CatalogClient implements Catalog {
 
   /// Suspected members are left out, unless all are: to wait for a paused one again would delay the
   /// next round, in which the others may have a new leader.
+  ///
+  /// This node may lead though the map does not list it: a move that was called off can end all the
+  /// same. With single copies no listed node knows of it, and only this one can move the catalog
+  /// back.
   private List<String> likeliestFirst() {
     List<String> members =
-        Stream.concat(
+        Stream.of(
                 cache.map().member(likelyLeader).stream(),
-                cache.map().replicas(GroupAssignment.CATALOG).stream())
+                cache.map().replicas(GroupAssignment.CATALOG).stream(),
+                local.get().stream()
+                    .filter(replica -> replica.status().phase() == ReplicaStatus.Phase.LEADING)
+                    .map(_ -> cache.self()))
+            .flatMap(Function.identity())
             .map(Member::id)
             .toList();
     List<String> unsuspected = peers.detector().unsuspected(members);

@@ -37,13 +37,28 @@ class CatalogClientTest {
     assertThat(client.leaderTime(Duration.ofMillis(300))).isEmpty();
   }
 
-  /// A member whose replica tells its status, and fails any other call.
+  /// As after a move that ended though it was called off, and a restart.
+  @Test
+  void aLeaderThatTheMapDoesNotListFindsItself() throws IOException {
+    List<Member> listed = network.members().subList(0, 1);
+    member("n0", Phase.OUTSIDE, 4, listed);
+    CatalogClient client = member("n1", Phase.LEADING, 5, listed);
+
+    assertThat(client.leaderTime(Duration.ofSeconds(30)).map(LeaderTime::term)).contains(5L);
+  }
+
   private CatalogClient member(String node, Phase phase, long term) throws IOException {
+    return member(node, phase, term, network.members());
+  }
+
+  /// A member whose replica tells its status, and fails any other call.
+  private CatalogClient member(String node, Phase phase, long term, List<Member> listed)
+      throws IOException {
     Member self = network.topologyOf(node).self();
     var cache = new MapCache(self, network.transportOf(node), directory.resolve(node));
     var state = new CatalogState(Map.of(), cache::adopt);
     var config = new ClusterConfig(Space.GEO, 1, 3, 3);
-    state.apply(CatalogState.founding(new MapChange.Found("identity", config, network.members())));
+    state.apply(CatalogState.founding(new MapChange.Found("identity", config, listed)));
     var status = new ReplicaStatus(phase, "", Optional.empty(), List.of(), term, 0, List.of());
     var replica =
         (Replica)
