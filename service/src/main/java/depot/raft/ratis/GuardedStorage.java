@@ -1,12 +1,18 @@
 package depot.raft.ratis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Properties;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.server.storage.RaftStorageMetadataFile;
+import org.apache.ratis.util.AtomicFileOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /// Ratis's storage, with a stored term that never falls, and one vote in each term.
@@ -19,13 +25,18 @@ final class GuardedStorage implements RaftStorage, RaftStorageMetadataFile {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final RaftStorage storage;
+  private final Path termFile;
   private volatile boolean closed;
+
+  /// Null until the first write. Ratis remembers only what it read at the start.
+  private volatile @Nullable RaftStorageMetadata written;
 
   /// The thread that last named a file of the log.
   private volatile @Nullable Thread logWriter;
 
-  GuardedStorage(RaftStorage storage) {
+  GuardedStorage(RaftStorage storage, Path termFile) {
     this.storage = storage;
+    this.termFile = termFile;
   }
 
   /// @throws IOException if the term's vote is spent, so that the second one is never sent
@@ -37,10 +48,27 @@ final class GuardedStorage implements RaftStorage, RaftStorageMetadataFile {
     RaftStorageMetadata stored = getMetadata();
     if (next.getTerm() > stored.getTerm()
         || (next.getTerm() == stored.getTerm() && !hasVote(stored))) {
-      storage.getMetadataFile().persist(next);
+      write(next);
     } else if (next.getTerm() == stored.getTerm() && hasVote(next) && !next.equals(stored)) {
       throw new IOException("%s is a second vote, after %s".formatted(next, stored));
     }
+  }
+
+  /// Ratis would rename its draft into place even if writing it has failed, as on a full disk.
+  private void write(RaftStorageMetadata next) throws IOException {
+    var properties = new Properties();
+    properties.setProperty("term", Long.toString(next.getTerm()));
+    properties.setProperty("votedFor", next.getVotedFor().toString());
+    var text = new StringWriter();
+    properties.store(text, "");
+    var draft = new AtomicFileOutputStream(termFile.toFile());
+    try {
+      draft.write(text.toString().getBytes(UTF_8));
+      draft.close();
+    } finally {
+      draft.abort();
+    }
+    written = next;
   }
 
   private static boolean hasVote(RaftStorageMetadata metadata) {
@@ -49,7 +77,8 @@ final class GuardedStorage implements RaftStorage, RaftStorageMetadataFile {
 
   @Override
   public RaftStorageMetadata getMetadata() throws IOException {
-    return storage.getMetadataFile().getMetadata();
+    RaftStorageMetadata latest = written;
+    return latest != null ? latest : storage.getMetadataFile().getMetadata();
   }
 
   @Override

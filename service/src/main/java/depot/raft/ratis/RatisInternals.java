@@ -5,6 +5,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -125,8 +126,8 @@ public final class RatisInternals {
   }
 
   /// Sends every write of the term, the vote and the log through the storage that it returns.
-  static GuardedStorage guardFiles(RaftLog log) {
-    var guarded = new GuardedStorage((RaftStorage) read(log, "storage"));
+  static GuardedStorage guardFiles(RaftLog log, Path termFile) {
+    var guarded = new GuardedStorage((RaftStorage) read(log, "storage"), termFile);
     write(log, "storage", guarded);
     write(read(log, "fileLogWorker"), "storage", guarded);
     return guarded;

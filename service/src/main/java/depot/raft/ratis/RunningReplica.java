@@ -79,7 +79,8 @@ public final class RunningReplica {
     this.division = ratisServer.start(adapter);
     RatisInternals.wakeOnlyForCommits(division);
     RatisInternals.keepBufferOfStalledWriter(division.getRaftLog());
-    this.storage = RatisInternals.guardFiles(division.getRaftLog());
+    this.storage =
+        RatisInternals.guardFiles(division.getRaftLog(), adapter.replicaDir().termFile());
     this.appendHandler =
         new AppendEntriesHandler(division, adapter, ratisServer.peerClient.adaptiveTimeout());
     this.requests = new RatisRequests(ratisServer, division, this::leader);
