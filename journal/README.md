@@ -127,6 +127,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [Calls that outlived their run of a replica](calls-that-outlive-their-run.md) | no id |
 | [A log that was reported without its latest members](log-without-its-members.md) | no id |
 | [A forgotten vote for a newcomer](vote-for-a-newcomer.md) | no id |
+| [Commits that a former leader announced](stale-commit-index.md) | no id |
 | [A full disk that emptied the stored term](term-on-a-full-disk.md) | no id |
 | [A schedule that no longer reached its guard](planted-bug-behind-the-catalog.md) | no id |
 | [Suspicions about replication](suspicions-replication.md) | no id |

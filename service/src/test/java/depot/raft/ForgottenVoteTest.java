@@ -149,7 +149,7 @@ class ForgottenVoteTest {
   }
 
   /// Sends the request that a follower sends itself once a majority misses the leader.
-  private static boolean takesOver(RunningReplica follower, Node leader) throws Exception {
+  static boolean takesOver(RunningReplica follower, Node leader) throws Exception {
     var header =
         RaftRpcRequestProto.newBuilder()
             .setRequestorId(ByteString.copyFromUtf8(leader.id()))
@@ -165,7 +165,7 @@ class ForgottenVoteTest {
     }
   }
 
-  private static void ignore(Node node, String... peers) {
+  static void ignore(Node node, String... peers) {
     node.replication().ignorePeers((_, peer) -> Set.of(peers).contains(peer));
   }
 }

@@ -297,6 +297,7 @@ public final class RunningReplica {
         && division.getInfo().getLastAppliedIndex() < log().getLastCommittedIndex()
         && ++steps < MAX_DRAIN_POLLS);
     ratisServer.stop(adapter.replicaDir());
+    adapter.end();
     storage.endRun();
     return new FinalState(
         division.getInfo().getCurrentTerm(),
