@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -177,12 +179,24 @@ public final class RunningReplica {
       DurableFiles.sync(adapter.replicaDir().log());
       if (reply.getServerReply().getSuccess()) {
         requireVoteStored(request);
-        var listed = new ArrayList<>(members().everyone());
-        listed.add(ratisServer.self);
-        return AppendedStarts.addTo(reply, listed, ratisServer.peerClient.starts());
+        return AppendedStarts.addTo(reply, membersAndSelf(), ratisServer.peerClient.starts());
       }
     }
     return reply;
+  }
+
+  /// The reply carries the members' starts until the leader's first entry is known to be committed.
+  public AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+    AppendEntriesReplyProto reply = appendHandler.append(request);
+    return adapter.getLastAppliedTermIndex().getTerm() == request.getLeaderTerm()
+        ? reply
+        : AppendedStarts.addTo(reply, membersAndSelf(), ratisServer.peerClient.starts());
+  }
+
+  private List<RaftMember> membersAndSelf() {
+    var listed = new ArrayList<>(members().everyone());
+    listed.add(ratisServer.self);
+    return listed;
   }
 
   /// A stalled election takes no lock, so it can make Ratis store a vote for this replica in place

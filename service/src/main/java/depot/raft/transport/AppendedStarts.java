@@ -8,10 +8,12 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageOrBuilder;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 
 /// Sends the members' [starts][StartTable] along with each list of members. A start does not ask a
@@ -19,7 +21,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 /// earlier process.
 ///
 /// They also go with each vote. The newcomer may hold one from the earlier process, and learns of
-/// the later from any other member whose vote it gets afterwards.
+/// the later from any other member whose vote it gets afterwards. The same goes for each
+/// acknowledgment of a leader's first entry.
 public final class AppendedStarts {
   /// A number that Ratis does not use, so that earlier releases pass over the field.
   private static final int FIELD = 1000;
@@ -49,6 +52,14 @@ public final class AppendedStarts {
     return vote.toBuilder().setUnknownFields(encode(listed, table)).build();
   }
 
+  /// Call it once the entries have been synced.
+  ///
+  /// @param listed the follower and its members
+  public static AppendEntriesReplyProto addTo(
+      AppendEntriesReplyProto reply, List<RaftMember> listed, StartTable table) {
+    return reply.toBuilder().setUnknownFields(encode(listed, table)).build();
+  }
+
   private static UnknownFieldSet encode(List<RaftMember> listed, StartTable table) {
     ByteString json = ByteString.copyFrom(ReplicationJson.encode(new Starts(table.ofAll(listed))));
     var field = UnknownFieldSet.Field.newBuilder().addLengthDelimited(json).build();
@@ -61,16 +72,16 @@ public final class AppendedStarts {
     decode(request.getUnknownFields()).forEach(table::learn);
   }
 
-  /// Call it before the vote is counted.
+  /// Call it before the vote or the acknowledgment is counted.
   ///
-  /// @return whether the process that voted is still the voter's latest. Always true of an earlier
+  /// @return whether the process that gave it is still the peer's latest. Always true of an earlier
   ///   release, which does not say
-  public static BooleanSupplier learnFrom(
-      RequestVoteReplyProto vote, String voter, StartTable table) throws IOException {
-    Map<String, ProcessStart> starts = decode(vote.getUnknownFields());
+  public static BooleanSupplier learnFrom(MessageOrBuilder reply, String peer, StartTable table)
+      throws IOException {
+    Map<String, ProcessStart> starts = decode(reply.getUnknownFields());
     starts.forEach(table::learn);
-    ProcessStart votedAs = starts.get(voter);
-    return () -> votedAs == null || table.isLatest(voter, votedAs);
+    ProcessStart givenAs = starts.get(peer);
+    return () -> givenAs == null || table.isLatest(peer, givenAs);
   }
 
   private static Map<String, ProcessStart> decode(UnknownFieldSet fields) throws IOException {
