@@ -14,7 +14,7 @@ member's at every start, before it copies anything, and every 10 s while it has 
 - A stopped replica knows what is committed from a new empty file, `applied-TERM-INDEX`. `must-reach` would not do, since a repair may set it to an uncommitted entry.
   `CatchUp` replaces no entry up to there, even if no peer has answered the comparison.
 
-**What it cannot see.** An entry that the peers have both trimmed and [forgotten](trimmed-differences.md): the replica that differs then takes their checkpoint, as before. Differences that lie only
+**What it cannot see.** Other content in an entry that the peers have both trimmed and [forgotten](trimmed-differences.md#what-remains): the replica that differs then takes their checkpoint, as before. Differences that lie only
 in checkpoints. And a disk last run by 80a66a99 has no `applied` file, so at its first start only the log up to its checkpoint counts as committed.
 
 **Cost.** One call to each member at a start, and every 10 s in a group that is not idle. One more rename in each round of a replica's upkeep, a checksum of each command, and

@@ -14,6 +14,7 @@ import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -212,24 +213,93 @@ class DifferingReplicaTest {
     try (var group = new TestGroup(root, 3, 3)) {
       Node a = group.node("a");
       loseAnEntryOfA(group);
-      while (group.leader().replica().status().appliedIndex() < 66_000) {
-        Replica leader = group.leader().replica();
-        Stream.generate(() -> leader.submit(new byte[0], TestGroup.TIMEOUT))
-            .limit(1000)
-            .toList()
-            .forEach(CompletableFuture::join);
-      }
-      group.write(1);
-      for (Node node : List.of(group.node("b"), group.node("c"))) {
-        eventually(() -> node.replica().status().appliedIndex() >= 66_000);
-      }
+      outliveDigests(group, List.of(group.node("b"), group.node("c")));
       a.start();
       eventually(() -> Files.exists(a.replicaDir().differing()) || a.phase().running());
+
+      assertThat(a.replicaDir().differing()).as("the only copy of a line").exists();
+    }
+  }
+
+  @Test
+  void aDifferenceIsFoundAfterBothPeersHaveCopiedALaterCheckpoint() throws Exception {
+    try (var group = new TestGroup(root, 3, 3)) {
+      Node a = group.node("a");
+      loseAnEntryOfA(group);
+      copyCheckpointsInTurn(group);
+      a.start();
+      eventually(() -> Files.exists(a.replicaDir().differing()) || a.phase().running());
+
+      assertThat(a.replicaDir().differing()).as("the only copy of a line").exists();
+    }
+  }
+
+  /// Its log ends with an entry that was replaced, but that it never took for committed.
+  @Test
+  void aSoundReplicaThatCannotBeComparedByDigestsGoesOn() throws Exception {
+    try (var group = new TestGroup(root, 3, 3)) {
+      Node a = group.node("a");
+      group.makeLeader(a);
+      group.assertNothingLost();
+      group.isolate(a, true);
+      a.replica().submit("uncommitted ".getBytes(ISO_8859_1), Duration.ofMillis(200)).join();
+      a.stop();
+      group.isolate(a, false);
+      group.write(20);
+      copyCheckpointsInTurn(group);
+      a.start();
+
+      group.assertNothingLost();
+      assertThat(a.replicaDir().differing()).doesNotExist();
+    }
+  }
+
+  @Test
+  void otherContentFromLongAgoIsFound() throws Exception {
+    try (var group = new TestGroup(root, 3, 3)) {
+      Node c = group.node("c");
+      trim(c, runWithOtherContent(group));
+      c.stop();
+      outliveDigests(group, List.of(group.node("a"), group.node("b")));
+      group.link(c, group.node("b")).cut(false);
+      c.start();
+      eventually(() -> Files.exists(c.replicaDir().differing()) || c.phase().running());
 
       KnownBug.expectFailure(
           "Replicas that differ",
           "the only copy",
-          () -> assertThat(a.replicaDir().differing()).as("the only copy of a line").exists());
+          () -> assertThat(c.replicaDir().differing()).as("the only copy of a line").exists());
+    }
+  }
+
+  private static void outliveDigests(TestGroup group, List<Node> running) {
+    while (group.leader().replica().status().appliedIndex() < 66_000) {
+      Replica leader = group.leader().replica();
+      Stream.generate(() -> leader.submit(new byte[0], TestGroup.TIMEOUT))
+          .limit(1000)
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    group.write(1);
+    for (Node node : running) {
+      eventually(() -> node.replica().status().appliedIndex() >= 66_000);
+    }
+  }
+
+  /// While `a` is down, `b` and `c` are emptied and copy from each other, and so keep no digest.
+  private static void copyCheckpointsInTurn(TestGroup group) throws IOException {
+    Node b = group.node("b");
+    Node c = group.node("c");
+    long applied = group.leader().replica().status().appliedIndex();
+    eventually(() -> b.replica().status().appliedIndex() >= applied);
+    b.requestCheckpoint();
+    eventually(() -> Stalls.running(b).adapter().checkpoint().position().index() >= applied);
+    for (Node node : List.of(c, b)) {
+      node.stop();
+      node.wipe();
+      node.start();
+      List.of(b, c).forEach(it -> it.replication().declareLost("a"));
+      group.write(1);
     }
   }
 

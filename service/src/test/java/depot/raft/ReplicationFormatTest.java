@@ -5,6 +5,7 @@ import depot.raft.storage.CheckpointManifest;
 import depot.raft.storage.EntryDigests;
 import depot.raft.storage.PeerState;
 import depot.raft.storage.ReplicationJson;
+import depot.raft.storage.TermHistory;
 import depot.raft.transport.ReplicationMethod;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,11 @@ class ReplicationFormatTest {
         "digest of entries",
         EntryDigests.Sum.class,
         bytes -> ReplicationJson.decode(bytes, EntryDigests.Sum.class),
+        ReplicationJson::encode);
+    FormatSamples.check(
+        "history of terms",
+        TermHistory.Entries.class,
+        bytes -> ReplicationJson.decode(bytes, TermHistory.Entries.class),
         ReplicationJson::encode);
     FormatSamples.check(
         "file request",

@@ -6,6 +6,7 @@ import depot.raft.storage.LogFile;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.StoredLog;
 import depot.raft.storage.StoredReplica;
+import depot.raft.storage.TermHistory;
 import depot.raft.transport.PeerRefusedException;
 import depot.raft.transport.ReplicationClient;
 import depot.raft.transport.ReplicationMethod;
@@ -185,7 +186,19 @@ public final class CatchUp {
           files.resolve(item.name()),
           localCopy != null && item.describes(localCopy) ? localCopy : download(item));
     }
+    Checkpoint.addTerms(
+        stored.replicaDir().directory(),
+        TermHistory.encode(sourceTerms(), manifest.group(), manifest.position()));
     stored.install(manifest);
+  }
+
+  /// None if the source is silent, or of a version that does not know the call.
+  private TermHistory.Entries sourceTerms() {
+    try {
+      return peerClient.call(source, ReplicationMethod.TERMS, group, Timing.Raft.SMALL_CALL);
+    } catch (IOException silent) {
+      return new TermHistory.Entries(List.of());
+    }
   }
 
   /// Lets an older checkpoint replace a damaged one with the log kept: copies the entries between

@@ -4,12 +4,14 @@ import depot.raft.RaftMember;
 import depot.raft.storage.EntryDigests;
 import depot.raft.storage.EntryDigests.Sum;
 import depot.raft.storage.GroupMembers;
+import depot.raft.storage.LogPosition;
 import depot.raft.transport.ReplicationClient;
 import depot.raft.transport.ReplicationMethod;
 import depot.runtime.Timing;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -46,15 +48,38 @@ record LogComparison(
     Sum all = own.sum(0, Long.MAX_VALUE);
     var differences = new ArrayList<Difference>();
     boolean complete = true;
+    boolean forgotten = all.empty();
     for (String peer : all.empty() ? List.<String>of() : peers()) {
       Optional<Sum> theirs = ask(peer, all.first(), all.last());
       complete &= theirs.filter(it -> it.last() == all.last()).isPresent();
       if (theirs.filter(this::differs).isPresent()) {
         complete = false;
         pollAt(firstDifference(peer, theirs.get())).ifPresent(differences::add);
+      } else if (theirs.filter(it -> it.first() > all.last()).isPresent()) {
+        forgotten = true;
       }
     }
+    if (forgotten && differences.stream().noneMatch(Difference::outvoted)) {
+      compareTerms().ifPresent(differences::add);
+    }
     return new Result(differences, complete);
+  }
+
+  /// For entries whose digests a peer has forgotten. It still knows where each term began.
+  private Optional<Difference> compareTerms() {
+    LogPosition last = own.terms().last();
+    var others = new TreeMap<String, Long>();
+    for (String peer : LogPosition.GENESIS.precedes(last) ? peers() : List.<String>of()) {
+      try {
+        peerClient
+            .call(peer, ReplicationMethod.TERMS, group, Timing.Raft.SMALL_CALL)
+            .excluding(last)
+            .ifPresent(theirs -> others.put(peer, theirs.term()));
+      } catch (IOException silent) {
+        // Or of a version that does not know the call.
+      }
+    }
+    return difference(last.index(), others);
   }
 
   private List<String> peers() {
@@ -91,9 +116,14 @@ record LogComparison(
     for (String peer : peers()) {
       ask(peer, index, index).filter(this::differs).ifPresent(sum -> others.put(peer, sum));
     }
+    return difference(index, others);
+  }
+
+  /// @param others what each peer that differs has instead
+  private Optional<Difference> difference(long index, Map<String, ?> others) {
     boolean outvoted =
         others.values().stream()
-            .anyMatch(sum -> members.majority(member -> sum.equals(others.get(member.id()))));
+            .anyMatch(other -> members.majority(member -> other.equals(others.get(member.id()))));
     return others.isEmpty()
         ? Optional.empty()
         : Optional.of(new Difference(index, List.copyOf(others.keySet()), outvoted));

@@ -61,10 +61,23 @@ public record Checkpoint(Path directory, long serial, LogPosition position) {
     DurableFiles.sync(Files.write(replicaDir.resolve("unfinished").resolve("digests"), encoded));
   }
 
-  /// Empty if there are none, or they can't be read.
+  /// The same for the [TermHistory].
+  public static void addTerms(Path replicaDir, byte[] encoded) throws IOException {
+    DurableFiles.sync(Files.write(replicaDir.resolve("unfinished").resolve("terms"), encoded));
+  }
+
   byte[] digests() {
+    return readIfPossible("digests");
+  }
+
+  byte[] terms() {
+    return readIfPossible("terms");
+  }
+
+  /// Empty if there is no such file, or it can't be read.
+  private byte[] readIfPossible(String name) {
     try {
-      return Files.readAllBytes(directory.resolve("digests"));
+      return Files.readAllBytes(directory.resolve(name));
     } catch (IOException absentOrUnreadable) {
       return new byte[0];
     }

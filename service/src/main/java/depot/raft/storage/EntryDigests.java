@@ -27,6 +27,12 @@ public final class EntryDigests {
 
   private long base;
   private int count;
+  private final TermHistory terms = new TermHistory();
+
+  /// What is remembered of the same entries, and of earlier ones.
+  public TermHistory terms() {
+    return terms;
+  }
 
   /// Covers the entry's place, and its command or list of members.
   public static long of(LogEntryProto entry) {
@@ -93,7 +99,7 @@ public final class EntryDigests {
     }
   }
 
-  private static long checksum(byte[] encoded, UUID group, long lastIndex) {
+  static long checksum(byte[] encoded, UUID group, long lastIndex) {
     var checksum = new CRC32C();
     checksum.update(encoded, 0, encoded.length - Long.BYTES);
     long place = mix(mix(group.getMostSignificantBits()) + group.getLeastSignificantBits());

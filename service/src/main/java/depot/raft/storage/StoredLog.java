@@ -143,6 +143,16 @@ public final class StoredLog {
     }
   }
 
+  /// A file's entries are all of one term.
+  void addTerms(long lastIndex, TermHistory into) {
+    for (ValidFile valid : validFiles) {
+      if (valid.file.first() <= lastIndex) {
+        into.add(new LogPosition(valid.last.term(), valid.file.first()));
+        into.add(new LogPosition(valid.last.term(), Math.min(lastIndex, valid.last.index())));
+      }
+    }
+  }
+
   /// The index of the last command, or -1.
   long lastCommand() {
     return validFiles.stream().mapToLong(ValidFile::lastCommand).max().orElse(-1);

@@ -144,6 +144,13 @@ public final class StoredReplica {
     checkpoint.ifPresent(
         it -> digests.addEncoded(it.digests(), replicaDir.id().getUuid(), it.position().index()));
     log.addDigests(committedIndex(), digests);
+    // Without its manifest, a checkpoint may be another group's, and its name mean nothing.
+    if (manifest.isPresent()) {
+      Checkpoint own = checkpoint.orElseThrow();
+      digests.terms().addEncoded(own.terms(), replicaDir.id().getUuid(), own.position());
+      digests.terms().add(own.position());
+      log.addTerms(committedIndex(), digests.terms());
+    }
   }
 
   public EntryDigests committedDigests() {

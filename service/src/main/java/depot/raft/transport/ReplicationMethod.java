@@ -9,6 +9,7 @@ import depot.raft.storage.EntryDigests;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.PeerState;
 import depot.raft.storage.ReplicationJson;
+import depot.raft.storage.TermHistory;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
@@ -122,6 +123,10 @@ public record ReplicationMethod<Q, R>(MethodDescriptor<Q, R> method) {
   /// The digest of those committed entries of a range that the replica still remembers.
   public static final ReplicationMethod<EntryRange, EntryDigests.Sum> DIGEST =
       of("Digest", json(EntryRange.class), json(EntryDigests.Sum.class));
+
+  /// Where the replica's latest terms began, among its committed entries.
+  public static final ReplicationMethod<String, TermHistory.Entries> TERMS =
+      of("Terms", json(String.class), json(TermHistory.Entries.class));
 
   /// The bytes of log between a position and the source's checkpoint.
   public static final ReplicationMethod<EntriesAfter, Long> BACKLOG =

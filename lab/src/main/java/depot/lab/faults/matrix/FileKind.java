@@ -67,6 +67,8 @@ enum FileKind {
   /// Exists between a write and a rename, and is discarded at a start. The failed syncs above
   /// affect these, and the power-loss test leaves them in every state.
   DRAFT("(.*/)?\\.depot-draft|.*\\.tmp|plans/draft.*|GROUP/unfinished/.*", ""),
+  /// Written, checked and used like [#ENTRY_DIGESTS].
+  TERM_HISTORY("GROUP/checkpoint-[\\d-]+/terms", ""),
   /// Exists while a batch of over a mebibyte arrives. It has a run's format, and is read as one.
   BATCH_PART(".*\\.part", ""),
   /// Empty files whose names say that a repair is under way. The power-loss test covers them.
