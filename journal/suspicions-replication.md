@@ -34,7 +34,7 @@ It took in Ratis's cache and writer of log files, its handover of leadership, an
   Trimming always leaves the checkpoint's own entry.
 - **Handovers.** A late or repeated request starts an ordinary election at most.
 - **A stale commit index.** Ratis reads a leader's term and then its commit index, so in a group of five a sender that stalls between the two could commit a replaced entry on a follower of the old term.
-  We tried that. A leader that steps down interrupts its senders, and gRPC sends nothing on an interrupted thread.
+  We tried that. A leader that steps down interrupts its senders, and gRPC sends nothing on an interrupted thread. It [no longer rests on that](stale-commit-index.md).
 
 ## The reading after that
 
@@ -45,9 +45,9 @@ a late acknowledgment, and [a log without its members](log-without-its-members.m
 - **A rebuild before the founding is recorded.** A start that skips its peers reads the record first. So it either learns the fence, which it keeps until it hears of the rebuild, or voids it.
 - **A vote from a run that has failed or ended.** It counts only if it is stored, the storage closes before the run's last term is read, and a wrong list of members does not change which log wins.
 - **A division that Ratis has not closed after a minute.** Its run acknowledges no command and no append. If it still leads and its log's writer has stalled too, it could commit an entry that its next run lacks.
-  No client was told of that entry, and a follower that has applied it is [set aside](differing-replicas.md).
+  No client was told of that entry, and a follower that has applied it is [set aside](differing-replicas.md). That was later shown, and [mended](stale-commit-index.md).
 
-## The latest reading
+## The reading of newcomers
 
 It asked who can count on a replica that its start does not know of, and found [a loss through a vote for a newcomer](vote-for-a-newcomer.md). So another reading is due. These held, by reading only:
 
@@ -55,7 +55,21 @@ It asked who can count on a replica that its start does not know of, and found [
 - **Members under a fence.** Ratis answers a change only once it is committed, has failed or has lost its leader. A leader gives no promise until then, and a fence without that leader ignores it.
 - **A newcomer's forgotten acknowledgment.** Until the joint list is committed, every entry is also on a majority of the former members. After that, the newcomer's start sees the list.
 
-Not settled: a newcomer that *leads* while no answer to a start names it. That needs a voter that then loses the unsynced list in a crash, beside the emptied disk.
-It could count a forgotten acknowledgment of its first entry. It takes no command before that entry is committed, so we see no loss, but a replica could be [set aside](differing-replicas.md).
+It left open whether a newcomer that *leads* can count a forgotten acknowledgment. It could, and that is [mended](vote-for-a-newcomer.md#a-forgotten-acknowledgment).
 
-Not read: TLS.
+## The latest reading
+
+It began with what the others had left open, and showed all of it on real Ratis: that acknowledgment, [two commits by a former leader](stale-commit-index.md), and [a term that a full disk emptied](term-on-a-full-disk.md).
+The first three could make replicas differ. **It found no loss of an acknowledged command.** These held, by reading only:
+
+- **A leader's first entry drops the former list of a joint change,** committed or not. Lists differ by one member, and no leader begins a change before that entry is committed, so any two majorities still meet.
+- **An election that reads its log beside an append.** It may offer too little, but cannot lead before the entries have joined its log. An append that shortens the log comes from a leader with every committed entry.
+- **A copy from a former leader.** The replica runs in the highest term that it has heard of, so that leader counts no copy which a vote has ruled out.
+- **A late request of a fenced member.** An append is of an older term than the holders' entry, and a request for a vote offers a shorter log.
+
+`StalledStatusTest` now checks that a leader's status never names a later term than the one in which it led. It fails if the two reads are swapped.
+
+One thing was seen, and neither tested nor changed. A comparison's verdict is not tied to its run. If its thread stalls until the replica has been set aside and copied again, the sound copy is set aside too, and kept.
+
+Read: Ratis's leader, election, votes, follower, lists of members, applying thread and term file, the main paths of its server and log writer, and our wrapper, takeovers, fences, restart gate, catching up and table of starts.
+Not read: TLS and the proofs of calls, the batching of heartbeats, Ratis's cache, reader and truncation of log files and its handover, the deletion of replicas, and the catalog's side of fences and declared losses.
