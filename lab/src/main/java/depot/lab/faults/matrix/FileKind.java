@@ -171,7 +171,8 @@ enum FileKind {
       case PLAN_BODY -> newest(disk, disk.root().resolve("plans"));
       case CACHED_MAP, NODE_LOCK, IDENTITY -> newest(disk, disk.root());
       case STARTS -> newest(disk, disk.root().resolve("groups"));
-      case DRAFT, BATCH_PART, REPAIR_MARKER, PROMISE_MARKER, SET_ASIDE, RETIRED -> Optional.empty();
+      case DRAFT, TERM_HISTORY, BATCH_PART, REPAIR_MARKER, PROMISE_MARKER, SET_ASIDE, RETIRED ->
+          Optional.empty();
     };
   }
 
