@@ -22,7 +22,7 @@ the difference again, from its digests.
 **Fix.** A group that gives up entries goes on in a later term, and terms are few. So each replica also keeps a `TermHistory`: its earliest committed entry in each of its last 1,024 terms. If the digests do not overlap, a replica asks its peers for theirs.
 An entry of a later term, at or before its own last committed one, proves a difference. It is outvoted if a majority names the same term. The history is the file `terms` of each checkpoint, checked like `digests`, and a replica that copies a checkpoint asks for it too.
 
-Every item of a history is a committed entry, so a gap hides a difference and never makes one. An earlier version does not know the call, `Terms`, and so has no say. A checkpoint without its manifest is not believed.
+Every item of a history is a committed entry, so a gap hides a difference and never makes one. An earlier version does not know the call, and so has no say. A checkpoint without its manifest is not believed.
 
 **Cost.** Up to 16 KiB and one more sync for each checkpoint, and one more call for each copy of one. A replica that differs, and that only one peer can contradict, waits for an operator where it used to copy.
 
