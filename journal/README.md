@@ -386,6 +386,8 @@ The ids are new: TK for the core, TC for the clients, and TO for the operator's 
 | [The Python client gave a new site the id of a closed one](python-closed-site.md) | TC3 |
 | [A polygon's reference system was ignored](polygons-in-another-system.md) | TC5 |
 | [Tables that are directories were misnumbered, or read twice](tables-of-parts.md) | TC6, TC7 |
+| [Given sites lost their ids, or were swapped](given-sites-misread.md) | TC8 |
+| [A sector of zeros in UTF-16 was not noticed](zeros-in-utf-16.md) | TC10 |
 
 ### Found by the independent check
 

@@ -60,6 +60,8 @@ class ClusterTest(unittest.TestCase):
         renumbered = plan.to_frame().assign(id=range(70, 75))
         kept = self.cluster.plan(5, seconds=0, only=[1], from_=renumbered, max_moved=0)
         self.assertCountEqual(kept.to_frame()["id"], range(70, 75))
+        bays = self.cluster.plan(score=renumbered, only=[1], columns={"fixed": {"bays": [4] * 5}})
+        self.assertCountEqual(bays.to_frame()["id"], range(70, 75))
         after_closures = depot.Plan({**kept.json, "nextSiteId": 90})
         grown = self.cluster.plan(6, seconds=0, only=[1], from_=after_closures)
         self.assertGreaterEqual(max(grown.to_frame()["id"]), 90)

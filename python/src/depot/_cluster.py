@@ -114,7 +114,9 @@ class Cluster:
         """
         fields = {_field_name(name): value for name, value in {"k": k, **question}.items()}
         body = {name: self._to_json(name, it) for name, it in fields.items() if it is not None}
-        columns = {**_columns_of_sites(fields), **body.get("columns", {})}
+        columns = _columns_of_sites(fields)
+        for kind, table in body.get("columns", {}).items():
+            columns[kind] = {**columns.get(kind, {}), **table}
         if columns:
             body["columns"] = columns
         headers = {"Prefer": "respond-async", "Idempotency-Key": str(uuid.uuid4())}

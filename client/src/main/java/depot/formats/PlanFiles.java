@@ -102,6 +102,11 @@ public final class PlanFiles {
     };
   }
 
+  /// Whether a file of any name begins as a plan's `sites.geojson` does.
+  public static boolean beginsLikeGeoJsonOfSites(Path file) throws IOException {
+    return beginsLike(file, START_OF_GEOJSON);
+  }
+
   private static boolean hasHeaderOfDiscs(Path file) throws IOException {
     try (Stream<String> lines = Files.lines(file, ISO_8859_1)) {
       return lines.limit(1).anyMatch(header -> header.endsWith(",size,hole,weight"));

@@ -9,6 +9,7 @@ import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.SiteColumns;
 import depot.plan.Siting;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -176,6 +177,9 @@ public final class QuestionJson {
   }
 
   private static SiteColumns columns(JsonValue json, String kind, Optional<GivenSitesJson> sites) {
+    var columns =
+        new LinkedHashMap<>(
+            sites.map(GivenSitesJson::columns).orElse(SiteColumns.NONE).valuesByName());
     if (json.has("columns")) {
       JsonValue tables = json.get("columns");
       tables.require(
@@ -183,10 +187,10 @@ public final class QuestionJson {
               node.isObject() && Set.of("fixed", "sites", "from").containsAll(node.propertyNames()),
           "an object with some of fixed, sites and from");
       if (tables.has(kind)) {
-        return GivenSitesJson.readColumns(tables.get(kind));
+        columns.putAll(GivenSitesJson.readColumns(tables.get(kind)).valuesByName());
       }
     }
-    return sites.map(GivenSitesJson::columns).orElse(SiteColumns.NONE);
+    return new SiteColumns(columns);
   }
 
   private static Optional<GivenSitesJson> givenSites(

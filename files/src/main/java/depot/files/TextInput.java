@@ -56,7 +56,11 @@ final class TextInput {
 
   /// Reads UTF-16 as UTF-8, and fails if it is malformed or ends within a character.
   private static final class Utf16Transcoder extends InputStream {
+    /// One sector that was never written. As UTF-8 it would be too short to be noticed.
+    private static final int ZEROS_IN_A_SECTOR = 256;
+
     private final Reader text;
+    private int zeros;
     private final char[] decoded = new char[8 << 10];
     private ByteBuffer encoded = ByteBuffer.allocate(0);
 
@@ -82,7 +86,15 @@ final class TextInput {
     /// The decoder delivers the two halves of a surrogate pair together.
     private boolean fill() throws IOException {
       if (!encoded.hasRemaining()) {
-        encoded = UTF_8.encode(new String(decoded, 0, Math.max(0, text.read(decoded))));
+        int count = Math.max(0, text.read(decoded));
+        for (int i = 0; i < count; i++) {
+          zeros = decoded[i] == 0 ? zeros + 1 : 0;
+          if (zeros == ZEROS_IN_A_SECTOR) {
+            throw new IOException(
+                "it has zero bytes where rows may have been lost; export it again");
+          }
+        }
+        encoded = UTF_8.encode(new String(decoded, 0, count));
       }
       return encoded.hasRemaining();
     }

@@ -30,7 +30,9 @@ import tools.jackson.databind.json.JsonMapper;
 public final class FileOptions {
   /// How a plan's `sites.csv` begins, wherever it has been copied.
   private static final Pattern HEADER_OF_SITES =
-      Pattern.compile("(lat,lon|x,y(,z(,w)?)?),drops,radius,(fixed,)?id(,.*)?");
+      Pattern.compile(
+          "(lat,lon|x,y(,z(,w)?)?),drops,radius,(fixed,)?id(,.*)?"
+              + "|lat,lon,(fixed,)?id,(.*,)?townDistance,unit(,.*)?");
 
   private record SavedColumns(
       @Nullable List<String> files,
@@ -126,7 +128,8 @@ public final class FileOptions {
 
   private static boolean isOfPlan(DropFile file) throws IOException {
     return (PlanFiles.holdsPlan(file.path().resolveSibling("")) && PlanFiles.isOfPlan(file.path()))
-        || HEADER_OF_SITES.matcher(file.firstLine()).matches();
+        || HEADER_OF_SITES.matcher(file.firstLine()).matches()
+        || PlanFiles.beginsLikeGeoJsonOfSites(file.content());
   }
 
   private Space readSites(DropFiles file, ColumnMapping columns, Consumer<DropFiles.Chunk> sink) {
