@@ -44,25 +44,62 @@ public final class Area {
   }
 
   /// The order of polygons and of holes changes no answer. In Z-order, those that follow each other
-  /// lie near each other, so the bounds of few runs hold a point.
+  /// lie near each other, so the bounds of few runs hold a point. A thick polygon comes before the
+  /// thinner ones around it, since the first that holds a point ends the test.
   static PolygonEdgeIndex index(List<Polygon> polygons, IntConsumer onEdgeTests) {
-    Comparator<Points> order =
-        Comparator.comparing(Area::startOnGrid, (a, b) -> NestedGrid.compare(a, 0, b, 0, 2));
+    Comparator<double[]> zOrder = (a, b) -> NestedGrid.compare(a, 0, b, 0, 2);
+    Comparator<Points> holeOrder = Comparator.comparing(ring -> startOnGrid(ring, 0), zOrder);
     return new PolygonEdgeIndex(
         polygons.stream()
-            .sorted(Comparator.comparing(polygon -> polygon.rings().getFirst(), order))
-            .map(polygon -> withHolesSorted(polygon, order))
+            .map(PlacedPolygon::of)
+            .sorted(
+                Comparator.comparing(PlacedPolygon::corner, zOrder)
+                    .thenComparingDouble(placed -> -placed.thickness()))
+            .map(placed -> withHolesSorted(placed.polygon(), holeOrder))
             .toList(),
         onEdgeTests);
   }
 
-  /// A polygon of the library may reach beyond the grid.
-  private static double[] startOnGrid(Points ring) {
+  /// @param thickness about half its width, where it is long, and its radius, where it is round
+  /// @param corner the least corner of the grid's cell that holds its start, and is a few times as
+  ///   wide as it is thick
+  private record PlacedPolygon(Polygon polygon, double thickness, double[] corner) {
+    static PlacedPolygon of(Polygon polygon) {
+      Points shell = polygon.rings().getFirst();
+      double doubleArea = 0;
+      double perimeter = 0;
+      for (int hole = 0; hole < polygon.rings().size(); hole++) {
+        Points ring = polygon.rings().get(hole);
+        double signed = 0;
+        for (int vertex = 1; vertex < ring.size(); vertex++) {
+          double dx = ring.coordinate(vertex, 0) - ring.coordinate(vertex - 1, 0);
+          double dy = ring.coordinate(vertex, 1) - ring.coordinate(vertex - 1, 1);
+          signed +=
+              (ring.coordinate(vertex, 0) - ring.coordinate(0, 0)) * dy
+                  - (ring.coordinate(vertex, 1) - ring.coordinate(0, 1)) * dx;
+          perimeter += Math.abs(dx) + Math.abs(dy);
+        }
+        doubleArea += hole == 0 ? Math.abs(signed) : -Math.abs(signed);
+      }
+      // Not a number if the polygon is one point, or so large that the sums overflow.
+      double ratio = doubleArea / perimeter;
+      double thickness = ratio > 0 ? Math.min(ratio, Space.MAX_MAGNITUDE) : 0;
+      double cell = Math.scalb(4.0, Math.getExponent(thickness));
+      return new PlacedPolygon(polygon, thickness, startOnGrid(shell, cell));
+    }
+  }
+
+  /// A ring's start, rounded down to a multiple of a power of two. A polygon of the library may
+  /// reach beyond the grid.
+  private static double[] startOnGrid(Points ring, double cell) {
     double limit = Space.MAX_MAGNITUDE;
-    return new double[] {
-      Math.clamp(ring.coordinate(0, 0), -limit, limit),
-      Math.clamp(ring.coordinate(0, 1), -limit, limit)
-    };
+    var corner = new double[2];
+    for (int axis = 0; axis < 2; axis++) {
+      double start = Math.clamp(ring.coordinate(0, axis), -limit, limit);
+      double unit = Math.max(cell, Math.ulp(start));
+      corner[axis] = Math.max(-limit, Math.floor(start / unit) * unit);
+    }
+    return corner;
   }
 
   private static Polygon withHolesSorted(Polygon polygon, Comparator<Points> order) {

@@ -131,6 +131,24 @@ class PolygonEdgeIndexTest {
         .isTrue();
   }
 
+  /// Some are points or lines, and the areas of some overflow or underflow.
+  @Test
+  void polygonsOfEverySizeCanBePutInOrder() {
+    double[] sizes = {0, Double.MIN_VALUE, 1e-170, 1e-100, 1, 3, 1e18, 1e170, Double.MAX_VALUE};
+    var random = new SplittableRandom(1);
+    var polygons = new ArrayList<Polygon>();
+    for (int polygon = 0; polygon < 5_000; polygon++) {
+      double[] at =
+          random
+              .ints(4, 0, sizes.length)
+              .mapToDouble(size -> sizes[size] * random.nextDouble(-1, 1))
+              .toArray();
+      polygons.add(Polygon.rectangle(at[0], at[1], at[2], at[3]));
+    }
+
+    assertThat(Area.index(polygons, _ -> {}).edges()).isEqualTo(4 * polygons.size());
+  }
+
   /// On a lattice, many points are on edges, or level with vertices.
   @Test
   void skippingEdgesChangesNoAnswer() {

@@ -119,10 +119,7 @@ class SlowPolygonsTest {
     assertThat(Segment.of(drops).clippedTo(Area.metered(PLANE, discs, tests::addAndGet)).drops())
         .isPositive();
 
-    expectFailure(
-        "Nested polygons",
-        "the tests of a drop",
-        () -> assertThat(tests.get() / drops.size()).as("the tests of a drop").isLessThan(18));
+    assertThat(tests.get() / drops.size()).as("the tests of a drop").isLessThan(18);
   }
 
   private static Polygon disc(double x, double y, double radius) {
