@@ -27,7 +27,19 @@ as it does any question that is too much for it. Beyond 65,536 places, drops at 
 
 **Tests.** `SlowPolygonsTest`, `PolygonEdgeIndexTest.aDropIsTestedAgainstFewOfTheHolesOfAPolygonInAnyOrder` and `QuestionsOverFilesTest.aScoreCanBeAllowedMoreSeconds`.
 
+## Spirals that were missed
+
+From the list of known bugs. The rectangle could be mostly quick country between two slow spots, and a net samples places, not drops. A small spiral among 100,000 other edges had too few of its own in the sample, so its rectangle was too small.
+
+**Fix.** If the net raises no objection and is not exhaustive, `DropSampler` finds 128 drops of evenly spaced ranks, by counting drops in ever smaller squares. If four or more are slow, the steps for the drops that they stand for
+have the same limit. Drops that share one of the last squares count as one. At least one edge in 255 is now sampled.
+
+**Cost.** Up to eight more queries for each attempt at a question that has a slow edge, and over 65,536 places around it. Earlier releases answer these queries too. Other questions still cost none.
+
+**Tests.** In `SlowPolygonsTest`: `soIsASpiralOverACityWithAnotherFarAway`, `aCityIsFoundInAnySpaceAndRefusedOnlyIfItIsTooSlow` and `soIsASmallSpiralAmongManyOtherEdges`. Also `DropSamplerTest`.
+
 ## Still open
 
-The samples can miss. Too few of the edges may be slow, or the rectangle may be mostly quick country between two slow spots, since a net samples places and not drops. The question is then tried, and is as slow as before.
-`SlowPolygonsTest.soIsASpiralOverACityWithAnotherFarAway` is expected to fail.
+The samples can still miss. Polygons may be slow only far from the middles of their edges, and slow spots that are far apart may hold too small a share of the drops between them. The question is then tried, and is as slow as before.
+To sample the drops of every question with many edges would cost ordinary coasts those queries. An exact limit would need nodes to count steps and refuse a query, which was not tried.
+`SlowPolygonsTest.soAreLongPolygonsThatCrossNearTheirEnds` is expected to fail.

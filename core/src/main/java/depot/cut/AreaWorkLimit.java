@@ -23,6 +23,9 @@ public final class AreaWorkLimit {
 
   private static final int SAMPLES = 128;
 
+  /// Fewer say too little about how many drops are slow.
+  private static final int MIN_SLOW_SAMPLES = 4;
+
   private AreaWorkLimit() {}
 
   /// Why the question must be refused; empty if it may be tried.
@@ -49,17 +52,55 @@ public final class AreaWorkLimit {
                 .map(sample -> stepsAt(area, places, sample * (places.size() - 1) / samples))
                 .average()
                 .orElse(0);
-    if (steps <= MAX_ORDINARY_STEPS) {
-      return Optional.empty();
+    if (net.exhaustive()) {
+      return objection(places.size(), steps, seconds);
     }
-    long drops = net.exhaustive() ? places.size() : slow.inArea().drops();
+    long drops = slow.inArea().drops();
+    return objection(drops, steps, seconds).or(() -> objectionToCrowds(area, slow, drops, seconds));
+  }
+
+  /// The places may be mostly quick country, and the drops mostly in a slow city.
+  private static Optional<String> objectionToCrowds(
+      Area area, Cut slow, long drops, double seconds) {
+    int slowSamples = 0;
+    double places = 0;
+    double steps = 0;
+    for (DropSampler.Sample sample : DropSampler.of(slow, SAMPLES)) {
+      int own = stepsAt(area, sample);
+      if (own > MAX_ORDINARY_STEPS) {
+        // Drops that share so small a square may be at one place.
+        double standsFor = (double) drops / SAMPLES / sample.drops();
+        slowSamples++;
+        places += standsFor;
+        steps += standsFor * own;
+      }
+    }
+    return slowSamples < MIN_SLOW_SAMPLES
+        ? Optional.empty()
+        : objection((long) places, (long) (steps / places), seconds);
+  }
+
+  private static Optional<String> objection(long drops, long steps, double seconds) {
     long limit = (long) (MAX_STEPS_PER_SECOND * (seconds + RefusalDeadline.PROMISED_GRACE_SECONDS));
-    return drops <= limit / steps
+    return steps <= MAX_ORDINARY_STEPS || drops <= limit / steps
         ? Optional.empty()
         : Optional.of(
             ("within and exclude wind around the drops, or lie across each other, so often that each of %s drops takes about"
                     + " %s steps to test, and a question of %s seconds may take %s in all; simplify the polygons, or allow more seconds")
                 .formatted(drops, steps, seconds, limit));
+  }
+
+  private static int stepsAt(Area area, DropSampler.Sample sample) {
+    int axes = area.space().axes();
+    var middle = new double[axes];
+    middle[0] = sample.square().first() + sample.side() / 2;
+    middle[1] = sample.square().second() + sample.side() / 2;
+    var box = new double[2 * axes];
+    for (int axis = 0; axis < axes; axis++) {
+      box[axis] = middle[axis] - sample.neighbourhood() / 2;
+      box[axes + axis] = middle[axis] + sample.neighbourhood() / 2;
+    }
+    return area.overlapWith(box) == Area.Overlap.SOME ? area.stepsAt(middle, 0) : 0;
   }
 
   /// Drops are tested one by one only where an edge passes among them.

@@ -24,6 +24,9 @@ public final class Area {
     ALL
   }
 
+  /// A spiral needs thousands of edges to be slow, so a dozen of them are in any sample.
+  private static final int MAX_SAMPLE_STRIDE = 255;
+
   private final Space space;
   private final List<Polygon> within;
   private final List<Polygon> exclude;
@@ -176,7 +179,8 @@ public final class Area {
     for (PolygonEdgeIndex index :
         Stream.concat(Stream.of(withinEdges), Stream.of(excludeEdges)).toList()) {
       // An odd stride takes every side of a rectangle.
-      for (int edge = 0; edge < index.edges(); edge += (index.edges() / samples) | 1) {
+      int stride = Math.min(index.edges() / samples, MAX_SAMPLE_STRIDE) | 1;
+      for (int edge = 0; edge < index.edges(); edge += stride) {
         List<Double> from = index.end(edge, 0);
         List<Double> to = index.end(edge, 1);
         if (stepsAt(from.get(0) / 2 + to.get(0) / 2, from.get(1) / 2 + to.get(1) / 2) > steps) {

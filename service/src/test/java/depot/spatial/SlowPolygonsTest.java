@@ -71,10 +71,55 @@ class SlowPolygonsTest {
     Points drops = DROPS.concat(drops(PLANE, 100_000, 0, 1_000));
 
     assertThat(objection(drops, SPIRAL, 0)).isPresent();
+    assertThat(objection(drops, spirals, 0)).as("the refusal").isPresent();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"GEO", "EUCLIDEAN_2", "EUCLIDEAN_4"})
+  void aCityIsFoundInAnySpaceAndRefusedOnlyIfItIsTooSlow(Space space) {
+    var spirals = List.of(moved(SPIRAL.getFirst(), -20, 5), moved(SPIRAL.getFirst(), 60, 80));
+    Points country = drops(space, 100_000, -20, 80);
+    double[] coordinates = drops(space, 400_000, 0, 1).coordinates();
+    for (int at = 0; at < coordinates.length; at += space.axes()) {
+      coordinates[at] += space == Space.GEO ? 5 : -20;
+      coordinates[at + 1] += space == Space.GEO ? -20 : 5;
+    }
+    var city = new Points(space, coordinates);
+    Points repeated = city.select(IntStream.range(0, 400_000).map(drop -> drop % 999).toArray());
+
+    assertThat(objection(country.concat(city), spirals, 0)).isPresent();
+    assertThat(objection(country.concat(city), spirals, 60)).isEmpty();
+    assertThat(objection(country.concat(repeated), spirals, 0)).isEmpty();
+    assertThat(objection(country.concat(drops(space, 400_000, 30, 31)), spirals, 0)).isEmpty();
+  }
+
+  @Test
+  void soIsASmallSpiralAmongManyOtherEdges() {
+    var polygons = List.of(disc(-50, -50, 10, 95_400), Spiral.of(3_600));
+
+    assertThat(objection(drops(PLANE, 2_500_000, 0, 1), polygons, 0)).isPresent();
+  }
+
+  /// Only the middles of edges are tried, and those lie far from the city.
+  @Test
+  void soAreLongPolygonsThatCrossNearTheirEnds() {
+    List<Polygon> fan =
+        IntStream.range(0, 20_000)
+            .mapToObj(bar -> {
+              double x = 10_000 * Math.cos(bar * 1e-4);
+              double y = 10_000 * Math.sin(bar * 1e-4);
+              double start = bar * 5e-5;
+              return new Polygon(
+                  List.of(Points.of(PLANE, start, 0, x, y, start + 1e-7, 0, start, 0)));
+            })
+            .toList();
+    assertThat(new Area(PLANE, fan, List.of()).stepsAt(new double[] {0.5, 0.5}, 0))
+        .isGreaterThan(10_000);
+
     expectFailure(
         "KL18",
         "the refusal",
-        () -> assertThat(objection(drops, spirals, 0)).as("the refusal").isPresent());
+        () -> assertThat(objection(DROPS, fan, 0)).as("the refusal").isPresent());
   }
 
   @Test
@@ -111,7 +156,8 @@ class SlowPolygonsTest {
     var random = new SplittableRandom(1);
     List<Polygon> discs =
         IntStream.range(0, 1_000)
-            .mapToObj(i -> disc(random.nextDouble(50, 51), random.nextDouble(50, 51), 1 + i * 0.04))
+            .mapToObj(
+                i -> disc(random.nextDouble(50, 51), random.nextDouble(50, 51), 1 + i * 0.04, 32))
             .toList();
     Points drops = drops(PLANE, 100_000, 0, 100);
     var tests = new AtomicLong();
@@ -122,8 +168,16 @@ class SlowPolygonsTest {
     assertThat(tests.get() / drops.size()).as("the tests of a drop").isLessThan(18);
   }
 
-  private static Polygon disc(double x, double y, double radius) {
-    int corners = 32;
+  private static Polygon moved(Polygon polygon, double x, double y) {
+    double[] ring = polygon.rings().getFirst().coordinates().clone();
+    for (int at = 0; at < ring.length; at += 2) {
+      ring[at] += x;
+      ring[at + 1] += y;
+    }
+    return new Polygon(List.of(new Points(PLANE, ring)));
+  }
+
+  private static Polygon disc(double x, double y, double radius, int corners) {
     var ring = new Points.Builder(PLANE);
     for (int vertex = 0; vertex <= corners; vertex++) {
       double angle = 2 * Math.PI * (vertex % corners) / corners;
@@ -134,7 +188,7 @@ class SlowPolygonsTest {
 
   private static Optional<String> objection(Points drops, List<Polygon> polygons, double seconds) {
     var snapshot = PartitionSnapshot.of(0, 1, List.of(Segment.of(drops)));
-    var all = new LocalDropSource(PLANE, List.of(snapshot), ForkJoinPool.commonPool());
+    var all = new LocalDropSource(drops.space(), List.of(snapshot), ForkJoinPool.commonPool());
     Deadline deadline = Deadline.after(seconds, new WorkClock());
     var cut = new Cut(ScopedDrops.of(all, within(polygons)), all.pin(deadline), deadline, 5);
     return AreaWorkLimit.objection(cut, seconds);
