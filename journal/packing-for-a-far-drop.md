@@ -34,3 +34,6 @@ The same seed, run once with the fix, had no violation. Its recoveries took 10.4
 **Under a limit on moves** the packing still comes first. Without it a repair could meet the factor by moving too many sites, and leave a bound too weak for those that had to stay: the question was refused.
 That befell 17 of 400 squares of 3,000 drops with 50 sites at drops, three far drops and three moves. `MoveLimitTest.farDropsDoNotCostTheBoundThatLetsTheOtherSitesStay` has one of them.
 So a far drop still costs such a plan the finer net.
+
+**A review of both changes found nothing.** Either way, the radius comes from a tally after the repair, and the rows from the final cut. 26,000 random cases with far drops, removals, lost partitions and limits on moves held.
+So did 1,088 verified plans of 20,000 to 100,000 drops, of which 39 packed only after a first round of repair.
