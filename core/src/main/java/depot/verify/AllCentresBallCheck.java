@@ -32,6 +32,9 @@ final class AllCentresBallCheck {
   /// many tests.
   private static final int TESTS_PER_ROW_BETWEEN_GUESSES = 64;
 
+  /// Only smaller regions are tested against a hull. An ordinary certificate has few of them.
+  private static final double MAX_HULL_REGION_PER_RADIUS = 1.0 / 64;
+
   /// The vectors of the rows, and then of the discs' centres.
   private final double[] vectors;
 
@@ -43,6 +46,7 @@ final class AllCentresBallCheck {
   private final CentreRegion rootRegion;
   private final double radius;
   private final double maxEnumerationRadius;
+  private final double maxHullRadius;
   private final double minRegionRadius;
   private Runnable onRegion = () -> {};
   private volatile @Nullable OverweightBall found;
@@ -73,6 +77,8 @@ final class AllCentresBallCheck {
     radius = geometry.chord(bound) + error;
     // In two dimensions halving is cheap, so subsets are enumerated only in tiny regions.
     maxEnumerationRadius = radius / (geometry.space().axes() > 2 ? 16 : 65_536);
+    boolean solid = geometry.space().axes() > 2 && discs.count() == 0;
+    maxHullRadius = solid ? MAX_HULL_REGION_PER_RADIUS * radius : 0;
     minRegionRadius = Math.max(MIN_REGION_PER_RADIUS * radius / 4, error);
     if (geo) {
       rootRegion = LatLonRectangle.globe(radius);
@@ -94,7 +100,7 @@ final class AllCentresBallCheck {
   Optional<OverweightBall> run(int threads) {
     try (var pool = new ForkJoinPool(threads)) {
       int[] allRows = IntStream.range(0, weights.length).toArray();
-      pool.invoke(new RegionSearch(rootRegion, allRows, 0, limit.allDiscs()));
+      pool.invoke(new RegionSearch(rootRegion, allRows, 0, allRows, limit.allDiscs()));
     }
     return Optional.ofNullable(found);
   }
@@ -104,32 +110,39 @@ final class AllCentresBallCheck {
   private final class RegionSearch extends RecursiveAction {
     private final CentreRegion start;
     private final long startInside;
+    private final int[] startRows;
     private final int[] startDiscs;
 
     /// The undecided rows at each depth of the search, one list after another.
     private int[] stack;
 
     private long testsSinceGuess;
+    private long testsSinceHullFailed;
 
-    RegionSearch(CentreRegion start, int[] undecided, long inside, int[] nearDiscs) {
+    RegionSearch(
+        CentreRegion start, int[] undecided, long inside, int[] nearRows, int[] nearDiscs) {
       this.start = start;
       this.stack = undecided;
       this.startInside = inside;
+      this.startRows = nearRows;
       this.startDiscs = nearDiscs;
     }
 
     @Override
     protected void compute() {
-      search(start, 0, stack.length, startInside, startDiscs);
+      search(start, 0, stack.length, startInside, startRows, startDiscs);
     }
 
     /// @param inside the weight known to be in all the balls, beside the rows at `[from, to)`
-    private void search(CentreRegion region, int from, int to, long inside, int[] nearDiscs) {
+    /// @param nearRows every row of some weight that may be in one of the balls, and others
+    private void search(
+        CentreRegion region, int from, int to, long inside, int[] nearRows, int[] nearDiscs) {
       onRegion.run();
       if (2 * to - from > stack.length) {
         stack = Arrays.copyOf(stack, 2 * (2 * to - from));
       }
       testsSinceGuess += to - from;
+      testsSinceHullFailed += to - from;
       int[] rows = stack;
       int end = to;
       long maxWeight = inside;
@@ -161,8 +174,44 @@ final class AllCentresBallCheck {
               ? maxWeight - excludedWeight(to, end) > allowed
                   && clumpsMayOutweigh(to, end, allowed - minWeight, region.boundingRadius())
               : mayOutweigh(to, end, allowed - minWeight))) {
-        split(region, to, end, minWeight, local.discs());
+        int[] near =
+            inside == 0 && maxHullRadius > 0 ? Arrays.copyOfRange(stack, from, to) : nearRows;
+        if (mayCentreSmallestBall(region, near)) {
+          split(region, to, end, minWeight, near, local.discs());
+        }
       }
+    }
+
+    /// False only if no overweight set of rows has the centre of its smallest enclosing ball here.
+    /// If any ball is overweight then so is the one at such a centre, which another region has.
+    ///
+    /// That centre is in the convex hull of the set's farthest rows. The rows that are in all of
+    /// the region's balls are not overweight, so the set has an undecided row, and with h for the
+    /// region's radius, that is at least r − 2h from the centre. The farthest rows are therefore
+    /// from r − 3h to r + h from the region's middle. Each margin below is wider by h, which is no
+    /// less than the arithmetic's error. So of the thin lens between clumps of rows, only the part
+    /// near their hull is searched.
+    private boolean mayCentreSmallestBall(CentreRegion region, int[] nearRows) {
+      double reach = region.boundingRadius();
+      // After a failure it waits until the search has tested as many rows as this does.
+      if (reach >= maxHullRadius || testsSinceHullFailed < nearRows.length) {
+        return true;
+      }
+      double[] middle = region.middle();
+      double inner = (radius - 4 * reach) * (radius - 4 * reach);
+      double outer = (radius + 2 * reach) * (radius + 2 * reach);
+      int[] farthest =
+          IntStream.of(nearRows)
+              .filter(row -> {
+                double square = ReferenceGeometry.squaredChord(middle, 0, vectors, row);
+                return inner <= square && square <= outer;
+              })
+              .toArray();
+      if (HullSeparation.separates(vectors, farthest, middle, 2 * reach)) {
+        return false;
+      }
+      testsSinceHullFailed = 0;
+      return true;
     }
 
     /// Some weight of the rows at `[from, to)` that no ball holds. It pairs off the weights of rows
@@ -236,16 +285,21 @@ final class AllCentresBallCheck {
       return true;
     }
 
-    private void split(CentreRegion region, int from, int to, long inside, int[] nearDiscs) {
+    private void split(
+        CentreRegion region, int from, int to, long inside, int[] nearRows, int[] nearDiscs) {
       if (getSurplusQueuedTaskCount() > 0) {
-        search(region.half(false), from, to, inside, nearDiscs);
-        search(region.half(true), from, to, inside, nearDiscs);
+        search(region.half(false), from, to, inside, nearRows, nearDiscs);
+        search(region.half(true), from, to, inside, nearRows, nearDiscs);
       } else {
         var upper =
             new RegionSearch(
-                region.half(true), Arrays.copyOfRange(stack, from, to), inside, nearDiscs);
+                region.half(true),
+                Arrays.copyOfRange(stack, from, to),
+                inside,
+                nearRows,
+                nearDiscs);
         upper.fork();
-        search(region.half(false), from, to, inside, nearDiscs);
+        search(region.half(false), from, to, inside, nearRows, nearDiscs);
         upper.join();
       }
     }

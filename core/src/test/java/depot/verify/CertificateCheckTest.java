@@ -118,6 +118,30 @@ class CertificateCheckTest {
         2);
   }
 
+  /// Between such clumps, most regions are ruled out by the hull of their rows.
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void agreesWithBruteForceOnRowsInTinyClumps(int axes) {
+    for (int seed = 0; seed < 20; seed++) {
+      var random = new SplittableRandom(seed);
+      int size = 10 + random.nextInt(3);
+      double[] clumps = random.doubles((2L + random.nextInt(3)) * axes, -1, 1).toArray();
+      double width = Math.pow(10, -random.nextDouble(3, 7));
+      var coordinates = new double[(size + 1) * axes];
+      for (int at = 0; at < size * axes; at++) {
+        coordinates[at] = clumps[at % clumps.length] + width * random.nextDouble();
+      }
+      coordinates[size * axes] = 100;
+      long[] weights = random.longs(size + 1, 1, 6).toArray();
+      weights[size] = Arrays.stream(weights, 0, size).sum() / 2;
+      var rows = new Points(Space.euclidean(axes), coordinates);
+      double best = BruteForceBalls.bestBound(rows, weights, 2);
+
+      assertThat(proves(best * (1 - 1e-8), rows, weights, 2)).as("seed %s", seed).isTrue();
+      assertThat(proves(best * (1 + 1e-8), rows, weights, 2)).as("seed %s", seed).isFalse();
+    }
+  }
+
   @Test
   void oneHeavyRowAmongThousandsIsFound() {
     int side = 70;

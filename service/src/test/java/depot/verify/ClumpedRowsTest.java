@@ -1,6 +1,5 @@
 package depot.verify;
 
-import static depot.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.geometry.Points;
@@ -11,8 +10,7 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
-/// A true certificate whose rows lie in two tiny clumps, a diameter apart. See "Known issues" in
-/// the README.
+/// A true certificate whose rows lie in two tiny clumps, a diameter apart.
 class ClumpedRowsTest {
   private static final int ROWS_PER_CLUMP = 10;
   private static final double SPACING = 1e-6;
@@ -21,8 +19,7 @@ class ClumpedRowsTest {
   @Test
   void twoClumpsAreVerifiedInFewRegionsInFourDimensionsToo() throws InvalidDiscException {
     verifyIn(Space.EUCLIDEAN_2);
-
-    expectFailure("Clumps", "the regions searched", () -> verifyIn(Space.EUCLIDEAN_4));
+    verifyIn(Space.EUCLIDEAN_4);
   }
 
   /// A ball holds 11 of the rows on the diagonal at most, and all the rows weigh 23.
