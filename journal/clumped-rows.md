@@ -12,10 +12,12 @@ enumerate, the clumps are wider than the certificate's margin, and the pairing o
 all the rows that are about a radius away (`HullSeparation`). That leaves only the part of the lens near the hull. The proof is at `AllCentresBallCheck.mayCentreSmallestBall`. It is used in three and four dimensions.
 
 Two clumps of ten rows now take 3,300 regions in three dimensions and 43,000 in four; two of 500 take 20,000 and 137,000.
+Random clumps of up to 14 rows were compared with brute force, at one true bound and two false ones each. Before, 14 of 59 true certificates took over two million regions. Now none of 460 takes over 141,000, true or false, and no verdict is wrong.
+The search still has no limit on its work, so slow certificates of another kind may exist.
 
 **Cost.** None was measured: six ordinary certificates of 400 to 18,000 rows took the same regions as before, and about the same time.
 
 **Tried and dropped.** A complete pairing was ruled out on paper: it would cost every certificate time in the square of a region's rows, and decide two clumps but not three.
-Gilbert's algorithm found the plane too slowly where the hull is a thin triangle. Testing only regions of over eight undecided rows left 13 of 1,687 true certificates beyond five million regions.
+Gilbert's algorithm found the plane too slowly where the hull is a thin triangle, and so did this one, in one case of 1,391, when it had only 256 steps. Testing only regions of over eight undecided rows left 13 of 1,687 true certificates beyond five million regions.
 
 **Tests.** `ClumpedRowsTest.twoClumpsAreVerifiedInFewRegionsInFourDimensionsToo`, and against false bounds `CertificateCheckTest.agreesWithBruteForceOnRowsInTinyClumps`.
