@@ -19,10 +19,15 @@ No plan was late for a single node that was killed, switched off, frozen or had 
 Under overlapping faults we read some fifty, and those with one fault or none most closely. Most waited for a catalog or a partition that their planner could not reach, or for a slot that such a plan held.
 One waited for nothing: [a lost ping](lost-ping.md), which is mended.
 
-## Still open: a planner that cannot reach the catalog's leader
+## A planner that could not reach the catalog's leader
 
-It answers the node that was asked, so no other planner takes over, and the catalog keeps its leader. The plan waits for the link, and is refused at `seconds` plus 10. Nothing wrong is published.
+Found by those replays. It answered the node that was asked, so no other planner took over, and the catalog kept its leader. The plan waited for the link, and was refused at `seconds` plus 10. Nothing wrong was published.
 
-The planner cannot tell this from an election, after which it should go on. A fix would have the catalog's other members relay its calls. That changes how every command finds a new leader, and a relay to a paused one would slow each failover, so it was not built.
+**Fix.** A member of the catalog that names a leader which the caller cannot reach is asked to relay the call (`CatalogClient`). The caller asks only once a ping or a long call to that leader has failed, and the member
+gives up as soon as it suspects the leader itself. So a takeover from a paused leader seldom meets a relay. Commands could always arrive late or twice, so no rule of the catalog changes.
+Only the plans' commands and readings of the leader's clock are relayed. Changes of the map and of fences still need the direct link.
 
-**Test.** `PlanJobRunnerTest.aPlannerThatIsCutOffFromTheCatalogsLeaderAloneLeavesTheRequestToAnother` is expected to fail.
+**Cost.** The first call after a cut still waits up to 3 s, and later ones take one or two more round trips. There are two new calls between nodes. A member of an earlier release refuses them, and the plan then waits as before.
+
+**Tests.** `PlanJobRunnerTest.aPlannerThatIsCutOffFromTheCatalogsLeaderAloneStillPublishes`; `CatalogClientTest.theLeadersClockIsReadAroundACutLink`, `changesOfTheMapAndOfFencesAreNotRelayed`.
+The first replaces a test that cut the planner off from a fake catalog, above the client that now relays. It cuts the link itself, for every call, and asks the same question with the same assertion.

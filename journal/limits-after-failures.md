@@ -5,7 +5,7 @@ Up to 80a66a99 the documents gained these limits, each after a failed trial or a
 | The limit | Now |
 |---|---|
 | A cluster that is short of processor may take minutes to recover; a run with an AOT cache says nothing of the 60 s | [Mended](recovery-on-few-cores.md) for five or six nodes on four cores, with no cache. No bound holds for any shortage whatever, so the sentences stay |
-| Answers can be late | Two causes are mended, [a silent zone](zone-found-silent-slowly.md) and [deadlines on the time of day](follower-deadline.md). The rest is [traced](late-plans.md), and a cut link is open, as KL17 |
+| Answers can be late | Two causes are mended, [a silent zone](zone-found-silent-slowly.md) and [deadlines on the time of day](follower-deadline.md). The rest is [traced](late-plans.md), and a cut link is mended too |
 | A site may serve no drop | [Mended](repeated-sites.md) |
 | Even a first plan is refused at `seconds` plus 10 | The interface demands it. Open, as KL25 |
 | A plain `POST`'s plan may appear after its 503 | [Mended](plan-after-refusal.md), but for an entry that commits late, which [has no fix](late-commit.md) |

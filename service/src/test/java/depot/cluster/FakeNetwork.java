@@ -50,6 +50,9 @@ public final class FakeNetwork implements ClusterMap {
   /// Calls to these wait, and are answered if the node wakes in time.
   public final Set<String> paused = ConcurrentHashMap.newKeySet();
 
+  /// Pairs of nodes between which every call is lost.
+  public final Set<Set<String>> cutLinks = ConcurrentHashMap.newKeySet();
+
   /// The handlers that are running.
   public final AtomicInteger underWay = new AtomicInteger();
 
@@ -110,7 +113,8 @@ public final class FakeNetwork implements ClusterMap {
       public byte[] send(RpcEndpoint to, String method, byte[] request, Duration timeout)
           throws RpcException {
         sent.add(new Sent(node, to.node(), method));
-        byte[] reply = deliver(to.node(), method, request, timeout);
+        boolean lost = cutLinks.contains(Set.copyOf(List.of(node, to.node())));
+        byte[] reply = deliver(to.node(), lost, method, request, timeout);
         answered.add(new Sent(node, to.node(), method));
         return reply;
       }
@@ -122,7 +126,7 @@ public final class FakeNetwork implements ClusterMap {
     };
   }
 
-  private byte[] deliver(String node, String method, byte[] request, Duration timeout)
+  private byte[] deliver(String node, boolean lost, String method, byte[] request, Duration timeout)
       throws RpcException {
     RpcTransport.Handler<byte[], byte[]> handler = handlers.get(node + "/" + method);
     if (handler == null || dead.contains(node)) {
@@ -136,7 +140,7 @@ public final class FakeNetwork implements ClusterMap {
       while (paused.contains(node) && System.nanoTime() < endNanos) {
         Thread.sleep(10);
       }
-      if (!paused.contains(node)) {
+      if (!lost && !paused.contains(node)) {
         Thread.startVirtualThread(reply);
       }
       return reply.get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);

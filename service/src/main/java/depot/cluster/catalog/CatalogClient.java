@@ -31,6 +31,13 @@ public final class CatalogClient implements Catalog {
   private static final RpcMethod<RpcMethod.Empty, Answer> READ_CLOCK =
       RpcMethod.of("catalog.read-clock", Answer.class);
 
+  /// These ask a member to pass the call above on to its leader. One of an earlier release refuses.
+  private static final RpcMethod<byte[], Answer> RELAY_SUBMIT =
+      new RpcMethod<>("catalog.relay-submit", SUBMIT.request(), SUBMIT.reply());
+
+  private static final RpcMethod<RpcMethod.Empty, Answer> RELAY_READ_CLOCK =
+      RpcMethod.of("catalog.relay-read-clock", Answer.class);
+
   /// How a [MapChange] ended.
   public sealed interface Outcome {
     record Accepted() implements Outcome {}
@@ -77,6 +84,30 @@ public final class CatalogClient implements Catalog {
           return answer(local.get(), command, deadline.timeLeft());
         });
     peers.serve(READ_CLOCK, (_, _) -> readClock(local.get().map(Replica::status)));
+    peers.serve(RELAY_SUBMIT, (command, deadline) -> relay(local, SUBMIT, command, deadline));
+    peers.serve(RELAY_READ_CLOCK, (empty, deadline) -> relay(local, READ_CLOCK, empty, deadline));
+  }
+
+  /// Makes one attempt, and none on a suspected leader, so that the caller is free to find the
+  /// next.
+  private <Q> Answer relay(
+      Supplier<Optional<Replica>> local,
+      RpcMethod<Q, Answer> method,
+      Q request,
+      Deadline deadline) {
+    Supplier<Optional<String>> liveLeader =
+        () ->
+            local
+                .get()
+                .flatMap(replica -> replica.status().leader())
+                .map(RaftMember::id)
+                .filter(leader -> !peers.detector().isSuspected(leader));
+    Optional<String> leader = liveLeader.get();
+    return leader
+        .flatMap(it ->
+            peers.tryCallUnless(
+                it, method, request, deadline.timeLeft(), () -> !liveLeader.get().equals(leader)))
+        .orElse(new Answer(Optional.empty(), Optional.empty()));
   }
 
   private Answer readClock(Optional<ReplicaStatus> local) {
@@ -112,7 +143,12 @@ public final class CatalogClient implements Catalog {
 
   @Override
   public Optional<LeaderTime> leaderTime(Duration timeout) {
-    return askLeader(READ_CLOCK, new RpcMethod.Empty(), LeaderTime.class, timeout);
+    return askLeader(
+        READ_CLOCK,
+        Optional.of(RELAY_READ_CLOCK),
+        new RpcMethod.Empty(),
+        LeaderTime.class,
+        timeout);
   }
 
   @Override
@@ -162,13 +198,20 @@ public final class CatalogClient implements Catalog {
       return Optional.of(
           new Verdict(Optional.of(String.valueOf(invalid.getMessage())), 0, new byte[0]));
     }
-    return askLeader(SUBMIT, command, Verdict.class, timeout);
+    // A node that the leader cannot hear should not go on changing members and fences.
+    boolean mayRelay = !table.equals(CatalogState.MAP) && !table.equals(FenceTable.NAME);
+    return askLeader(
+        SUBMIT, Optional.of(RELAY_SUBMIT).filter(_ -> mayRelay), command, Verdict.class, timeout);
   }
 
   private <Q, R> Optional<R> askLeader(
-      RpcMethod<Q, Answer> method, Q request, Class<R> replyType, Duration timeout) {
+      RpcMethod<Q, Answer> method,
+      Optional<RpcMethod<Q, Answer>> relay,
+      Q request,
+      Class<R> replyType,
+      Duration timeout) {
     try {
-      return sendToLeader(method, request, Timeouts.after(timeout))
+      return sendToLeader(method, relay, request, Timeouts.after(timeout))
           .map(reply -> JsonCodec.decode(reply, replyType));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -176,22 +219,22 @@ public final class CatalogClient implements Catalog {
     }
   }
 
+  /// A member that follows a leader which this node cannot reach is asked to relay the call. Mere
+  /// suspicion is not enough for that, or every takeover from a paused leader would wait for
+  /// relays.
   private <Q> Optional<byte[]> sendToLeader(
-      RpcMethod<Q, Answer> method, Q request, Deadline deadline) throws InterruptedException {
+      RpcMethod<Q, Answer> method,
+      Optional<RpcMethod<Q, Answer>> relay,
+      Q request,
+      Deadline deadline)
+      throws InterruptedException {
     ReplicaSelector selector = peers.select(this::likeliestFirst);
     do {
       for (String member : selector) {
         if (deadline.passed() || Thread.currentThread().isInterrupted()) {
           break;
         }
-        long startNanos = System.nanoTime();
-        Optional<Answer> answer =
-            peers.tryCallUnless(
-                member,
-                method,
-                request,
-                Timeouts.within(deadline, Timeouts.CALL),
-                () -> isReplaced(member, startNanos, deadline));
+        Optional<Answer> answer = ask(member, method, request, deadline);
         Optional<byte[]> verdict = answer.flatMap(Answer::verdict);
         if (verdict.isPresent()) {
           likelyLeader = member;
@@ -200,10 +243,29 @@ public final class CatalogClient implements Catalog {
         if (answer.isEmpty() && likelyLeader.equals(member)) {
           likelyLeader = "";
         }
-        answer.flatMap(Answer::leader).ifPresent(selector::tryNext);
+        Optional<String> leader = answer.flatMap(Answer::leader);
+        if (leader.filter(peers.detector()::hasFailed).isPresent() && !deadline.passed()) {
+          verdict =
+              relay.flatMap(it -> ask(member, it, request, deadline)).flatMap(Answer::verdict);
+          if (verdict.isPresent()) {
+            return verdict;
+          }
+        }
+        leader.ifPresent(selector::tryNext);
       }
     } while (selector.awaitNextRound(retryPause(deadline), deadline));
     return Optional.empty();
+  }
+
+  private <Q> Optional<Answer> ask(
+      String member, RpcMethod<Q, Answer> method, Q request, Deadline deadline) {
+    long startNanos = System.nanoTime();
+    return peers.tryCallUnless(
+        member,
+        method,
+        request,
+        Timeouts.within(deadline, Timeouts.CALL),
+        () -> isReplaced(member, startNanos, deadline));
   }
 
   /// Short for as long as a takeover should take.

@@ -3,6 +3,7 @@ package depot.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
+import depot.cluster.rpc.JsonCodec;
 import depot.geometry.Space;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +37,34 @@ class CatalogClientTest {
     CatalogClient client = member("n0", Phase.FOLLOWING, 4);
 
     assertThat(client.leaderTime(Duration.ofMillis(300))).isEmpty();
+  }
+
+  @Test
+  void theLeadersClockIsReadAroundACutLink() {
+    CatalogClient client = cutOffFromTheLeader();
+
+    assertThat(client.leaderTime(Duration.ofMinutes(1))).isPresent();
+  }
+
+  @Test
+  void changesOfTheMapAndOfFencesAreNotRelayed() {
+    CatalogClient client = cutOffFromTheLeader();
+    assertThat(client.leaderTime(Duration.ofMinutes(1))).isPresent();
+    var change = new MapChange.Found("identity", CatalogOnNetwork.CONFIG, network.members());
+    byte[] fences = JsonCodec.encode(new FenceTable.Commands(List.of()));
+
+    assertThat(client.change(change, Duration.ofMillis(300)))
+        .isEqualTo(new CatalogClient.Outcome.Unknown());
+    assertThat(client.submit(FenceTable.NAME, fences, Duration.ofMillis(300))).isEmpty();
+    assertThat(network.sent).noneMatch(call -> call.method().equals("catalog.relay-submit"));
+  }
+
+  private CatalogClient cutOffFromTheLeader() {
+    var catalog = new CatalogOnNetwork(network, "n1", directory);
+    catalog.join("n1", network.peersOf("n1"));
+    catalog.join("n2", network.peersOf("n2"));
+    network.cutLinks.add(Set.of("n0", "n1"));
+    return catalog.join("n0", network.peersOf("n0"));
   }
 
   /// A member whose replica tells its status, and fails any other call.

@@ -15,6 +15,8 @@ import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanListing;
+import depot.cluster.catalog.Catalog;
+import depot.cluster.catalog.CatalogOnNetwork;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.partition.PartitionAccess;
@@ -41,6 +43,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -49,6 +52,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,12 +81,16 @@ class PlanJobRunnerTest {
   private final List<Segment> batches = new CopyOnWriteArrayList<>(List.of(batch(1)));
   private final AtomicLong skippedNanos = new AtomicLong();
   private final AtomicLong stalledNanos = new AtomicLong();
-  private volatile String cutOffFromTheCatalog = "";
   private volatile Duration lookUpTime = Duration.ZERO;
   private volatile Function<byte[], Optional<byte[]>> log = this::commit;
 
   @BeforeEach
   void startNodes() {
+    startNodes((_, _) -> catalog.withLog((_, command, timeout) -> submit(command, timeout)));
+  }
+
+  private void startNodes(BiFunction<String, Peers, Catalog> catalogOfNode) {
+    List.of(peers, archives, runners).forEach(List::clear);
     for (Member member : network.members()) {
       var topology = network.topologyOf(member.id());
       peers.add(network.peersOf(member.id()));
@@ -90,7 +98,7 @@ class PlanJobRunnerTest {
           new PlanArchive(
               topology,
               peers.getLast(),
-              catalog.withLog((_, command, timeout) -> submit(member.id(), command, timeout)),
+              catalogOfNode.apply(member.id(), peers.getLast()),
               directory.resolve(member.id()),
               1 << 30);
       archives.add(archive);
@@ -286,9 +294,10 @@ class PlanJobRunnerTest {
     return answerOnAnotherNode(QUICK);
   }
 
-  /// It still answers the node that was asked, and another planner is idle.
+  /// It still answers the node that was asked, so the idle planner does not take over.
   @Test
-  void aPlannerThatIsCutOffFromTheCatalogsLeaderAloneLeavesTheRequestToAnother() throws Exception {
+  void aPlannerThatIsCutOffFromTheCatalogsLeaderAloneStillPublishes() throws Exception {
+    startNodes(new CatalogOnNetwork(network, "n1", directory)::join);
     node();
     new PlanJobServer(
             network.topologyOf("n1"),
@@ -297,12 +306,11 @@ class PlanJobRunnerTest {
             runners.get(1),
             this::slowNanos)
         .serve();
-    cutOffFromTheCatalog = "n0";
+    network.cutLinks.add(Set.of("n0", "n1"));
 
     RequestState end = answerOnAnotherNode(Question.of(3, 0));
 
-    KnownBug.expectFailure(
-        "KL17", "Unavailable[", () -> assertThat(end).isInstanceOf(RequestState.Published.class));
+    assertThat(end).isInstanceOf(RequestState.Published.class);
   }
 
   private RequestState answerOnAnotherNode(Question question) throws Exception {
@@ -491,11 +499,7 @@ class PlanJobRunnerTest {
                 : commit(command);
   }
 
-  private Optional<byte[]> submit(String node, byte[] command, Duration timeout) {
-    if (node.equals(cutOffFromTheCatalog)) {
-      skippedNanos.addAndGet(timeout.toNanos());
-      return Optional.empty();
-    }
+  private Optional<byte[]> submit(byte[] command, Duration timeout) {
     return is("earlier", command) && timeout.compareTo(lookUpTime) < 0
         ? Optional.empty()
         : log.apply(command);
