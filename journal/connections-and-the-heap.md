@@ -13,9 +13,32 @@ Those of other nodes count only towards the 4,096, so a small node still fits in
 **Cost.** A small planner closes connections sooner, and holds fewer refusals. That matters most to callers who share their address with a flood, as behind a proxy, since a connection is anonymous until its first request has been read.
 While strangers at their address opened connections as fast as they could, 24 of their 75 requests to a planner on 2 GiB were cut off. Before, it was 1 of 28, though each took longer. At another address, none of 72 was. These are single runs on a busy machine.
 
-Another node's connection is anonymous too until its first call has been read, which with TLS comes after the handshake. So of a wave of new connections beyond the limit, the oldest are closed, though they are honest.
-A script with a node's certificate and the secret opened them to a planner on 2 GiB, and tried again 0.2 s after each was cut off. Of 1,000, none was. Of 2,000, 976 were, and all were answered on the second try.
-Of 3,000, none had been answered after 24 s, since the new tries pushed out the unfinished ones. A data node, which keeps 4,096, cut off none of 2,000, and had answered 274 of 3,000.
-In a cluster of many hundreds of nodes, give each planner a heap of 4 GiB or more.
+**Tests.** `HttpServerTest.theConnectionsOfClientsFollowTheHeap`, `otherNodesTakeNoneOfTheClientsConnections`. `NodePortTest.itsConnectionsFollowItsHeapAndRole` fails if a node's port lacks the limit.
 
-**Tests.** `HttpServerTest.theConnectionsOfClientsFollowTheHeap`, `otherNodesTakeNoneOfTheClientsConnections`.
+## That fix cut off honest waves
+
+Found by an attack on it.
+
+**Seen.** A script with a node's certificate and the secret opened connections to a planner on 2 GiB, and tried again 0.2 s after each was cut off. Of 2,000, 976 were. Of 3,000, none had been answered after 24 s.
+
+**Cause.** A connection is anonymous until its first request has been read, which with TLS comes after the handshake. The oldest were closed for newer ones, so the new tries pushed out the unfinished ones.
+
+**Fix.** `ConnectionTable` spares a connection that is still opening, unless its caller is slow: it has a second for its hello, and another after the node's. Time spent waiting for the node does not count, and its first request has 250 ms for a reply.
+Newer connections wait unread meanwhile, with no session or input in the heap, so no more are read than before. They count towards the 4,096. One from another address takes the place of one of the wave's within 50 ms.
+
+Single runs, with a heap of 1 GiB on four cores of a very busy machine:
+
+| | Before | After |
+|---|---|---|
+| 3,000 connections as other nodes | 145 answered in 24 s; 22,022 tries cut off | All answered in 14 s; 1,068 cut off |
+| 3,000 as clients with the secret | 313 answered in 24 s; 22,371 cut off | All answered in 10 s; 992 cut off |
+| Longest wait of a new connection at the address of 1,500 stalled ones a second | 0.07 s | 0.41 s |
+
+The script was itself short of processor time, and often took over a second to go on with a handshake.
+
+**A failed attempt.** To hurry silent floods, a connection first got only 250 ms for its hello. The same script then had 258 of 3,000 answered.
+
+**Cost.** While strangers open over 1,000 silent connections a second to such a planner, new connections at their own address wait up to about a second. If they send real hellos, it can be about 3 s, by arithmetic.
+In a cluster of many hundreds of nodes, it is still best to give each planner a heap of 4 GiB or more.
+
+**Tests.** `ConnectionTableTest`; `NodePortTest.aCallerBehindAWaveOfSilentConnectionsIsAnswered`.

@@ -12,9 +12,29 @@ KL27. Found by an attack on the other fixes.
 
 **Tests.** `HeldByStrangersTest.theMapIsHashedOnlyOnce`, `aReplyThatHasItsDigestIsNotHashedAgain`; `SlicedEndPointTest.onlyARequestThatSoonFollowsAnotherIsPaced`, `aLongRequestQueuesThoughItIsTheFirst`.
 
+## A wave
+
+A request was held only after it had been decrypted and parsed, and a connection's first short one not at all, since an honest probe looks the same.
+So when 4,050 connections each sent 40 KiB at the same moment, other callers of that node waited 3 s on a very busy machine, and over 10 s in runs in which its heap was also being measured.
+
+**Fix.** Until a connection has shown a token, its reads and writes wait in `StrangerTurns`: 64 run at once, and addresses take turns. A turn ends when its thread is held back, or waits for a body.
+The threads of the handshakes would not do, since a request may block. For the same reason 16 strangers at most are in each open route, so a `/readyz` that hangs leaves turns for others. A cluster with no secret has no strangers, and no turns.
+
+The longest waits, in seconds, when 3,900 connections each sent 32 KiB of tiny chunks. These are single runs on four cores of a very busy machine.
+
+| Caller | Before | After |
+|---|---|---|
+| With a token, on an open connection | 0.6 to 1.7 | 0.1 to 0.2 |
+| A new connection, from another address | 1.0 to 2.2 | 0.3 to 0.4 |
+| A new connection, from the wave's address | 1.0 to 1.6 | 2.6 to 3.2 |
+
+Because of the last row, connections that have already made a request with no token now queue apart from their address's new ones. That was measured only on a planner that keeps 1,024, where the three rows fell from 0.6, 0.9 and 0.9 to 0.05, 0.2 and 0.2.
+
+**Cost.** A new connection's first request waits for its address's turn.
+
+**Tests.** `HeldByStrangersTest.aWaveOfStrangersIsNotAtWorkAllAtOnce`, `norIsItReadAllAtOnceAheadOfACallerWithAToken`; `StrangerTurnsTest`. `NodePortTest.aStrangersRapidRequestsArePaced` fails if a node's port lacks the pacer.
+
 ## Still open
 
-A request is held only after it has been decrypted and parsed, and a connection's first short one is not held at all, since an honest probe looks the same. Nor are those with a token.
-So when 4,050 connections each sent 40 KiB at the same moment, other callers of that node waited 3 s on a very busy machine, and over 10 s in runs in which its heap was also being measured. The node recovered by itself, but a stranger can repeat the wave.
-
-A fix would keep a connection on [the threads of the handshakes](handshakes-at-the-api.md), where addresses take turns, until it has shown a token. That was not tried.
+A new connection at the wave's own address waits behind the wave's new connections. Nothing tells them apart until they have been read, so no order can favour it.
+`HeldByStrangersTest.aNewConnectionWithATokenPassesAWaveFromItsOwnAddress` is expected to fail. Connections that have shown a token take no turns, so a wave of those still delays everybody. That has no test.

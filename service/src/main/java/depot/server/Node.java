@@ -52,11 +52,14 @@ public final class Node implements AutoCloseable {
           new InetSocketAddress(settings.bindHost(), settings.self().port()),
           settings.credentials(),
           settings.allowedHosts(),
-          HttpServer.clientConnectionsFor(
-              Runtime.getRuntime().maxMemory(), settings.self().has(NodeRole.PLANNER)),
+          HttpServer.clientConnectionsFor(heapBytes(), settings.self().has(NodeRole.PLANNER)),
           tls,
           router,
           metrics);
+    }
+
+    default long heapBytes() {
+      return Runtime.getRuntime().maxMemory();
     }
 
     default Replication replicate(Replication.Settings settings) throws IOException {

@@ -10,9 +10,13 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.NetworkChannel;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Handler;
@@ -29,6 +33,10 @@ final class Dispatcher extends Handler.Abstract {
   private static final int BODY_MEMORY_BYTES = 24 << 20;
   private static final int BODY_DISK_BYTES = 512 << 20;
   private static final int CLIENT_SEND_BUFFER_BYTES = 128 << 10;
+
+  /// For each open route. So routes that block leave some of the [StrangerTurns] to new callers.
+  static final int MAX_STRANGERS_IN_A_ROUTE =
+      StrangerTurns.MAX_AT_ONCE / (Credentials.OPEN.size() + 1);
 
   /// A load balancer may ask these under any name.
   private static final Set<String> PROBES = Set.of("/healthz", "/readyz");
@@ -47,8 +55,9 @@ final class Dispatcher extends Handler.Abstract {
 
   /// Without it, thousands of strangers could each have a request in line for a core, ahead of
   /// every step of every other request.
-  private final RefusalPacer strangers = new RefusalPacer(Integer.MAX_VALUE);
+  private final RefusalPacer strangers;
 
+  private final Map<String, Semaphore> placesInRoutes = new ConcurrentHashMap<>();
   private final BatchAllowance batches = new BatchAllowance();
   private final ListingLimit listings = new ListingLimit();
   private final UnsentReplies unsent = new UnsentReplies(Runtime.getRuntime().maxMemory());
@@ -70,6 +79,7 @@ final class Dispatcher extends Handler.Abstract {
       AllowedHosts hosts,
       boolean tls,
       ConnectionTable connections,
+      RefusalPacer strangers,
       AccessLog accessLog,
       PrometheusRegistry metrics) {
     this.router = router;
@@ -78,6 +88,7 @@ final class Dispatcher extends Handler.Abstract {
     this.hosts = hosts;
     this.tls = tls;
     this.connections = connections;
+    this.strangers = strangers;
     this.accessLog = accessLog;
     refusals = new RefusalPacer(connections.capacity() * 3 / 4);
     requests =
@@ -162,6 +173,7 @@ final class Dispatcher extends Handler.Abstract {
     seconds.labelValues(match.pattern()).observe((System.nanoTime() - start) / 1e9);
     boolean reusable = call.discardRest();
     if (reply.status() == 429 && !betweenNodes(match)) {
+      StrangerTurns.endCurrent();
       refusals.awaitTurn();
     }
     if (!betweenNodes(match) || !caller.unrestricted()) {
@@ -191,7 +203,7 @@ final class Dispatcher extends Handler.Abstract {
       return refusal;
     }
     if (Credentials.OPEN.contains(match.pattern())) {
-      return route(match, call);
+      return caller.isAuthenticated() ? route(match, call) : routeStranger(match, request, call);
     }
     EndPoint connection = JettyHttpCall.endPointOf(request);
     connections.requestBegan(connection, caller, betweenNodes(match));
@@ -204,6 +216,36 @@ final class Dispatcher extends Handler.Abstract {
     logEnd.accept(reply);
     connections.requestEnded(connection);
     return reply;
+  }
+
+  private HttpReply routeStranger(Router.Match match, Request request, HttpCall call) {
+    Semaphore places =
+        placesInRoutes.computeIfAbsent(
+            match.pattern(), _ -> new Semaphore(MAX_STRANGERS_IN_A_ROUTE, true));
+    if (!takePlace(places, JettyHttpCall.socketOf(request))) {
+      return new ProblemException(503, "this node has closed the connection").reply();
+    }
+    try {
+      return route(match, call);
+    } finally {
+      places.release();
+    }
+  }
+
+  /// Gives up once the socket is closed, so that the number of connections bounds those who wait.
+  private static boolean takePlace(Semaphore places, EndPoint socket) {
+    try {
+      for (long seconds = 0; !places.tryAcquire(seconds, TimeUnit.SECONDS); seconds = 1) {
+        StrangerTurns.endCurrent();
+        if (!socket.isOpen()) {
+          return false;
+        }
+      }
+      return true;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
   }
 
   /// A request that has had its effect must not be told that it was refused. So if there is no room

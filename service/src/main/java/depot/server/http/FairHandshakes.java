@@ -1,12 +1,7 @@
 package depot.server.http;
 
 import depot.runtime.Threads;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.concurrent.ExecutorService;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,10 +17,7 @@ final class FairHandshakes implements AutoCloseable {
 
   private final int maxWorkers;
   private final ExecutorService threads;
-
-  /// The address whose turn is next comes first.
-  private final SequencedMap<String, SequencedSet<Runnable>> waiting = new LinkedHashMap<>();
-
+  private final AddressQueue waiting = new AddressQueue();
   private int workers;
 
   FairHandshakes(int maxWorkers) {
@@ -34,7 +26,7 @@ final class FairHandshakes implements AutoCloseable {
   }
 
   synchronized void add(String address, Runnable step) {
-    waiting.computeIfAbsent(address, _ -> new LinkedHashSet<>()).add(step);
+    waiting.add(address, step);
     if (workers < maxWorkers && !threads.isShutdown()) {
       threads.execute(this::work);
       workers++;
@@ -43,8 +35,7 @@ final class FairHandshakes implements AutoCloseable {
 
   /// For a connection that has closed, so that the number of connections bounds the queue.
   synchronized void remove(String address, Runnable step) {
-    waiting.computeIfPresent(
-        address, (_, steps) -> steps.remove(step) && steps.isEmpty() ? null : steps);
+    waiting.remove(address, step);
   }
 
   private void work() {
@@ -59,16 +50,11 @@ final class FairHandshakes implements AutoCloseable {
 
   /// If there is none, the worker must end.
   private synchronized Optional<Runnable> next() {
-    Map.Entry<String, SequencedSet<Runnable>> first = waiting.pollFirstEntry();
-    if (first == null) {
+    Optional<Runnable> step = waiting.poll();
+    if (step.isEmpty()) {
       workers--;
-      return Optional.empty();
     }
-    Runnable step = first.getValue().removeFirst();
-    if (!first.getValue().isEmpty()) {
-      waiting.putLast(first.getKey(), first.getValue());
-    }
-    return Optional.of(step);
+    return step;
   }
 
   @Override

@@ -42,6 +42,7 @@ public final class HttpServer implements AutoCloseable {
   private final AccessLog accessLog = new AccessLog(LoggerFactory.getLogger(AccessLog.class)::info);
   private final FairHandshakes handshakes =
       new FairHandshakes(Runtime.getRuntime().availableProcessors());
+  private final RefusalPacer strangers = new RefusalPacer(Integer.MAX_VALUE);
   private final Server server;
   private final ServerConnector connector;
 
@@ -89,13 +90,21 @@ public final class HttpServer implements AutoCloseable {
     // After a malformed request, Jetty may read into a buffer that it has released. From a pool,
     // those bytes would begin another connection's request: see journal/shared-buffers.md.
     server = new Server(threads, null, ByteBufferPool.NON_POOLING);
-    var connections = new ConnectionTable(maxClientConnections);
-    connector = connector(server, address, tls, connections);
+    var connections = new ConnectionTable(maxClientConnections, server.getScheduler());
+    Optional<StrangerTurns> turns = credentials.secret().map(_ -> new StrangerTurns());
+    connector = connector(server, address, tls, connections, turns);
     server.addConnector(connector);
     server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS + MAX_OPENING_CONNECTIONS, server));
     server.setHandler(
         new Dispatcher(
-            router, credentials, hosts, tls.isPresent(), connections, accessLog, metrics));
+            router,
+            credentials,
+            hosts,
+            tls.isPresent(),
+            connections,
+            strangers,
+            accessLog,
+            metrics));
     server.setErrorHandler(HttpServer::refuseMalformed);
     try {
       server.start();
@@ -115,7 +124,11 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private ServerConnector connector(
-      Server server, InetSocketAddress address, Optional<SSLContext> tls, ConnectionTable table) {
+      Server server,
+      InetSocketAddress address,
+      Optional<SSLContext> tls,
+      ConnectionTable table,
+      Optional<StrangerTurns> turns) {
     var http = new HttpConfiguration();
     http.setSendServerVersion(false);
     // A batch id may hold any character. Paths name no files, and are split before they are
@@ -143,7 +156,8 @@ public final class HttpServer implements AutoCloseable {
           @Override
           protected SlicedEndPoint newEndPoint(
               SocketChannel channel, ManagedSelector selector, SelectionKey key) {
-            var socket = new SlicedEndPoint(channel, selector, key, getScheduler(), strangersPause);
+            var socket =
+                new SlicedEndPoint(channel, selector, key, getScheduler(), strangersPause, turns);
             socket.setIdleTimeout(getIdleTimeout());
             return socket;
           }
@@ -151,7 +165,8 @@ public final class HttpServer implements AutoCloseable {
           @Override
           protected void onEndPointOpened(EndPoint socket) {
             super.onEndPointOpened(socket);
-            table.opened(socket);
+            table.opened(
+                (SlicedEndPoint) socket, AccessLog.addressOf(socket.getRemoteSocketAddress()));
           }
 
           @Override
@@ -177,6 +192,10 @@ public final class HttpServer implements AutoCloseable {
 
   ByteBufferPool buffers() {
     return connector.getByteBufferPool();
+  }
+
+  long strangersPaced() {
+    return strangers.turnsGiven();
   }
 
   public int port() {

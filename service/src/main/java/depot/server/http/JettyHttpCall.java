@@ -265,6 +265,7 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
     broken = true;
     Content.Chunk chunk;
     while ((chunk = request.read()) == null) {
+      StrangerTurns.endCurrent();
       var more = new CountDownLatch(1);
       request.demand(more::countDown);
       while (!more.await(

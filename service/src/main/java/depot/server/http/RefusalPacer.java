@@ -27,6 +27,7 @@ final class RefusalPacer {
   private final LongSupplier nanoClock;
   private final LongConsumer sleeper;
   private long nextTurnNanos;
+  private long turnsGiven;
 
   /// @param maxHeld further refusals leave at once, so that connections remain for other requests
   RefusalPacer(int maxHeld) {
@@ -57,7 +58,12 @@ final class RefusalPacer {
     }
   }
 
+  synchronized long turnsGiven() {
+    return turnsGiven;
+  }
+
   private synchronized long reserveTurn() {
+    turnsGiven++;
     long now = nanoClock.getAsLong();
     long delayNanos =
         Math.clamp(nextTurnNanos - now, -BURST_NANOS, Timing.Http.MAX_REFUSAL_DELAY.toNanos());

@@ -6,11 +6,19 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.io.SocketChannelEndPoint;
+import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.thread.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +38,31 @@ final class SlicedEndPoint extends SocketChannelEndPoint {
   /// Callers with no token pause one after another, so that together they take under one core.
   private final Lock strangersPause;
 
+  /// Absent if the cluster has no secret, and so no strangers.
+  private final Optional<StrangerTurns> turns;
+
+  private final String address;
+
+  /// Those known to be strangers queue apart from their address's new callers, who may be honest.
+  private final String strangersAddress;
+
+  /// Jetty's tasks that may be waiting for a turn. It has three for each socket.
+  private final Set<Runnable> tasks = new CopyOnWriteArraySet<>();
+
   /// The reads, bytes, requests and pieces of bodies since the selector last found something to
   /// read.
   private final AtomicInteger steps = new AtomicInteger();
 
+  private final long openedNanos = System.nanoTime();
+  private final CompletableFuture<Void> admitted = new CompletableFuture<>();
+
+  /// For how long this node has waited for the caller, apart from the current wait. Its first write
+  /// begins the count anew.
+  private final AtomicLong awaitedNanos = new AtomicLong();
+
+  private volatile OptionalLong awaitedSinceNanos = OptionalLong.empty();
+  private volatile boolean wasWrittenTo;
+  private volatile OptionalLong firstRequestNanos = OptionalLong.empty();
   private volatile Caller caller = Caller.UNKNOWN;
   private volatile boolean sliceHasBegun;
   private volatile long sliceBeganNanos;
@@ -44,14 +73,50 @@ final class SlicedEndPoint extends SocketChannelEndPoint {
       ManagedSelector selector,
       SelectionKey key,
       Scheduler scheduler,
-      Lock strangersPause) {
+      Lock strangersPause,
+      Optional<StrangerTurns> turns) {
     super(channel, selector, key, scheduler);
     this.strangersPause = strangersPause;
+    this.turns = turns;
+    this.address = AccessLog.addressOf(getRemoteSocketAddress());
+    this.strangersAddress = "strangers at " + address;
+  }
+
+  /// Nothing is read until the [ConnectionTable] has called this.
+  void admit() {
+    admitted.complete(null);
+  }
+
+  boolean isAdmitted() {
+    return admitted.isDone();
+  }
+
+  /// Whether its first request has just begun, or its caller has not been slow to send one. Time
+  /// for which the connection waited for this node does not count against the caller.
+  boolean isOpening() {
+    long now = System.nanoTime();
+    if (firstRequestNanos.isPresent()) {
+      return now - firstRequestNanos.getAsLong() < Timing.Http.FIRST_STEP_GRACE.toNanos();
+    }
+    Duration grace = wasWrittenTo ? Timing.Http.OPENING_GRACE : Timing.Http.FIRST_STEP_GRACE;
+    return now - openedNanos < Timing.Http.OPENING_GRACE.toNanos()
+        || awaitedNanos.get() + currentWaitNanos() < grace.toNanos();
+  }
+
+  private long currentWaitNanos() {
+    OptionalLong since = awaitedSinceNanos;
+    return since.isPresent() ? System.nanoTime() - since.getAsLong() : 0;
   }
 
   /// The calls of other nodes are read at once.
   void requestBegan(Caller caller) {
     this.caller = caller;
+    if (firstRequestNanos.isEmpty()) {
+      firstRequestNanos = OptionalLong.of(System.nanoTime());
+    }
+    if (caller.isAuthenticated()) {
+      StrangerTurns.endCurrent();
+    }
     giveWayIfDue();
   }
 
@@ -62,6 +127,7 @@ final class SlicedEndPoint extends SocketChannelEndPoint {
       pauseAmongStrangers();
       renewSlice();
     } else if (System.nanoTime() - unhurriedFromNanos < 0) {
+      StrangerTurns.endCurrent();
       pacer.run();
     }
     unhurriedFromNanos = System.nanoTime() + Timing.Http.MIN_PROBE_GAP.toNanos();
@@ -76,10 +142,24 @@ final class SlicedEndPoint extends SocketChannelEndPoint {
     return bytes;
   }
 
+  @Override
+  public boolean flush(ByteBuffer... buffers) throws IOException {
+    if (!wasWrittenTo && BufferUtil.remaining(buffers) > 0) {
+      awaitedNanos.set(0);
+      wasWrittenTo = true;
+    }
+    return super.flush(buffers);
+  }
+
   /// For input that never reaches a request, such as empty TLS records. The caller of this may hold
   /// a lock, or be a thread of the handshakes, and so must not pause itself.
   @Override
   protected void needsFillInterest() {
+    if (!isAdmitted()) {
+      var _ = admitted.thenRun(this::needsFillInterest);
+      return;
+    }
+    awaitedSinceNanos = OptionalLong.of(System.nanoTime());
     if (mustQueue() && sliceIsOver()) {
       Threads.virtual("http-pause")
           .start(() -> {
@@ -93,9 +173,29 @@ final class SlicedEndPoint extends SocketChannelEndPoint {
 
   @Override
   public @Nullable Runnable onSelected() {
+    long waitedNanos = currentWaitNanos();
+    awaitedSinceNanos = OptionalLong.empty();
+    awaitedNanos.addAndGet(waitedNanos);
     steps.set(0);
     renewSlice();
-    return super.onSelected();
+    Runnable task = super.onSelected();
+    if (task == null || caller.isAuthenticated() || turns.isEmpty()) {
+      return task;
+    }
+    tasks.add(task);
+    turns.get().add(firstRequestNanos.isPresent() ? strangersAddress : address, task);
+    return null;
+  }
+
+  /// Closing fails the read and the write for which a task was waiting.
+  @Override
+  public void onClose(@Nullable Throwable cause) {
+    turns.ifPresent(queue ->
+        tasks.forEach(task -> {
+          queue.remove(address, task);
+          queue.remove(strangersAddress, task);
+        }));
+    super.onClose(cause);
   }
 
   /// For a virtual thread that works through what has been read already.
@@ -118,6 +218,7 @@ final class SlicedEndPoint extends SocketChannelEndPoint {
   }
 
   private void pauseAmongStrangers() {
+    StrangerTurns.endCurrent();
     strangersPause.lock();
     try {
       // Closed connections would otherwise lengthen the queue without limit.

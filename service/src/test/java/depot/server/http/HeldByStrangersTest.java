@@ -2,6 +2,8 @@ package depot.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.awaitility.Awaitility.await;
 
 import depot.KnownBug;
 import depot.client.tls.TlsContexts;
@@ -16,18 +18,21 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SNIServerName;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,8 +45,17 @@ class HeldByStrangersTest {
   private static final String END = "Connection: close\r\n\r\n";
   private static final String FIELD = "A:b\r\n";
   private static final String ANSWERED = "HTTP/1.1 200";
+  private static final String SECRET = "the-secret-of-the-cluster";
+  private static final String WITH_TOKEN = PROBE + "Authorization: Bearer " + SECRET + "\r\n";
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final int WAVE = 300;
 
-  private final Router router =
+  private final List<Socket> strangers = new ArrayList<>();
+  private final AtomicBoolean holding = new AtomicBoolean();
+  private final AtomicInteger passed = new AtomicInteger();
+  private final AtomicInteger atWork = new AtomicInteger();
+  private final CompletableFuture<Integer> mayEnd = new CompletableFuture<>();
+  private Router router =
       new Router()
           .get("/healthz", _ -> HttpReply.json(200, List.of()))
           .get("/readyz", call -> HttpReply.json(200, call.body(10).length));
@@ -105,32 +119,95 @@ class HeldByStrangersTest {
     }
   }
 
-  /// The route stands in for the work of reading and answering, which waits for a core.
+  /// The route stands in for the work of answering, which waits for a core.
   @Test
   void aWaveOfStrangersIsNotAtWorkAllAtOnce() throws Exception {
-    int wave = 300;
-    var atWork = new CountDownLatch(wave);
-    var strangers = new ArrayList<Socket>();
-    router.get(
-        "/",
-        _ -> {
-          atWork.countDown();
-          return HttpReply.json(200, atWork.await(1, TimeUnit.MINUTES));
-        });
+    router.get("/", _ -> HttpReply.json(200, hold()));
     try (var server = serve(Optional.empty())) {
-      while (strangers.size() < wave) {
-        strangers.add(new Socket(InetAddress.ofLiteral(HOST), server.port()));
-        send(strangers.getLast(), "GET / HTTP/1.1\r\nHost: localhost\r\n" + END);
-      }
+      sendWave(server, "GET / HTTP/1.1\r\nHost: localhost\r\n" + END);
+      await().atMost(TIMEOUT).until(() -> atWork.get() >= Dispatcher.MAX_STRANGERS_IN_A_ROUTE);
 
-      KnownBug.expectFailure(
-          "KL27, a wave",
-          "all at work at once",
-          () -> assertThat(atWork.await(1, TimeUnit.MINUTES)).as("all at work at once").isFalse());
-    } finally {
-      for (Socket socket : strangers) {
-        socket.close();
+      assertThat(ask(server, PROBE + END)).as("another route").startsWith(ANSWERED);
+      assertThat(atWork).hasValue(Dispatcher.MAX_STRANGERS_IN_A_ROUTE);
+      assertTheWaveIsAnswered();
+    }
+  }
+
+  @Test
+  void norIsItReadAllAtOnceAheadOfACallerWithAToken() throws Exception {
+    holdReads();
+    try (var server = serve(Optional.empty());
+        var known = new Socket(InetAddress.ofLiteral(HOST), server.port())) {
+      send(known, WITH_TOKEN + "\r\n");
+      assertThat(known.getInputStream().read()).isEqualTo('H');
+      holding.set(true);
+      sendWave(server, PROBE + END);
+      await().atMost(TIMEOUT).until(() -> atWork.get() >= StrangerTurns.MAX_AT_ONCE);
+      holding.set(false);
+
+      assertThat(ask(known, WITH_TOKEN + END)).contains(ANSWERED);
+      assertThat(atWork).hasValue(StrangerTurns.MAX_AT_ONCE);
+      assertThat(passed).hasValue(2);
+      assertTheWaveIsAnswered();
+    }
+  }
+
+  /// Until it has been read, nothing tells it from the others.
+  @Test
+  void aNewConnectionWithATokenPassesAWaveFromItsOwnAddress() throws Exception {
+    holdReads();
+    try (var server = serve(Optional.empty())) {
+      holding.set(true);
+      sendWave(server, PROBE + END);
+      await().atMost(TIMEOUT).until(() -> atWork.get() >= StrangerTurns.MAX_AT_ONCE);
+      holding.set(false);
+      try (var honest = new Socket(InetAddress.ofLiteral(HOST), server.port())) {
+        honest.setSoTimeout(3_000);
+        send(honest, WITH_TOKEN + END);
+
+        KnownBug.expectFailure(
+            "KL27, a shared address",
+            "Read timed out",
+            () -> assertThatCode(honest.getInputStream()::read).doesNotThrowAnyException());
       }
+    }
+  }
+
+  /// The search for the route stands in for the work of reading.
+  private void holdReads() {
+    router =
+        new Router(
+                () -> {
+                  var _ = holding.get() ? hold() : passed.incrementAndGet();
+                  return Optional.empty();
+                })
+            .get("/healthz", _ -> HttpReply.json(200, List.of()));
+  }
+
+  private int hold() {
+    atWork.incrementAndGet();
+    return mayEnd.join();
+  }
+
+  private void sendWave(HttpServer server, String request) throws IOException {
+    while (strangers.size() < WAVE) {
+      strangers.add(new Socket(InetAddress.ofLiteral(HOST), server.port()));
+      send(strangers.getLast(), request);
+    }
+  }
+
+  private void assertTheWaveIsAnswered() throws IOException {
+    mayEnd.complete(0);
+    for (Socket stranger : strangers) {
+      assertThat(ask(stranger, "")).startsWith(ANSWERED);
+    }
+  }
+
+  @AfterEach
+  void closeStrangers() throws IOException {
+    mayEnd.complete(0);
+    for (Socket socket : strangers) {
+      socket.close();
     }
   }
 
@@ -152,7 +229,7 @@ class HeldByStrangersTest {
   private HttpServer serve(Optional<SSLContext> tls) throws IOException {
     return new HttpServer(
         new InetSocketAddress(InetAddress.ofLiteral(HOST), 0),
-        new Credentials(Optional.of("the-secret-of-the-cluster"), Map.of()),
+        new Credentials(Optional.of(SECRET), Map.of()),
         tls,
         router,
         new PrometheusRegistry());

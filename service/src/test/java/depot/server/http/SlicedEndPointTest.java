@@ -10,6 +10,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import org.eclipse.jetty.util.thread.ScheduledExecutorScheduler;
@@ -34,7 +35,10 @@ class SlicedEndPointTest {
             super.lock();
           }
         };
-    socket = new SlicedEndPoint(channel, null, key, new ScheduledExecutorScheduler(), queue);
+    socket =
+        new SlicedEndPoint(
+            channel, null, key, new ScheduledExecutorScheduler(), queue, Optional.empty());
+    socket.admit();
   }
 
   @AfterEach
