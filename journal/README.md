@@ -127,6 +127,8 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [Calls that outlived their run of a replica](calls-that-outlive-their-run.md) | no id |
 | [A log that was reported without its latest members](log-without-its-members.md) | no id |
 | [A forgotten vote for a newcomer](vote-for-a-newcomer.md) | no id |
+| [Commits that a former leader announced](stale-commit-index.md) | no id |
+| [A full disk that emptied the stored term](term-on-a-full-disk.md) | no id |
 | [A schedule that no longer reached its guard](planted-bug-behind-the-catalog.md) | no id |
 | [Suspicions about replication](suspicions-replication.md) | no id |
 | [A failed handover that stopped all writes](failed-handover.md) | RB5 |
@@ -168,7 +170,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A replica that had left waited for a dead node, and other suspected stalls](suspicions-stalls.md) | no id; KL21 |
 | [A node that had deleted its replica could still run with an older log](entry-at-leaving.md) | no id |
 | [Those who answer in place of a lost node were too few](stand-ins.md) | no id |
-| [A repair that was called off late could leave two copies for good](called-off-too-late.md) | no id |
+| [A repair that was called off late could leave two copies for good](called-off-too-late.md) | KL20, in part |
 | [A first founding's member was set aside, and other stalls around a founding](after-a-second-founding.md) | KL24, in part |
 | [A lost node could return with later terms than its group had skipped](later-terms-of-a-lost-node.md) | no id |
 | [Nobody asked a newcomer that the map had forgotten](forgotten-newcomer.md) | no id |
@@ -371,6 +373,19 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [`depot status` took any JSON for a status](status-of-a-stranger.md) | OP21 |
 | [Suspicions about files and commands](suspicions-commands.md) | |
 | [An error ended a periodic task for good](periodic-task-errors.md) | suspected beside OP4 |
+
+### Found by testers
+
+The ids are new: TK for the core, TC for the clients, and TO for the operator's tools.
+
+| Entry | Ids |
+|---|---|
+| [Two backups at once left one that could not be restored](two-backups-at-once.md) | TO6 |
+| [An unset variable in the configuration founded an empty cluster](unset-variable.md) | TO5 |
+| [The columns of a table of sites were taken for the drops'](columns-of-the-sites.md) | TC2 |
+| [The Python client gave a new site the id of a closed one](python-closed-site.md) | TC3 |
+| [A polygon's reference system was ignored](polygons-in-another-system.md) | TC5 |
+| [Tables that are directories were misnumbered, or read twice](tables-of-parts.md) | TC6, TC7 |
 
 ### Found by the independent check
 
