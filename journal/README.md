@@ -127,6 +127,8 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [Calls that outlived their run of a replica](calls-that-outlive-their-run.md) | no id |
 | [A log that was reported without its latest members](log-without-its-members.md) | no id |
 | [A forgotten vote for a newcomer](vote-for-a-newcomer.md) | no id |
+| [Commits that a former leader announced](stale-commit-index.md) | no id |
+| [A full disk that emptied the stored term](term-on-a-full-disk.md) | no id |
 | [A schedule that no longer reached its guard](planted-bug-behind-the-catalog.md) | no id |
 | [Suspicions about replication](suspicions-replication.md) | no id |
 | [A failed handover that stopped all writes](failed-handover.md) | RB5 |
@@ -302,7 +304,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A comb held a planner's slot](comb-polygons.md) | KL18 |
 | [A spiral held a planner's slot](spiral-polygons.md) | KL18 |
 | [Fields in a row were as slow as a spiral](fields-in-a-row.md) | KL18 |
-| [The verifier all but hangs on rows in tiny clumps](clumped-rows.md) | Open |
+| [The verifier all but hung on rows in tiny clumps](clumped-rows.md) | |
 | [The verifier kept every drop on the rim of one hole](drops-around-one-hole.md) | KL26 |
 | [A given site at a removed drop got a question refused](given-site-at-a-removed-drop.md) | |
 | [The library took a ring that was open by a hair](ring-open-by-a-hair.md) | |
@@ -388,6 +390,8 @@ The ids are new: TK for the core, TC for the clients, and TO for the operator's 
 | [Nodes that came back with each other's addresses never recovered](exchanged-addresses.md) | TO7 |
 | [A small cluster of single copies could not drain its plans](drain-of-single-copies.md) | TO3 |
 | [A drain that was called off hid a catalog of one copy](unlisted-catalog-leader.md) | TO8 |
+| [Given sites lost their ids, or were swapped](given-sites-misread.md) | TC8 |
+| [A sector of zeros in UTF-16 was not noticed](zeros-in-utf-16.md) | TC10 |
 
 ### Found by the independent check
 
