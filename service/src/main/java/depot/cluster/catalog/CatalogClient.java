@@ -93,7 +93,6 @@ public final class CatalogClient implements Catalog {
   /// Makes one attempt, and none on a suspected leader, so that the caller is free to find the
   /// next.
   private <Q> Answer relay(RpcMethod<Q, Answer> method, Q request, Deadline deadline) {
-
     Supplier<Optional<String>> liveLeader =
         () ->
             local

@@ -226,7 +226,10 @@ class RemovalsIT {
             "--",
             "--repair-after=3600",
             "--plan-retention-days=0.0001")) {
-      cluster.kill("node-00");
+      assertThat(
+              cluster.nodes().stream().filter(id -> cluster.node(id).roles().contains("planner")))
+          .containsExactly("node-01", "node-02");
+      cluster.kill("node-01");
       try (ClusterConnection connection = cluster.connect()) {
         new PartitionClient(connection).save(0, "a", STRAYS);
         var plans = new PlanClient(connection);
