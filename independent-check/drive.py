@@ -143,7 +143,7 @@ class LocalRun(Run):
         if self.options.secure:
             Strangers(self.cluster, self.record, self.drops).renew()
         drills.perform([name for name in names if name in DRILLS])
-        faults.run([name for name in names if name not in DRILLS], self.options.seconds)
+        faults.run([name for name in names if name not in DRILLS], self.options.seconds, each_once=bool(self.options.faults))
 
 
 class DistantRun(Run):

@@ -32,14 +32,16 @@ class Faults:
         time.sleep(4)
         self.ancient = {node: self.copy(node, "ancient") for node in self.nodes}
 
-    def run(self, names, seconds):
-        deadline, deck, self.status = time.time() + seconds, [], self.settle("the drills")
-        while names and time.time() < deadline:
+    def run(self, names, seconds, each_once):
+        deadline, deck, unplayed, self.status = time.time() + seconds, [], set(names), self.settle("the drills")
+        while names and (time.time() < deadline or each_once and unplayed):
             deck = deck or self.random.sample(names, len(names))
-            name = deck.pop()
+            unplayed.discard(name := deck.pop())
             self.record.note("fault", name=name, status=self.status)
             getattr(self, name)()
             self.status = self.settle(name)
+        if unplayed:
+            print("There was no time for", *sorted(unplayed), flush=True)
 
     def settle(self, name):
         began = time.time()

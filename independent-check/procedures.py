@@ -25,7 +25,7 @@ def parse():
     parser.add_argument("--awkward", action="store_true", help="plant drops at the poles, or of sizes up to 1e18")
     parser.add_argument("--cuts", action="store_true", help="cut the network too; needs root, unshare and ip")
     parser.add_argument("--faults", nargs="+", choices=DRILLS + PROCESS_FAULTS + NETWORK_FAULTS, metavar="NAME",
-                        help="only these, of: %(choices)s")
+                        help="only these, and each at least once, of: %(choices)s")
     parser.add_argument("--secure", action="store_true", help="give the cluster TLS and tokens, and try to get past them")
     parser.add_argument("--no-commands", action="store_true", help="skip the checks of the command line")
     parser.add_argument("--depot", type=Path, default=Path(__file__).resolve().parent.parent / "depot")

@@ -95,7 +95,8 @@ def round_clients(rng):
     until(lambda: (SETUP.work / "Java.out").stat().st_size or processes["Java"].poll() is not None, 60)
     for way in ("pause", "kill"):
         lose(rng, replicas_of(status()["partitions"][0])[0], ways=[way]), time.sleep(5), cure()
-        note("aim", reached=all(process.poll() is None for process in processes.values()), what="a fault while both clients were sending"), healthy(60)
+        note("aim", reached=all(process.poll() is None for process in processes.values()), what="a fault while both clients were sending")
+        expect(healthy(60), 71, f"not healthy 60 s after a leader's {way}")
     for client, process in processes.items():
         errors = process.communicate(timeout=200)[1]
         told = (SETUP.work / f"{client}.out").read_text().split()

@@ -30,6 +30,13 @@ def expect(holds, promise, text):
     return holds
 
 
+def require(holds, what):
+    """Without this a rule would check nothing, so the check itself fails."""
+    if not holds:
+        note("recorder failed", trace=f"it lacked {what}")
+    return holds
+
+
 def call(kind, method, path, body=None, node=None, headers=None, timeout=30, keep=lambda body: body, **about):
     """One exchange, recorded unless `kind` is None. Status 0 is no reply. Returns the event and the whole body."""
     node, headers = node or random.choice(NODES), dict(headers or {})

@@ -9,7 +9,7 @@ import shutil
 import time
 from pathlib import Path
 
-from exchanges import PLANS, call, expect, insist, note, now
+from exchanges import PLANS, call, expect, insist, note, now, require
 from hard_rounds import contents, replicas_of, until, write_in_background
 from judge import SLACK
 from nodes import ARGS, FULL, NODES, REFUSING, SETUP
@@ -18,6 +18,7 @@ from writers import batch, retraction, send, spec, strip
 
 SYNC_SECONDS, NOTICE_SECONDS, REPAIR_SECONDS = 0.4, 5, 20
 SCRUB_SECONDS, PLAN_SCRUB_SECONDS = 30, 90  # The documents give a pass every 10 s at 8 MiB/s, and 200 MB of plans a minute.
+TARGET_SECONDS, SMALLEST_TO_FLIP = 60, 64  # how long a round waits for a file that it can damage; in bytes
 SCRUBBED_PARTS = itertools.cycle(["log", "checkpoint"])
 NOISY_PORTS = itertools.cycle([["api_links"], ["links"], ["api_links", "links"]])
 FULL_DISKS = itertools.cycle(["all refuse", "one refuses", "all say so"])
@@ -46,7 +47,7 @@ def round_blackout(rng):
     dark = rng.sample(NODES, len(NODES) - rng.choice([0, 0, 0, 1]))
     lose(rng, *dark, ways=["pause"]), lose(rng, *dark, ways=["kill"])
     lost = sum(node.lose_unsynced(random) for node in dark)
-    note("aim", reached=bool(lost), what="the loss of unsynced writes", lost=lost)
+    note("aim", reached=bool(lost), what="the loss of unsynced writes", lost=lost, needed=True)
     spoil(rng, rng.choice(dark), ["same", "empty", "empty"])
 
 
@@ -59,7 +60,7 @@ def round_noise(rng):
         links.garble(*links.pairs)
     time.sleep(rng.uniform(8, 12))
     flips = sum(links.flips() for links in noisy) - before
-    note("aim", reached=flips >= 20, what="20 flipped bits", flips=flips)
+    note("aim", reached=flips >= 20, what="20 flipped bits", flips=flips, needed=True)
 
 
 def listed_files():
@@ -88,16 +89,16 @@ def is_repaired_by(due, number, file, sound):
 
 def round_rot(rng):
     """A running node loses its open log file or all the files of a partition, and a plan's file loses a byte."""
-    groups = status()["partitions"]
-    if not groups:
+    def targets():
+        listed = listed_files()
+        return [(group["partition"], node, *listed[node]) for group in status()["partitions"] for node in replicas_of(group) if node in listed]
+    if not require(choices := until(targets, TARGET_SECONDS), "a replica on a node with a listed plan's file"):
         return
-    listed, group = listed_files(), rng.choice(groups)
-    p, node = group["partition"], rng.choice([node for node in replicas_of(group) if node in listed] or replicas_of(group))
+    p, node, number, plan = rng.choice(choices)
     note("fault", way="cut", nodes=[node.id])
     pattern = rng.choice([f"groups/partition-{p}/*/current/log_inprogress_*", f"groups/partition-{p}/**/*"])
-    number, plan = listed.get(node, (None, None))
-    note("aim", reached=bool(plan), what="damage to a listed plan's file")
-    sound, logged = plan and read_if_there(plan), os.path.getsize(node.log)
+    sound, logged = read_if_there(plan), os.path.getsize(node.log)
+    note("aim", reached=bool(sound), what="damage to a listed plan's file", needed=True)
     for file in [file for file in node.dir.glob(pattern) if file.is_file()]:
         file.unlink(missing_ok=True)
     if sound:
@@ -116,7 +117,7 @@ def flip_a_bit(rng, file, within=1.0):
     """In that leading share of what has been written. The file keeps its size and times. Returns its written bytes as they now are."""
     with contextlib.suppress(FileNotFoundError), open(file, "r+b") as opened:
         about, content = os.fstat(opened.fileno()), bytearray(opened.read().rstrip(b"\0"))
-        if len(content) > 64:
+        if len(content) > SMALLEST_TO_FLIP:
             content[at := rng.randrange(16, int(len(content) * within))] ^= 1 << rng.randrange(8)
             os.pwrite(opened.fileno(), content[at:at + 1], at), os.utime(opened.fileno(), ns=(about.st_atime_ns, about.st_mtime_ns))
             return bytes(content)
@@ -124,18 +125,19 @@ def flip_a_bit(rng, file, within=1.0):
 
 def round_scrub(rng):
     """Under a running node, one bit flips in a partition's log or checkpoint, and one in a plan's file. Nothing but a read can show that."""
-    listed, groups, part = listed_files(), status()["partitions"], next(SCRUBBED_PARTS)
-    choices = [(group["partition"], node, file) for group in groups for node in replicas_of(group) for file in newest_files(node, group["partition"], part)]
-    if not choices:
-        return note("aim", reached=False, what=f"a flipped bit in a {part}, found by its node")
-    p, node, file = rng.choice([choice for choice in choices if choice[1] in listed] or choices)
+    def targets():
+        listed = listed_files()
+        return [(group["partition"], node, file, *listed[node]) for group in status()["partitions"] for node in replicas_of(group) if node in listed
+                for file in newest_files(node, group["partition"], part) if len((read_if_there(file) or b"").rstrip(b"\0")) > SMALLEST_TO_FLIP]
+    part = next(SCRUBBED_PARTS)
+    if not require(choices := until(targets, TARGET_SECONDS), f"a {part} on a node with a listed plan's file"):
+        return
+    p, node, file, number, plan = rng.choice(choices)
     note("fault", way="cut", nodes=[node.id], flipped=str(file))
-    number, plan = listed.get(node, (None, None))
-    note("aim", reached=bool(plan), what="damage to a listed plan's file")
-    logged, sound, due = os.path.getsize(node.log), plan and read_if_there(plan), now() + PLAN_SCRUB_SECONDS
+    logged, sound, due = os.path.getsize(node.log), read_if_there(plan), now() + PLAN_SCRUB_SECONDS
     damaged = flip_a_bit(rng, file)
-    if sound:
-        flip_a_bit(rng, plan)
+    note("aim", reached=bool(damaged), what=f"damage to a {part}", needed=True)
+    note("aim", reached=bool(sound and flip_a_bit(rng, plan)), what="damage to a listed plan's file", needed=True)
 
     def found():
         return re.search(rf"(WARN|ERROR).* partition-{p}: .*damaged", Path(node.log).read_bytes()[logged:].decode())
@@ -165,7 +167,7 @@ def round_aside(rng):
     def replica(node):
         return next((entry for group in status(others(dead))["partitions"][p:p + 1] for entry in group["replicas"] if entry["node"] == node.id), {})
     groups = status()["partitions"]
-    if not groups:
+    if not require(groups, "a status"):
         return
     p, (hurt, other, dead) = (group := rng.choice(groups))["partition"], rng.sample(replicas_of(group), 3)
     lose(rng, dead, ways=["kill"]), until(lambda: is_fenced(dead), 15)
@@ -173,6 +175,7 @@ def round_aside(rng):
         send(batch(p, spec(rng, 5, strip(p))), seconds=10)
     lose(rng, other, ways=["pause"]), lose(rng, hurt, ways=["kill"])
     damaged = next((flip_a_bit(rng, file, within=0.5) for file in newest_files(hurt, p, "log")), None)
+    note("aim", reached=bool(damaged), what="damage to a stopped node's log", needed=True)
     revive(hurt), time.sleep(12)
     expect(not damaged or kept(), 97, f"{hurt.id} gave up its damaged log of partition {p} while no peer answered")
     revive(other)
@@ -216,5 +219,5 @@ def round_foreign(rng):
     lose(rng, node, ways=["kill"]), note("fault", way="empty", nodes=[node.id])
     shutil.rmtree(node.dir), shutil.copytree(earlier := SETUP.work / "earlier" / node.dir.name, node.dir)
     revive(node)
-    if healthy(60):
+    if expect(healthy(60), 71, f"not healthy 60 s after {node.id} started on a foreign disk"):
         expect([contents(folder) for folder in node.dir.glob("foreign/*")] == [contents(earlier)], 81, f"{node.id} did not keep the foreign disk unchanged")

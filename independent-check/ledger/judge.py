@@ -208,6 +208,7 @@ class Judge:
         cuts = [{**event, "promise": 22} for event in self.of["export"]]
         for event in self.of["backup"]:
             self.expect((event["code"] == 0) == bool(event["cut"]) or event["code"] is None, 23, "backup.json and the exit code disagree", event)
+            self.expect(event["cut"] is None or [entry["partition"] for entry in event["cut"]] == list(range(len(self.ledgers))), 23, "a backup lacks a partition", event)
             cuts += [{**event, **entry, "p": entry["partition"], "asked": None, "promise": 23} for entry in event["cut"] or []]
         for cut in cuts:
             p, version = cut["p"], cut["version"]
@@ -608,6 +609,7 @@ def forgeries(judge):
     yield "a latest that goes back", 50, last("latest", lambda event: event["status"] == 200 and not event["name"]), lambda event: event["body"].update(id=min(judge.plans)), None
     yield "an export with a lost drop", 22, last("export", lambda event: judge.ledgers[event["p"]].sure(event["version"])), lambda event: event["print"].__setitem__(0, event["print"][0] - 1), None
     yield "a stale backup", 23, last("backup", lambda event: event["cut"]), lambda event: event["cut"][0].update(version=0), None
+    yield "a backup without its last partition", 23, last("backup", lambda event: event["cut"]), lambda event: event["cut"].__delitem__(-1), None
     yield "a late reply", 57, last("ask", lambda event: event["tag"] and judge.responsive({**event, "start": event["start"] - 18})), lambda event: event.update(start=event["start"] - 18), None
     saved = last("write", lambda event: event["status"] == 200 and judge.ops[event["key"]]["does"] == "save" and event["body"]["version"] > 1
                  and judge.acked[event["key"]] == event["end"])
@@ -649,6 +651,8 @@ def is_caught(index):
 
 def report(events):
     judge = Judge(events).check()
+    for what in {aim["what"] for aim in judge.of["aim"] if aim.get("needed")} - {aim["what"] for aim in judge.of["aim"] if aim["reached"]}:
+        judge.of["recorder failed"].append({"trace": f"no round reached {what}"})
     for trace in {event["trace"] for event in judge.of["recorder failed"]}:
         print("The check itself failed:", trace)
     global FORGERIES

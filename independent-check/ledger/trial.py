@@ -28,26 +28,31 @@ import manners
 import nights
 import rounds
 from attacks import forge_receipt, intrude_on_restore, slipper
-from exchanges import COMMANDS, EVENTS, LOADS, OPS, OVER, PLANS, STOP, command, expect, insist, note, now
+from exchanges import COMMANDS, EVENTS, LOADS, OPS, OVER, PLANS, STOP, command, expect, insist, note, now, require
 from hard_rounds import until
 from judge import QUIET_AREA
 from nodes import ARGS, HERE, Links, NODES, Node, SETUP, build_shim, found
 from planners import archive, archivist, asker, clock, curve, export, exporter, keep_plan, probe, reader, watcher
 from rounds import copy_disk, cure, healthy, lose, nft, revive, serves, status
 from writers import (MAX_TICKERS, backer, batch, commander, eraser, in_lanes, loader, marks_on_disk, patcher, purge, purger, roamer, send, spec,
-    strip, ticker)
+    strip, take_backup, ticker)
 
 ROUNDS = {name[6:]: function for module in (rounds, hard_rounds, hardware, attacks, manners, nights, clients) for name, function in vars(module).items() if name.startswith("round_")}
 USUAL_ROUNDS = [name[6:] for name in vars(rounds) if name.startswith("round_")]
 
 
 def faults(rng, names, end):
-    """Plays the rounds in a random order, again and again until `end`, and at least one; or with `--once`, each in turn.
+    """Plays the rounds in a random order, again and again until `end`, and at least one of each kind; or with `--once`, each in turn.
     Returns whether the cluster recovered from each."""
     shuffled = itertools.chain.from_iterable(rng.sample(names, len(names)) for _ in itertools.count())
-    for count, name in enumerate(names if ARGS.once else shuffled):
-        if count and now() > end and not ARGS.once:
-            break
+    unplayed = set(names)
+    for name in names if ARGS.once else shuffled:
+        if now() > end and not ARGS.once:
+            if not unplayed:
+                break
+            if name not in unplayed:
+                continue
+        unplayed.discard(name)
         start = note("round", name=name)["start"]
         ROUNDS[name](rng), cure()
         cured, late = now(), None
@@ -77,11 +82,13 @@ def settle():
     begun = {key for event in list(EVENTS) for key in ([event["key"]] if event["kind"] == "write" else event.get("keys", []))}
     in_lanes(lambda op: send(op, seconds=20), [op for key, op in OPS.items() if key in begun], 6)
     time.sleep(6), archive(insist)
-    note("at rest"), healthy(30)
+    note("at rest"), expect(healthy(30), 71, "not healthy 30 s after the traffic had ended")
+    if not any(event["kind"] == "backup" and event["cut"] for event in list(EVENTS)):
+        expect(take_backup()["code"] == 0, 23, "a backup failed at rest")
     insist("final status", "GET", "/v1/status"), insist("final requests", "GET", "/v1/requests")
     if ARGS.purge:
-        purge(90)
-        note("control", found=marks_on_disk([SETUP.control["key"]]))
+        expect(purge(90)["code"] == 0, 20, "at rest, a purge did not end")
+        require(note("control", found=marks_on_disk([SETUP.control["key"]]))["found"], "a search of the disks that finds a drop which stays")
     in_lanes(lambda p: (export(p, how=insist), insist("final loads", "GET", f"/v1/loads?partition={p}", p=p)), range(ARGS.partitions))
     insist("final list", "GET", "/v1/plans?limit=1000", keep=lambda body: [plan["id"] for plan in body["plans"]])
     for number in range(1, max(PLANS, default=0) + 1):
@@ -104,7 +111,8 @@ def note_publications():
 def refound():
     for node in NODES:
         node.kill(), shutil.rmtree(node.dir)
-    note_publications(), note("refounded"), revive(*NODES), healthy(ARGS.start_seconds)
+    note_publications(), note("refounded"), revive(*NODES)
+    expect(healthy(ARGS.start_seconds), 82, "the same commands founded no healthy cluster on emptied disks")
 
 
 def restore_with_mishaps(rng, folder):
@@ -122,15 +130,16 @@ def restore_with_mishaps(rng, folder):
         until(lambda: first.poll() is not None or status().get("drops"), 60, 0.01)
         first.kill()
     intrude_on_restore()
-    lose(rng, rng.choice(NODES), ways=["kill"]), cure(), healthy(90)
+    lose(rng, rng.choice(NODES), ways=["kill"]), cure()
+    expect(healthy(60), 71, "not healthy 60 s after a node was killed during a restore")
     return command("restore", folder, "--resume")
 
 
 def restore(rng):
     """Empties every disk, restores a backup that was taken under traffic, and sends everything again in its first order."""
     backups = [event for event in EVENTS if event["kind"] == "backup" and event["cut"]]
-    if not backups:
-        return print("The restore is left out: no backup was finished.")
+    if not require(backups, "a finished backup to restore"):
+        return
     first = judge.Judge(EVENTS)
 
     def raced(backup):

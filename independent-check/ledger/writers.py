@@ -215,11 +215,15 @@ def purger(rng):
         purge()
 
 
+def take_backup():
+    folder = SETUP.work / f"backup{next(COUNTER)}"
+    done = command("backup", "--out", folder)
+    listing = json.loads((folder / "backup.json").read_text())["partitions"] if (folder / "backup.json").exists() else None
+    cut = listing and [{**entry, "print": fingerprint(judge.table((folder / f"{entry['partition']}.csv").read_text()))} for entry in listing]
+    loads = [json.loads(line) for file in folder.glob("*.loads") for line in file.read_text().splitlines()] if cut else []
+    return note("backup", start=done["start"], code=done["code"], folder=folder.name, cut=cut, loads=loads)
+
+
 def backer(rng):
     if not STOP.wait(rng.uniform(5, 25) / ARGS.removals):
-        folder = SETUP.work / f"backup{next(COUNTER)}"
-        done = command("backup", "--out", folder)
-        listing = json.loads((folder / "backup.json").read_text())["partitions"] if (folder / "backup.json").exists() else None
-        cut = listing and [{**entry, "print": fingerprint(judge.table((folder / f"{entry['partition']}.csv").read_text()))} for entry in listing]
-        loads = [json.loads(line) for file in folder.glob("*.loads") for line in file.read_text().splitlines()] if cut else []
-        note("backup", start=done["start"], code=done["code"], folder=folder.name, cut=cut, loads=loads)
+        take_backup()
