@@ -401,6 +401,53 @@ This reader compared the rules with those of 32bc6016.
 - **S1 had become looser than was needed.** The documents have always allowed a starting node's 503, but any node could give the text about an empty disk, at any time. Now only a node that we have emptied may, until the cluster is whole again.
   The reply of seed 908 passes. It fails if it is moved to another node, to an earlier or a later time, or to a false token, and each run makes such a forgery.
 
+## On f44dca0b
+
+Every run follows, each made once. Seeds 1201 to 1208 were `zones`, `stalls`, `moves`, `claims`, `mixed`, `noise`, `clocks` and `manners`, in that order, with the checker of that commit. All eight held.
+The others ran one at a time on six cores of their own, of a 32-core machine whose load average was 9 to 540. All but `procedures` had [the stricter rules](#rules-that-could-check-nothing).
+
+| Scenario | Seed | Batches | Plans | Slowest recovery | Result |
+|---|---|---|---|---|---|
+| `procedures` | 1301 | 8,881 | 933 | 40 s | No breach, in four drills and seven of its 21 other faults. 62 plans were late by T2. It was stopped after its verdict, during the forgeries |
+| `upgrade`, from 80a66a99 | 603 | 1,725 | 87 | 29 s | Held, from level 2 to 4. No node froze, as one once did with this seed (IC9) |
+| `withdrawal` | 1308 | 10 | | | **IC14** |
+| `disks` | 1305 | 901 | 83 | 7 s | Held, and damaged a listed plan's file |
+| `withdrawal`, only the frozen planner | 1312 | 10 | | | **IC14** again |
+| `repairs` | 1304 | 948 | 74 | 13 s | Held, and each round reached its aim |
+| `secured` | 1307 | 1,398 | 218 | 38 s | Held, in all five of its faults. 17 plans were late by T2 |
+| `removals` | 1302 | 834 | 30 | 1 s | Held, with four purges and no refusal |
+| `hostile` | 1306 | 651 | 45 | 8 s | Held, and reached an open restore |
+| `seeds` | 1303 | 401 | 29 | 2 s | Held |
+| `examples` | | | | | Held, with the build, where the default Java is 17 |
+
+**No run lost a batch or gave a wrong plan.** `blackouts`, `crowded` and `large` did not run.
+
+### IC14. A frozen planner's query runs on
+
+The independent check found it, in its first check of promise 106. A score within a spiral keeps all nodes busy. Its planner is frozen, and the request is cancelled at another node.
+The request then answers 410, but 17 s later the other four nodes still used 1.2 to 1.5 cores each. In the first run they went idle within 3 s of the planner's waking.
+They also did so after a plain cancellation, after the only client had left, when another node had been frozen, and when the planner had been killed.
+
+`BranchCaller` tells a node to stop by closing the call's connection, which a frozen planner cannot do. Nothing is lost or wrong. A planner that is cut off was not tried.
+Beside the slow query, with no fault, other plans took up to 0.9 s, and 0.4 s without it.
+
+### A backup that exits with 1 and keeps its manifest
+
+`depot backup` [does so](../docs/removals.md#backups) if it cannot get a partition's erased polygons. The rules K1 and 23 call that a breach. Promise 23 says less: a backup is a cut, and is unfinished without `backup.json`.
+We forced the case once, by erasing one polygon again and again beside a backup of 500,000 drops. It exited with 1, and held exactly the drops of a version that was late enough. It restored exactly,
+128 batches and erasures that were sent again counted once, and a retraction was refused with 409. So the promise holds. The rules stay as strict as they were, since no scenario erases one polygon twice during a backup.
+
+### Rules that could check nothing
+
+- `rot` and `scrub` skipped their damage if they found no listed plan's file, log or checkpoint. They now wait up to 60 s for one, and otherwise the check fails. They choose among the replicas that have one, so a seed picks other victims than before.
+  The check also fails if no round of its kind damaged a file, lost an unsynced write or flipped 20 bits.
+- A run that was slow could end before it had played each of its kinds of round: `secured` often had three of five. Each is now played at least once. `procedures` prints the faults that it had no time for.
+- A run with no finished backup left the restore out, and held. It now takes one at rest. A backup that lacked its last partition passed rule 23, and is now one of the forgeries.
+- The results of the last purge, and of the control for the search of the disks, were not judged.
+- Five waits for a healthy cluster ignored their result: after a foreign disk, in the round `clients`, at rest, after the refounding, and during a restore. The first two gave a recovery twice its 60 s.
+
+`blackouts`, `noise` and `claims` have not run with these changes.
+
 ## The check's own mistakes
 
 - The rounds that damage a plan's file took any file in `plans/`, and so could demand the repair of one that no plan lists ([IC12](#ic12-was-no-bug)).
