@@ -114,7 +114,9 @@ class Cluster:
         """
         fields = {_field_name(name): value for name, value in {"k": k, **question}.items()}
         body = {name: self._to_json(name, it) for name, it in fields.items() if it is not None}
-        columns = {**_columns_of_sites(fields), **body.get("columns", {})}
+        columns = _columns_of_sites(fields)
+        for kind, table in body.get("columns", {}).items():
+            columns[kind] = {**columns.get(kind, {}), **table}
         if columns:
             body["columns"] = columns
         headers = {"Prefer": "respond-async", "Idempotency-Key": str(uuid.uuid4())}
@@ -187,6 +189,9 @@ def _columns_of_sites(fields):
     for field in ("from", "score", "fixed", "sites"):
         wanted = ["id"] if field == "from" else ["id", "name"]
         table = _labels(fields.get(field), wanted)
+        if field == "from" and isinstance(start := fields.get(field), Plan):
+            if "nextSiteId" in start.json:  # so that no new site gets the id of one that closed
+                table["nextSiteId"] = [str(start.json["nextSiteId"])] + [""] * (len(start.sites) - 1)
         size = sum(map(len, table.values()))
         if size > room:
             warnings.warn(f"the ids and names in {field} are too many to send", stacklevel=3)

@@ -30,7 +30,9 @@ import tools.jackson.databind.json.JsonMapper;
 public final class FileOptions {
   /// How a plan's `sites.csv` begins, wherever it has been copied.
   private static final Pattern HEADER_OF_SITES =
-      Pattern.compile("(lat,lon|x,y(,z(,w)?)?),drops,radius,(fixed,)?id(,.*)?");
+      Pattern.compile(
+          "(lat,lon|x,y(,z(,w)?)?),drops,radius,(fixed,)?id(,.*)?"
+              + "|lat,lon,(fixed,)?id,(.*,)?townDistance,unit(,.*)?");
 
   private record SavedColumns(
       @Nullable List<String> files,
@@ -90,6 +92,12 @@ public final class FileOptions {
     return files;
   }
 
+  /// Holds the reference systems of the drops and the sites, to which a question's polygons are
+  /// added.
+  public ReferenceSystemCheck referenceSystems() {
+    return systems;
+  }
+
   public ColumnMapping columns() {
     return ColumnMapping.parse(coordinates, Optional.ofNullable(partition))
         .withCount(Optional.ofNullable(count));
@@ -120,7 +128,8 @@ public final class FileOptions {
 
   private static boolean isOfPlan(DropFile file) throws IOException {
     return (PlanFiles.holdsPlan(file.path().resolveSibling("")) && PlanFiles.isOfPlan(file.path()))
-        || HEADER_OF_SITES.matcher(file.firstLine()).matches();
+        || HEADER_OF_SITES.matcher(file.firstLine()).matches()
+        || PlanFiles.beginsLikeGeoJsonOfSites(file.content());
   }
 
   private Space readSites(DropFiles file, ColumnMapping columns, Consumer<DropFiles.Chunk> sink) {
@@ -146,13 +155,14 @@ public final class FileOptions {
     }
   }
 
-  /// Notes beside a plan which columns were read, if not the usual ones.
+  /// Notes beside a plan which columns of its drops were read, if not the usual ones. With no files
+  /// of drops, the options describe only tables of sites.
   public void saveColumns(List<Path> paths, Path planDirectory) throws IOException {
     Path note = planDirectory.resolve(PlanFiles.COLUMNS);
     if (PlanFiles.isOfPlan(note)) {
       Files.deleteIfExists(note);
     }
-    if (!columns().equals(ColumnMapping.DEFAULT)) {
+    if (!paths.isEmpty() && !columns().equals(ColumnMapping.DEFAULT)) {
       JsonMapper.shared()
           .writeValue(note, new SavedColumns(namesOf(paths), coordinates, partition, count));
     }
@@ -211,9 +221,11 @@ public final class FileOptions {
 
   private static SavedColumns readNote(Path note) {
     try {
-      return Objects.requireNonNullElse(
-          JsonMapper.shared().readValue(note, SavedColumns.class),
-          new SavedColumns(null, null, null, null));
+      SavedColumns saved = JsonMapper.shared().readValue(note, SavedColumns.class);
+      // Earlier releases also noted the columns of a table of sites, with no files of drops.
+      return saved == null || List.of().equals(saved.files())
+          ? new SavedColumns(null, null, null, null)
+          : saved;
     } catch (JacksonException bad) {
       throw new BadInputException(note.toString(), "it is damaged; delete it, and give --columns");
     }

@@ -1,6 +1,7 @@
 package depot.cli.common;
 
 import depot.files.PolygonValidator;
+import depot.files.ReferenceSystemCheck;
 import depot.formats.BadInputException;
 import depot.formats.GeoJsonPolygons;
 import depot.geometry.Polygon;
@@ -9,6 +10,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import picocli.CommandLine.Option;
 
@@ -16,16 +18,25 @@ import picocli.CommandLine.Option;
 public final class PolygonFiles {
   private static final int MAX_BYTES = 512 << 20;
 
+  // Gains the use of polygons that would be refused; there is no figure for that. Off, because the
+  // area of a ring that crosses itself is a guess. Turn it on when you cannot mend the file, and
+  // check how many drops the result covers. See journal/reading-other-formats.md.
   @Option(
       names = "--repair-polygons",
       description = "Repair polygons that are not valid, such as those that cross themselves.")
   private boolean repair;
 
   public List<Polygon> read(List<Path> files) {
-    return files.stream().flatMap(file -> read(file).stream()).toList();
+    return read(files, new ReferenceSystemCheck());
   }
 
-  private List<Polygon> read(Path file) {
+  /// @param systems is told of the reference systems that the files declare
+  public List<Polygon> read(List<Path> files, ReferenceSystemCheck systems) {
+    return files.stream().flatMap(file -> read(file, systems).stream()).toList();
+  }
+
+  private List<Polygon> read(Path file, ReferenceSystemCheck systems) {
+    var declared = new LinkedHashSet<String>();
     var validator = new PolygonValidator();
     var polygons = new ArrayList<Polygon>();
     GeoJsonPolygons.read(
@@ -38,7 +49,9 @@ public final class PolygonFiles {
             validator.requireValid(polygon, "; see --repair-polygons");
             polygons.add(polygon);
           }
-        });
+        },
+        declared::add);
+    declared.forEach(system -> systems.declareArea(file.toString(), system));
     // No polygons would mean no limit on the area.
     if (polygons.isEmpty()) {
       throw new BadInputException(file.toString(), "its polygons enclose no area");

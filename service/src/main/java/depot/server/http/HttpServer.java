@@ -42,6 +42,7 @@ public final class HttpServer implements AutoCloseable {
   private final AccessLog accessLog = new AccessLog(LoggerFactory.getLogger(AccessLog.class)::info);
   private final FairHandshakes handshakes =
       new FairHandshakes(Runtime.getRuntime().availableProcessors());
+  private final RefusalPacer strangers = new RefusalPacer(Integer.MAX_VALUE);
   private final Server server;
   private final ServerConnector connector;
 
@@ -89,13 +90,21 @@ public final class HttpServer implements AutoCloseable {
     // After a malformed request, Jetty may read into a buffer that it has released. From a pool,
     // those bytes would begin another connection's request: see journal/shared-buffers.md.
     server = new Server(threads, null, ByteBufferPool.NON_POOLING);
-    var connections = new ConnectionTable(maxClientConnections);
-    connector = connector(server, address, tls, connections);
+    var connections = new ConnectionTable(maxClientConnections, server.getScheduler());
+    Optional<StrangerTurns> turns = credentials.secret().map(_ -> new StrangerTurns());
+    connector = connector(server, address, tls, connections, turns);
     server.addConnector(connector);
     server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS + MAX_OPENING_CONNECTIONS, server));
     server.setHandler(
         new Dispatcher(
-            router, credentials, hosts, tls.isPresent(), connections, accessLog, metrics));
+            router,
+            credentials,
+            hosts,
+            tls.isPresent(),
+            connections,
+            strangers,
+            accessLog,
+            metrics));
     server.setErrorHandler(HttpServer::refuseMalformed);
     try {
       server.start();
@@ -115,8 +124,14 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private ServerConnector connector(
-      Server server, InetSocketAddress address, Optional<SSLContext> tls, ConnectionTable table) {
+      Server server,
+      InetSocketAddress address,
+      Optional<SSLContext> tls,
+      ConnectionTable table,
+      Optional<StrangerTurns> turns) {
     var http = new HttpConfiguration();
+    // This would name Jetty's version in each reply, which gains a client nothing and helps an
+    // attacker. Turn it on only to debug a proxy. No journal entry covers it.
     http.setSendServerVersion(false);
     // A batch id may hold any character. Paths name no files, and are split before they are
     // decoded.
@@ -126,7 +141,9 @@ public final class HttpServer implements AutoCloseable {
             UriCompliance.Violation.AMBIGUOUS_PATH_SEPARATOR,
             UriCompliance.Violation.AMBIGUOUS_PATH_ENCODING,
             UriCompliance.Violation.SUSPICIOUS_PATH_CHARACTERS));
-    // With no pool, direct buffers would be freed only long after their use.
+    // Direct buffers would save a copy; we did not measure the gain. Off, because with no pool they
+    // would be freed only long after their use. Turn them on only with a pool that is safe: see
+    // journal/shared-buffers.md.
     http.setUseInputDirectByteBuffers(false);
     http.setUseOutputDirectByteBuffers(false);
     http.setHeaderCacheSize(0);
@@ -143,7 +160,8 @@ public final class HttpServer implements AutoCloseable {
           @Override
           protected SlicedEndPoint newEndPoint(
               SocketChannel channel, ManagedSelector selector, SelectionKey key) {
-            var socket = new SlicedEndPoint(channel, selector, key, getScheduler(), strangersPause);
+            var socket =
+                new SlicedEndPoint(channel, selector, key, getScheduler(), strangersPause, turns);
             socket.setIdleTimeout(getIdleTimeout());
             return socket;
           }
@@ -151,7 +169,8 @@ public final class HttpServer implements AutoCloseable {
           @Override
           protected void onEndPointOpened(EndPoint socket) {
             super.onEndPointOpened(socket);
-            table.opened(socket);
+            table.opened(
+                (SlicedEndPoint) socket, AccessLog.addressOf(socket.getRemoteSocketAddress()));
           }
 
           @Override
@@ -177,6 +196,10 @@ public final class HttpServer implements AutoCloseable {
 
   ByteBufferPool buffers() {
     return connector.getByteBufferPool();
+  }
+
+  long strangersPaced() {
+    return strangers.turnsGiven();
   }
 
   public int port() {
