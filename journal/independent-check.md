@@ -408,7 +408,7 @@ The others ran one at a time on six cores of their own, of a 32-core machine who
 
 | Scenario | Seed | Batches | Plans | Slowest recovery | Result |
 |---|---|---|---|---|---|
-| `procedures` | 1301 | 8,881 | 933 | 40 s | No breach, in four drills and seven of its 21 other faults. 62 plans were late by T2. It was stopped after its verdict, during the forgeries |
+| `procedures` | 1301 | 8,881 | 933 | 40 s | Held, in four drills and seven of its 21 other faults. 62 plans were late by T2. Its forgeries were paused while the later runs had the cores, and all 95 were caught |
 | `upgrade`, from 80a66a99 | 603 | 1,725 | 87 | 29 s | Held, from level 2 to 4. No node froze, as one once did with this seed (IC9) |
 | `withdrawal` | 1308 | 10 | | | **IC14** |
 | `disks` | 1305 | 901 | 83 | 7 s | Held, and damaged a listed plan's file |
