@@ -27,6 +27,18 @@ A report has one more optional field, which earlier releases ignore. One that is
 
 **Tests.** In `ForgottenNewcomerTest`: `oneThatIsDownIsAwaited`, `soIsOneThatHasYetToStartItsReplicas`, `oneThatIsDeclaredLostTooIsNot`, `norIsANodeThatReportsNoReplica`. Also `RestartGateTest.anUnlistedNodeIsAwaitedOnlyIfTheLogMayBeAnOldDisks`.
 
+## More nodes than a start would ask
+
+**How it showed.** A reading of that fix by a tester found it, and a test with real replicas showed it. If over 61 nodes were down at the command, as a zone of a large cluster may be, the group went on waiting for the rest after they had all been started.
+
+**Cause.** One round of questions went to at most 64 nodes, and these counted towards that limit even once they had answered.
+
+**Fix.** Only members, and those that answers name, count towards it. The others are still asked 16 at a time.
+
+**Cost.** Such a start may call every node that was down.
+
+**Test.** `ManyUnlistedNodesTest.aStartHearsFromEveryNodeThatItAwaits`.
+
 ## A former member's copy
 
 **How it showed.** The first fix brought it in, as a reading of that fix found. A former member that never saw its removal looks just like such a newcomer. If every present member was lost or emptied, the group ran on its old log, where it used to wait.

@@ -55,8 +55,8 @@ public final class PeerStateCollector {
     return ask(group, known, _ -> List.of(), enough);
   }
 
-  /// @param further who else is needed, given the answers so far. Only the first few are asked, so
-  ///   that many silent ones cannot crowd out a member
+  /// @param further who else is needed, given the answers so far. They are asked a few at a time,
+  ///   however many they are, and crowd out no member
   public Map<String, PeerState> ask(
       String group,
       Collection<RaftMember> known,
@@ -67,18 +67,29 @@ public final class PeerStateCollector {
     var asked = new HashSet<>(Set.of(self));
     var answeredAs = new HashMap<String, ProcessStart>();
     var arrivals = new LinkedBlockingQueue<Arrival>();
+    var named = new HashSet<>(Set.of(self));
+    Consumer<RaftMember> askOnce =
+        peer -> {
+          if (asked.add(peer.id())) {
+            Thread.startVirtualThread(
+                () -> arrivals.add(new Arrival(peer.id(), add(peer.id(), group).join())));
+          }
+        };
     Consumer<Collection<RaftMember>> askAll =
         peers -> {
           peerClient.suggest(peers);
           for (RaftMember peer : peers) {
-            if (asked.size() < MAX_PEERS && asked.add(peer.id())) {
-              Thread.startVirtualThread(
-                  () -> arrivals.add(new Arrival(peer.id(), add(peer.id(), group).join())));
+            if (named.size() < MAX_PEERS && named.add(peer.id())) {
+              askOnce.accept(peer);
             }
           }
         };
     Runnable askFurther =
-        () -> askAll.accept(further.apply(answers).stream().limit(MAX_FURTHER_PEERS).toList());
+        () -> {
+          List<RaftMember> next = further.apply(answers).stream().limit(MAX_FURTHER_PEERS).toList();
+          peerClient.suggest(next);
+          next.forEach(askOnce);
+        };
     askAll.accept(known);
     askFurther.run();
     for (int arrived = 0; arrived < asked.size() - 1; arrived++) {
