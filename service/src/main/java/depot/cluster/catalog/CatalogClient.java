@@ -59,6 +59,7 @@ public final class CatalogClient implements Catalog {
   private final MapCache cache;
   private final CatalogState state;
   private final Function<Member, RpcEndpoint> endpoints;
+  private final Supplier<Optional<Replica>> local;
 
   private volatile String likelyLeader = "";
   private volatile KnownLeader successor = new KnownLeader("", System.nanoTime());
@@ -77,6 +78,7 @@ public final class CatalogClient implements Catalog {
     this.cache = cache;
     this.state = state;
     this.endpoints = endpoints;
+    this.local = local;
     peers.serve(
         SUBMIT,
         (command, deadline) -> {
@@ -84,17 +86,13 @@ public final class CatalogClient implements Catalog {
           return answer(local.get(), command, deadline.timeLeft());
         });
     peers.serve(READ_CLOCK, (_, _) -> readClock(local.get().map(Replica::status)));
-    peers.serve(RELAY_SUBMIT, (command, deadline) -> relay(local, SUBMIT, command, deadline));
-    peers.serve(RELAY_READ_CLOCK, (empty, deadline) -> relay(local, READ_CLOCK, empty, deadline));
+    peers.serve(RELAY_SUBMIT, (command, deadline) -> relay(SUBMIT, command, deadline));
+    peers.serve(RELAY_READ_CLOCK, (empty, deadline) -> relay(READ_CLOCK, empty, deadline));
   }
 
   /// Makes one attempt, and none on a suspected leader, so that the caller is free to find the
   /// next.
-  private <Q> Answer relay(
-      Supplier<Optional<Replica>> local,
-      RpcMethod<Q, Answer> method,
-      Q request,
-      Deadline deadline) {
+  private <Q> Answer relay(RpcMethod<Q, Answer> method, Q request, Deadline deadline) {
     Supplier<Optional<String>> liveLeader =
         () ->
             local
@@ -310,11 +308,19 @@ public final class CatalogClient implements Catalog {
 
   /// Suspected members are left out, unless all are: to wait for a paused one again would delay the
   /// next round, in which the others may have a new leader.
+  ///
+  /// This node may lead though the map does not list it: a move that was called off can end all the
+  /// same. With single copies no listed node knows of it, and only this one can move the catalog
+  /// back.
   private List<String> likeliestFirst() {
     List<String> members =
-        Stream.concat(
+        Stream.of(
                 cache.map().member(likelyLeader).stream(),
-                cache.map().replicas(GroupAssignment.CATALOG).stream())
+                cache.map().replicas(GroupAssignment.CATALOG).stream(),
+                local.get().stream()
+                    .filter(replica -> replica.status().phase() == ReplicaStatus.Phase.LEADING)
+                    .map(_ -> cache.self()))
+            .flatMap(Function.identity())
             .map(Member::id)
             .toList();
     List<String> unsuspected = peers.detector().unsuspected(members);
