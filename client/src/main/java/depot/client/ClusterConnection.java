@@ -9,7 +9,9 @@ import depot.formats.RequestIntegrity;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -34,6 +36,10 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// HTTP to a cluster: chooses a node, tries another when one fails, and backs off when told to.
 /// Safe for any number of threads.
+///
+/// The user's URLs lead to whatever cluster answers there. An address that a node names is as that
+/// node sees it, and may lead anywhere from here, so it is used only for as long as it answers with
+/// the identity that the user's URLs last gave.
 public final class ClusterConnection implements AutoCloseable {
   /// Outlasts an election, a restart and most repairs.
   public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofMinutes(2);
@@ -58,6 +64,10 @@ public final class ClusterConnection implements AutoCloseable {
   private final Optional<String> token;
   private final Duration retryTimeout;
   private volatile boolean everReached;
+
+  /// Empty until a node has stated it, which those of earlier releases do not.
+  private volatile String identity = "";
+
   private final AtomicReference<@Nullable Consumer<ClusterException>> lastingRefusal =
       new AtomicReference<>();
 
@@ -128,6 +138,10 @@ public final class ClusterConnection implements AutoCloseable {
       try {
         HttpResponse<byte[]> response = attempt(node, request, timeout);
         everReached = true;
+        if (isFromStranger(response)) {
+          nodes.dropTold(node);
+          throw new IOException("it is not a node of this cluster");
+        }
         if (!RequestIntegrity.matchesDigest(
             response.headers().firstValue(RequestIntegrity.DIGEST_HEADER).orElse(""),
             response.body())) {
@@ -163,6 +177,50 @@ public final class ClusterConnection implements AutoCloseable {
       }
       backOff(Math.max(retryAfterMillis, backoffMillis));
     }
+  }
+
+  /// Takes note of an address that a reply names. Requests that prefer it go there only once it has
+  /// shown, in the background and without being sent the token, that it is of this cluster.
+  ///
+  /// @return empty if it must not be used, as when it would leave TLS behind
+  Optional<URI> learn(String address, HttpResponse<?> reply) {
+    URI node;
+    try {
+      node = new URI(address);
+    } catch (URISyntaxException malformed) {
+      return Optional.empty();
+    }
+    if (node.getHost() == null || !reply.uri().getScheme().equals(node.getScheme())) {
+      return Optional.empty();
+    }
+    String expected = identity;
+    if (nodes.tell(node) && !expected.isEmpty()) {
+      HttpRequest probe =
+          HttpRequest.newBuilder(URI.create(withoutFinalSlash(node) + "/healthz"))
+              .header(RequestIntegrity.IDENTITY_HEADER, expected)
+              .timeout(CONNECT_TIMEOUT)
+              .build();
+      var _ =
+          http.sendAsync(probe, BodyHandlers.discarding())
+              .thenAccept(answer -> {
+                if (identityIn(answer.headers()).equals(expected)) {
+                  nodes.add(node);
+                }
+              });
+    }
+    return Optional.of(node);
+  }
+
+  /// A 5xx says nothing: a node that is starting does not know its cluster yet.
+  private static boolean isFromStranger(HttpResponse<?> reply) {
+    String expected = identityIn(reply.request().headers());
+    return !expected.equals(RequestIntegrity.ANY_IDENTITY)
+        && !expected.equals(identityIn(reply.headers()))
+        && reply.statusCode() < 500;
+  }
+
+  private static String identityIn(HttpHeaders headers) {
+    return headers.firstValue(RequestIntegrity.IDENTITY_HEADER).orElse("");
   }
 
   public JsonNode getJson(String path) throws IOException {
@@ -273,7 +331,9 @@ public final class ClusterConnection implements AutoCloseable {
     CompletableFuture<HttpResponse<byte[]>> reply = start(other.get(), request);
     var _ =
         reply.thenAccept(response -> {
-          if (isSuccess(response) && !outcome.isDone()) {
+          if (isFromStranger(response)) {
+            nodes.dropTold(other.get());
+          } else if (isSuccess(response) && !outcome.isDone()) {
             if (!nodes.hasAnsweredWithin(silent, delay.orElseThrow())) {
               hedges.noteHedgeWon();
               nodes.markFailed(silent, false);
@@ -294,11 +354,17 @@ public final class ClusterConnection implements AutoCloseable {
       builder.header(RequestIntegrity.DIGEST_HEADER, RequestIntegrity.digest(request.body()));
       builder.header(RequestIntegrity.PATH_HEADER, request.path().split("\\?", 2)[0]);
     }
+    boolean told = nodes.wasTold(node);
+    builder.header(RequestIntegrity.IDENTITY_HEADER, told ? identity : RequestIntegrity.ANY_IDENTITY);
     token.ifPresent(secret -> builder.header("Authorization", "Bearer " + secret));
     return http.sendAsync(
         builder.build(),
         headers -> {
           nodes.noteAnswer(node);
+          String stated = identityIn(headers.headers());
+          if (!told && stated.matches("[0-9a-f-]+")) {
+            identity = stated;
+          }
           return BodyHandlers.ofByteArray().apply(headers);
         });
   }

@@ -4,6 +4,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ final class NodeRotation {
   private static final int MAX_NODES = 10_000;
   private static final long AVOID_AFTER_ERROR_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long AVOID_AFTER_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final LongSupplier nanoClock;
   private final RandomGenerator random;
@@ -26,6 +28,10 @@ final class NodeRotation {
   private final Map<URI, Long> avoidUntilNanos = new LinkedHashMap<>();
 
   private final Map<URI, Long> answeredAtNanos = new ConcurrentHashMap<>();
+
+  /// The addresses that came from a node and not from the user, each with when it may be probed
+  /// again. Such an address is used only while it is confirmed, which puts it among the others.
+  private final Map<URI, Long> toldAddresses = new HashMap<>();
 
   NodeRotation(List<URI> given, LongSupplier nanoClock, RandomGenerator random) {
     this.random = random;
@@ -36,6 +42,27 @@ final class NodeRotation {
   synchronized void add(URI node) {
     if (avoidUntilNanos.size() < MAX_NODES) {
       avoidUntilNanos.putIfAbsent(node, nanoClock.getAsLong());
+    }
+  }
+
+  /// Notes an address that a node has named, and returns whether it is due to be probed.
+  synchronized boolean tell(URI node) {
+    long now = nanoClock.getAsLong();
+    if (avoidUntilNanos.containsKey(node) || toldAddresses.getOrDefault(node, now) - now > 0) {
+      return false;
+    }
+    toldAddresses.put(node, now + PROBE_INTERVAL_NANOS);
+    return true;
+  }
+
+  synchronized boolean wasTold(URI node) {
+    return toldAddresses.containsKey(node);
+  }
+
+  /// Takes back the confirmation of an address that a node has named.
+  synchronized void dropTold(URI node) {
+    if (wasTold(node)) {
+      avoidUntilNanos.remove(node);
     }
   }
 
@@ -72,7 +99,8 @@ final class NodeRotation {
   /// The preferred node, or without one the first known, unless it has failed recently. Then any
   /// that has not, so that no one node takes over all its traffic; or else the one that failed
   /// longest ago.
-  synchronized URI choose(Optional<URI> preferred) {
+  synchronized URI choose(Optional<URI> wanted) {
+    Optional<URI> preferred = wanted.filter(it -> avoidUntilNanos.containsKey(it) || !wasTold(it));
     preferred.ifPresent(this::add);
     long now = nanoClock.getAsLong();
     if (preferred.isPresent() && avoidUntilNanos.getOrDefault(preferred.get(), now) - now <= 0) {

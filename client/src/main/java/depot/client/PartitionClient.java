@@ -111,7 +111,8 @@ public final class PartitionClient {
     reply
         .headers()
         .firstValue(LEADER_HEADER)
-        .ifPresent(url -> leaders.put(partition, URI.create(url)));
+        .flatMap(address -> connection.learn(address, reply))
+        .ifPresent(url -> leaders.put(partition, url));
     return new BatchAcknowledgment(partition, version, drops.size());
   }
 

@@ -9,7 +9,7 @@ import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/// Headers that show when a request or its reply was damaged on its way. All are optional.
+/// Headers that show when a request or its reply was damaged on its way, or went astray. All are optional.
 public final class RequestIntegrity {
   /// As in RFC 9530: the SHA-256 of the body as it is sent, so after any compression.
   public static final String DIGEST_HEADER = "Content-Digest";
@@ -19,6 +19,12 @@ public final class RequestIntegrity {
 
   /// A second copy of the path, which names a batch and its partition.
   public static final String PATH_HEADER = "Depot-Path";
+
+  /// In a reply, the identity of the node's cluster. In a request, that of the cluster for which it
+  /// is meant, or [#ANY_IDENTITY]: a node of another refuses it with 421.
+  public static final String IDENTITY_HEADER = "Depot-Identity";
+
+  public static final String ANY_IDENTITY = "*";
 
   private static final Pattern SHA_256 = Pattern.compile("(?:^|[,\\s])sha-256=(:[^:]*:)?");
 

@@ -8,12 +8,14 @@ import static org.awaitility.Awaitility.await;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import depot.formats.RequestIntegrity;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,13 +24,19 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionClientTest {
   private static final Points DROPS = Points.of(Space.GEO, 1, 2);
   private static final String SAVED = "{\"partition\": 0, \"version\": 7, \"drops\": 1}";
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<String> heard = new CopyOnWriteArrayList<>();
@@ -66,13 +74,89 @@ class PartitionClientTest {
     URI seed = serve(acknowledge("seed", Optional.of(leader)));
     try (var connection = ClusterConnection.to(seed)) {
       var client = new PartitionClient(connection);
-      client.save(0, "a", DROPS);
+      saveUntilHeard(client, "leader");
+      heard.clear();
       client.save(0, "b", DROPS);
       client.save(1, "a", DROPS);
       servers.getFirst().stop(0);
       client.save(0, "c", DROPS);
     }
-    assertThat(heard).containsExactly("seed", "leader", "seed", "seed");
+    assertThat(heard).containsExactly("leader", "seed", "seed");
+  }
+
+  /// As when the given URL is a forwarded port. A node of an earlier release states no identity.
+  @ParameterizedTest
+  @CsvSource({"aaaa, bbbb", "aaaa, ''", "'', ''"})
+  void neitherABatchNorTheTokenGoesToALeaderThatMayBeOfAnotherCluster(String own, String other)
+      throws IOException {
+    var probes = new AtomicInteger();
+    URI stranger =
+        serve(exchange -> {
+          probes.incrementAndGet();
+          if (exchange.getRequestHeaders().containsKey("Authorization")) {
+            heard.add("token");
+          }
+          acknowledge("stranger", () -> other, Optional.empty()).handle(exchange);
+        });
+    URI seed = serve(acknowledge("seed", () -> own, Optional.of(stranger)));
+    try (var connection = new ClusterConnection(List.of(seed), Optional.of("t"), PATIENCE)) {
+      var client = new PartitionClient(connection);
+      client.save(0, "a", DROPS);
+      await().atMost(PATIENCE).until(() -> own.isEmpty() || probes.get() > 0);
+      for (int batch = 0; batch < 10; batch++) {
+        client.save(0, "b" + batch, DROPS);
+      }
+    }
+    assertThat(heard).containsOnly("seed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bbbb", ""})
+  void anAcknowledgmentFromAClusterThatTookTheLeadersAddressDoesNotCount(String other)
+      throws IOException {
+    var atLeader = new AtomicReference<>("aaaa");
+    URI leader = serve(acknowledge("leader", atLeader::get, Optional.empty()));
+    URI seed = serve(acknowledge("seed", Optional.of(leader)));
+    try (var connection = ClusterConnection.to(seed)) {
+      var client = new PartitionClient(connection);
+      saveUntilHeard(client, "leader");
+      atLeader.set(other);
+      heard.clear();
+      client.save(0, "b", DROPS);
+      assertThat(heard).contains("seed");
+    }
+  }
+
+  /// As after a restore.
+  @Test
+  void aNewClusterAtTheSameAddressesIsUsedLikeTheOld() throws IOException {
+    var identity = new AtomicReference<>("aaaa");
+    URI leader = serve(acknowledge("leader", identity::get, Optional.empty()));
+    URI seed = serve(acknowledge("seed", identity::get, Optional.of(leader)));
+    try (var connection = ClusterConnection.to(seed)) {
+      var client = new PartitionClient(connection);
+      saveUntilHeard(client, "leader");
+      identity.set("bbbb");
+      client.save(0, "b", DROPS);
+      heard.clear();
+      saveUntilHeard(client, "leader");
+    }
+  }
+
+  /// As behind a proxy that ends TLS, but the other way round, which needs no certificate.
+  @Test
+  void aLeaderUnderAnotherSchemeIsNotFollowed() throws IOException {
+    try (var connection = ClusterConnection.to(serve(acknowledge("seed", Optional.empty())))) {
+      HttpResponse<byte[]> reply = connection.send(ApiRequest.get("/"));
+      assertThat(connection.learn("https://127.0.0.1:1", reply)).isEmpty();
+      assertThat(connection.learn("no URL", reply)).isEmpty();
+    }
+  }
+
+  private void saveUntilHeard(PartitionClient client, String name) {
+    await()
+        .atMost(PATIENCE)
+        .until(() -> client.save(0, "a", DROPS).drops() == 1 && heard.contains(name));
   }
 
   @Test
@@ -174,8 +258,17 @@ class PartitionClientTest {
   }
 
   private HttpHandler acknowledge(String name, Optional<URI> leader) {
+    return acknowledge(name, () -> "aaaa", leader);
+  }
+
+  private HttpHandler acknowledge(String name, Supplier<String> identity, Optional<URI> leader) {
     return exchange -> {
-      heard.add(name);
+      if (!exchange.getRequestURI().getPath().equals("/healthz")) {
+        heard.add(name);
+      }
+      if (!identity.get().isEmpty()) {
+        exchange.getResponseHeaders().add(RequestIntegrity.IDENTITY_HEADER, identity.get());
+      }
       leader.ifPresent(
           url -> exchange.getResponseHeaders().add(PartitionClient.LEADER_HEADER, url.toString()));
       reply(exchange, 200, SAVED);

@@ -107,6 +107,7 @@ public final class Node implements AutoCloseable {
     log.info("{} listens at {}", self.id(), transport.url(self.endpoint()));
 
     MembershipTasks.Parts parts = findCluster(transport, directory, tls);
+    router.setIdentity(parts.cache().map().identity());
     NodeServices services =
         open(
             new NodeServices(

@@ -4,12 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.KnownBug;
+import depot.client.PartitionClient;
 import depot.cluster.TestCluster;
 import depot.formats.RequestIntegrity;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -66,6 +71,41 @@ class DoubtfulBatchesIT {
     assertThat(put("batches/a+c", "[[1,2]]", headers).statusCode()).isEqualTo(408);
     assertThat(put("batches/a+b", "[[1,2]]", headers).statusCode()).isEqualTo(200);
     assertThat(put("batches/a+c", "[[4,4]]").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void aBatchThatIsMeantForAnotherClusterSavesNothing() throws IOException {
+    String header = RequestIntegrity.IDENTITY_HEADER;
+    String own = cluster.status().identity();
+    assertThat(put("batches/astray", "[[6,6]]", header, "0-0").statusCode()).isEqualTo(421);
+    HttpResponse<String> saved = put("batches/astray", "[[7,7]]", header, own);
+    assertThat(saved.statusCode()).isEqualTo(200);
+    assertThat(saved.headers().firstValue(header)).contains(own);
+  }
+
+  /// A client of an earlier release would follow it blindly.
+  @Test
+  void aClientThatCameByAnotherAddressIsToldTheLeadersOnlyIfItChecks() {
+    String url = "http://localhost:%s/v1/partitions/0/batches/x".formatted(cluster.url().getPort());
+    var blind =
+        HttpRequest.newBuilder(URI.create(url)).PUT(HttpRequest.BodyPublishers.ofString("[[9,9]]"));
+    var checking = blind.copy().header(RequestIntegrity.IDENTITY_HEADER, "*");
+    assertThat(leaderToldTo(blind.build())).isEmpty();
+    assertThat(leaderToldTo(checking.build())).isPresent();
+    assertThat(put("batches/x", "[[9,9]]").headers().firstValue(PartitionClient.LEADER_HEADER))
+        .isPresent();
+  }
+
+  private static Optional<String> leaderToldTo(HttpRequest request) {
+    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return Awaitility.await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () -> http.send(request, HttpResponse.BodyHandlers.discarding()),
+              reply -> reply.statusCode() == 200)
+          .headers()
+          .firstValue(PartitionClient.LEADER_HEADER);
+    }
   }
 
   @Test

@@ -105,6 +105,7 @@ public final class LoadRoutes {
     LoadBatch place = position(call, batch);
     batches.requireNoObjection(partition, place.batchId(), objections);
     return batches.replyToBatch(
+        call,
         partition,
         "batch %s of load '%s'".formatted(place.index(), id),
         host.save(partition, batch, place, Timing.CLIENT_COMMIT));

@@ -9,6 +9,7 @@ import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionReply;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.formats.GeoJsonPolygons;
+import depot.formats.RequestIntegrity;
 import depot.geometry.Polygon;
 import depot.index.Segment;
 import depot.runtime.Timing;
@@ -88,7 +89,7 @@ public final class PartitionRoutes {
     Batch batch = batch(call, partition, id, objections::add);
     requireNoObjection(partition, batch.key().id(), objections);
     PartitionReply outcome = host.save(partition, batch, Timing.CLIENT_COMMIT);
-    return replyToBatch(partition, "batch '%s'".formatted(id), outcome);
+    return replyToBatch(call, partition, "batch '%s'".formatted(id), outcome);
   }
 
   /// Of a batch or an erasure.
@@ -159,12 +160,12 @@ public final class PartitionRoutes {
   }
 
   /// @param name what to call the batch in an error
-  HttpReply replyToBatch(int partition, String name, PartitionReply outcome) {
+  HttpReply replyToBatch(HttpCall call, int partition, String name, PartitionReply outcome) {
     return switch (outcome.kind()) {
       case DONE ->
           outcome.replayed()
-              ? acknowledge(partition, outcome).withHeader("Idempotent-Replayed", "true")
-              : acknowledge(partition, outcome);
+              ? acknowledge(call, partition, outcome).withHeader("Idempotent-Replayed", "true")
+              : acknowledge(call, partition, outcome);
       case CONFLICT ->
           throw new ProblemException(
                   409,
@@ -200,15 +201,25 @@ public final class PartitionRoutes {
                     .formatted(partition, version)));
   }
 
-  private HttpReply acknowledge(int partition, PartitionReply outcome) {
+  private HttpReply acknowledge(HttpCall call, int partition, PartitionReply outcome) {
     HttpReply reply =
         HttpReply.json(200, new BatchAcknowledgment(partition, outcome.version(), outcome.drops()));
     return outcome
         .leader()
+        .filter(_ -> mayBeToldAddresses(call))
         .flatMap(topology.map()::member)
         .map(leader ->
             reply.withHeader(PartitionClient.LEADER_HEADER, urls.apply(leader.endpoint())))
         .orElse(reply);
+  }
+
+  /// For a client behind a proxy or a forwarded port, a node's address may lead elsewhere. So it
+  /// is told one only if it checks whose that is.
+  private boolean mayBeToldAddresses(HttpCall call) {
+    String asked = call.header("Host").orElse("");
+    return call.header(RequestIntegrity.IDENTITY_HEADER).isPresent()
+        || topology.map().members().stream()
+            .anyMatch(member -> member.endpoint().address().equalsIgnoreCase(asked));
   }
 
   private static ProblemException tryAgain(int status, int partition, PartitionReply outcome) {

@@ -152,6 +152,8 @@ final class Dispatcher extends Handler.Abstract {
     }
     if (betweenNodes(match)) {
       reply = proofs.complete(reply, proof);
+    } else {
+      reply = withIdentity(reply, request, caller);
     }
     if (request.getHeaders().contains(RequestIntegrity.WANT_DIGEST_HEADER)
         && !reply.headers().containsKey(RequestIntegrity.DIGEST_HEADER)) {
@@ -168,6 +170,16 @@ final class Dispatcher extends Handler.Abstract {
       limitSendBuffer(request);
     }
     write(reusable ? reply : reply.withHeader("Connection", "close"), response, callback);
+  }
+
+  /// A caller without a token only gets its guess confirmed.
+  private HttpReply withIdentity(HttpReply reply, Request request, Caller caller) {
+    String expected = request.getHeaders().get(RequestIntegrity.IDENTITY_HEADER);
+    return router
+        .identity()
+        .filter(own -> caller.isAuthenticated() || own.equals(expected))
+        .map(own -> reply.withHeader(RequestIntegrity.IDENTITY_HEADER, own))
+        .orElse(reply);
   }
 
   private static int headChars(Request request) {
@@ -231,7 +243,7 @@ final class Dispatcher extends Handler.Abstract {
     }
   }
 
-  /// @throws ProblemException 400, 401 or 403
+  /// @throws ProblemException 400, 401, 403 or 421
   private void admit(Router.Match match, Request request, Caller caller) {
     if (tls) {
       HttpsConnector.check(request, betweenNodes(match));
@@ -240,6 +252,12 @@ final class Dispatcher extends Handler.Abstract {
       hosts.check(request.getHeaders());
     }
     credentials.authorize(caller, request.getMethod(), Permission.patternOf(match));
+    String expected = request.getHeaders().get(RequestIntegrity.IDENTITY_HEADER);
+    if (expected != null
+        && !expected.equals(RequestIntegrity.ANY_IDENTITY)
+        && !router.identity().stream().allMatch(expected::equals)) {
+      throw new ProblemException(421, "this node is of another cluster, so nothing was done");
+    }
   }
 
   static HttpReply route(Router.Match match, HttpCall call) {

@@ -45,6 +45,7 @@ public final class Router {
 
   private final List<Entry> entries = new CopyOnWriteArrayList<>();
   private final Supplier<Optional<String>> incomplete;
+  private volatile Optional<String> identity = Optional.empty();
 
   public Router() {
     this(Optional::empty);
@@ -54,6 +55,15 @@ public final class Router {
   ///   unknown path gets 503, not 404
   public Router(Supplier<Optional<String>> incomplete) {
     this.incomplete = incomplete;
+  }
+
+  /// Names the cluster whose routes these are. Call it before adding any that touch its data.
+  public void setIdentity(String identity) {
+    this.identity = Optional.of(identity);
+  }
+
+  Optional<String> identity() {
+    return identity;
   }
 
   public Router get(String pattern, Route route) {
