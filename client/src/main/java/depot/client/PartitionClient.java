@@ -29,6 +29,9 @@ public final class PartitionClient {
   /// On the reply to a batch: the URL of the partition's leader, where the next is best sent.
   public static final String LEADER_HEADER = "Depot-Leader";
 
+  /// On a batch: the space of its drops, which the binary form does not tell.
+  public static final String SPACE_HEADER = "Depot-Space";
+
   /// A page of drops as the bytes of a [Segment].
   public static final String SEGMENT_MEDIA_TYPE = "application/vnd.depot.segment";
 
@@ -84,7 +87,7 @@ public final class PartitionClient {
   /// Saves a batch exactly once, however often it has to be sent, now or by a later call.
   ///
   /// @param id of the caller's choosing, and never used for other drops in this partition
-  /// @throws ClusterException with status 409 if the id was used for other drops
+  /// @throws ClusterException with status 409 if the id was used for other drops, or 400 if they are not of the cluster's space
   /// @throws IOException otherwise, the batch may or may not be saved: call again with the same id
   public BatchAcknowledgment save(int partition, String id, Points drops) throws IOException {
     return put(
@@ -95,6 +98,7 @@ public final class PartitionClient {
     byte[] block = DropBinary.encode(drops);
     ApiRequest request =
         ApiRequest.of("PUT", path, DropBinary.MEDIA_TYPE, block)
+            .withHeader(SPACE_HEADER, drops.space().toString())
             .withTimeout(SMALL_BATCH_TIMEOUT.plusMillis(block.length / MIN_BYTES_PER_MILLISECOND))
             .hedgedAfter(
                 SMALL_BATCH_HEDGE_DELAY.plusMillis(block.length / USUAL_BYTES_PER_MILLISECOND));

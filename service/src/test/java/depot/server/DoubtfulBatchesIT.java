@@ -2,11 +2,18 @@ package depot.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.KnownBug;
+import depot.client.ClusterConnection;
+import depot.client.LoadClient;
 import depot.client.PartitionClient;
+import depot.client.RemovalClient;
 import depot.cluster.TestCluster;
 import depot.formats.RequestIntegrity;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.load.LoadManifest;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -105,6 +112,23 @@ class DoubtfulBatchesIT {
               reply -> reply.statusCode() == 200)
           .headers()
           .firstValue(PartitionClient.LEADER_HEADER);
+    }
+  }
+
+  @Test
+  void pointsOfAnotherSpaceAreRefusedUnlessTheirBatchIsSaved() throws IOException {
+    Points flat = Points.of(Space.EUCLIDEAN_2, -74, 40);
+    try (ClusterConnection connection = cluster.connect()) {
+      var client = new PartitionClient(connection);
+      var loads = new LoadClient(connection);
+      loads.open(0, new LoadManifest("flat", 1, 1, "0".repeat(64), false));
+      assertThatThrownBy(() -> client.save(0, "flat", flat))
+          .hasMessageContainingAll("euclidean:2", "geo", "400");
+      assertThatThrownBy(() -> loads.save(0, "flat", 0, flat)).hasMessageContaining("euclidean:2");
+      // An earlier release took them as degrees.
+      var saved = client.save(0, "flat", Points.of(Space.GEO, -74, 40));
+      assertThat(client.save(0, "flat", flat)).isEqualTo(saved);
+      assertThat(new RemovalClient(connection, false).retract(0, "flat", flat).removed()).isOne();
     }
   }
 

@@ -11,6 +11,7 @@ import depot.cluster.rpc.RpcEndpoint;
 import depot.formats.GeoJsonPolygons;
 import depot.formats.RequestIntegrity;
 import depot.geometry.Polygon;
+import depot.geometry.Space;
 import depot.index.Segment;
 import depot.runtime.Timing;
 import depot.server.http.HttpCall;
@@ -150,8 +151,13 @@ public final class PartitionRoutes {
     if (refusal.isPresent()) {
       throw tryAgain(429, partition, refusal.get());
     }
+    Space space = topology.map().space();
+    call.header(PartitionClient.SPACE_HEADER)
+        .filter(stated -> !stated.equals(space.toString()))
+        .map(stated -> "the batch is of space %s, but the cluster is of %s. Nothing was saved".formatted(stated, space))
+        .ifPresent(reason -> onObjection.accept(new ProblemException(400, reason)));
     return BatchBodyParser.parse(
-        topology.map().space(),
+        space,
         id,
         call.header("Content-Type").orElse(""),
         call.body(BatchBodyParser.MAX_BYTES),
