@@ -133,6 +133,14 @@ class DoubtfulBatchesIT {
   }
 
   @Test
+  void aPartOfABatchIsNotSavedAsTheWhole() {
+    String first = "lat,lon\n1,1\n";
+    assertThat(put("batches/part", first, "Content-Range", "bytes 0-11/16").body())
+        .contains("400", "Content-Range");
+    assertThat(put("batches/part", first + "2,2\n").statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void aReplyCarriesItsDigestIfThatIsWanted() {
     HttpResponse<String> reply =
         put("batches/wanted", "[[8,8]]", "Want-Content-Digest", "sha-256=1");

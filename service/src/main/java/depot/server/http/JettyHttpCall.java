@@ -109,6 +109,11 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
     if (!encoding.matches("identity|gzip|x-gzip")) {
       throw new ProblemException(415, "a body is plain or gzipped, not " + encoding);
     }
+    // RFC 9110, section 14.5.
+    if (request.getMethod().equals("PUT") && header("Content-Range").isPresent()) {
+      throw new ProblemException(
+          400, "a PUT is sent whole, so it has no Content-Range. Nothing was done");
+    }
     if (request.getLength() > limitBytes) {
       throw tooLong(limitBytes);
     }
