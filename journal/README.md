@@ -386,6 +386,7 @@ The ids are new: TK for the core, TC for the clients, and TO for the operator's 
 | [Tables that are directories were misnumbered, or read twice](tables-of-parts.md) | TC6, TC7 |
 | [The Java client followed a leader's address into another cluster](leader-of-another-cluster.md) | TC1 |
 | [The Java client saved points of another space](points-of-another-space.md) | TC4 |
+| [A file with no good row passed for its load](retracting-an-empty-file.md) | TC9 |
 | [A part of a batch was saved as the whole](part-of-a-batch.md) | TC11 |
 
 ### Found by the independent check

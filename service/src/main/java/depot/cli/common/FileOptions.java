@@ -72,6 +72,7 @@ public final class FileOptions {
   private final List<String> warningsOfSites = new ArrayList<>();
   private final ReferenceSystemCheck systems = new ReferenceSystemCheck();
   private boolean hasReadSites;
+  private boolean hasSetRowsAside;
 
   public DropFiles files(List<Path> paths) throws IOException {
     DropFiles files = DropFiles.of(paths, columns());
@@ -264,8 +265,13 @@ public final class FileOptions {
     return space;
   }
 
+  public boolean hasSetRowsAside() {
+    return hasSetRowsAside;
+  }
+
   private void report(RejectsFile aside, Terminal terminal) {
     aside.add(rejectedSites);
+    hasSetRowsAside = aside.count() > 0;
     terminal.result(
         "Set %s aside in %s".formatted(PlanSummaryText.count(aside.count(), "bad row"), rejects));
   }

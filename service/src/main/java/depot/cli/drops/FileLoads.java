@@ -70,6 +70,12 @@ final class FileLoads {
     return files.byPartition().values();
   }
 
+  /// Those that have no good row, and so no part.
+  List<DropFile> empty() {
+    Set<DropFile> withRows = filesOf(manifests.keySet());
+    return all().stream().filter(file -> !withRows.contains(file)).toList();
+  }
+
   /// One part for each load.
   List<FilePart> distinct() {
     return distinct;

@@ -8,6 +8,7 @@ import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
+import depot.files.DropFile;
 import depot.files.DropFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,16 +39,16 @@ public final class IngestCommand implements Callable<Integer> {
     try (Terminal terminal = Terminal.of(spec);
         ClusterConnection connection = cluster.connect();
         var spool = new PipeSpool()) {
-      var ingestion =
-          new Ingestion(
-              loads.scan(
-                  given,
-                  new PartitionClient(connection).allowedArea(),
-                  connection,
-                  spool,
-                  terminal),
-              new LoadClient(connection),
-              terminal);
+      FileLoads files =
+          loads.scan(given, new PartitionClient(connection).allowedArea(), connection, spool, terminal);
+      var client = new LoadClient(connection);
+      var ingestion = new Ingestion(files, client, terminal);
+      // Otherwise an empty file is in no partition, and its id may well serve other files.
+      if (!loads.hasPartitionColumn()) {
+        for (DropFile file : files.empty()) {
+          loads.loadsOfEmpty(file, files, client).forEach(load -> ingestion.refuseEmpty(file, load));
+        }
+      }
       return report(ingestion.run(loads.batchesInFlight()), terminal);
     } catch (UncheckedIOException failure) {
       throw Objects.requireNonNull(failure.getCause());

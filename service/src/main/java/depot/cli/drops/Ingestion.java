@@ -45,6 +45,14 @@ final class Ingestion {
     this.terminal = terminal;
   }
 
+  /// Call it before [#run].
+  void refuseEmpty(DropFile file, Load underItsId) {
+    refusals.put(
+        file,
+        "%s has no good row, but load '%s' of partition %s was made of other rows"
+            .formatted(file, underItsId.id(), underItsId.partition()));
+  }
+
   Result run(int batchesInFlight) throws IOException {
     List<FilePart> distinct = files.distinct();
     check(distinct);

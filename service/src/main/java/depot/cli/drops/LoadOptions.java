@@ -22,9 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -116,6 +118,29 @@ final class LoadOptions {
       }
     }
     return loads;
+  }
+
+  /// The loads under the given id that a file with no good row stands for: those in its partition,
+  /// or in any if a column would name it, for which no other of the files has rows.
+  List<Load> loadsOfEmpty(DropFile file, FileLoads files, LoadClient client) throws IOException {
+    if (loadId == null) {
+      return List.of();
+    }
+    OptionalInt partition =
+        hasPartitionColumn() ? OptionalInt.empty() : OptionalInt.of(partitionOf(file));
+    Set<Integer> fed =
+        files.distinct().stream().map(FileLoads.FilePart::partition).collect(Collectors.toSet());
+    return client.withId(partition, loadId).stream()
+        .filter(load -> !fed.contains(load.partition()))
+        .toList();
+  }
+
+  boolean hasPartitionColumn() {
+    return reading.columns().partition().isPresent();
+  }
+
+  boolean hasSetRowsAside() {
+    return reading.hasSetRowsAside();
   }
 
   private static @Nullable BadInputException stray(DropFiles.Chunk chunk, Area allowed) {

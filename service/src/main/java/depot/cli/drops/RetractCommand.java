@@ -60,8 +60,10 @@ public final class RetractCommand implements Callable<Integer> {
         ClusterConnection connection = cluster.connect();
         var spool = new PipeSpool()) {
       FileLoads files = loads.scan(given, Optional.empty(), connection, spool, terminal);
-      Map<FilePart, Load> found = find(files, new LoadClient(connection));
-      found.values().removeIf(load -> load.isRetracted() && load.savedRows() == 0);
+      var client = new LoadClient(connection);
+      checkEmptyFiles(files, client, terminal);
+      Map<FilePart, Load> found = find(files, client);
+      found.values().removeIf(RetractCommand::isGone);
       if (found.isEmpty()) {
         terminal.result("Nothing to do: 0 drops are left to retract");
         return ExitCode.DONE;
@@ -77,6 +79,31 @@ public final class RetractCommand implements Callable<Integer> {
       return ExitCode.DONE;
     } catch (UncheckedIOException failure) {
       throw Objects.requireNonNull(failure.getCause());
+    }
+  }
+
+  private static boolean isGone(Load load) {
+    return load.isRetracted() && load.savedRows() == 0;
+  }
+
+  /// A file that was ingested with no good row has no load, and passes. Only a given id can tell it
+  /// from one that has lost its rows since.
+  private void checkEmptyFiles(FileLoads files, LoadClient client, Terminal terminal)
+      throws IOException {
+    String advice = "Give the file and the options that were ingested; see 'depot loads --all'";
+    for (DropFile file : files.empty()) {
+      for (Load load : loads.loadsOfEmpty(file, files, client)) {
+        if (!isGone(load)) {
+          throw new IOException(
+              "%s has no good row, but load '%s' of partition %s has rows, so nothing was retracted. %s"
+                  .formatted(file, load.id(), load.partition(), advice));
+        }
+      }
+      if (!loads.hasGivenId() && files.distinct().isEmpty() && loads.hasSetRowsAside()) {
+        throw new IOException(
+            "every row was set aside, so no load is named, and nothing was retracted. " + advice);
+      }
+      terminal.warn("%s has no good row, so it retracts nothing".formatted(file));
     }
   }
 

@@ -83,6 +83,30 @@ class RemovalsIT {
   }
 
   @Test
+  void aFileWithNoGoodRowDoesNotPassForItsLoad() throws IOException {
+    Path full = Files.writeString(directory.resolve("0.csv"), "lat,lon\n35,139\n");
+    Path empty = Files.writeString(directory.resolve("1.csv"), "lat,lon,p\n");
+    String rejects = "--rejects=" + directory.resolve("bad.csv");
+    String swapped = "--columns=lat=lon,lon=lat";
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 1, 2, "--single-copy")) {
+      String url = "--url=" + cluster.url();
+      run(cluster, "ingest", full, empty, "--load=mon");
+      run(cluster, "ingest", full, empty, "--load=mon", "--partition=0");
+      run(cluster, "ingest", empty, "--load=mon", "--partition-column=p");
+      run(cluster, "retract", empty, "--load=mon");
+
+      CommandRun.depot("retract", full, "--load=mon", rejects, swapped, url).exits(1);
+      CommandRun.depot("retract", full, rejects, swapped, url).exits(1);
+      CommandRun.depot("retract", empty, "--load=mon", "--partition=0", url).exits(1);
+      CommandRun.depot("retract", empty, "--load=mon", "--partition-column=p", url).exits(1);
+      CommandRun.depot("ingest", empty, "--load=mon", "--partition=0", url).exits(1);
+
+      assertThat(run(cluster, "retract", full, empty, "--load=mon")).contains("Retracted 1 drop");
+      assertThat(run(cluster, "retract", full, empty, "--load=mon")).contains("Nothing to do");
+    }
+  }
+
+  @Test
   void anUnfinishedLoadIsRetractedAndItsLateBatchesAreRefused() throws IOException {
     var hasher = new RowHasher();
     hasher.add(STRAYS);
