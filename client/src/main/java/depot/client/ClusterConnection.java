@@ -355,7 +355,8 @@ public final class ClusterConnection implements AutoCloseable {
       builder.header(RequestIntegrity.PATH_HEADER, request.path().split("\\?", 2)[0]);
     }
     boolean told = nodes.wasTold(node);
-    builder.header(RequestIntegrity.IDENTITY_HEADER, told ? identity : RequestIntegrity.ANY_IDENTITY);
+    builder.header(
+        RequestIntegrity.IDENTITY_HEADER, told ? identity : RequestIntegrity.ANY_IDENTITY);
     token.ifPresent(secret -> builder.header("Authorization", "Bearer " + secret));
     return http.sendAsync(
         builder.build(),

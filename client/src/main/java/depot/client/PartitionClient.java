@@ -87,7 +87,8 @@ public final class PartitionClient {
   /// Saves a batch exactly once, however often it has to be sent, now or by a later call.
   ///
   /// @param id of the caller's choosing, and never used for other drops in this partition
-  /// @throws ClusterException with status 409 if the id was used for other drops, or 400 if they are not of the cluster's space
+  /// @throws ClusterException with status 409 if the id was used for other drops, or 400 if they
+  ///   are not of the cluster's space
   /// @throws IOException otherwise, the batch may or may not be saved: call again with the same id
   public BatchAcknowledgment save(int partition, String id, Points drops) throws IOException {
     return put(

@@ -40,13 +40,16 @@ public final class IngestCommand implements Callable<Integer> {
         ClusterConnection connection = cluster.connect();
         var spool = new PipeSpool()) {
       FileLoads files =
-          loads.scan(given, new PartitionClient(connection).allowedArea(), connection, spool, terminal);
+          loads.scan(
+              given, new PartitionClient(connection).allowedArea(), connection, spool, terminal);
       var client = new LoadClient(connection);
       var ingestion = new Ingestion(files, client, terminal);
       // Otherwise an empty file is in no partition, and its id may well serve other files.
       if (!loads.hasPartitionColumn()) {
         for (DropFile file : files.empty()) {
-          loads.loadsOfEmpty(file, files, client).forEach(load -> ingestion.refuseEmpty(file, load));
+          loads
+              .loadsOfEmpty(file, files, client)
+              .forEach(load -> ingestion.refuseEmpty(file, load));
         }
       }
       return report(ingestion.run(loads.batchesInFlight()), terminal);

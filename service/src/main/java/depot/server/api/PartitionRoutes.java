@@ -154,7 +154,9 @@ public final class PartitionRoutes {
     Space space = topology.map().space();
     call.header(PartitionClient.SPACE_HEADER)
         .filter(stated -> !stated.equals(space.toString()))
-        .map(stated -> "the batch is of space %s, but the cluster is of %s. Nothing was saved".formatted(stated, space))
+        .map(stated ->
+            "the batch is of space %s, but the cluster is of %s. Nothing was saved"
+                .formatted(stated, space))
         .ifPresent(reason -> onObjection.accept(new ProblemException(400, reason)));
     return BatchBodyParser.parse(
         space,
@@ -219,8 +221,8 @@ public final class PartitionRoutes {
         .orElse(reply);
   }
 
-  /// For a client behind a proxy or a forwarded port, a node's address may lead elsewhere. So it
-  /// is told one only if it checks whose that is.
+  /// For a client behind a proxy or a forwarded port, a node's address may lead elsewhere. So it is
+  /// told one only if it checks whose that is.
   private boolean mayBeToldAddresses(HttpCall call) {
     String asked = call.header("Host").orElse("");
     return call.header(RequestIntegrity.IDENTITY_HEADER).isPresent()
