@@ -390,6 +390,10 @@ The ids are new: TK for the core, TC for the clients, and TO for the operator's 
 | [Nodes that came back with each other's addresses never recovered](exchanged-addresses.md) | TO7 |
 | [A small cluster of single copies could not drain its plans](drain-of-single-copies.md) | TO3 |
 | [A drain that was called off hid a catalog of one copy](unlisted-catalog-leader.md) | TO8 |
+| [The Java client followed a leader's address into another cluster](leader-of-another-cluster.md) | TC1 |
+| [The Java client saved points of another space](points-of-another-space.md) | TC4 |
+| [A file with no good row passed for its load](retracting-an-empty-file.md) | TC9 |
+| [A part of a batch was saved as the whole](part-of-a-batch.md) | TC11 |
 | [Given sites lost their ids, or were swapped](given-sites-misread.md) | TC8 |
 | [A sector of zeros in UTF-16 was not noticed](zeros-in-utf-16.md) | TC10 |
 
