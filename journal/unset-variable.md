@@ -11,3 +11,11 @@ TO5. A tester of the operator's tools found it.
 **Cost.** A setting that relied on an unset variable needs a default now, as in `${env:ZONE:-default}`, even if the command line overrides it.
 
 **Test.** `NodeOptionsTest.aVariableThatIsNotSetIsRefused`.
+
+## What the first fix missed
+
+XF1. A tester of that fix found it. With `STATE` empty, `dir = data/${env:STATE:-n0}` started on `data/`, since picocli, unlike a shell, takes an empty value before a default.
+And `${env:STATE:?}` or `${ENV:STATE}` still gave `null`, or no secret, because the check saw only variables that were well formed.
+
+Both are refused now. Taking the default instead would have moved the directory of a node that already runs so.
+The tests are `NodeOptionsTest.anEmptyVariableDoesNotHideItsDefault` and `aVariableThatIsMisspeltIsRefused`.

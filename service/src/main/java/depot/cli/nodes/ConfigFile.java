@@ -26,8 +26,10 @@ final class ConfigFile implements IDefaultValueProvider {
 
   private static final Pattern SETTING = Pattern.compile("([a-z-]{1,20})\\s*=\\s*(.+)");
 
-  /// One with no `:-default`. picocli would take it, if unset, for "null" or for no value at all.
-  private static final Pattern VARIABLE = Pattern.compile("(?<!\\$)\\$\\{(env:|sys:)?([^:${}]+)}");
+  /// The start of a variable and, if it is well formed, its source, its name and what follows that.
+  /// picocli would take one that is unset or misspelt for "null", or for no value at all.
+  private static final Pattern VARIABLE =
+      Pattern.compile("(?<!\\$)\\$\\{(?:(env:|sys:)?+([^:${}]+)(}|:-}?))?");
 
   private static final List<String> NOT_SETTINGS = List.of(OPTION, "--help", "--version");
 
@@ -84,14 +86,27 @@ final class ConfigFile implements IDefaultValueProvider {
   private static void requireVariablesSet(String value, int line) {
     for (Matcher variable = VARIABLE.matcher(value); variable.find(); ) {
       String name = variable.group(2);
+      require(
+          name != null,
+          line,
+          "has a variable that is not like ${env:NAME} or ${env:NAME:-default}");
       String found = "env:".equals(variable.group(1)) ? null : System.getProperty(name);
       if (found == null && !"sys:".equals(variable.group(1))) {
         found = System.getenv(name);
       }
-      require(
-          found != null && !found.isEmpty(),
-          line,
-          "needs the variable %s, which is unset or empty".formatted(name));
+      if (variable.group(3).equals("}")) {
+        require(
+            found != null && !found.isEmpty(),
+            line,
+            "needs the variable %s, which is unset or empty".formatted(name));
+      } else if (variable.group(3).equals(":-")) {
+        // A shell would take the default, and picocli the empty value.
+        require(
+            found == null || !found.isEmpty(),
+            line,
+            "has a default for the variable %s, which is empty; unset it, or give it a value"
+                .formatted(name));
+      }
     }
   }
 

@@ -88,6 +88,29 @@ class NodeOptionsTest {
   }
 
   @Test
+  void aVariableThatIsMisspeltIsRefused() throws IOException {
+    for (String variable : List.of("env:PATH:?", "ENV:PATH", "env:DEPOT_UNSET:7", "")) {
+      String file = config("id = n${%s}".formatted(variable)).toString();
+      assertThatThrownBy(() -> new CommandLine(new NodeCommand()).parseArgs("--config", file))
+          .hasMessageContaining("line 3 has a variable that is not like");
+    }
+  }
+
+  @Test
+  void anEmptyVariableDoesNotHideItsDefault() throws IOException {
+    System.setProperty("depot.emptyInTest", "");
+    try {
+      String file = config("id = n${sys:depot.emptyInTest:-7}").toString();
+      assertThatThrownBy(() -> new CommandLine(new NodeCommand()).parseArgs("--config", file))
+          .hasMessageContaining("line 3 has a default for the variable depot.emptyInTest");
+      assertThat(settings("--config " + config("id = n${sys:depot.emptyInTest:-}")).self().id())
+          .isEqualTo("n");
+    } finally {
+      System.clearProperty("depot.emptyInTest");
+    }
+  }
+
+  @Test
   void anErrorMessageNeverQuotesASecret() throws IOException {
     Path secret = file("secret", SECRET);
     Path twoLines = file("two", SECRET + "\n" + SECRET);
