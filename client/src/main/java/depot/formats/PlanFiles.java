@@ -8,7 +8,6 @@ import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.plan.Siting;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,8 +50,6 @@ public final class PlanFiles {
   private static final Pattern START_OF_GEOJSON =
       Pattern.compile("(?s).*\"properties\":\\{\"id\":[^\n]*\"unit\":\"m\"");
 
-  private static final int START_BYTES = 4096;
-
   private PlanFiles() {}
 
   public static boolean holdsPlan(Path directory) {
@@ -92,31 +89,31 @@ public final class PlanFiles {
 
   /// Whether a file may be a table of some plan, which need not be beside it. Two of the names say
   /// so by themselves; the others could well be those of a user's drops.
-  public static boolean resemblesTableOfPlan(Path file) throws IOException {
-    return switch (String.valueOf(file.getFileName())) {
+  ///
+  /// @param start the file's first few thousand characters
+  public static boolean resemblesTableOfPlan(String name, String start) {
+    return switch (name) {
       case CANDIDATES, CERTIFICATE -> true;
-      case DISCS -> hasHeaderOfDiscs(file);
-      case SITES -> beginsLike(file, START_OF_SITES);
-      case GEOJSON -> beginsLike(file, START_OF_GEOJSON);
+      case DISCS -> hasHeaderOfDiscs(start.lines());
+      case SITES -> START_OF_SITES.matcher(start).lookingAt();
+      case GEOJSON -> beginsLikeGeoJsonOfSites(start);
       default -> false;
     };
   }
 
-  /// Whether a file of any name begins as a plan's `sites.geojson` does.
-  public static boolean beginsLikeGeoJsonOfSites(Path file) throws IOException {
-    return beginsLike(file, START_OF_GEOJSON);
+  /// Whether the start of a file of any name is like that of a plan's `sites.geojson`.
+  public static boolean beginsLikeGeoJsonOfSites(String start) {
+    return START_OF_GEOJSON.matcher(start).lookingAt();
   }
 
   private static boolean hasHeaderOfDiscs(Path file) throws IOException {
     try (Stream<String> lines = Files.lines(file, ISO_8859_1)) {
-      return lines.limit(1).anyMatch(header -> header.endsWith(",size,hole,weight"));
+      return hasHeaderOfDiscs(lines);
     }
   }
 
-  private static boolean beginsLike(Path file, Pattern start) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      return start.matcher(new String(in.readNBytes(START_BYTES), ISO_8859_1)).lookingAt();
-    }
+  private static boolean hasHeaderOfDiscs(Stream<String> lines) {
+    return lines.limit(1).anyMatch(header -> header.endsWith(",size,hole,weight"));
   }
 
   private static JsonNode jsonOrNothing(Path file) throws IOException {

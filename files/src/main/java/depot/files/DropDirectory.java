@@ -65,7 +65,9 @@ public final class DropDirectory {
     var tables = new ArrayList<DropFile>();
     var geoJson = new ArrayList<DropFile>();
     var directories = new ArrayList<Path>();
-    for (Path entry : list(directory)) {
+    List<Path> entries = list(directory);
+    DatabricksCommits.requireOnlyCommitted(entries);
+    for (Path entry : entries) {
       DropFile file = DropFile.of(entry);
       String name = nameOf(entry);
       if (name.startsWith(".")) {
@@ -79,7 +81,8 @@ public final class DropDirectory {
           directories.add(entry);
         }
       } else if (!WITHOUT_DROPS.matcher(name).matches() && !isDepotsOwn(directory, file)) {
-        if (!file.isPipe() && PlanFiles.resemblesTableOfPlan(entry)) {
+        if (!file.isPipe()
+            && PlanFiles.resemblesTableOfPlan(name.replaceFirst("\\.gz$", ""), file.start())) {
           throw new BadInputException(
               entry.toString(),
               "it looks like a file of a plan, though no plan beside it has it; name the files that you mean, or move it away");

@@ -3,6 +3,7 @@ package depot.files;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import depot.formats.OutputFile;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.StreamSupport;
+import java.util.zip.ZipException;
 
 /// One file of drops, in any format.
 ///
@@ -19,7 +21,7 @@ import java.util.stream.StreamSupport;
 /// @param content where its bytes are: the same, unless it is a pipe that was copied
 public record DropFile(Path path, Path content) {
   private static final Path STANDARD_INPUT = Path.of("-");
-  private static final int MAX_FIRST_LINE_BYTES = 16 << 10;
+  private static final int START_BYTES = 16 << 10;
   private static final String EXTENSION =
       "\\.(?i:(?:[ct]sv|geojson[ls]?)(?:\\.gz)?|(?:geo)?parquet)";
   private static final Pattern SUPPORTED_NAME = Pattern.compile("(.*)" + EXTENSION);
@@ -92,17 +94,31 @@ public record DropFile(Path path, Path content) {
         .map(name -> name.group(1));
   }
 
-  /// The first line, or its start, as Latin-1. Empty if it cannot be read, or only once.
+  /// The first line of its [#start].
   public String firstLine() throws IOException {
+    return start().lines().findFirst().orElse("");
+  }
+
+  /// How it begins, unpacked if it is gzipped, as Latin-1. Empty if it cannot be read, or only
+  /// once.
+  public String start() throws IOException {
     if (!Files.isRegularFile(content) || !Files.isReadable(content)) {
       return "";
     }
+    byte[] start;
     try (InputStream in = open()) {
-      return new String(in.readNBytes(MAX_FIRST_LINE_BYTES), ISO_8859_1)
-          .lines()
-          .findFirst()
-          .orElse("");
+      start = in.readNBytes(START_BYTES);
     }
+    if (StrictGzipInputStream.isGzip(start)) {
+      try (InputStream packed = open();
+          InputStream in = StrictGzipInputStream.of(packed)) {
+        start = in.readNBytes(START_BYTES);
+      } catch (ZipException | EOFException _) {
+        // Reading its rows will say what is wrong with it.
+        return "";
+      }
+    }
+    return new String(start, ISO_8859_1);
   }
 
   InputStream open() throws IOException {

@@ -129,7 +129,7 @@ public final class FileOptions {
   private static boolean isOfPlan(DropFile file) throws IOException {
     return (PlanFiles.holdsPlan(file.path().resolveSibling("")) && PlanFiles.isOfPlan(file.path()))
         || HEADER_OF_SITES.matcher(file.firstLine()).matches()
-        || PlanFiles.beginsLikeGeoJsonOfSites(file.content());
+        || PlanFiles.beginsLikeGeoJsonOfSites(file.start());
   }
 
   private Space readSites(DropFiles file, ColumnMapping columns, Consumer<DropFiles.Chunk> sink) {
