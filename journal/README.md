@@ -376,18 +376,20 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 
 ### Found by testers
 
-The ids are new: TK for the core, TC for the clients, and TO for the operator's tools.
+The ids are new: TK for the core, TC for the clients, TO for the operator's tools, and XF for the fixes to files.
 
 | Entry | Ids |
 |---|---|
 | [Two backups at once left one that could not be restored](two-backups-at-once.md) | TO6 |
-| [An unset variable in the configuration founded an empty cluster](unset-variable.md) | TO5 |
+| [An unset variable in the configuration founded an empty cluster](unset-variable.md) | TO5, XF1 |
 | [The columns of a table of sites were taken for the drops'](columns-of-the-sites.md) | TC2 |
 | [The Python client gave a new site the id of a closed one](python-closed-site.md) | TC3 |
 | [A polygon's reference system was ignored](polygons-in-another-system.md) | TC5 |
 | [Tables that are directories were misnumbered, or read twice](tables-of-parts.md) | TC6, TC7 |
 | [Given sites lost their ids, or were swapped](given-sites-misread.md) | TC8 |
 | [A sector of zeros in UTF-16 was not noticed](zeros-in-utf-16.md) | TC10 |
+| [Gzipped outputs and uncommitted parts were counted as drops](copies-in-a-directory.md) | XF2, XF3 |
+| [The Python client swapped the axes of columns given as a dict](python-columns-in-no-order.md) | XF4 |
 
 ### Found by the independent check
 

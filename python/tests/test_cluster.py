@@ -77,6 +77,10 @@ class ClusterTest(unittest.TestCase):
     def test_refusals_say_why(self):
         with self.assertRaisesRegex(ValueError, "row 1"):
             self.cluster.ingest([[1, 2], [np.nan, 2]], 2)
+        frame = pandas.DataFrame({"lat": [1], "lon": [2]})
+        for unordered in ({"lon": "lon", "lat": "lat"}, {"lat", "lon"}):
+            with self.assertRaisesRegex(ValueError, "a list of the names for lat,lon"):
+                self.cluster.ingest(frame, 2, columns=unordered)
         self.cluster.ingest([[1, 2]], 2, load="a/b")
         with self.assertRaises(depot.DepotError) as conflict:
             self.cluster.ingest([[3, 4]], 2, load="a/b")

@@ -1,6 +1,7 @@
 """Arrays and data frames as points of a space."""
 
 import struct
+from collections.abc import Mapping
 
 import numpy as np
 
@@ -22,6 +23,8 @@ def to_array(points, space, columns=None):
     Raises ValueError for the first row that is no point of the space.
     """
     axes = axis_names(space)
+    if isinstance(columns, (Mapping, set, frozenset)):
+        raise ValueError(f"columns must be a list of the names for {','.join(axes)}, in that order")
     if hasattr(points, "columns"):
         names = columns or [_column_for(axis, points.columns) for axis in axes]
         if not columns and space != "geo":
