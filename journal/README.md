@@ -304,7 +304,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A comb held a planner's slot](comb-polygons.md) | KL18 |
 | [A spiral held a planner's slot](spiral-polygons.md) | KL18 |
 | [Fields in a row were as slow as a spiral](fields-in-a-row.md) | KL18 |
-| [The verifier all but hung on rows in tiny clumps](clumped-rows.md) | |
+| [The verifier all but hung on rows in tiny clumps](clumped-rows.md) | XF5 |
 | [The verifier kept every drop on the rim of one hole](drops-around-one-hole.md) | KL26 |
 | [A given site at a removed drop got a question refused](given-site-at-a-removed-drop.md) | |
 | [The library took a ring that was open by a hair](ring-open-by-a-hair.md) | |
@@ -376,7 +376,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 
 ### Found by testers
 
-The ids are new: TK for the core, TC for the clients, TO for the operator's tools, and XF for the fixes to files.
+The ids are new: TK for the core, TC for the clients, TO for the operator's tools, and XF for the fixes to files and to the verifier.
 
 | Entry | Ids |
 |---|---|

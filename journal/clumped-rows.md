@@ -21,3 +21,16 @@ The search still has no limit on its work, so slow certificates of another kind 
 Gilbert's algorithm found the plane too slowly where the hull is a thin triangle, and so did this one, in one case of 1,391, when it had only 256 steps. Testing only regions of over eight undecided rows left 13 of 1,687 true certificates beyond five million regions.
 
 **Tests.** `ClumpedRowsTest.twoClumpsAreVerifiedInFewRegionsInFourDimensionsToo`, and against false bounds `CertificateCheckTest.agreesWithBruteForceOnRowsInTinyClumps`.
+
+## A bug of this fix: thin hulls
+
+XF5. A tester of the fix found it. A true certificate of 40 rows in three clumps took `depot verify` over 20 s, where the release before took 3. No verdict was wrong.
+
+**Cause.** A walk over a thin hull can fail after thousands of steps, but the search waited before the next as if it had taken one.
+
+**Fix.** It now waits until it has tested as many rows as the walk did. That only decides when a hull is tried, so no verdict changes.
+Of 600 random certificates, 8 took over a second with no hulls, 15 with the first fix, and 3 now.
+
+**Cost.** Two clumps of ten rows take 47,000 regions in four dimensions in place of 43,000, and two of 500 take up to twice as many as they did.
+
+**Test.** `ClumpedRowsTest.longWalksOverAThinHullAreNotRepeatedInEveryRegion`.

@@ -49,6 +49,7 @@ final class AllCentresBallCheck {
   private final double maxHullRadius;
   private final double minRegionRadius;
   private Runnable onRegion = () -> {};
+  private Runnable onHullStep = () -> {};
   private volatile @Nullable OverweightBall found;
 
   AllCentresBallCheck(
@@ -94,6 +95,12 @@ final class AllCentresBallCheck {
   /// @param onRegion is told of each region that is searched, and may throw
   AllCentresBallCheck metered(Runnable onRegion) {
     this.onRegion = onRegion;
+    return this;
+  }
+
+  /// @param onHullStep is told of each step of a [HullSeparation], and may throw
+  AllCentresBallCheck meteredInHulls(Runnable onHullStep) {
+    this.onHullStep = onHullStep;
     return this;
   }
 
@@ -193,7 +200,7 @@ final class AllCentresBallCheck {
     /// near their hull is searched.
     private boolean mayCentreSmallestBall(CentreRegion region, int[] nearRows) {
       double reach = region.boundingRadius();
-      // After a failure it waits until the search has tested as many rows as this does.
+      // After a failure it waits until the search has tested as many rows as that did.
       if (reach >= maxHullRadius || testsSinceHullFailed < nearRows.length) {
         return true;
       }
@@ -207,10 +214,16 @@ final class AllCentresBallCheck {
                 return inner <= square && square <= outer;
               })
               .toArray();
-      if (HullSeparation.separates(vectors, farthest, middle, 2 * reach)) {
+      var tests = new long[1];
+      Runnable onStep =
+          () -> {
+            onHullStep.run();
+            tests[0] += farthest.length;
+          };
+      if (HullSeparation.separates(vectors, farthest, middle, 2 * reach, onStep)) {
         return false;
       }
-      testsSinceHullFailed = 0;
+      testsSinceHullFailed = -tests[0];
       return true;
     }
 

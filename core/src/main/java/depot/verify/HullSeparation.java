@@ -17,7 +17,10 @@ final class HullSeparation {
 
   /// True only if every row is farther than `clearance` beyond one plane through the point, but for
   /// an error of 1e-15 of its distance from the point.
-  static boolean separates(double[] vectors, int[] rows, double[] point, double clearance) {
+  ///
+  /// @param onStep is told of each step of the walk, which tests every row
+  static boolean separates(
+      double[] vectors, int[] rows, double[] point, double clearance, Runnable onStep) {
     double[] offsets =
         IntStream.range(0, rows.length * AXES)
             .mapToDouble(at -> vectors[rows[at / AXES] * AXES + at % AXES] - point[at % AXES])
@@ -27,6 +30,7 @@ final class HullSeparation {
     var shares = new double[rows.length];
     shares[0] = 1;
     for (int step = 0; step < MAX_STEPS; step++) {
+      onStep.run();
       double square = dot(normal, normal, 0);
       if (square <= clearance * clearance) {
         return false;
