@@ -304,7 +304,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A comb held a planner's slot](comb-polygons.md) | KL18 |
 | [A spiral held a planner's slot](spiral-polygons.md) | KL18 |
 | [Fields in a row were as slow as a spiral](fields-in-a-row.md) | KL18 |
-| [The verifier all but hung on rows in tiny clumps](clumped-rows.md) | |
+| [The verifier all but hung on rows in tiny clumps](clumped-rows.md) | XF5 |
 | [The verifier kept every drop on the rim of one hole](drops-around-one-hole.md) | KL26 |
 | [A given site at a removed drop got a question refused](given-site-at-a-removed-drop.md) | |
 | [The library took a ring that was open by a hair](ring-open-by-a-hair.md) | |
@@ -376,12 +376,12 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 
 ### Found by testers
 
-The ids are new: TK for the core, TC for the clients, and TO for the operator's tools.
+The ids are new: TK for the core, TC for the clients, TO for the operator's tools, and XF for the fixes to files and to the verifier.
 
 | Entry | Ids |
 |---|---|
 | [Two backups at once left one that could not be restored](two-backups-at-once.md) | TO6 |
-| [An unset variable in the configuration founded an empty cluster](unset-variable.md) | TO5 |
+| [An unset variable in the configuration founded an empty cluster](unset-variable.md) | TO5, XF1 |
 | [The columns of a table of sites were taken for the drops'](columns-of-the-sites.md) | TC2 |
 | [The Python client gave a new site the id of a closed one](python-closed-site.md) | TC3 |
 | [A polygon's reference system was ignored](polygons-in-another-system.md) | TC5 |
@@ -396,6 +396,8 @@ The ids are new: TK for the core, TC for the clients, and TO for the operator's 
 | [A part of a batch was saved as the whole](part-of-a-batch.md) | TC11 |
 | [Given sites lost their ids, or were swapped](given-sites-misread.md) | TC8 |
 | [A sector of zeros in UTF-16 was not noticed](zeros-in-utf-16.md) | TC10 |
+| [Gzipped outputs and uncommitted parts were counted as drops](copies-in-a-directory.md) | XF2, XF3 |
+| [The Python client swapped the axes of columns given as a dict](python-columns-in-no-order.md) | XF4 |
 
 ### Found by the independent check
 
