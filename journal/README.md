@@ -396,6 +396,7 @@ The ids are new: TK for the core, TC for the clients, TO for the operator's tool
 | [A part of a batch was saved as the whole](part-of-a-batch.md) | TC11 |
 | [Given sites lost their ids, or were swapped](given-sites-misread.md) | TC8 |
 | [A sector of zeros in UTF-16 was not noticed](zeros-in-utf-16.md) | TC10 |
+| [Two plans that were written at once were mixed](two-plans-at-once.md) | XF6 |
 | [Gzipped outputs and uncommitted parts were counted as drops](copies-in-a-directory.md) | XF2, XF3 |
 | [The Python client swapped the axes of columns given as a dict](python-columns-in-no-order.md) | XF4 |
 

@@ -46,14 +46,16 @@ public final class PlanOutput {
     if (out != null) {
       List<Plan> plans = plan.forEachK();
       List<Path> directories = directories(out, plans.stream().map(Plan::k).toList());
-      removeEarlier(out, directories);
-      for (int i = 0; i < plans.size(); i++) {
-        byte[] map = MapPage.standalone(plans.get(i), answer.density());
-        PlanFiles.write(plans.get(i), Map.of(MapPage.FILE_NAME, map), directories.get(i));
-      }
-      if (curve) {
-        OutputFile.write(out.resolve(PlanFiles.CURVE), SiteFormats.curve(plan));
-        OutputFile.write(out.resolve(PlanFiles.CURVE_PLOT), CurvePlot.svg(plans).getBytes(UTF_8));
+      try (var _ = OutputLock.take(out)) {
+        removeEarlier(out, directories);
+        for (int i = 0; i < plans.size(); i++) {
+          byte[] map = MapPage.standalone(plans.get(i), answer.density());
+          PlanFiles.write(plans.get(i), Map.of(MapPage.FILE_NAME, map), directories.get(i));
+        }
+        if (curve) {
+          OutputFile.write(out.resolve(PlanFiles.CURVE), SiteFormats.curve(plan));
+          OutputFile.write(out.resolve(PlanFiles.CURVE_PLOT), CurvePlot.svg(plans).getBytes(UTF_8));
+        }
       }
       lines.add("Plan %s is in %s".formatted(plan.id(), out));
     }
