@@ -63,6 +63,9 @@ public final class PartitionStore implements AutoCloseable {
   /// A few seconds of work.
   private static final long MAX_ERASURE_EDGE_TESTS = 200_000_000;
 
+  /// Far more often than the progress of a query is sampled.
+  private static final long WAKE_READERS_EVERY_MILLIS = 20;
+
   private final int partition;
   private final Path directory;
   private final InstantSource clock;
@@ -211,20 +214,36 @@ public final class PartitionStore implements AutoCloseable {
   /// @throws IOException also if that is too little
   public void applyRemovals(long version, LongSupplier freeBytes)
       throws IOException, InterruptedException {
-    Optional<RunMerge> merge = beginApplyingRemovals(version, freeBytes);
-    while (merge.isPresent()) {
-      var _ = run(merge.get(), () -> closed);
-      merge = beginApplyingRemovals(version, freeBytes);
+    applyRemovals(version, freeBytes, () -> {});
+  }
+
+  /// @param yieldPoint is run again and again while the merge that it waits for makes progress, and
+  ///   may block or throw
+  public void applyRemovals(long version, LongSupplier freeBytes, Runnable yieldPoint)
+      throws IOException, InterruptedException {
+    while (awaitsRemovals(version)) {
+      Optional<RunMerge> merge = beginApplyingRemovalsOrWait(version, freeBytes);
+      if (merge.isPresent()) {
+        var _ = run(merge.get(), () -> closed);
+      } else {
+        yieldPoint.run();
+      }
     }
   }
 
-  private synchronized Optional<RunMerge> beginApplyingRemovals(
+  private synchronized boolean awaitsRemovals(long version) {
+    if (closed || version < 0 || version > contents.version()) {
+      return false;
+    }
+    RunSet.Cover cover = contents.runs.cover(version);
+    return isWhole(cover, version) && contents.removals.anyPendingIn(cover.whole());
+  }
+
+  @SuppressWarnings("WaitNotInLoop") // The caller's loop yields without the lock.
+  private synchronized Optional<RunMerge> beginApplyingRemovalsOrWait(
       long version, LongSupplier freeBytes) throws IOException, InterruptedException {
-    while (!closed && version >= 0 && version <= contents.version()) {
+    if (awaitsRemovals(version)) {
       RunSet.Cover cover = contents.runs.cover(version);
-      if (!isWhole(cover, version) || !contents.removals.anyPendingIn(cover.whole())) {
-        break;
-      }
       contents.pins.use(version, cover.reach(), clock.millis());
       if (!compaction.isMerging()) {
         return Optional.of(
@@ -531,10 +550,25 @@ public final class PartitionStore implements AutoCloseable {
         });
   }
 
+  /// A query that uses no processor time is taken to hang, and its partition to be missing. So a
+  /// merge wakes those that wait for it, and they seem to hang only if it does.
+  private Runnable wakerOfReaders() {
+    var lastPeriod = new long[1];
+    return () -> {
+      long period = clock.millis() / WAKE_READERS_EVERY_MILLIS;
+      if (removalWaits && period != lastPeriod[0]) {
+        lastPeriod[0] = period;
+        synchronized (this) {
+          notifyAll();
+        }
+      }
+    };
+  }
+
   /// Says whether the merge was finished.
   private boolean run(RunMerge merge, BooleanSupplier abandoned) throws IOException {
     try {
-      install(merge.writeInto(directory, abandoned));
+      install(merge.writeInto(directory, abandoned, wakerOfReaders()));
       return true;
     } catch (CancellationException _) {
       return false;

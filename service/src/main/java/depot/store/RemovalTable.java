@@ -155,11 +155,15 @@ final class RemovalTable {
   /// For each of some consecutive runs, its drops in an area, less those that a pending erasure in
   /// a later one covers. Each distinct polygon is indexed once.
   List<Segment> clipped(List<SortedRun> runs, Area area) {
+    return clipped(runs, area, () -> {});
+  }
+
+  List<Segment> clipped(List<SortedRun> runs, Area area, Runnable yieldPoint) {
     var clipped = new ArrayList<Segment>();
     var excluded = new HashSet<Polygon>();
     Area left = area;
     for (SortedRun run : runs.reversed()) {
-      clipped.add(run.segment().clippedTo(left));
+      clipped.add(run.segment().withYieldPoint(yieldPoint).clippedTo(left));
       left = left.without(erasedBy(run).stream().filter(excluded::add).toList());
     }
     return clipped.reversed();

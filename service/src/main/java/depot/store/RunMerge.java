@@ -58,11 +58,20 @@ record RunMerge(List<SortedRun> inputs, List<Removal> removals) {
     return new RunMerge(inputs.subList(0, kept), removals);
   }
 
-  SortedRun writeInto(Path directory, BooleanSupplier abandoned) throws IOException {
+  /// @param progress is run before each small piece of work, if the merge applies removals
+  SortedRun writeInto(Path directory, BooleanSupplier abandoned, Runnable progress)
+      throws IOException {
     var range = new VersionRange(inputs.getFirst().range().from(), inputs.getLast().range().to());
     try (var writer = new RunWriter(directory.resolve(range + ".merged"), abandoned)) {
-      long drops = removals.isEmpty() ? writeAll(writer) : writeRemaining(writer);
-      ReceiptTable.merge(inputs.stream().map(SortedRun::receipts).toList(), writer::add);
+      long drops = removals.isEmpty() ? writeAll(writer) : writeRemaining(writer, progress);
+      ReceiptTable.merge(
+          inputs.stream().map(SortedRun::receipts).toList(),
+          receipt -> {
+            if (!removals.isEmpty()) {
+              progress.run();
+            }
+            writer.add(receipt);
+          });
       SortedRun merged = writer.finish(range);
       if (merged.segment().drops() != drops) {
         merged.delete();
@@ -82,12 +91,12 @@ record RunMerge(List<SortedRun> inputs, List<Removal> removals) {
 
   /// An erasure hides its area in every older run, whether that adds drops or retracts them.
   /// Returns how many drops the result must have.
-  private long writeRemaining(RunWriter writer) {
+  private long writeRemaining(RunWriter writer, Runnable progress) {
     Space space = inputs.getFirst().segment().space();
     var table = new RemovalTable(removals);
     var added = new ArrayList<Segment>();
     var retracted = new ArrayList<Segment>();
-    List<Segment> left = table.clipped(inputs, new Area(space, List.of(), List.of()));
+    List<Segment> left = table.clipped(inputs, new Area(space, List.of(), List.of()), progress);
     for (int run = 0; run < inputs.size(); run++) {
       (table.pendingIn(inputs.get(run)).isPresent() ? retracted : added).add(left.get(run));
     }

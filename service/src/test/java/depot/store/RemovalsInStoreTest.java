@@ -317,7 +317,7 @@ class RemovalsInStoreTest {
         new BatchPart(StoreFixture.key(id, drops), 0, 1), Optional.empty(), drops, dryRun);
   }
 
-  private static Polygon box(double x, double y, double side) {
+  static Polygon box(double x, double y, double side) {
     return new Polygon(
         List.of(Points.of(SPACE, x, y, x + side, y, x + side, y + side, x, y + side, x, y)));
   }

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -201,12 +202,14 @@ record HostedPartition(
     };
   }
 
-  <R> Optional<R> read(long version, Function<PartitionSnapshot, R> reader) {
+  <R> Optional<R> read(long version, Runnable yieldPoint, Function<PartitionSnapshot, R> reader) {
     return use(
         version,
         store -> {
           try {
-            store.applyRemovals(version, freeBytes);
+            store.applyRemovals(version, freeBytes, yieldPoint);
+          } catch (CancellationException _) {
+            return Optional.empty();
           } catch (IOException | UncheckedIOException failure) {
             // An interrupt closes the file of the merge. Otherwise the disk is at fault.
             if (!Thread.currentThread().isInterrupted()) {

@@ -25,6 +25,13 @@ public interface PartitionAccess {
   /// which case a repair has begun.
   <R> Optional<R> read(int partition, long version, Function<PartitionSnapshot, R> reader);
 
+  /// The same for a query, which runs its yield point while it waits for a removal to be applied.
+  /// Empty also if that cancels it.
+  default <R> Optional<R> read(
+      int partition, long version, Runnable yieldPoint, Function<PartitionSnapshot, R> reader) {
+    return read(partition, version, reader);
+  }
+
   /// After a read has failed: whether this node's replica is past the version, rather than behind
   /// or damaged.
   default boolean hasCompacted(int partition, long version) {

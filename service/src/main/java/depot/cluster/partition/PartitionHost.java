@@ -471,8 +471,14 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
 
   @Override
   public <R> Optional<R> read(int partition, long version, Function<PartitionSnapshot, R> reader) {
+    return read(partition, version, () -> {}, reader);
+  }
+
+  @Override
+  public <R> Optional<R> read(
+      int partition, long version, Runnable yieldPoint, Function<PartitionSnapshot, R> reader) {
     throttle.noteQuery();
-    return find(partition).flatMap(here -> here.read(version, reader));
+    return find(partition).flatMap(here -> here.read(version, yieldPoint, reader));
   }
 
   /// Stops the background work. The working files are deleted at the next start.

@@ -147,7 +147,7 @@ sealed interface TreeOperation<R> {
           };
       return context
           .partitions()
-          .read(entry.partition(), entry.version(), reader)
+          .read(entry.partition(), entry.version(), context.yieldPoint(), reader)
           .flatMap(found -> found);
     }
 
