@@ -345,6 +345,33 @@ public record Question(
     return fixed == null ? Points.of(space) : fixed;
   }
 
+  /// Counts the given sites, and does not list them: a site may stand on a drop, and a log that
+  /// names it is beyond the reach of a purge.
+  @Override
+  public String toString() {
+    return ("Question[k=%s, seconds=%s, factor=%s, epsilon=%s, siting=%s, allowPartial=%s, fresh=%s,"
+            + " oneRound=%s, threads=%s, name=%s, fixed=%s sites, radius=%s, scope=%s, from=%s sites,"
+            + " maxMoved=%s, smallerKs=%s, columns=%s]")
+        .formatted(
+            k,
+            seconds,
+            factor,
+            epsilon,
+            siting,
+            allowPartial,
+            fresh,
+            oneRound,
+            threads,
+            name,
+            fixed == null ? 0 : fixed.size(),
+            radius,
+            scope,
+            from == null ? 0 : from.size(),
+            maxMoved,
+            smallerKs,
+            columns);
+  }
+
   private Question with(Consumer<Fields> change) {
     var copy = new Fields();
     copy.k = k;

@@ -112,7 +112,11 @@ public final class NightlyScheduler {
       endDay();
     } else {
       long pauseSeconds = Math.min(MAX_PAUSE_SECONDS, 1L << Math.min(attempts++, 30));
-      log.warn("{} has no plan yet, and is tried again in {} s: {}", request, pauseSeconds, end);
+      log.warn(
+          "{} has no plan yet, and is tried again in {} s: {}",
+          request,
+          pauseSeconds,
+          RequestState.Unanswerable.withoutDrop(end.toString()));
       nextAttempt = calendar.instant().plusSeconds(pauseSeconds);
     }
   }
