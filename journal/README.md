@@ -386,6 +386,10 @@ The ids are new: TK for the core, TC for the clients, and TO for the operator's 
 | [The Python client gave a new site the id of a closed one](python-closed-site.md) | TC3 |
 | [A polygon's reference system was ignored](polygons-in-another-system.md) | TC5 |
 | [Tables that are directories were misnumbered, or read twice](tables-of-parts.md) | TC6, TC7 |
+| [A partial plan kept a site on an erased drop](partial-plans-and-removed-drops.md) | TK1 |
+| [A purge passed over the sites that a question gave](purge-and-given-sites.md) | TO4, in part |
+| [A planner's log named drops](drops-in-logs.md) | TO2 |
+| [A partition was called missing while a removal was rewritten](rewrite-taken-for-a-hang.md) | TK2 |
 
 ### Found by the independent check
 

@@ -39,10 +39,11 @@ public final class VacatedSites {
 
   private VacatedSites() {}
 
-  /// Among a plan's [new sites][Plan#newSites]. A search rounds a site that it puts on a drop, and
-  /// a pole has many coordinates. So this asks whether some drop is still as near as the plan says.
+  /// Among all of a plan's sites, its fixed depots too. A search rounds a site that it puts on a
+  /// drop, and a pole has many coordinates. So this asks whether some drop is still as near as the
+  /// plan says.
   public static BitSet of(Plan plan, Cut cut) {
-    Points sites = plan.newSites();
+    Points sites = plan.sites();
     int[] onDrops =
         IntStream.range(0, sites.size())
             .filter(site -> distanceToDrop(plan, site) <= ON_A_DROP * scale(sites, site))
@@ -106,15 +107,15 @@ public final class VacatedSites {
     return sites.distance(found.site(), Points.of(sites.space(), found.drop()), 0);
   }
 
-  /// From a new site to its nearest drop, as far as the plan tells.
-  private static double distanceToDrop(Plan plan, int newSite) {
-    int site = plan.fixedSites() + newSite;
+  /// From a site to its nearest drop, as far as the plan tells.
+  private static double distanceToDrop(Plan plan, int site) {
+    boolean fixed = site < plan.fixedSites();
     Plan.SiteStatistics statistics = plan.statistics();
     Siting siting = plan.question().siting();
-    if (siting instanceof Siting.AtDrops) {
+    if (!fixed && siting instanceof Siting.AtDrops) {
       return 0;
     } else if (statistics == null) {
-      return siting instanceof Siting.Among ? Double.POSITIVE_INFINITY : 0;
+      return fixed || siting instanceof Siting.Among ? Double.POSITIVE_INFINITY : 0;
     } else if (statistics.drops()[site] == 0) {
       return Double.POSITIVE_INFINITY;
     }

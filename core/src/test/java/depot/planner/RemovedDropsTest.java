@@ -76,6 +76,28 @@ class RemovedDropsTest {
     assertThat(distanceToHome(later)).isGreaterThan(1);
   }
 
+  /// Its drop may have been removed, or may be later, and no purge would see that in this plan.
+  @ParameterizedTest
+  @CsvSource({"0, 1, 0", "0, 2, 0", "0.1, 1, 0", "0.1, 2, 0", "0.1, 1, 1", "0.1, 2, 1"})
+  void aPartialPlanKeepsNoSiteOnADropOfAMissingPartition(
+      double seconds, int maxMoved, int pinsBeforeOutage) {
+    var source = new Outage();
+    var planner = new Planner(source, PlanPublisher.ALONE, InstantSource.system(), 1);
+    Question given = TWO.withFrom(HOME.concat(Points.of(Space.GEO, 41.5, 50)));
+    Plan earlier =
+        Plans.issued(planner.answer(given, Deadline.after(0, source.clock), null, _ -> {}));
+    assertThat(distanceToHome(earlier)).isLessThan(0.001);
+    source.pinsLeft = pinsBeforeOutage;
+
+    Question partial = TWO.withSeconds(seconds).withMaxMoved(maxMoved).withAllowPartial(true);
+    Plan later =
+        Plans.issued(
+            planner.answer(partial, Deadline.after(seconds, source.clock), earlier, _ -> {}));
+
+    assertThat(later.missing()).containsExactly(1);
+    assertThat(distanceToHome(later)).isGreaterThan(1);
+  }
+
   @ParameterizedTest
   @CsvSource({"0, false", "0.1, false", "0.1, true"})
   void fixedDepotsNeedNoSiteInPlaceOfTheLastOne(double seconds, boolean removedMeanwhile) {
@@ -214,6 +236,54 @@ class RemovedDropsTest {
     verifier.accept(0, drops.dropsOf(drops.version));
     assertThat(verifier.finish(Set.of(0), 2).faults()).isEmpty();
     return plan;
+  }
+
+  /// Two partitions. The second holds [#HOME], and goes missing after some pins.
+  private static final class Outage implements DropSource {
+    final WorkClock clock = new WorkClock();
+    int pinsLeft = Integer.MAX_VALUE;
+
+    private final DropSource both = of(List.of(snapshot(0, LEFT), snapshot(1, HOME)));
+    private DropSource reachable = both;
+
+    @Override
+    public Space space() {
+      return Space.GEO;
+    }
+
+    @Override
+    public SortedSet<Integer> partitions() {
+      return both.partitions();
+    }
+
+    @Override
+    public Coverage pin(Deadline deadline) {
+      if (pinsLeft-- <= 0) {
+        reachable = of(List.of(snapshot(0, LEFT)));
+        clock.advance(deadline.timeLeft().toNanos());
+      }
+      return reachable.pin(deadline);
+    }
+
+    @Override
+    public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
+      clock.advance(1_000_000);
+      return reachable.ask(cut, query, deadline);
+    }
+
+    @Override
+    public long bytesMoved() {
+      return 0;
+    }
+
+    private static PartitionSnapshot snapshot(int partition, Points drops) {
+      var layer = new PartitionSnapshot.Layer(Segment.of(drops), 1);
+      return new PartitionSnapshot(partition, 1, List.of(layer), _ -> 0, 0);
+    }
+
+    private static DropSource of(List<PartitionSnapshot> snapshots) {
+      return new LocalDropSource(Space.GEO, snapshots, ForkJoinPool.commonPool());
+    }
   }
 
   /// One partition, whose second version is a removal.

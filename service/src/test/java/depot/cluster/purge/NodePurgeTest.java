@@ -11,6 +11,7 @@ import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.Siting;
 import depot.query.LocalDropSource;
 import depot.query.PartitionSnapshot;
 import java.time.Instant;
@@ -51,6 +52,40 @@ class NodePurgeTest {
     assertThat(isWithdrawn(plan, FAR, 5)).isTrue();
   }
 
+  @Test
+  void aFixedDepotOrAScoredOneOnARemovedDropShowsIt() {
+    Points neighbour = Points.of(Space.GEO, 39.968, -101.584);
+    for (Question question :
+        List.of(
+            Question.of(1, 0).withFixed(HOME),
+            Question.score(HOME.concat(Points.of(Space.GEO, 10.009, 10))))) {
+      assertThat(isWithdrawn(plan(question, HOME, HOME, 1), FAR, 5)).isTrue();
+      assertThat(isWithdrawn(plan(question, HOME, HOME, 1), FAR.concat(HOME), 5)).isFalse();
+      assertThat(isWithdrawn(plan(question, HOME, neighbour, 1), FAR, 5)).isFalse();
+    }
+  }
+
+  @Test
+  void aFixedDepotIsNotTakenForADropWhereNewSitesMustBeAtDrops() {
+    Points neighbour = Points.of(Space.GEO, 39.968, -101.584);
+    Points left = FAR.concat(neighbour).concat(Points.of(Space.GEO, 10.009, 10));
+    Question question = Question.of(1, 0).withSiting(Siting.AT_DROPS).withFixed(HOME);
+
+    assertThat(isWithdrawn(plan(question, HOME, neighbour, 1), left, 5)).isFalse();
+  }
+
+  /// Nothing in the plan says that the place which its question gave was ever a drop.
+  @Test
+  void aPlanThatWasAskedToStartFromARemovedDropIsWithdrawn() {
+    Points neighbour = Points.of(Space.GEO, 39.968, -101.584);
+    Plan plan = plan(Question.of(2, 0).withFrom(HOME), neighbour, neighbour, 1);
+
+    KnownBug.expectFailure(
+        "TO4",
+        "withdrawn",
+        () -> assertThat(isWithdrawn(plan, FAR.concat(neighbour), 5)).as("withdrawn").isTrue());
+  }
+
   /// Or the purge would not end for as long as plans and removals go on.
   @Test
   void aRemovalAfterThePurgeBeganWithdrawsNoLaterPlan() {
@@ -77,8 +112,12 @@ class NodePurgeTest {
         .test(plan);
   }
 
-  /// With one more site, which serves the farthest drop.
   private static Plan plan(Points site, Points nearestDrop, long served) {
+    return plan(Question.of(2, 0), site, nearestDrop, served);
+  }
+
+  /// With one more site, which serves the farthest drop.
+  private static Plan plan(Question question, Points site, Points nearestDrop, long served) {
     double nearest = site.distance(0, nearestDrop, 0);
     var statistics =
         new Plan.SiteStatistics(
@@ -91,7 +130,7 @@ class NodePurgeTest {
     return new Plan(
         1,
         Instant.EPOCH,
-        Question.of(2, 0),
+        question,
         Coverage.of(new Coverage.Entry(0, 3, served + 1)),
         List.of(),
         site.concat(Points.of(Space.GEO, 10.009, 10)),
