@@ -66,7 +66,7 @@ class WaitingForARewriteTest {
         if (reader.getState() == Thread.State.NEW) {
           reader.start();
           while (reader.isAlive() && reader.getState() != Thread.State.WAITING) {
-            Thread.yield();
+            Thread.onSpinWait();
           }
         } else {
           duringMerge.set(() -> {});
