@@ -390,6 +390,10 @@ The ids are new: TK for the core, TC for the clients, and TO for the operator's 
 | [A purge passed over the sites that a question gave](purge-and-given-sites.md) | TO4, in part |
 | [A planner's log named drops](drops-in-logs.md) | TO2 |
 | [A partition was called missing while a removal was rewritten](rewrite-taken-for-a-hang.md) | TK2 |
+| [Retention stopped while the first planner was dead](retention-without-first-planner.md) | TO1 |
+| [Nodes that came back with each other's addresses never recovered](exchanged-addresses.md) | TO7 |
+| [A small cluster of single copies could not drain its plans](drain-of-single-copies.md) | TO3 |
+| [A drain that was called off hid a catalog of one copy](unlisted-catalog-leader.md) | TO8 |
 | [Given sites lost their ids, or were swapped](given-sites-misread.md) | TC8 |
 | [A sector of zeros in UTF-16 was not noticed](zeros-in-utf-16.md) | TC10 |
 
