@@ -15,30 +15,26 @@ While strangers at their address opened connections as fast as they could, 24 of
 
 **Tests.** `HttpServerTest.theConnectionsOfClientsFollowTheHeap`, `otherNodesTakeNoneOfTheClientsConnections`. `NodePortTest.itsConnectionsFollowItsHeapAndRole` fails if a node's port lacks the limit.
 
-## That fix cut off honest waves
+## Still open: that fix cuts off honest waves
 
 Found by an attack on it.
 
 **Seen.** A script with a node's certificate and the secret opened connections to a planner on 2 GiB, and tried again 0.2 s after each was cut off. Of 2,000, 976 were. Of 3,000, none had been answered after 24 s.
 
-**Cause.** A connection is anonymous until its first request has been read, which with TLS comes after the handshake. The oldest were closed for newer ones, so the new tries pushed out the unfinished ones.
+**Cause.** A connection is anonymous until its first request has been read, which with TLS comes after the handshake. The oldest are closed for newer ones, so the new tries push out the unfinished ones.
 
-**Fix.** `ConnectionTable` spares a connection that is still opening, unless its caller is slow: it has a second for its hello, and another after the node's. Time spent waiting for the node does not count, and its first request has 250 ms for a reply.
-Newer connections wait unread meanwhile, with no session or input in the heap, so no more are read than before. They count towards the 4,096. One from another address takes the place of one of the wave's within 50 ms.
+In a cluster of many hundreds of nodes, give each planner a heap of 4 GiB or more.
 
-Single runs, with a heap of 1 GiB on four cores of a very busy machine:
+**A fix that was undone.** 5aa404ef spared a connection for a second before its hello and a second after, while newer ones waited unread. All 3,000 were then answered in 14 s.
+With only 250 ms for the hello, 258 were. But a tester of that fix found that strangers could keep those who wait from ever being read. On a planner with a heap of 1 GiB:
 
-| | Before | After |
+| | Without it | With it |
 |---|---|---|
-| 3,000 connections as other nodes | 145 answered in 24 s; 22,022 tries cut off | All answered in 14 s; 1,068 cut off |
-| 3,000 as clients with the secret | 313 answered in 24 s; 22,371 cut off | All answered in 10 s; 992 cut off |
-| Longest wait of a new connection at the address of 1,500 stalled ones a second | 0.07 s | 0.41 s |
+| 1,100 connections from an address each, of which three leave Jetty's own refusals unread, and so seem to be opening for ever | A new connection is answered in 0.1 s | None is answered in 8 s, from any address |
+| 200 silent connections a second, in pairs from new addresses | In 0.05 s | In 7 s, and then none in 12 s |
+| No tokens: 960 slow uploads, and 300 callers a second that stay connected after one request | No upload is cut off | About 30 are |
 
-The script was itself short of processor time, and often took over a second to go on with a handshake.
+A repair mended those three. But the connections that wait unread fill the table to 4,096, and each new one then takes several passes over it, under the lock that every request needs.
+With 1,000 replayed hellos a second from 300 addresses, requests on *open* connections waited 6 to 9 s. Without the fix they waited 0.03 s. That is worse than the bug, so no connection waits unread now.
 
-**A failed attempt.** To hurry silent floods, a connection first got only 250 ms for its hello. The same script then had 258 of 3,000 answered.
-
-**Cost.** While strangers open over 1,000 silent connections a second to such a planner, new connections at their own address wait up to about a second. If they send real hellos, it can be about 3 s, by arithmetic.
-In a cluster of many hundreds of nodes, it is still best to give each planner a heap of 4 GiB or more.
-
-**Tests.** `ConnectionTableTest`; `NodePortTest.aCallerBehindAWaveOfSilentConnectionsIsAnswered`.
+**Tests.** `ConnectionTableTest.noneOfAWaveOfOtherNodesIsClosed` is expected to fail. The others there, and `NodePortTest.aCallerBehindAWaveOfSilentConnectionsIsAnswered`, hold.

@@ -324,17 +324,6 @@ public final class Timing {
     /// Each check visits every connection, so the timeout is enforced only to within a fifth.
     public static final Duration HEADER_CHECK_DELAY = HEADER_TIMEOUT.dividedBy(5);
 
-    /// A new connection has this long to send its TLS hello or its request, and as long again to
-    /// finish after the node's hello. After that it may be closed for a newer one.
-    public static final Duration OPENING_GRACE = Duration.ofSeconds(1);
-
-    /// One that has spent that time unread gets only this for what it has sent meanwhile. And any
-    /// has this long for the reply to its first request.
-    public static final Duration FIRST_STEP_GRACE = Duration.ofMillis(250);
-
-    /// How often a node with connections that wait unread looks for room for them.
-    public static final Duration ADMISSION_RETRY_DELAY = Duration.ofMillis(50);
-
     /// A body may take this long, plus a time in proportion to the bytes received.
     public static final Duration BODY_GRACE = Duration.ofSeconds(10);
 

@@ -90,7 +90,7 @@ public final class HttpServer implements AutoCloseable {
     // After a malformed request, Jetty may read into a buffer that it has released. From a pool,
     // those bytes would begin another connection's request: see journal/shared-buffers.md.
     server = new Server(threads, null, ByteBufferPool.NON_POOLING);
-    var connections = new ConnectionTable(maxClientConnections, server.getScheduler());
+    var connections = new ConnectionTable(maxClientConnections);
     Optional<StrangerTurns> turns = credentials.secret().map(_ -> new StrangerTurns());
     connector = connector(server, address, tls, connections, turns);
     server.addConnector(connector);
@@ -169,8 +169,7 @@ public final class HttpServer implements AutoCloseable {
           @Override
           protected void onEndPointOpened(EndPoint socket) {
             super.onEndPointOpened(socket);
-            table.opened(
-                (SlicedEndPoint) socket, AccessLog.addressOf(socket.getRemoteSocketAddress()));
+            table.opened(socket);
           }
 
           @Override

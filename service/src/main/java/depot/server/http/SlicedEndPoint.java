@@ -6,19 +6,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
-import java.time.Duration;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.io.SocketChannelEndPoint;
-import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.thread.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -53,16 +48,7 @@ final class SlicedEndPoint extends SocketChannelEndPoint {
   /// read.
   private final AtomicInteger steps = new AtomicInteger();
 
-  private final long openedNanos = System.nanoTime();
-  private final CompletableFuture<Void> admitted = new CompletableFuture<>();
-
-  /// For how long this node has waited for the caller, apart from the current wait. Its first write
-  /// begins the count anew.
-  private final AtomicLong awaitedNanos = new AtomicLong();
-
-  private volatile OptionalLong awaitedSinceNanos = OptionalLong.empty();
-  private volatile boolean wasWrittenTo;
-  private volatile OptionalLong firstRequestNanos = OptionalLong.empty();
+  private volatile boolean hadRequest;
   private volatile Caller caller = Caller.UNKNOWN;
   private volatile boolean sliceHasBegun;
   private volatile long sliceBeganNanos;
@@ -82,38 +68,10 @@ final class SlicedEndPoint extends SocketChannelEndPoint {
     this.strangersAddress = "strangers at " + address;
   }
 
-  /// Nothing is read until the [ConnectionTable] has called this.
-  void admit() {
-    admitted.complete(null);
-  }
-
-  boolean isAdmitted() {
-    return admitted.isDone();
-  }
-
-  /// Whether its first request has just begun, or its caller has not been slow to send one. Time
-  /// for which the connection waited for this node does not count against the caller.
-  boolean isOpening() {
-    long now = System.nanoTime();
-    if (firstRequestNanos.isPresent()) {
-      return now - firstRequestNanos.getAsLong() < Timing.Http.FIRST_STEP_GRACE.toNanos();
-    }
-    Duration grace = wasWrittenTo ? Timing.Http.OPENING_GRACE : Timing.Http.FIRST_STEP_GRACE;
-    return now - openedNanos < Timing.Http.OPENING_GRACE.toNanos()
-        || awaitedNanos.get() + currentWaitNanos() < grace.toNanos();
-  }
-
-  private long currentWaitNanos() {
-    OptionalLong since = awaitedSinceNanos;
-    return since.isPresent() ? System.nanoTime() - since.getAsLong() : 0;
-  }
-
   /// The calls of other nodes are read at once.
   void requestBegan(Caller caller) {
     this.caller = caller;
-    if (firstRequestNanos.isEmpty()) {
-      firstRequestNanos = OptionalLong.of(System.nanoTime());
-    }
+    hadRequest = true;
     if (caller.isAuthenticated()) {
       StrangerTurns.endCurrent();
     }
@@ -142,24 +100,10 @@ final class SlicedEndPoint extends SocketChannelEndPoint {
     return bytes;
   }
 
-  @Override
-  public boolean flush(ByteBuffer... buffers) throws IOException {
-    if (!wasWrittenTo && BufferUtil.remaining(buffers) > 0) {
-      awaitedNanos.set(0);
-      wasWrittenTo = true;
-    }
-    return super.flush(buffers);
-  }
-
   /// For input that never reaches a request, such as empty TLS records. The caller of this may hold
   /// a lock, or be a thread of the handshakes, and so must not pause itself.
   @Override
   protected void needsFillInterest() {
-    if (!isAdmitted()) {
-      var _ = admitted.thenRun(this::needsFillInterest);
-      return;
-    }
-    awaitedSinceNanos = OptionalLong.of(System.nanoTime());
     if (mustQueue() && sliceIsOver()) {
       Threads.virtual("http-pause")
           .start(() -> {
@@ -173,9 +117,6 @@ final class SlicedEndPoint extends SocketChannelEndPoint {
 
   @Override
   public @Nullable Runnable onSelected() {
-    long waitedNanos = currentWaitNanos();
-    awaitedSinceNanos = OptionalLong.empty();
-    awaitedNanos.addAndGet(waitedNanos);
     steps.set(0);
     renewSlice();
     Runnable task = super.onSelected();
@@ -183,7 +124,7 @@ final class SlicedEndPoint extends SocketChannelEndPoint {
       return task;
     }
     tasks.add(task);
-    turns.get().add(firstRequestNanos.isPresent() ? strangersAddress : address, task);
+    turns.get().add(hadRequest ? strangersAddress : address, task);
     return null;
   }
 

@@ -38,7 +38,6 @@ class SlicedEndPointTest {
     socket =
         new SlicedEndPoint(
             channel, null, key, new ScheduledExecutorScheduler(), queue, Optional.empty());
-    socket.admit();
   }
 
   @AfterEach
