@@ -35,6 +35,7 @@ With only 250 ms for the hello, 258 were. But a tester of that fix found that st
 | No tokens: 960 slow uploads, and 300 callers a second that stay connected after one request | No upload is cut off | About 30 are |
 
 A repair mended those three. But the connections that wait unread fill the table to 4,096, and each new one then takes several passes over it, under the lock that every request needs.
-With 1,000 replayed hellos a second from 300 addresses, requests on *open* connections waited 6 to 9 s. Without the fix they waited 0.03 s. That is worse than the bug, so no connection waits unread now.
+With the repair, and 1,000 replayed hellos a second from 300 addresses, requests on *open* connections waited 6 to 9 s in two runs of three. Without it they did not, but new connections from every address waited 3 to 6 s.
+With no sparing, those wait under 2 s. Both forms are worse than the bug, so no connection waits unread now.
 
 **Tests.** `ConnectionTableTest.noneOfAWaveOfOtherNodesIsClosed` is expected to fail. The others there, and `NodePortTest.aCallerBehindAWaveOfSilentConnectionsIsAnswered`, hold.
