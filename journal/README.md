@@ -386,6 +386,10 @@ The ids are new: TK for the core, TC for the clients, and TO for the operator's 
 | [The Python client gave a new site the id of a closed one](python-closed-site.md) | TC3 |
 | [A polygon's reference system was ignored](polygons-in-another-system.md) | TC5 |
 | [Tables that are directories were misnumbered, or read twice](tables-of-parts.md) | TC6, TC7 |
+| [Retention stopped while the first planner was dead](retention-without-first-planner.md) | TO1 |
+| [Nodes that came back with each other's addresses never recovered](exchanged-addresses.md) | TO7 |
+| [A small cluster of single copies could not drain its plans](drain-of-single-copies.md) | TO3 |
+| [A drain that was called off hid a catalog of one copy](unlisted-catalog-leader.md) | TO8 |
 | [Given sites lost their ids, or were swapped](given-sites-misread.md) | TC8 |
 | [A sector of zeros in UTF-16 was not noticed](zeros-in-utf-16.md) | TC10 |
 
