@@ -10,3 +10,6 @@ XF6. A tester of [the fix for two backups](two-backups-at-once.md) found it.
 The library's `PlanFiles.write` takes no lock, nor does a file system that has none.
 
 **Test.** `MisreadInputTest.aPlanIsNotWrittenWhileAnotherIs`.
+
+**A flaw in the fix.** A tester of it found that a plan which just fitted on its disk was written whole, and yet the command exited with 1. The lock marks its deleted file with one byte, and there was no room for that.
+Such a failure is now ignored. Without the mark, a command that opened the file just before it was deleted may write beside a third. Test: `MisreadInputTest.aPlanThatFillsTheDiskIsNoFailure`.

@@ -45,7 +45,15 @@ record OutputLock(Path file, FileChannel channel) implements AutoCloseable {
   public void close() throws IOException {
     try (channel) {
       Files.deleteIfExists(file);
+      markDeleted();
+    }
+  }
+
+  private void markDeleted() {
+    try {
       channel.write(ByteBuffer.allocate(1));
+    } catch (IOException _) {
+      // The plan is written by now, and may have filled the disk. That is no failure.
     }
   }
 }
