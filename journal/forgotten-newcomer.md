@@ -23,7 +23,7 @@ The map could have remembered its newcomers instead, at a new format level, but 
 **Cost.** Where a group has no running majority and no fence, as after a power cut, `admin lost` releases it only once every other data node has been started or declared lost too. For the catalog, that is every node. The status names them.
 A report has one more optional field, which earlier releases ignore. One that is declared lost too takes with it what only it and the first held.
 
-**What no rule can do.** If every node that is left has a map from before the newcomer joined the *cluster*, nothing shows that it exists. That is the risk of an old disk which the command states.
+**What no rule can do.** If every node that is left has a map from before the newcomer joined the *cluster*, nothing shows that it exists. That is the risk of an old disk which the command states. `ForgottenNewcomerTest.oneThatNoMapKnowsOfIsAwaited` is expected to fail.
 
 **Tests.** In `ForgottenNewcomerTest`: `oneThatIsDownIsAwaited`, `soIsOneThatHasYetToStartItsReplicas`, `oneThatIsDeclaredLostTooIsNot`, `norIsANodeThatReportsNoReplica`. Also `RestartGateTest.anUnlistedNodeIsAwaitedOnlyIfTheLogMayBeAnOldDisks`.
 

@@ -17,5 +17,5 @@ TO5. A tester of the operator's tools found it.
 XF1. A tester of that fix found it. With `STATE` empty, `dir = data/${env:STATE:-n0}` started on `data/`, since picocli, unlike a shell, takes an empty value before a default.
 And `${env:STATE:?}` or `${ENV:STATE}` still gave `null`, or no secret, because the check saw only variables that were well formed.
 
-Both are refused now. Taking the default instead would have moved the directory of a node that already runs so.
+Both are refused now, as is a variable whose value has another in it (`norMayItsValueHaveAVariable`). Taking the default instead would have moved the directory of a node that already runs so.
 The tests are `NodeOptionsTest.anEmptyVariableDoesNotHideItsDefault` and `aVariableThatIsMisspeltIsRefused`.

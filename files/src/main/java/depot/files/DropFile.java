@@ -45,8 +45,8 @@ public record DropFile(Path path, Path content) {
   }
 
   private OptionalInt numberOfTable() {
-    Path table = path.normalize().getParent();
-    while (table != null && String.valueOf(table.getFileName()).contains("=")) {
+    Path table = path.equals(STANDARD_INPUT) ? null : path.toAbsolutePath().normalize().getParent();
+    while (table != null && of(table).stem().isEmpty()) {
       table = table.getParent();
     }
     return table == null ? OptionalInt.empty() : numberIn(table);

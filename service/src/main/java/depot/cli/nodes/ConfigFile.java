@@ -94,6 +94,10 @@ final class ConfigFile implements IDefaultValueProvider {
       if (found == null && !"sys:".equals(variable.group(1))) {
         found = System.getenv(name);
       }
+      require(
+          found == null || !found.contains("${"),
+          line,
+          "needs the variable %s, whose value has a variable in it".formatted(name));
       if (variable.group(3).equals("}")) {
         require(
             found != null && !found.isEmpty(),

@@ -97,6 +97,18 @@ class NodeOptionsTest {
   }
 
   @Test
+  void norMayItsValueHaveAVariable() throws IOException {
+    System.setProperty("depot.nestedInTest", "${DEPOT_UNSET}");
+    try {
+      String file = config("id = n${sys:depot.nestedInTest}").toString();
+      assertThatThrownBy(() -> new CommandLine(new NodeCommand()).parseArgs("--config", file))
+          .hasMessageContaining("whose value has a variable in it");
+    } finally {
+      System.clearProperty("depot.nestedInTest");
+    }
+  }
+
+  @Test
   void anEmptyVariableDoesNotHideItsDefault() throws IOException {
     System.setProperty("depot.emptyInTest", "");
     try {

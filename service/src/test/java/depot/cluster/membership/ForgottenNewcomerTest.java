@@ -6,6 +6,7 @@ import static depot.raft.TestGroup.holdsThroughout;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -111,6 +113,32 @@ class ForgottenNewcomerTest {
 
     start("d");
     assertNothingLostAfter(() -> nodes.getFirst().announce("b"));
+  }
+
+  /// No map that is left has heard of d, so nothing shows that it exists.
+  @Test
+  void oneThatNoMapKnowsOfIsAwaited() throws Exception {
+    List<Member> founders = Stream.of("a", "b", "c").map(ForgottenNewcomerTest::member).toList();
+    var founding = new MapChange.Found("identity", new ClusterConfig(Space.GEO, 1, 3, 3), founders);
+    catalog = new CatalogState(Map.of(), next -> map = next);
+    map = founding.firstMap();
+    catalog.apply(CatalogState.founding(founding));
+    var step = new MapChange.PlaceGroups.Step(0, 0, List.of("a", "b", "c"));
+    change(new MapChange.PlaceGroups(List.of(step)));
+    List<LostNodes> nodes = List.of(start("a"), start("c"));
+
+    KnownBug.expectFailure(
+        "KL1, a newcomer that no map knows of",
+        "the old disk runs",
+        () -> {
+          var hasRun = new AtomicBoolean();
+          eventually(() -> {
+            nodes.getFirst().announce("b");
+            hasRun.set(a.phase().running());
+            return hasRun.get() || a.replica().status().detail().contains("may have joined");
+          });
+          assertThat(hasRun).as("the old disk runs").isFalse();
+        });
   }
 
   /// It answers, and its report lists no replica.
