@@ -83,6 +83,9 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             partitions,
             planning.archive(),
             planning::drops,
+            cut ->
+                lossCheck.mayCoverLostBatches(
+                    cut, partition -> topology.map().replicas(partition).getFirst().id()),
             directory.resolve(NodeDirectory.GROUPS),
             directory.resolve(NodeDirectory.FOREIGN));
     removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes, purge);

@@ -9,6 +9,7 @@ import depot.cluster.membership.ClusterStatus;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -28,26 +29,7 @@ class LostBatchesIT {
   void aPlanIgnoresALostBatchWhoseVersionWasReused() throws IOException {
     try (var cluster =
         TestCluster.up(root.resolve("cluster"), 5, 1, "--", "--repair-after", "3600")) {
-      List<String> replicas = cluster.replicas(0);
-      save(cluster, "kept", 0);
-      cluster.awaitHealthy();
-      cluster.kill(replicas.get(0));
-      save(cluster, "lost", 40);
-      plan(cluster);
-
-      cluster.kill(replicas.get(1), replicas.get(2));
-      cluster.wipe(replicas.get(1));
-      cluster.start(replicas.get(0), replicas.get(1));
-      cluster.awaitStatus(status ->
-          assertThat(status.partitions().getFirst().replicas())
-              .filteredOn(copy -> waitsFor(replicas.get(2), copy, status))
-              .hasSize(2));
-      CommandRun.depot("admin", "lost", replicas.get(2), "--accept-risk", "--url", cluster.url())
-          .exits(0);
-
-      cluster.awaitStatus(status ->
-          assertThat(status.problems())
-              .anyMatch(it -> it.contains("version 2 of partition 0 is gone")));
+      List<String> replicas = loseTheSecondBatchOfAPlan(cluster);
 
       assertThat(save(cluster, "other", 1)).isEqualTo(2);
       Consumer<ClusterStatus> namesTheReusedVersion =
@@ -67,6 +49,48 @@ class LostBatchesIT {
           .isEqualTo(204);
       cluster.awaitHealthy();
     }
+  }
+
+  /// The erasure gets version 2, which the plan has too, so the plan seems to have come after it.
+  @Test
+  void aPurgeWithdrawsAPlanWhoseVersionWasReusedByTheErasure() throws IOException {
+    try (var cluster =
+        TestCluster.up(root.resolve("purged"), 5, 1, "--", "--repair-after", "3600")) {
+      loseTheSecondBatchOfAPlan(cluster);
+      Path kept =
+          Files.writeString(
+              root.resolve("kept.geojson"),
+              "{\"type\": \"Polygon\", \"coordinates\": [[[-1,-1],[2,-1],[2,2],[-1,2],[-1,-1]]]}");
+      CommandRun.depot("erase", "--within", kept, "--url", cluster.url()).exits(0);
+
+      assertThat(CommandRun.depot("purge", "--url", cluster.url()).exits(0).out())
+          .contains("Withdrew the plans [1]");
+    }
+  }
+
+  /// Returns the partition's first replicas, of which the last is lost.
+  private List<String> loseTheSecondBatchOfAPlan(TestCluster cluster) throws IOException {
+    List<String> replicas = cluster.replicas(0);
+    save(cluster, "kept", 0);
+    cluster.awaitHealthy();
+    cluster.kill(replicas.get(0));
+    save(cluster, "lost", 40);
+    plan(cluster);
+
+    cluster.kill(replicas.get(1), replicas.get(2));
+    cluster.wipe(replicas.get(1));
+    cluster.start(replicas.get(0), replicas.get(1));
+    cluster.awaitStatus(status ->
+        assertThat(status.partitions().getFirst().replicas())
+            .filteredOn(copy -> waitsFor(replicas.get(2), copy, status))
+            .hasSize(2));
+    CommandRun.depot("admin", "lost", replicas.get(2), "--accept-risk", "--url", cluster.url())
+        .exits(0);
+
+    cluster.awaitStatus(status ->
+        assertThat(status.problems())
+            .anyMatch(it -> it.contains("version 2 of partition 0 is gone")));
+    return replicas;
   }
 
   /// If a peer was fenced for being slow just before the first death, the replicas wait for the

@@ -94,6 +94,17 @@ public final class LossCheck {
     return problems;
   }
 
+  /// False only if it is certain that no declared loss has taken a batch of this cut.
+  ///
+  /// @param replicas a node that holds each partition
+  public boolean mayCoverLostBatches(Coverage cut, IntFunction<String> replicas) {
+    try {
+      return !ask(cut, partition -> Optional.of(replicas.apply(partition))).isEmpty();
+    } catch (ArchiveUnavailableException _) {
+      return true;
+    }
+  }
+
   private List<Finding> ask(Coverage cut, IntFunction<Optional<String>> leaders)
       throws ArchiveUnavailableException {
     var byLeader = new TreeMap<String, List<Coverage.Entry>>();

@@ -35,6 +35,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,6 +70,7 @@ public final class NodePurge {
   private final PartitionHost partitions;
   private final PlanArchive archive;
   private final Supplier<DropSource> drops;
+  private final Predicate<Coverage> mayBeLost;
   private final Path groups;
   private final Path foreign;
   private final SequencedMap<String, Future<PlanArchive.Withdrawal>> rounds = new LinkedHashMap<>();
@@ -77,6 +79,7 @@ public final class NodePurge {
   /// one that was removed since, and each such plan would cost the purge another round.
   private final SequencedMap<List<PurgePoint>, Set<String>> passedBodies = new LinkedHashMap<>();
 
+  /// @param mayBeLost whether a declared loss may have taken batches of a cut
   /// @param groups where this node keeps its replicas
   /// @param foreign where this node sets the files of other clusters aside
   public NodePurge(
@@ -84,12 +87,14 @@ public final class NodePurge {
       PartitionHost partitions,
       PlanArchive archive,
       Supplier<DropSource> drops,
+      Predicate<Coverage> mayBeLost,
       Path groups,
       Path foreign) {
     this.peers = peers;
     this.partitions = partitions;
     this.archive = archive;
     this.drops = drops;
+    this.mayBeLost = mayBeLost;
     this.groups = groups;
     this.foreign = foreign;
     peers.serve(STEP, (request, _) -> step(request));
@@ -162,7 +167,7 @@ public final class NodePurge {
     var work =
         new FutureTask<>(() -> {
           PlanArchive.Withdrawal done =
-              archive.withdraw(() -> removedDropsTest(drops.get(), points), passed);
+              archive.withdraw(() -> removedDropsTest(drops.get(), points, mayBeLost), passed);
           if (done.bodies() > 0) {
             log.info(
                 "A purge deleted {} files of plans, and withdrew plans {}",
@@ -181,7 +186,8 @@ public final class NodePurge {
 
   /// The cut is pinned after the plans were stored, so each of their drops is in it unless it was
   /// removed.
-  static Predicate<Plan> removedDropsTest(DropSource source, List<PurgePoint> points) {
+  static Predicate<Plan> removedDropsTest(
+      DropSource source, List<PurgePoint> points, Predicate<Coverage> mayBeLost) {
     Coverage pinned = source.pin(Timeouts.after(Timing.CLIENT_COMMIT));
     if (!pinned.partitions().equals(source.partitions())) {
       throw new IllegalStateException("some partitions are unavailable");
@@ -193,7 +199,8 @@ public final class NodePurge {
               pinned,
               Deadline.after(QUERY_TIMEOUT_SECONDS, System::nanoTime),
               QUERY_TIMEOUT_SECONDS);
-      return points.stream().anyMatch(point -> precedes(plan, point))
+      return (points.stream().anyMatch(point -> precedes(plan, point))
+              || mayPrecedeALoss(plan, points, mayBeLost))
           && !cut.descendsFrom(plan.coverage())
           && plan.forEachK().stream().anyMatch(one -> showsRemovedDrop(one, cut));
     };
@@ -207,6 +214,17 @@ public final class NodePurge {
             .entryOf(point.partition())
             .filter(entry -> entry.version() < point.removal())
             .isPresent();
+  }
+
+  /// After a declared loss versions are used again, so a plan with a higher one may be the earlier.
+  private static boolean mayPrecedeALoss(
+      Plan plan, List<PurgePoint> points, Predicate<Coverage> mayBeLost) {
+    Set<Integer> purged =
+        points.stream()
+            .filter(point -> point.removal() > PartitionStore.REMOVED_IN_LOG_ONLY)
+            .map(PurgePoint::partition)
+            .collect(Collectors.toSet());
+    return mayBeLost.test(plan.coverage().restrictedTo(purged));
   }
 
   /// A plan shows its certificate's rows, its farthest drop, and the drops under its sites.

@@ -73,7 +73,8 @@ class NodePurgeTest {
     var layer = new PartitionSnapshot.Layer(Segment.of(left), 5);
     var now = new PartitionSnapshot(0, 5, List.of(layer), _ -> 0, 5);
     var source = new LocalDropSource(Space.GEO, List.of(now), ForkJoinPool.commonPool());
-    return NodePurge.removedDropsTest(source, List.of(new PurgePoint(0, purgedRemoval, 9)))
+    return NodePurge.removedDropsTest(
+            source, List.of(new PurgePoint(0, purgedRemoval, 9)), _ -> false)
         .test(plan);
   }
 

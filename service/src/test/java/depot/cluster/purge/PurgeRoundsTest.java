@@ -54,7 +54,8 @@ class PurgeRoundsTest {
     try (var partitions =
         new PartitionHost(
             network.topologyOf("n0"), peers, directory.resolve("work"), InstantSource.system())) {
-      var purge = new NodePurge(peers, partitions, archives.getFirst(), drops::get, none, none);
+      var purge =
+          new NodePurge(peers, partitions, archives.getFirst(), drops::get, _ -> false, none, none);
 
       assertThat(withdrawn(purge, "first", 5)).isEmpty();
       drops.set(afterRemoval(6, rows));
