@@ -153,11 +153,22 @@ public final class RestoreCommand implements Callable<Integer> {
           "partition %s has drops already; restore into a new cluster, or --resume an interrupted restore"
               .formatted(partition));
     }
-    if (part.isPresent() && client.find(partition, part.get().load().id()).isEmpty()) {
+    // A restore holds no batch back where the backup is empty, so those may have come during it.
+    if (!hasBegun(client, part.map(List::of).orElse(backup.partitions()))) {
       throw new IllegalArgumentException(
           "partition %s has drops that no restore of this backup put there, so there is nothing to resume; nothing was sent"
               .formatted(partition));
     }
+  }
+
+  private static boolean hasBegun(LoadClient client, List<BackupManifest.Part> parts)
+      throws IOException {
+    for (BackupManifest.Part part : parts) {
+      if (part.hasHistory() && client.find(part.partition(), part.load().id()).isPresent()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static void requireNoOtherLoad(LoadClient client, BackupManifest.Part part)

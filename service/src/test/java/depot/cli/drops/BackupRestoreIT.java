@@ -88,6 +88,29 @@ class BackupRestoreIT {
   }
 
   @Test
+  void thereIsNothingToResumeBesideDropsInAPartitionThatTheBackupHasEmpty() throws IOException {
+    Path backup = directory.resolve("backup");
+    try (var old = TestCluster.up(directory.resolve("old"), 1, 2, "--single-copy");
+        ClusterConnection connection = old.connect()) {
+      new PartitionClient(connection).save(0, "batch", REPEATED);
+      CommandRun.depot("backup", "--url", old.url(), "--out", backup).exits(0);
+    }
+    try (var other = TestCluster.up(directory.resolve("other"), 1, 2, "--single-copy");
+        ClusterConnection connection = other.connect()) {
+      new PartitionClient(connection).save(1, "batch", REPEATED);
+
+      CommandRun.depot("restore", backup, "--url", other.url(), "--resume")
+          .complains("partition 1", "nothing to resume");
+      assertThat(other.status().drops()).isEqualTo(REPEATED.size());
+
+      // A restore that has begun holds nothing back in partition 1, and must be able to end.
+      new LoadClient(connection)
+          .open(0, BackupManifest.read(backup).partitions().getFirst().load());
+      CommandRun.depot("restore", backup, "--url", other.url(), "--resume").exits(0);
+    }
+  }
+
+  @Test
   void whateverIsSentAgainAfterARestoreCountsOnce() throws IOException {
     Path file = Files.write(directory.resolve("0.csv"), DropCsv.write(MANY));
     var hasher = new RowHasher();
