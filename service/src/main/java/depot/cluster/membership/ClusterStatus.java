@@ -251,6 +251,7 @@ public record ClusterStatus(
     return Stream.of(
             lostPlans,
             ofNodes.limit(MAX_PROBLEMS / 2),
+            noPlanner(map),
             stuckNewcomers(copies),
             notSpread(map, plans),
             fullDisks(map),
@@ -258,6 +259,12 @@ public record ClusterStatus(
         .flatMap(Function.identity())
         .limit(MAX_PROBLEMS)
         .toList();
+  }
+
+  private static Stream<String> noPlanner(CatalogMap map) {
+    return map.members().stream().anyMatch(member -> member.has(NodeRole.PLANNER))
+        ? Stream.empty()
+        : Stream.of("no member has the role planner, so no plan can be made: start a node with it");
   }
 
   private static Stream<String> stuckNewcomers(ReplicaCopies copies) {
