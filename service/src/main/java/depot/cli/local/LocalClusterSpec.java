@@ -78,12 +78,33 @@ public record LocalClusterSpec(
     if (singleCopy) {
       shared.add("--single-copy");
     }
-    shared.addAll(nodeOptions);
+    shared.addAll(optionsWithAbsolutePaths());
     var entries = new ArrayList<ClusterFile.Entry>();
     for (int i = 0; i < nodes; i++) {
       entries.add(entry(directory, i, port + 2 * i, i >= nodes - planners, shared));
     }
     return new ClusterFile(space.toString(), partitions, shared, entries);
+  }
+
+  /// A saved command may be run from any directory.
+  private List<String> optionsWithAbsolutePaths() {
+    var options = new ArrayList<String>();
+    for (String word : nodeOptions) {
+      String[] joined = word.split("=", 2);
+      if (!options.isEmpty() && namesAFile(options.getLast(), word)) {
+        options.add(Path.of(word).toAbsolutePath().toString());
+      } else if (joined.length == 2 && namesAFile(joined[0], joined[1])) {
+        options.add(joined[0] + "=" + Path.of(joined[1]).toAbsolutePath());
+      } else {
+        options.add(word);
+      }
+    }
+    return options;
+  }
+
+  private static boolean namesAFile(String option, String value) {
+    return option.matches("--(config|allowed-area|[a-z-]+-file)")
+        || (option.equals("--nightly-question") && !value.startsWith("{"));
   }
 
   private static String seeds(int firstPort, int count) {
@@ -155,7 +176,9 @@ public record LocalClusterSpec(
           "%s holds a cluster in %s zones, not in %s"
               .formatted(directory, clusterFile.zoneCount(), zones));
     }
-    if (Collections.indexOfSubList(clusterFile.shared(), nodeOptions) < 0) {
+    // An earlier release saved the paths as they were given.
+    if (Collections.indexOfSubList(clusterFile.shared(), optionsWithAbsolutePaths()) < 0
+        && Collections.indexOfSubList(clusterFile.shared(), nodeOptions) < 0) {
       throw new IllegalArgumentException(
           ("the cluster in %s was not founded with the options %s. To change its options, stop it and"
                   + " edit 'shared' and each node's 'command' in cluster.json")
