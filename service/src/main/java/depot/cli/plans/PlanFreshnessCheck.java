@@ -22,6 +22,7 @@ import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /// Checks a plan against a cluster's archive and its partitions' histories. The drops alone cannot
 /// expose a plan that names old versions, since it is correct for those versions.
@@ -102,6 +103,10 @@ record PlanFreshnessCheck(List<String> faults, List<String> notes) {
   private static List<String> differences(Plan plan, Plan archived) {
     JsonNode stated = PlanJson.toTree(plan);
     JsonNode actual = PlanJson.toTree(archived);
+    if (plan.steps().stream().allMatch(step -> step.slowestNode().isEmpty())) {
+      // A client or node of an earlier release leaves these out.
+      actual.path("steps").forEach(step -> ((ObjectNode) step).remove("slowestNode"));
+    }
     var fields = new TreeSet<>(stated.propertyNames());
     fields.addAll(actual.propertyNames());
     fields.removeIf(field -> stated.path(field).equals(actual.path(field)));

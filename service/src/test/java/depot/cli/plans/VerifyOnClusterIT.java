@@ -60,6 +60,17 @@ class VerifyOnClusterIT {
   }
 
   @Test
+  void aPlanFromAClientThatKnewNoSlowestNodesIsAccepted() throws IOException {
+    Path out = plan();
+    assertThat(PlanFiles.read(out).steps()).anyMatch(step -> step.slowestNode().isPresent());
+    edit(out, plan -> plan.path("steps").forEach(it -> ((ObjectNode) it).remove("slowestNode")));
+    verify(out).exits(0);
+
+    edit(out, plan -> ((ObjectNode) plan.at("/steps/0")).put("seconds", 99));
+    assertThat(verify(out).exits(1).out()).contains("differs in: steps");
+  }
+
+  @Test
   void aFalseDigestIsRejected() throws IOException {
     Path out = plan();
     edit(out, plan -> ((ObjectNode) plan.at("/partitions/1")).put("digest", "deadbeefdeadbeef"));
