@@ -376,7 +376,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 
 ### Found by testers
 
-The ids are new: TK for the core, TC for the clients, and TO for the operator's tools.
+The ids are new: TK for the core, TC for the clients, and TO for the operator's tools. TL is for what they suspected and was shown later, and TP for the promises.
 
 | Entry | Ids |
 |---|---|
@@ -388,6 +388,13 @@ The ids are new: TK for the core, TC for the clients, and TO for the operator's 
 | [Tables that are directories were misnumbered, or read twice](tables-of-parts.md) | TC6, TC7 |
 | [Given sites lost their ids, or were swapped](given-sites-misread.md) | TC8 |
 | [A sector of zeros in UTF-16 was not noticed](zeros-in-utf-16.md) | TC10 |
+| [A purge passed over a plan from before a declared loss](purge-after-a-loss.md) | TL1 |
+| [Open: the ids of a withdrawn plan's sites are used again](ids-of-a-withdrawn-plan.md) | TL2 |
+| [`restore --resume` began a restore beside other drops](resume-beside-other-drops.md) | TL3 |
+| [A cluster with no planner was healthy](healthy-without-a-planner.md) | TL4 |
+| [`up` from another directory read other files](relative-node-options.md) | TL5 |
+| [`verify --url` rejected an earlier client's true plan](steps-of-an-earlier-client.md) | TL6 |
+| [Open: a frozen planner's query runs on](query-of-a-frozen-planner.md) | TP1 |
 
 ### Found by the independent check
 

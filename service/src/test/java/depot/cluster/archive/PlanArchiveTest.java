@@ -85,6 +85,18 @@ class PlanArchiveTest {
     assertThat(archives.get(1).earlier(plan.question()).map(Plan::id)).hasValue(1L);
   }
 
+  /// A plan numbers its new sites from the `nextSiteId` of the one that it starts from.
+  @Test
+  void theIdsOfADeletedPlansSitesAreNotGivenToOthers() throws IOException {
+    Plan first = publish(at(null, 1, 1)).orElseThrow();
+    Plan second = publish(SamplePlans.withSiteId(at(null, 2, 1), first.nextSiteId())).orElseThrow();
+    archives.getFirst().delete(second.id());
+    long next = archives.getFirst().earlier(first.question()).orElseThrow().nextSiteId();
+
+    KnownBug.expectFailure(
+        "TL2", "next id", () -> assertThat(next).as("next id").isEqualTo(second.nextSiteId()));
+  }
+
   @Test
   void noVersionFallsBelowThatOfAnyEarlierPlanEvenAPartialOne() throws IOException {
     assertThat(publish(at(null, 3, 4))).isPresent();

@@ -10,6 +10,7 @@ import depot.plan.OpenLoad;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.SiteLabel;
 import depot.plan.SolidDiscs;
 import depot.planner.PlanPublisher;
 import depot.search.Deadline;
@@ -96,6 +97,26 @@ public final class SamplePlans {
     return copy(plan, plan.issuedAt(), plan.question(), plan.leftOut(), certificate);
   }
 
+  static Plan withSiteId(Plan plan, long id) {
+    return new Plan(
+        0,
+        plan.issuedAt(),
+        plan.question(),
+        plan.coverage(),
+        plan.missing(),
+        plan.sites(),
+        plan.radius(),
+        plan.certificate(),
+        null,
+        null,
+        List.of(),
+        plan.leftOut(),
+        0,
+        null,
+        List.of(new SiteLabel(id, Map.of())),
+        List.of());
+  }
+
   private static Plan copy(
       Plan plan, Instant issuedAt, Question question, SortedMap<Integer, Long> leftOut) {
     return copy(plan, issuedAt, question, leftOut, plan.certificate());
@@ -130,7 +151,10 @@ public final class SamplePlans {
         null,
         List.of(),
         leftOut,
-        0);
+        0,
+        null,
+        plan.labels(),
+        List.of());
   }
 
   public static Plan at(@Nullable String name, long... versions) {

@@ -3,6 +3,7 @@ package depot.cluster.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
 import depot.cluster.partition.PartitionAccess;
@@ -67,6 +68,20 @@ class HeavyQueryTest {
   void itStopsOnEveryNodeWhenItIsWithdrawn() {
     withdrawn.set(true);
     await().until(() -> reading.get() == 0 && network.underWay.get() == 0);
+  }
+
+  /// A frozen root answers no ping and closes no call, so it cannot pass a withdrawal on.
+  @Test
+  void itStopsOnTheOtherNodesWhileItsPlannerIsFrozen() {
+    network.paused.add("n0");
+
+    KnownBug.expectFailure(
+        "TP1",
+        "branches that run",
+        () ->
+            await("branches that run")
+                .atMost(Duration.ofSeconds(6))
+                .until(() -> network.underWay.get() == 0));
   }
 
   @Test
