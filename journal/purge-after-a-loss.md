@@ -11,4 +11,6 @@ Suspected by a tester of the operator's tools, and then shown on six processes.
 **Cost.** For each plan that seems later than the removals, one small call to a replica of each purged partition. A plan from before the loss is also withdrawn if it shows a drop that was lost and not erased,
 as one with a lower version already was. The status then no longer names it as covering lost batches.
 
+An erasure that finds no drop is no removal. So a purge may leave a plan that shows an address whose batch was lost before it could be erased. Delete such a plan by hand.
+
 **Test.** `LostBatchesIT.aPurgeWithdrawsAPlanWhoseVersionWasReusedByTheErasure`.
