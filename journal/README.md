@@ -394,7 +394,7 @@ The ids are new: TK for the core, TC for the clients, and TO for the operator's 
 | [A cluster with no planner was healthy](healthy-without-a-planner.md) | TL4 |
 | [`up` from another directory read other files](relative-node-options.md) | TL5 |
 | [`verify --url` rejected an earlier client's true plan](steps-of-an-earlier-client.md) | TL6 |
-| [Open: a frozen planner's query runs on](query-of-a-frozen-planner.md) | TP1 |
+| [Open: a frozen planner's query runs on](query-of-a-frozen-planner.md) | TP1, IC14 |
 
 ### Found by the independent check
 

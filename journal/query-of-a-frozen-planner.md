@@ -1,6 +1,6 @@
 # Open: a frozen planner's query runs on (TP1)
 
-Found by the tester who checks the promises.
+Found by the tester who checks the promises. It is [IC14](independent-check.md#ic14-a-frozen-planners-query-runs-on) in that check's record.
 
 **How it showed.** Five nodes were scoring a million drops within a spiral of 40,000 vertices, with 600 s allowed. The planner was frozen, and the request was withdrawn at another node. Over 13 s later, the four others
 each still used more than a core. They stopped when the planner woke. If it is killed, they stop within 3 s. Nothing was lost or wrong.
