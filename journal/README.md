@@ -304,7 +304,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 | [A comb held a planner's slot](comb-polygons.md) | KL18 |
 | [A spiral held a planner's slot](spiral-polygons.md) | KL18 |
 | [Fields in a row were as slow as a spiral](fields-in-a-row.md) | KL18 |
-| [The verifier all but hung on rows in tiny clumps](clumped-rows.md) | |
+| [The verifier all but hung on rows in tiny clumps](clumped-rows.md) | XF5 |
 | [The verifier kept every drop on the rim of one hole](drops-around-one-hole.md) | KL26 |
 | [A given site at a removed drop got a question refused](given-site-at-a-removed-drop.md) | |
 | [The library took a ring that was open by a hair](ring-open-by-a-hair.md) | |
@@ -376,18 +376,33 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 
 ### Found by testers
 
-The ids are new: TK for the core, TC for the clients, and TO for the operator's tools. TL is for what they suspected and was shown later, and TP for the promises.
+The ids are new: TK for the core, TC for the clients, TO for the operator's tools, and XF for the fixes to files and to the verifier. TL is for what they suspected and was shown later, and TP for the promises.
 
 | Entry | Ids |
 |---|---|
 | [Two backups at once left one that could not be restored](two-backups-at-once.md) | TO6 |
-| [An unset variable in the configuration founded an empty cluster](unset-variable.md) | TO5 |
+| [An unset variable in the configuration founded an empty cluster](unset-variable.md) | TO5, XF1 |
 | [The columns of a table of sites were taken for the drops'](columns-of-the-sites.md) | TC2 |
 | [The Python client gave a new site the id of a closed one](python-closed-site.md) | TC3 |
 | [A polygon's reference system was ignored](polygons-in-another-system.md) | TC5 |
 | [Tables that are directories were misnumbered, or read twice](tables-of-parts.md) | TC6, TC7 |
+| [A partial plan kept a site on an erased drop](partial-plans-and-removed-drops.md) | TK1 |
+| [A purge passed over the sites that a question gave](purge-and-given-sites.md) | TO4, in part |
+| [A planner's log named drops](drops-in-logs.md) | TO2 |
+| [A partition was called missing while a removal was rewritten](rewrite-taken-for-a-hang.md) | TK2 |
+| [Retention stopped while the first planner was dead](retention-without-first-planner.md) | TO1 |
+| [Nodes that came back with each other's addresses never recovered](exchanged-addresses.md) | TO7 |
+| [A small cluster of single copies could not drain its plans](drain-of-single-copies.md) | TO3 |
+| [A drain that was called off hid a catalog of one copy](unlisted-catalog-leader.md) | TO8 |
+| [The Java client followed a leader's address into another cluster](leader-of-another-cluster.md) | TC1 |
+| [The Java client saved points of another space](points-of-another-space.md) | TC4 |
+| [A file with no good row passed for its load](retracting-an-empty-file.md) | TC9 |
+| [A part of a batch was saved as the whole](part-of-a-batch.md) | TC11 |
 | [Given sites lost their ids, or were swapped](given-sites-misread.md) | TC8 |
 | [A sector of zeros in UTF-16 was not noticed](zeros-in-utf-16.md) | TC10 |
+| [Two plans that were written at once were mixed](two-plans-at-once.md) | XF6 |
+| [Gzipped outputs and uncommitted parts were counted as drops](copies-in-a-directory.md) | XF2, XF3 |
+| [The Python client swapped the axes of columns given as a dict](python-columns-in-no-order.md) | XF4 |
 | [A purge passed over a plan from before a declared loss](purge-after-a-loss.md) | TL1 |
 | [Open: the ids of a withdrawn plan's sites are used again](ids-of-a-withdrawn-plan.md) | TL2 |
 | [`restore --resume` began a restore beside other drops](resume-beside-other-drops.md) | TL3 |

@@ -3,6 +3,7 @@ package depot.cli.drops;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import depot.cli.CommandRun;
 import depot.client.ApiRequest;
@@ -79,6 +80,30 @@ class RemovalsIT {
           .hasSize(6)
           .allMatch(latitude -> latitude > 0);
       run(cluster, "verify", directory.resolve("before"));
+    }
+  }
+
+  @Test
+  void aFileWithNoGoodRowDoesNotPassForItsLoad() throws IOException {
+    Path full = Files.writeString(directory.resolve("0.csv"), "lat,lon\n35,139\n");
+    Path empty = Files.writeString(directory.resolve("1.csv"), "lat,lon,p\n");
+    String rejects = "--rejects=" + directory.resolve("bad.csv");
+    String swapped = "--columns=lat=lon,lon=lat";
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 1, 2, "--single-copy")) {
+      String url = "--url=" + cluster.url();
+      run(cluster, "ingest", full, empty, "--load=mon");
+      run(cluster, "ingest", full, empty, "--load=mon", "--partition=0");
+      run(cluster, "ingest", empty, "--load=mon", "--partition-column=p");
+      run(cluster, "retract", empty, "--load=mon");
+
+      CommandRun.depot("retract", full, "--load=mon", rejects, swapped, url).exits(1);
+      CommandRun.depot("retract", full, rejects, swapped, url).exits(1);
+      CommandRun.depot("retract", empty, "--load=mon", "--partition=0", url).exits(1);
+      CommandRun.depot("retract", empty, "--load=mon", "--partition-column=p", url).exits(1);
+      CommandRun.depot("ingest", empty, "--load=mon", "--partition=0", url).exits(1);
+
+      assertThat(run(cluster, "retract", full, empty, "--load=mon")).contains("Retracted 1 drop");
+      assertThat(run(cluster, "retract", full, empty, "--load=mon")).contains("Nothing to do");
     }
   }
 
@@ -211,6 +236,34 @@ class RemovalsIT {
       }
       assertThatThrownBy(() -> plans.get(named)).hasMessageContaining("410");
       assertThat(plans.get(unnamed).id()).isEqualTo(unnamed);
+    }
+  }
+
+  /// Three nodes with a long repair delay: the map goes on naming the dead one as first planner.
+  @Test
+  void namedPlansExpireWhileTheFirstPlannerIsDead() throws IOException {
+    try (var cluster =
+        TestCluster.up(
+            directory.resolve("cluster"),
+            3,
+            1,
+            "--",
+            "--repair-after=3600",
+            "--plan-retention-days=0.0001")) {
+      assertThat(
+              cluster.nodes().stream().filter(id -> cluster.node(id).roles().contains("planner")))
+          .containsExactly("node-01", "node-02");
+      cluster.kill("node-01");
+      try (ClusterConnection connection = cluster.connect()) {
+        new PartitionClient(connection).save(0, "a", STRAYS);
+        var plans = new PlanClient(connection);
+        long named = plans.ask(Question.of(1, 0).withName("monday")).await(_ -> {}).id();
+
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .untilAsserted(
+                () -> assertThatThrownBy(() -> plans.get(named)).hasMessageContaining("410"));
+      }
     }
   }
 
