@@ -376,7 +376,7 @@ One entry for each bug: how it showed, its cause, the fix, what that cost, and i
 
 ### Found by testers
 
-The ids are new: TK for the core, TC for the clients, TO for the operator's tools, and XF for the fixes to files and to the verifier.
+The ids are new: TK for the core, TC for the clients, TO for the operator's tools, and XF for the fixes to files and to the verifier. TL is for what they suspected and was shown later, and TP for the promises.
 
 | Entry | Ids |
 |---|---|
@@ -403,6 +403,13 @@ The ids are new: TK for the core, TC for the clients, TO for the operator's tool
 | [Two plans that were written at once were mixed](two-plans-at-once.md) | XF6 |
 | [Gzipped outputs and uncommitted parts were counted as drops](copies-in-a-directory.md) | XF2, XF3 |
 | [The Python client swapped the axes of columns given as a dict](python-columns-in-no-order.md) | XF4 |
+| [A purge passed over a plan from before a declared loss](purge-after-a-loss.md) | TL1 |
+| [Open: the ids of a withdrawn plan's sites are used again](ids-of-a-withdrawn-plan.md) | TL2 |
+| [`restore --resume` began a restore beside other drops](resume-beside-other-drops.md) | TL3 |
+| [A cluster with no planner was healthy](healthy-without-a-planner.md) | TL4 |
+| [`up` from another directory read other files](relative-node-options.md) | TL5 |
+| [`verify --url` rejected an earlier client's true plan](steps-of-an-earlier-client.md) | TL6 |
+| [Open: a frozen planner's query runs on](query-of-a-frozen-planner.md) | TP1, IC14 |
 
 ### Found by the independent check
 
