@@ -7,6 +7,7 @@ import depot.cut.Cut;
 import depot.cut.HoleFetcher;
 import depot.cut.NetCache;
 import depot.cut.NetFetcher;
+import depot.cut.RefusalDeadline;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -227,6 +228,26 @@ class SolidDiscPlansTest {
     assertThat(partial.missing()).containsExactly(1);
     assertThat(partial.certificate().discs().count()).isZero();
     assertThat(partial.lowerBound()).isGreaterThan(0.93 * whole);
+  }
+
+  /// The question is long enough for the longest repair, but most of its seconds have passed.
+  @Test
+  void aPartitionLostBeforeTheFinalCutLeavesAPlanWithinTheGrace() {
+    beforePin =
+        pin -> {
+          if (pin == 2) {
+            unreachable.add(1);
+          }
+        };
+    Question question = QUESTION.withSeconds(20).withAllowPartial(true);
+    double secondsLeft = 2;
+
+    Plan partial = plan(question, null, secondsLeft, DraftHandover.NONE);
+
+    assertThat(partial.missing()).containsExactly(1);
+    assertThat(partial.steps().stream().mapToDouble(step -> step.seconds()).sum())
+        .as("seconds of counted work, with half a second to spare for publishing")
+        .isLessThan(secondsLeft + RefusalDeadline.PROMISED_GRACE_SECONDS - 0.5);
   }
 
   @Test
