@@ -17,7 +17,7 @@ the sites of that search, so its radius is worse, within the guaranteed factor. 
 
 **A flaw in the fix.** A tester of it found that such a plan was now often refused as overdue. Of the ten seconds of grace, the waits for the partition take over seven, and a new bound took two.
 The new sites then needed up to a second of repair. Of seven questions, asked three or four at a time on four cores, five got a 503; before the fix, none of four did. After such a loss the bound now gets one second, wherever sites may stand, and so may be weaker.
-Even so, under a second of the grace is spare, and a busy planner can still miss it.
+All eight such questions were then answered. Even so, only about a second of the grace is spare, and a busy planner can still miss it.
 Its test is `SolidDiscPlansTest.aPartitionLostBeforeTheFinalCutLeavesAPlanWithinTheGrace`.
 
 **Test.** `RemovedDropsTest.aPartialPlanKeepsNoSiteOnADropOfAMissingPartition`.
