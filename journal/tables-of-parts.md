@@ -7,7 +7,7 @@ A Spark stream that was killed once had written 2,000 rows, and depot counted 3,
 
 **Cause.** Only a file's own name gave its partition, or showed a likely copy. And `_spark_metadata` was passed over, though it is the log that says which files count.
 
-**Fix.** A part takes the number of its table's directory, through any others, such as `day=1`. The first fix went only through those with `=`, as a second tester found. If its own name has another number, it is refused. Such directories are compared with the files beside them.
+**Fix.** A part takes the number of its table's directory, through any others, such as `day=1`. The first fix went only through those with `=`, as a second tester found. The second stopped at one that is named like a file, such as `source=shop.csv`, so that `--only` left its rows out, as a third found (`MisreadInputTest.soAreThoseInADirectoryThatIsNamedLikeAFile`). If its own name has another number, it is refused. Such directories are compared with the files beside them.
 A directory with `_spark_metadata` is refused, as a Delta table is.
 
 **Cost.** A plan that an earlier release made from numbered directories lists other partitions, and must be made again before it verifies. `depot ingest 17.parquet` no longer asks for `--partition`. A stream's output must be exported first.

@@ -46,7 +46,7 @@ public record DropFile(Path path, Path content) {
 
   private OptionalInt numberOfTable() {
     Path table = path.equals(STANDARD_INPUT) ? null : path.toAbsolutePath().normalize().getParent();
-    while (table != null && of(table).stem().isEmpty()) {
+    while (table != null && numberIn(table).isEmpty()) {
       table = table.getParent();
     }
     return table == null ? OptionalInt.empty() : numberIn(table);
