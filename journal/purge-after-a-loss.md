@@ -11,6 +11,14 @@ Suspected by a tester of the operator's tools, and then shown on six processes.
 **Cost.** For each plan that seems later than the removals, one small call to a replica of each purged partition. A plan from before the loss is also withdrawn if it shows a drop that was lost and not erased,
 as one with a lower version already was. The status then no longer names it as covering lost batches.
 
-An erasure that finds no drop is no removal. So a purge may leave a plan that shows an address whose batch was lost before it could be erased. Delete such a plan by hand.
-
 **Test.** `LostBatchesIT.aPurgeWithdrawsAPlanWhoseVersionWasReusedByTheErasure`.
+
+## Still open
+
+An erasure that finds no drop is no removal. So a purge may leave a plan that shows an address whose batch was lost before it could be erased. Delete such a plan by hand.
+A tester of this fix showed it on six processes: the erasure took 0 drops, the purge said that there was nothing to purge, and the plan still served the address.
+
+No fix was built. A partition would have to record an erasure that takes nothing, which needs a format level. Or every purge would have to withdraw the plans that show a lost drop, erased or not,
+and those are the only record of what was lost. `NodePurgeTest.aPlanThatShowsAnAddressWhichWasLostBeforeItsErasureIsWithdrawn` is expected to fail.
+
+A node of f44dca0b still tells plans by their versions. In a mixed cluster the others withdrew the plan, the purge exited 0, and that node kept its file. A second purge, after its upgrade, deleted it.

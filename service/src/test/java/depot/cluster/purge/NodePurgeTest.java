@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /// Which plans a purge withdraws. Each is of version 3, and the latest removal is version 5.
@@ -104,12 +105,30 @@ class NodePurgeTest {
         () -> assertThat(isWithdrawn(plan, FAR.concat(neighbour), 3)).as("withdrawn").isTrue());
   }
 
+  /// The erasure found no drop, so the partition reports no removal.
+  @Test
+  void aPlanThatShowsAnAddressWhichWasLostBeforeItsErasureIsWithdrawn() {
+    Plan plan = plan(HOME, HOME, 1);
+    Predicate<Coverage> isLost = cut -> cut.versionOf(0) == 3;
+
+    assertThat(isWithdrawn(plan, FAR, 2, isLost)).as("beside any other removal").isTrue();
+    KnownBug.expectFailure(
+        "TL1",
+        "withdrawn",
+        () -> assertThat(isWithdrawn(plan, FAR, 0, isLost)).as("withdrawn").isTrue());
+  }
+
   private static boolean isWithdrawn(Plan plan, Points left, long purgedRemoval) {
+    return isWithdrawn(plan, left, purgedRemoval, _ -> false);
+  }
+
+  private static boolean isWithdrawn(
+      Plan plan, Points left, long purgedRemoval, Predicate<Coverage> mayBeLost) {
     var layer = new PartitionSnapshot.Layer(Segment.of(left), 5);
     var now = new PartitionSnapshot(0, 5, List.of(layer), _ -> 0, 5);
     var source = new LocalDropSource(Space.GEO, List.of(now), ForkJoinPool.commonPool());
     return NodePurge.removedDropsTest(
-            source, List.of(new PurgePoint(0, purgedRemoval, 9)), _ -> false)
+            source, List.of(new PurgePoint(0, purgedRemoval, 9)), mayBeLost)
         .test(plan);
   }
 
