@@ -2,14 +2,26 @@ package depot.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.KnownBug;
+import depot.client.ClusterConnection;
+import depot.client.LoadClient;
+import depot.client.PartitionClient;
+import depot.client.RemovalClient;
 import depot.cluster.TestCluster;
 import depot.formats.RequestIntegrity;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.load.LoadManifest;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -66,6 +78,66 @@ class DoubtfulBatchesIT {
     assertThat(put("batches/a+c", "[[1,2]]", headers).statusCode()).isEqualTo(408);
     assertThat(put("batches/a+b", "[[1,2]]", headers).statusCode()).isEqualTo(200);
     assertThat(put("batches/a+c", "[[4,4]]").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void aBatchThatIsMeantForAnotherClusterSavesNothing() throws IOException {
+    String header = RequestIntegrity.IDENTITY_HEADER;
+    String own = cluster.status().identity();
+    assertThat(put("batches/astray", "[[6,6]]", header, "0-0").statusCode()).isEqualTo(421);
+    HttpResponse<String> saved = put("batches/astray", "[[7,7]]", header, own);
+    assertThat(saved.statusCode()).isEqualTo(200);
+    assertThat(saved.headers().firstValue(header)).contains(own);
+  }
+
+  /// A client of an earlier release would follow it blindly.
+  @Test
+  void aClientThatCameByAnotherAddressIsToldTheLeadersOnlyIfItChecks() {
+    String url = "http://localhost:%s/v1/partitions/0/batches/x".formatted(cluster.url().getPort());
+    var blind =
+        HttpRequest.newBuilder(URI.create(url)).PUT(HttpRequest.BodyPublishers.ofString("[[9,9]]"));
+    var checking = blind.copy().header(RequestIntegrity.IDENTITY_HEADER, "*");
+    assertThat(leaderToldTo(blind.build())).isEmpty();
+    assertThat(leaderToldTo(checking.build())).isPresent();
+    assertThat(put("batches/x", "[[9,9]]").headers().firstValue(PartitionClient.LEADER_HEADER))
+        .isPresent();
+  }
+
+  private static Optional<String> leaderToldTo(HttpRequest request) {
+    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return Awaitility.await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () -> http.send(request, HttpResponse.BodyHandlers.discarding()),
+              reply -> reply.statusCode() == 200)
+          .headers()
+          .firstValue(PartitionClient.LEADER_HEADER);
+    }
+  }
+
+  @Test
+  void pointsOfAnotherSpaceAreRefusedUnlessTheirBatchIsSaved() throws IOException {
+    Points flat = Points.of(Space.EUCLIDEAN_2, -74, 40);
+    try (ClusterConnection connection = cluster.connect()) {
+      var client = new PartitionClient(connection);
+      var loads = new LoadClient(connection);
+      loads.open(0, new LoadManifest("flat", 1, 1, "0".repeat(64), false));
+      assertThatThrownBy(() -> client.save(0, "flat", flat))
+          .hasMessageContainingAll("euclidean:2", "geo", "400");
+      assertThatThrownBy(() -> loads.save(0, "flat", 0, flat)).hasMessageContaining("euclidean:2");
+      // An earlier release took them as degrees.
+      var saved = client.save(0, "flat", Points.of(Space.GEO, -74, 40));
+      assertThat(client.save(0, "flat", flat)).isEqualTo(saved);
+      assertThat(new RemovalClient(connection, false).retract(0, "flat", flat).removed()).isOne();
+    }
+  }
+
+  @Test
+  void aPartOfABatchIsNotSavedAsTheWhole() {
+    String first = "lat,lon\n1,1\n";
+    assertThat(put("batches/part", first, "Content-Range", "bytes 0-11/16").body())
+        .contains("400", "Content-Range");
+    assertThat(put("batches/part", first + "2,2\n").statusCode()).isEqualTo(200);
   }
 
   @Test
