@@ -28,6 +28,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -83,6 +84,16 @@ public final class ClusterConnection implements AutoCloseable {
   /// @param retryTimeout how long to keep retrying one request
   public ClusterConnection(
       List<URI> urls, Optional<String> token, Optional<SSLContext> tls, Duration retryTimeout) {
+    this(urls, token, tls, retryTimeout, System::nanoTime);
+  }
+
+  /// @param nanoClock for the choice among nodes
+  ClusterConnection(
+      List<URI> urls,
+      Optional<String> token,
+      Optional<SSLContext> tls,
+      Duration retryTimeout,
+      LongSupplier nanoClock) {
     if (urls.isEmpty()) {
       throw new IllegalArgumentException("the URL of at least one node is needed");
     }
@@ -96,7 +107,7 @@ public final class ClusterConnection implements AutoCloseable {
     if (!token.stream().allMatch(text -> text.matches("[!-~]+"))) {
       throw new IllegalArgumentException("a token is one word of printable ASCII characters");
     }
-    this.nodes = new NodeRotation(urls, System::nanoTime, new SplittableRandom());
+    this.nodes = new NodeRotation(urls, nanoClock, new SplittableRandom());
     this.token = token;
     this.retryTimeout = retryTimeout;
     HttpClient.Builder builder =
@@ -361,11 +372,11 @@ public final class ClusterConnection implements AutoCloseable {
     return http.sendAsync(
         builder.build(),
         headers -> {
-          nodes.noteAnswer(node);
           String stated = identityIn(headers.headers());
           if (!told && stated.matches("[0-9a-f-]+")) {
             identity = stated;
           }
+          nodes.noteAnswer(node);
           return BodyHandlers.ofByteArray().apply(headers);
         });
   }

@@ -21,6 +21,10 @@ final class NodeRotation {
   private static final long AVOID_AFTER_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /// After so long without an answer from the user's URL, one request goes there and not to an
+  /// address that a node named. After twice as long, all do.
+  private static final long RECHECK_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final LongSupplier nanoClock;
   private final RandomGenerator random;
 
@@ -33,9 +37,12 @@ final class NodeRotation {
   /// again. Such an address is used only while it is confirmed, which puts it among the others.
   private final Map<URI, Long> toldAddresses = new HashMap<>();
 
+  private long recheckedAtNanos;
+
   NodeRotation(List<URI> given, LongSupplier nanoClock, RandomGenerator random) {
     this.random = random;
     this.nanoClock = nanoClock;
+    this.recheckedAtNanos = nanoClock.getAsLong();
     given.forEach(this::add);
   }
 
@@ -96,10 +103,34 @@ final class NodeRotation {
         .map(Map.Entry::getKey);
   }
 
+  /// The user's URL decides which cluster is meant, and may be pointed at another at any time. So
+  /// an address that a node named is chosen only if that URL has lately answered, or failed.
+  synchronized URI choose(Optional<URI> wanted) {
+    URI best = best(wanted);
+    if (!wasTold(best)) {
+      return best;
+    }
+    long now = nanoClock.getAsLong();
+    Optional<URI> due =
+        usable(now).findFirst().filter(url -> !wasTold(url) && isDueForRecheck(url, now));
+    if (due.isPresent()) {
+      recheckedAtNanos = now;
+    }
+    return due.orElse(best);
+  }
+
+  private boolean isDueForRecheck(URI url, long nowNanos) {
+    long usableSince = avoidUntilNanos.getOrDefault(url, nowNanos);
+    long silence =
+        Math.min(nowNanos - usableSince, nowNanos - answeredAtNanos.getOrDefault(url, usableSince));
+    return silence >= 2 * RECHECK_NANOS
+        || (silence >= RECHECK_NANOS && nowNanos - recheckedAtNanos >= RECHECK_NANOS);
+  }
+
   /// The preferred node, or without one the first known, unless it has failed recently. Then any
   /// that has not, so that no one node takes over all its traffic; or else the one that failed
   /// longest ago.
-  synchronized URI choose(Optional<URI> wanted) {
+  private URI best(Optional<URI> wanted) {
     Optional<URI> preferred = wanted.filter(it -> avoidUntilNanos.containsKey(it) || !wasTold(it));
     preferred.ifPresent(this::add);
     long now = nanoClock.getAsLong();

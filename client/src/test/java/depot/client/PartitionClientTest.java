@@ -1,6 +1,7 @@
 package depot.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -21,9 +22,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.awaitility.core.ConditionFactory;
@@ -40,6 +43,7 @@ class PartitionClientTest {
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<String> heard = new CopyOnWriteArrayList<>();
+  private final AtomicLong nanos = new AtomicLong();
 
   @AfterEach
   void stop() {
@@ -72,7 +76,7 @@ class PartitionClientTest {
   void goesStraightToTheLeaderUntilItDies() throws IOException {
     URI leader = serve(acknowledge("leader", Optional.empty()));
     URI seed = serve(acknowledge("seed", Optional.of(leader)));
-    try (var connection = ClusterConnection.to(seed)) {
+    try (var connection = connectByClock(seed)) {
       var client = new PartitionClient(connection);
       saveUntilHeard(client, "leader");
       heard.clear();
@@ -117,7 +121,7 @@ class PartitionClientTest {
     var atLeader = new AtomicReference<>("aaaa");
     URI leader = serve(acknowledge("leader", atLeader::get, Optional.empty()));
     URI seed = serve(acknowledge("seed", Optional.of(leader)));
-    try (var connection = ClusterConnection.to(seed)) {
+    try (var connection = connectByClock(seed)) {
       var client = new PartitionClient(connection);
       saveUntilHeard(client, "leader");
       atLeader.set(other);
@@ -143,6 +147,48 @@ class PartitionClientTest {
     }
   }
 
+  @Test
+  void batchesFollowTheUsersUrlToAnotherClusterThoughTheOldOneStillServes() throws IOException {
+    URI leader = serve(acknowledge("old", Optional.empty()));
+    var behindProxy = new AtomicReference<>(acknowledge("seed", Optional.of(leader)));
+    try (var connection =
+        connectByClock(serve(exchange -> requireNonNull(behindProxy.get()).handle(exchange)))) {
+      var client = new PartitionClient(connection);
+      saveUntilHeard(client, "old");
+      behindProxy.set(acknowledge("new", () -> "bbbb", Optional.empty()));
+      nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+      heard.clear();
+      client.save(0, "b", DROPS);
+      assertThat(heard).containsExactly("new");
+      // A real node would refuse it, and this one's acknowledgment must not count.
+      client.save(0, "c", DROPS);
+      assertThat(heard).endsWith("new").filteredOn("new"::equals).hasSize(2);
+    }
+  }
+
+  @Test
+  void oneRequestAsksASilentUrlAndThenAllDoUnlessItFails() {
+    URI url = URI.create("http://url");
+    URI leader = URI.create("http://leader");
+    var nodes = new NodeRotation(List.of(url), nanos::get, new SplittableRandom(1));
+    assertThat(nodes.tell(leader)).isTrue();
+    nodes.add(leader);
+    Supplier<List<URI>> aSecondLater =
+        () -> {
+          nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+          return List.of(nodes.choose(Optional.of(leader)), nodes.choose(Optional.of(leader)));
+        };
+    assertThat(aSecondLater.get()).containsExactly(url, leader);
+    assertThat(aSecondLater.get()).containsExactly(url, url);
+    nodes.noteAnswer(url);
+    assertThat(aSecondLater.get()).containsExactly(url, leader);
+    nodes.markFailed(url, false);
+    for (int second = 0; second < 3; second++) {
+      assertThat(aSecondLater.get()).containsExactly(leader, leader);
+    }
+    assertThat(aSecondLater.get()).containsExactly(url, leader);
+  }
+
   /// As behind a proxy that ends TLS, but the other way round, which needs no certificate.
   @Test
   void aLeaderUnderAnotherSchemeIsNotFollowed() throws IOException {
@@ -151,6 +197,11 @@ class PartitionClientTest {
       assertThat(connection.learn("https://127.0.0.1:1", reply)).isEmpty();
       assertThat(connection.learn("no URL", reply)).isEmpty();
     }
+  }
+
+  private ClusterConnection connectByClock(URI url) {
+    return new ClusterConnection(
+        List.of(url), Optional.empty(), Optional.empty(), PATIENCE, nanos::get);
   }
 
   private void saveUntilHeard(PartitionClient client, String name) {

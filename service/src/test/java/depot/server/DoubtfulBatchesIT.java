@@ -92,15 +92,17 @@ class DoubtfulBatchesIT {
 
   /// A client of an earlier release would follow it blindly.
   @Test
-  void aClientThatCameByAnotherAddressIsToldTheLeadersOnlyIfItChecks() {
+  void aClientIsToldTheLeadersOnlyIfItChecks() {
     String url = "http://localhost:%s/v1/partitions/0/batches/x".formatted(cluster.url().getPort());
     var blind =
         HttpRequest.newBuilder(URI.create(url)).PUT(HttpRequest.BodyPublishers.ofString("[[9,9]]"));
     var checking = blind.copy().header(RequestIntegrity.IDENTITY_HEADER, "*");
     assertThat(leaderToldTo(blind.build())).isEmpty();
     assertThat(leaderToldTo(checking.build())).isPresent();
-    assertThat(put("batches/x", "[[9,9]]").headers().firstValue(PartitionClient.LEADER_HEADER))
-        .isPresent();
+    // As through a proxy that rewrites `Host` to the node's own address.
+    HttpResponse<String> rewritten = put("batches/x", "[[9,9]]");
+    assertThat(rewritten.statusCode()).isEqualTo(200);
+    assertThat(rewritten.headers().firstValue(PartitionClient.LEADER_HEADER)).isEmpty();
   }
 
   private static Optional<String> leaderToldTo(HttpRequest request) {

@@ -222,12 +222,9 @@ public final class PartitionRoutes {
   }
 
   /// For a client behind a proxy or a forwarded port, a node's address may lead elsewhere. So it is
-  /// told one only if it checks whose that is.
-  private boolean mayBeToldAddresses(HttpCall call) {
-    String asked = call.header("Host").orElse("");
-    return call.header(RequestIntegrity.IDENTITY_HEADER).isPresent()
-        || topology.map().members().stream()
-            .anyMatch(member -> member.endpoint().address().equalsIgnoreCase(asked));
+  /// told one only if it checks whose that is. `Host` proves nothing: a proxy may rewrite it.
+  private static boolean mayBeToldAddresses(HttpCall call) {
+    return call.header(RequestIntegrity.IDENTITY_HEADER).isPresent();
   }
 
   private static ProblemException tryAgain(int status, int partition, PartitionReply outcome) {
