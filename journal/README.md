@@ -390,6 +390,7 @@ The ids are new: TK for the core, TC for the clients, and TO for the operator's 
 | [Nodes that came back with each other's addresses never recovered](exchanged-addresses.md) | TO7 |
 | [A small cluster of single copies could not drain its plans](drain-of-single-copies.md) | TO3 |
 | [A drain that was called off hid a catalog of one copy](unlisted-catalog-leader.md) | TO8 |
+| [A node that returned to its former machine ran beside a peer](return-to-a-machine.md) | TO9 |
 | [Given sites lost their ids, or were swapped](given-sites-misread.md) | TC8 |
 | [A sector of zeros in UTF-16 was not noticed](zeros-in-utf-16.md) | TC10 |
 

@@ -9,6 +9,8 @@ import depot.cluster.catalog.NodeRecord;
 import depot.raft.FailureStreak;
 import depot.raft.ReplicaStatus.Phase;
 import depot.runtime.Timing;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -60,12 +62,12 @@ final class NodeRegistration {
           new MapChange.MarkAway(cache.self().id(), record.get().epoch()),
           Timing.Membership.NODE_STATE_COMMIT);
     } else if (!failing
-        && record.filter(it -> !it.away() && it.member().equals(cache.self())).isEmpty()) {
-      CatalogClient.Outcome outcome = join(cache.self());
-      if (outcome instanceof CatalogClient.Outcome.Accepted) {
-        log.info("joined the cluster at epoch {}", cache.map().epoch());
-      } else if (outcome instanceof CatalogClient.Outcome.Refused) {
-        releaseFormerMachine();
+        && (cache.isMoving()
+            || record.filter(it -> !it.away() && it.member().equals(cache.self())).isEmpty())) {
+      try {
+        register();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
     }
     DiskLevel level = disk.get();
@@ -76,14 +78,38 @@ final class NodeRegistration {
     }
   }
 
-  private CatalogClient.Outcome join(Member member) {
+  private void register() throws IOException {
+    CatalogClient.Outcome outcome = join(cache.self());
+    if (outcome instanceof CatalogClient.Outcome.Accepted) {
+      log.info("joined the cluster at epoch {}", cache.map().epoch());
+      if (!isRecordedElsewhere()) {
+        cache.endMove();
+      }
+    } else if (outcome instanceof CatalogClient.Outcome.Refused) {
+      releaseFormerMachine();
+    }
+  }
+
+  private boolean isRecordedElsewhere() {
+    Member self = cache.self();
+    return cache
+        .map()
+        .member(self.id())
+        .filter(it -> !it.machine().equals(self.machine()))
+        .isPresent();
+  }
+
+  private CatalogClient.Outcome join(Member member) throws IOException {
+    if (isRecordedElsewhere()) {
+      cache.beginMove();
+    }
     return catalog.change(new MapChange.Join(member), Timing.Membership.NODE_STATE_COMMIT);
   }
 
   /// Nodes that have exchanged machines would each wait for the other's old label. So one that is
   /// refused gives its own up. It still runs no partition, since the map's label is not its own.
   /// That is said only once: it must not keep returning if its groups report it away.
-  private void releaseFormerMachine() {
+  private void releaseFormerMachine() throws IOException {
     Member self = cache.self();
     Member inTransit = self.inTransit();
     if (cache

@@ -119,6 +119,10 @@ public final class NodeReporter {
                   + " machine: add a machine, or start this node on one of its own")
               .formatted(formerMachine.get(), cache.self().machine()));
     }
+    if (cache.isMoving()) {
+      return Optional.of(
+          "this node has asked to change machines, and starts no partition until the catalog accepts the one that it is on");
+    }
     // Otherwise an upgrade could go on, and raise the level, past a node that was just rolled back.
     if (!record.get().member().formatLevels().equals(cache.self().formatLevels())) {
       return Optional.of("waiting for the catalog to record this node's format levels");
