@@ -74,6 +74,7 @@ public final class FileOptions {
   private final List<String> warningsOfSites = new ArrayList<>();
   private final ReferenceSystemCheck systems = new ReferenceSystemCheck();
   private boolean hasReadSites;
+  private boolean hasSetRowsAside;
 
   public DropFiles files(List<Path> paths) throws IOException {
     DropFiles files = DropFiles.of(paths, columns());
@@ -129,7 +130,7 @@ public final class FileOptions {
   private static boolean isOfPlan(DropFile file) throws IOException {
     return (PlanFiles.holdsPlan(file.path().resolveSibling("")) && PlanFiles.isOfPlan(file.path()))
         || HEADER_OF_SITES.matcher(file.firstLine()).matches()
-        || PlanFiles.beginsLikeGeoJsonOfSites(file.content());
+        || PlanFiles.beginsLikeGeoJsonOfSites(file.start());
   }
 
   private Space readSites(DropFiles file, ColumnMapping columns, Consumer<DropFiles.Chunk> sink) {
@@ -267,8 +268,13 @@ public final class FileOptions {
     return space;
   }
 
+  public boolean hasSetRowsAside() {
+    return hasSetRowsAside;
+  }
+
   private void report(RejectsFile aside, Terminal terminal) {
     aside.add(rejectedSites);
+    hasSetRowsAside = aside.count() > 0;
     terminal.result(
         "Set %s aside in %s".formatted(PlanSummaryText.count(aside.count(), "bad row"), rejects));
   }
