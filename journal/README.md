@@ -394,6 +394,7 @@ The ids are new: TK for the core, TC for the clients, TO for the operator's tool
 | [Nodes that came back with each other's addresses never recovered](exchanged-addresses.md) | TO7 |
 | [A small cluster of single copies could not drain its plans](drain-of-single-copies.md) | TO3 |
 | [A drain that was called off hid a catalog of one copy](unlisted-catalog-leader.md) | TO8 |
+| [A node that returned to its former machine ran beside a peer](return-to-a-machine.md) | TO9 |
 | [The Java client followed a leader's address into another cluster](leader-of-another-cluster.md) | TC1 |
 | [The Java client saved points of another space](points-of-another-space.md) | TC4 |
 | [A file with no good row passed for its load](retracting-an-empty-file.md) | TC9 |
