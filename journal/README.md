@@ -404,7 +404,7 @@ The ids are new: TK for the core, TC for the clients, TO for the operator's tool
 | [Gzipped outputs and uncommitted parts were counted as drops](copies-in-a-directory.md) | XF2, XF3 |
 | [The Python client swapped the axes of columns given as a dict](python-columns-in-no-order.md) | XF4 |
 | [A purge passed over a plan from before a declared loss](purge-after-a-loss.md) | TL1 |
-| [Open: the ids of a withdrawn plan's sites are used again](ids-of-a-withdrawn-plan.md) | TL2 |
+| [The ids of a withdrawn plan's sites were used again](ids-of-a-withdrawn-plan.md) | TL2, in part |
 | [`restore --resume` began a restore beside other drops](resume-beside-other-drops.md) | TL3 |
 | [A cluster with no planner was healthy](healthy-without-a-planner.md) | TL4 |
 | [`up` from another directory read other files](relative-node-options.md) | TL5 |

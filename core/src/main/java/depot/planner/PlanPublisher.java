@@ -45,4 +45,9 @@ public interface PlanPublisher {
   default String lastFailure() {
     return "it was not accepted. Ask again";
   }
+
+  /// Lower ids may have been those of sites in plans that were published here and are gone.
+  default long leastNewSiteId() {
+    return 0;
+  }
 }

@@ -119,9 +119,40 @@ public final class PlanArchive {
       if (listing.id() == id) {
         boolean scheduled = request.startsWith(Requester.SCHEDULED_ID_PREFIX);
         closeForGood(request, PLAN_DELETED.formatted(scheduled ? "schedule" : "user"));
+        rememberSiteIds(listing);
       }
     }
     chain.submit(new PlanChainCommand.Delete(id), Timing.CLIENT_COMMIT);
+  }
+
+  /// A plan that cannot be read must be deleted all the same.
+  private void rememberSiteIds(PlanListing listing) throws ArchiveUnavailableException {
+    if (!listing.header().complete()) {
+      return;
+    }
+    PlanBody front;
+    try {
+      front =
+          awaitBody(
+              listing, Timing.CLIENT_READ, () -> bodies.fetch(listing, PlanBody.Extent.FRONT));
+    } catch (ArchiveUnavailableException _) {
+      return;
+    }
+    new DeletedSiteIds(listing.id(), front.plan().nextSiteId())
+        .addTo(chain, listing.header().subject());
+  }
+
+  /// Above the site ids of the question's deleted plans, if one of those is newer than the plan
+  /// from which it starts. Call it after [#earlier].
+  ///
+  /// @param earlierId of that plan, or 0 if there is none
+  public long leastNewSiteId(Question question, long earlierId, Duration timeout)
+      throws ArchiveUnavailableException {
+    if (chain.newestSeen() == earlierId) {
+      return 0;
+    }
+    DeletedSiteIds deleted = DeletedSiteIds.read(chain, PlanHeader.subjectOf(question), timeout);
+    return deleted.newestPlan() > earlierId ? deleted.nextSiteId() : 0;
   }
 
   /// What [#withdraw] did.

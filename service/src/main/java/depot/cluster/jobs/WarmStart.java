@@ -25,6 +25,7 @@ final class WarmStart implements PlanPublisher {
   private final Question question;
   private final PlanPublisher next;
   private @Nullable Plan earlier;
+  private long leastNewSiteId;
   private boolean known;
   private String failure = "";
   private volatile boolean mustRestart;
@@ -51,7 +52,9 @@ final class WarmStart implements PlanPublisher {
 
   private boolean tryToFind(Duration timeout) {
     try {
-      earlier = archive.earlier(question, timeout).orElse(null);
+      Plan found = archive.earlier(question, timeout).orElse(null);
+      leastNewSiteId = archive.leastNewSiteId(question, found == null ? 0 : found.id(), timeout);
+      earlier = found;
       known = true;
       failure = "";
     } catch (ArchiveUnavailableException e) {
@@ -96,12 +99,17 @@ final class WarmStart implements PlanPublisher {
   public Optional<Plan> publish(Plan plan) {
     if (!known && plan.complete()) {
       // Nothing else is left to do, and a slow catalog may need longer than the first tries had.
-      mustRestart = tryToFind(Timing.CLIENT_COMMIT) && earlier != null;
+      mustRestart = tryToFind(Timing.CLIENT_COMMIT) && (earlier != null || leastNewSiteId > 0);
       if (!known) {
         return Optional.empty();
       }
     }
     return mustRestart ? Optional.empty() : next.publish(plan);
+  }
+
+  @Override
+  public long leastNewSiteId() {
+    return leastNewSiteId;
   }
 
   @Override

@@ -211,6 +211,20 @@ class PlanJobRunnerTest {
         .until(() -> archives.getFirst().earlier(QUICK).isEmpty());
   }
 
+  /// With no seconds, the search begins before the deleted plan's ids are known.
+  @ParameterizedTest
+  @ValueSource(ints = {0, 600})
+  void theSitesOfADeletedPlanLendTheirIdsToNone(int seconds) throws Exception {
+    Question question = Question.of(3, seconds).withFactor(2.05);
+    Plan first = planOf(answer("first", question));
+    archives.getLast().delete(first.id());
+    failLookUpsOfTheEarlierPlan(2);
+
+    assertThat(planOf(answer("a", question)).labels())
+        .allMatch(label -> label.id() >= first.nextSiteId());
+    assertThat(planOf(answer("b", question.withFresh(true))).nextSiteId()).isEqualTo(3);
+  }
+
   private void loseFirstPlan() throws Exception {
     String body = ((RequestState.Published) answer("first", QUICK)).plan().header().body();
     for (Member member : network.members()) {
