@@ -15,6 +15,7 @@ To skip a range of ids after any gap in the plans' ids was weighed on paper. It 
 When every plan for a question is gone, all sites of the next get new ids, even fixed depots whose file gives none. The note outlasts a purge. It has two numbers, k, the kind of siting, and a 32-bit hash of the question's candidates, fixed depots and scope.
 
 **Tests.** `PlanJobRunnerTest.theSitesOfADeletedPlanLendTheirIdsToNone` and `PlanArchiveTest.theIdsOfADeletedPlansSitesAreNotGivenToOthers`.
+On three processes, a purge withdrew a plan with site 2 in Montana, and the next gave the id 3 to its site in Alaska.
 
 ## What remains
 
