@@ -24,6 +24,13 @@ public record DraftFile(Path path) implements AutoCloseable {
     }
   }
 
+  /// Has [#abandonAll] delete this file too, though it was not opened here.
+  public void adopt() {
+    synchronized (OPENED) {
+      OPENED.add(path);
+    }
+  }
+
   private static void requireNotAbandoned() throws InterruptedIOException {
     if (abandoned) {
       throw new InterruptedIOException("the program is ending");

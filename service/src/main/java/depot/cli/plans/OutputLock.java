@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import depot.formats.DraftFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -27,6 +28,7 @@ record OutputLock(Path file, FileChannel channel) implements AutoCloseable {
           "another command is writing a plan to %s, so this one was not written"
               .formatted(directory));
     }
+    new DraftFile(file).adopt();
     return new OutputLock(file, channel);
   }
 
@@ -44,7 +46,7 @@ record OutputLock(Path file, FileChannel channel) implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try (channel) {
-      Files.deleteIfExists(file);
+      new DraftFile(file).close();
       markDeleted();
     }
   }
