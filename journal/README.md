@@ -396,6 +396,7 @@ The ids are new: TK for the core, TC for the clients, TO for the operator's tool
 | [A drain that was called off hid a catalog of one copy](unlisted-catalog-leader.md) | TO8 |
 | [A node that returned to its former machine ran beside a peer](return-to-a-machine.md) | TO9 |
 | [The Java client followed a leader's address into another cluster](leader-of-another-cluster.md) | TC1 |
+| [The Java client went back and forth between two dead nodes](two-dead-urls.md) | TC12 |
 | [The Java client saved points of another space](points-of-another-space.md) | TC4 |
 | [A file with no good row passed for its load](retracting-an-empty-file.md) | TC9 |
 | [A part of a batch was saved as the whole](part-of-a-batch.md) | TC11 |

@@ -19,6 +19,7 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -140,10 +141,11 @@ public final class ClusterConnection implements AutoCloseable {
     long startNanos = System.nanoTime();
     Duration timeout = request.timeout();
     int attempts = 0;
+    var failed = new HashSet<URI>();
     for (long backoffMillis = FIRST_BACKOFF_MILLIS;
         ;
         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
-      URI node = nodes.choose(request.preferredNode());
+      URI node = nodes.choose(request.preferredNode(), failed);
       long retryAfterMillis = 0;
       IOException failure;
       try {
@@ -182,6 +184,7 @@ public final class ClusterConnection implements AutoCloseable {
       // Keep using a node that is only busy. Any other failure may be particular to this node.
       if (!(failure instanceof ClusterException problem && problem.status() == 429)) {
         nodes.markFailed(node, failure.getCause() instanceof HttpTimeoutException);
+        failed.add(node);
         if (++attempts >= ATTEMPTS_BEFORE_NOTICE && failure instanceof ClusterException refusal) {
           Optional.ofNullable(lastingRefusal.getAndSet(null)).ifPresent(it -> it.accept(refusal));
         }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -105,14 +106,20 @@ final class NodeRotation {
 
   /// The user's URL decides which cluster is meant, and may be pointed at another at any time. So
   /// an address that a node named is chosen only if that URL has lately answered, or failed.
-  synchronized URI choose(Optional<URI> wanted) {
-    URI best = best(wanted);
+  ///
+  /// @param failed the nodes that have failed this request. They lose their precedence: its pauses
+  ///   grow so long that two dead ones would take turns for ever
+  synchronized URI choose(Optional<URI> wanted, Set<URI> failed) {
+    URI best = best(wanted, failed);
     if (!wasTold(best)) {
       return best;
     }
     long now = nanoClock.getAsLong();
     Optional<URI> due =
-        usable(now).findFirst().filter(url -> !wasTold(url) && isDueForRecheck(url, now));
+        usable(now)
+            .filter(url -> !failed.contains(url))
+            .findFirst()
+            .filter(url -> !wasTold(url) && isDueForRecheck(url, now));
     if (due.isPresent()) {
       recheckedAtNanos = now;
     }
@@ -130,7 +137,7 @@ final class NodeRotation {
   /// The preferred node, or without one the first known, unless it has failed recently. Then any
   /// that has not, so that no one node takes over all its traffic; or else the one that failed
   /// longest ago.
-  private URI best(Optional<URI> wanted) {
+  private URI best(Optional<URI> wanted, Set<URI> failed) {
     Optional<URI> preferred = wanted.filter(it -> avoidUntilNanos.containsKey(it) || !wasTold(it));
     preferred.ifPresent(this::add);
     long now = nanoClock.getAsLong();
@@ -143,6 +150,9 @@ final class NodeRotation {
               avoidUntilNanos.entrySet(), Comparator.comparingLong(node -> node.getValue() - now))
           .getKey();
     }
-    return usable.get(preferred.isPresent() ? random.nextInt(usable.size()) : 0);
+    return usable.stream()
+        .filter(node -> preferred.isEmpty() && !failed.contains(node))
+        .findFirst()
+        .orElseGet(() -> usable.get(random.nextInt(usable.size())));
   }
 }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
@@ -176,7 +177,9 @@ class PartitionClientTest {
     Supplier<List<URI>> aSecondLater =
         () -> {
           nanos.addAndGet(Duration.ofSeconds(1).toNanos());
-          return List.of(nodes.choose(Optional.of(leader)), nodes.choose(Optional.of(leader)));
+          return List.of(
+              nodes.choose(Optional.of(leader), Set.of()),
+              nodes.choose(Optional.of(leader), Set.of()));
         };
     assertThat(aSecondLater.get()).containsExactly(url, leader);
     assertThat(aSecondLater.get()).containsExactly(url, url);
@@ -189,6 +192,38 @@ class PartitionClientTest {
     assertThat(aSecondLater.get()).containsExactly(url, leader);
   }
 
+  @Test
+  void aRequestGetsPastTwoDeadUrlsToTheThird() throws IOException {
+    URI live = serve(exchange -> reply(exchange, 200, SAVED));
+    try (var connection = connectByClock(serve(this::failSlowly), serve(this::failSlowly), live)) {
+      ApiRequest request = ApiRequest.get("/").retryingOnly(_ -> heard.size() < 8);
+      assertThat(connection.send(request).uri()).hasPort(live.getPort());
+    }
+  }
+
+  @Test
+  void aBatchGetsPastTwoDeadUrlsToTheLeader() throws IOException {
+    URI leader = serve(acknowledge("leader", Optional.empty()));
+    var seeds = new AtomicReference<>(acknowledge("seed", Optional.of(leader)));
+    HttpHandler seed = exchange -> requireNonNull(seeds.get()).handle(exchange);
+    try (var connection = connectByClock(serve(seed), serve(seed))) {
+      saveUntilHeard(new PartitionClient(connection), "leader");
+      seeds.set(this::failSlowly);
+      nanos.addAndGet(Duration.ofSeconds(2).toNanos());
+      heard.clear();
+      ApiRequest request =
+          ApiRequest.get("/").preferring(leader).retryingOnly(_ -> heard.size() < 8);
+      assertThat(connection.send(request).uri()).hasPort(leader.getPort());
+    }
+  }
+
+  /// By the clock, as long as the pause between two attempts once it has grown.
+  private void failSlowly(HttpExchange exchange) throws IOException {
+    heard.add("dead");
+    nanos.addAndGet(Duration.ofMillis(4_500).toNanos());
+    reply(exchange, 503, "{}");
+  }
+
   /// As behind a proxy that ends TLS, but the other way round, which needs no certificate.
   @Test
   void aLeaderUnderAnotherSchemeIsNotFollowed() throws IOException {
@@ -199,9 +234,9 @@ class PartitionClientTest {
     }
   }
 
-  private ClusterConnection connectByClock(URI url) {
+  private ClusterConnection connectByClock(URI... urls) {
     return new ClusterConnection(
-        List.of(url), Optional.empty(), Optional.empty(), PATIENCE, nanos::get);
+        List.of(urls), Optional.empty(), Optional.empty(), PATIENCE, nanos::get);
   }
 
   private void saveUntilHeard(PartitionClient client, String name) {
