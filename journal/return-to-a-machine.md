@@ -15,6 +15,13 @@ A node that cannot create the file does not change machines. Earlier releases ig
 
 **Tests.** `ReturnToFormerMachineTest`.
 
+## A waiting node passed for one with no replica
+
+A reading of that fix found it; it was not shown on real nodes. A node that waited under its recorded label reported that it had started its replicas, and listed none.
+So `admin lost` would not have waited for it as a [forgotten newcomer](forgotten-newcomer.md), and an old disk could have run without its batches.
+Its report now says that it is still starting. Where a group has no running majority and no fence, `admin lost` then waits until the catalog has accepted that node.
+Test: `ReturnToFormerMachineTest.itsReportSaysThatItHasYetToStartThem`.
+
 ## What remains
 
 - A disk that is put back from before the move has no such file, and looks like that of a node that never moved. To ask the catalog at every start would stop all restarts while it is down.

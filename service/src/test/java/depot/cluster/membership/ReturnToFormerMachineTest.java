@@ -84,6 +84,19 @@ class ReturnToFormerMachineTest {
     assertThat(hosted(start(former, directory))).contains(0);
   }
 
+  /// [LostNodes] would take it for a node that holds none.
+  @Test
+  void itsReportSaysThatItHasYetToStartThem() throws IOException {
+    TestNode node = start(former, directory);
+    assertThat(hosted(node)).doesNotContain(0);
+    assertThat(node.reports.own().starting()).isPresent();
+
+    register(node);
+
+    assertThat(hosted(node)).contains(0);
+    assertThat(node.reports.own().starting()).isEmpty();
+  }
+
   @Test
   void aMoveEndsOnlyOnceTheSavedMapShowsIt() throws IOException {
     TestNode node = start("other", directory);
