@@ -11,7 +11,7 @@ while the others were out of reach. It ran its partition. With the third member 
 While the file exists, the node starts no partition, and keeps asking.
 
 **Cost.** A node that was stopped during a move needs the catalog once before its partitions start, even under its old label. If the catalog is gone for good and no peer has taken that label, delete the file.
-A node that cannot create the file does not change machines. Earlier releases ignore it.
+A node that cannot create the file does not change machines. Earlier releases ignore it. After a move on a full disk the file stays, and the next start needs the catalog once.
 
 **Tests.** `ReturnToFormerMachineTest`.
 
