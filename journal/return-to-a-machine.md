@@ -11,9 +11,16 @@ while the others were out of reach. It ran its partition. With the third member 
 While the file exists, the node starts no partition, and keeps asking.
 
 **Cost.** A node that was stopped during a move needs the catalog once before its partitions start, even under its old label. If the catalog is gone for good and no peer has taken that label, delete the file.
-A node that cannot create the file does not change machines. Earlier releases ignore it.
+A node that cannot create the file does not change machines. Earlier releases ignore it. After a move on a full disk the file stays, and the next start needs the catalog once.
 
 **Tests.** `ReturnToFormerMachineTest`.
+
+## A waiting node passed for one with no replica
+
+A reading of that fix found it; it was not shown on real nodes. A node that waited under its recorded label reported that it had started its replicas, and listed none.
+So `admin lost` would not have waited for it as a [forgotten newcomer](forgotten-newcomer.md), and an old disk could have run without its batches.
+Its report now says that it is still starting. Where a group has no running majority and no fence, `admin lost` then waits until the catalog has accepted that node.
+Test: `ReturnToFormerMachineTest.itsReportSaysThatItHasYetToStartThem`.
 
 ## What remains
 
