@@ -230,3 +230,9 @@ Each run was made once, on six or eight cores of a machine whose other cores wer
 | | Copies of the six, with another set-up: SE2 (on `81a7159`), SE8, KN2, KN7, OP11, RQ4 | Five held. The copy for KN2 was less strict than its original, so its pass does not count |
 | `9bed84a` | Two of three nodes upgraded from `80a66a9` under load, with 600 partitions and a secret | Healthy after 14 and 18 s, and no batch was refused. On overloaded cores an earlier try had not been healthy after 150 s |
 | `0f008e3` | `faults --one --seed 31500`, with the new `old-copy-of-a-holder` three times and `restart-beside-dead-node` | No violation; 10.7 s. On overloaded cores, two earlier tries had not recovered from their start, before any fault |
+| `f44dca0` | `faults --one --seed 31007`, which had shown LR1: 115 faults | No violation; the worst recovery took 26.5 s |
+| | `disk-matrix`, all 1,804 cells, on eight cores of its own | 1,707 recovered, and 97 with two faulty disks waited |
+| | A stricter copy of the script for KN2: a real restore's id, ended early with the receipts of an older backup | Held. The early end got a 409, and after a restart and `--resume` the plan had exactly the five drops |
+| `7c66098` | `procedures --seed 41200`, on three nodes and five | No violation; the worst recovery took 21.1 s |
+| `c5e7417` | `simulate --seed 4100000 --faults 8000` | No violation |
+| `cb5ac07` | The 46 scripts that first showed the bugs of the store, the inputs, the commands and the admitted limits | 43 held. The set-ups of KN2, KN7 and OP11 are refused, as before |

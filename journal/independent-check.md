@@ -446,7 +446,26 @@ We forced the case once, by erasing one polygon again and again beside a backup 
 - The results of the last purge, and of the control for the search of the disks, were not judged.
 - Five waits for a healthy cluster ignored their result: after a foreign disk, in the round `clients`, at rest, after the refounding, and during a restore. The first two gave a recovery twice its 60 s.
 
-`blackouts`, `noise` and `claims` have not run with these changes.
+`blackouts`, `noise` and `claims` had not run with these changes by then.
+
+## After the fixes to f44dca0b
+
+Each run was made once. Those from c5e7417f on had the stricter rules.
+
+| Commit | Scenario and seed | Result |
+|---|---|---|
+| f44dca0b | `mixed` 7101, in 3-D with four times the removals | **Promise 56:** a 503 called healthy partitions missing. A node stalled for 10 s just as five more were started on its cores, so starvation is likely, but unproved. A shorter run, alone there, held |
+| a185116a | `upgrade` 1401 from f44dca0b, and 1402 from 80a66a99 | Held |
+| a185116a | `disks` 1014 | Held |
+| c5e7417f | `removals` 1501 | Held |
+| ab2bccbf | `mixed` 1601 | **Promise 58** ([IC15](#ic15-a-slow-page-at-a-new-node)). Nothing was lost or wrong |
+| ab2bccbf | `upgrade` 1604 from 80a66a99; `moves` 1605; `removals` 1602; `blackouts` 1606 | Held |
+
+### IC15: a slow page at a new node
+
+A page of drops got its 200 after 3.28 s, where a read should wait under 2 s. It was asked two seconds after its node began to serve, on an emptied disk, while that node copied the catalog and two partitions.
+The record has only the whole time. The page had 1.2 MB of text, which a cold JVM is slow to format, and five nodes shared six cores with the recorder.
+[The earlier cause](reads-waited-for-stuck-replicas.md) of the same symptom, one replica's whole 3 s, is gone from that path. No fix was tried, and the seed was not run again.
 
 ## The check's own mistakes
 
