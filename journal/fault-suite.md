@@ -233,6 +233,6 @@ Each run was made once, on six or eight cores of a machine whose other cores wer
 | `f44dca0` | `faults --one --seed 31007`, which had shown LR1: 115 faults | No violation; the worst recovery took 26.5 s |
 | | `disk-matrix`, all 1,804 cells, on eight cores of its own | 1,707 recovered, and 97 with two faulty disks waited |
 | | A stricter copy of the script for KN2: a real restore's id, ended early with the receipts of an older backup | Held. The early end got a 409, and after a restart and `--resume` the plan had exactly the five drops |
-| `7c66098` | `procedures --seed 41200`, on three nodes and five | No violation; the worst recovery took 21.1 s |
-| `c5e7417` | `simulate --seed 4100000 --faults 8000` | No violation |
-| `cb5ac07` | The 46 scripts that first showed the bugs of the store, the inputs, the commands and the admitted limits | 43 held. The set-ups of KN2, KN7 and OP11 are refused, as before |
+| `d383f3d` | `procedures --seed 41200`, on three nodes and five | No violation; the worst recovery took 21.1 s |
+| `0d0aafe` | `simulate --seed 4100000 --faults 8000` | No violation |
+| `05b287f` | The 46 scripts that first showed the bugs of the store, the inputs, the commands and the admitted limits | 43 held. The set-ups of KN2, KN7 and OP11 are refused, as before |

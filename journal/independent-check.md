@@ -450,16 +450,16 @@ We forced the case once, by erasing one polygon again and again beside a backup 
 
 ## After the fixes to f44dca0b
 
-Each run was made once. Those from c5e7417f on had the stricter rules.
+Each run was made once. Those from 0d0aafe8 on had the stricter rules.
 
 | Commit | Scenario and seed | Result |
 |---|---|---|
 | f44dca0b | `mixed` 7101, in 3-D with four times the removals | **Promise 56:** a 503 called healthy partitions missing. A node stalled for 10 s just as five more were started on its cores, so starvation is likely, but unproved. A shorter run, alone there, held |
-| a185116a | `upgrade` 1401 from f44dca0b, and 1402 from 80a66a99 | Held |
-| a185116a | `disks` 1014 | Held |
-| c5e7417f | `removals` 1501 | Held |
-| ab2bccbf | `mixed` 1601 | **Promise 58** ([IC15](#ic15-a-slow-page-at-a-new-node)). Nothing was lost or wrong |
-| ab2bccbf | `upgrade` 1604 from 80a66a99; `moves` 1605; `removals` 1602; `blackouts` 1606 | Held |
+| 9e6fa4a4 | `upgrade` 1401 from f44dca0b, and 1402 from 80a66a99 | Held |
+| 9e6fa4a4 | `disks` 1014 | Held |
+| 0d0aafe8 | `removals` 1501 | Held |
+| 669a7070 | `mixed` 1601 | **Promise 58** ([IC15](#ic15-a-slow-page-at-a-new-node)). Nothing was lost or wrong |
+| 669a7070 | `upgrade` 1604 from 80a66a99; `moves` 1605; `removals` 1602; `blackouts` 1606 | Held |
 
 ### IC15: a slow page at a new node
 
