@@ -101,7 +101,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 
 ## Bugs
 
-One entry for each bug: how it showed, its cause, the fix, what that cost, and its test. The ids are those of the list of bugs at 80a66a99. [Another entry](limits-after-failures.md) follows the limits that had been written down in place of a fix.
+One entry for each bug: how it showed, its cause, the fix, what that cost, and its test. The ids are those of the list of bugs at 80a66a99. Unless an entry says who found its bug, it is from that list, or from a review of a fix. [Another entry](limits-after-failures.md) follows the limits that had been written down in place of a fix.
 
 ### Replication
 

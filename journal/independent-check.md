@@ -459,7 +459,7 @@ Each run was made once. Those from 0d0aafe8 on had the stricter rules.
 | 9e6fa4a4 | `disks` 1014 | Held |
 | 0d0aafe8 | `removals` 1501 | Held |
 | 669a7070 | `mixed` 1601 | **Promise 58** ([IC15](#ic15-a-slow-page-at-a-new-node)). Nothing was lost or wrong |
-| 669a7070 | `upgrade` 1604 from 80a66a99; `moves` 1605; `removals` 1602; `blackouts` 1606 | Held |
+| 669a7070 | `upgrade` 1604 from 80a66a99; `moves` 1605; `removals` 1602; `blackouts` 1606; `claims` 1603 | Held |
 
 ### IC15: a slow page at a new node
 
