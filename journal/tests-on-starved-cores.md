@@ -11,3 +11,9 @@ Id: KL25. Only the tests' reports were kept, and not the nodes' logs.
 
 **The test's mistake.** If a slow peer is fenced just before the first kill, the killed replica keeps its promise. After its restart both replicas rightly wait for the catalog, and it is the catalog that waits for the dead node.
 We forced that by pausing the peer. The status was as in the failure, and `depot admin lost` and the rest of the test then passed. The test now accepts that chain too, if the catalog names the node.
+
+## A warm start on a clock of readings
+
+`RadiusSearchTest.aWarmStartCoversAFarDropAndMovesFewSites` failed once in CI, and then in 5 runs of 51 on busy cores: nearly all sites moved.
+Its clock advanced with each reading, while audits ran on other threads, so scheduling decided how far both of its searches got.
+It now runs on a `WorkClock`, with the same drops, seeds and assertions, and passed 213 runs of 213. On a real clock a warm start may still move most sites when that gains enough ([warm plans](warm-plans.md)).

@@ -20,6 +20,7 @@ import depot.search.NetSource;
 import depot.search.Problem;
 import depot.search.Solution;
 import depot.search.schedule.Scheduler;
+import depot.search.schedule.WorkClock;
 import depot.search.workingset.WorkingSet;
 import depot.solver.greedy.FarthestFirst;
 import depot.workload.Workload;
@@ -183,10 +184,9 @@ class RadiusSearchTest {
   void aWarmStartCoversAFarDropAndMovesFewSites() {
     int k = 150;
     Points drops = Fixtures.even(Space.EUCLIDEAN_2, 10_000, 1, new SplittableRandom(1));
-    Solution earlier =
-        Trial.of(drops, k, Siting.ANYWHERE).fresh(1, Fixtures.afterReadings(2_000)).getLast();
+    Solution earlier = Trial.of(drops, k, Siting.ANYWHERE).fresh(1, aSecondOfWork()).getLast();
     Trial today = Trial.of(drops.concat(Points.of(drops.space(), 50, 50)), k, Siting.ANYWHERE);
-    Solution repaired = today.from(earlier.sites(), true, 1, aSecond()).getLast();
+    Solution repaired = today.from(earlier.sites(), true, 1, aSecondOfWork()).getLast();
     assertThat(repaired.radius()).isLessThan(1.5 * earlier.radius());
     assertThat(
             IntStream.range(0, k)
@@ -202,6 +202,11 @@ class RadiusSearchTest {
     Points poor = FarthestFirst.traverse(drops, 150);
     assertThat(trial.from(poor, true, 1, aSecond()).getLast().radius())
         .isLessThan(1.03 * trial.fresh(1, aSecond()).getLast().radius());
+  }
+
+  /// With this clock audits run in the search's own thread, so every run gives the same sites.
+  private static Deadline aSecondOfWork() {
+    return Deadline.after(1, new WorkClock());
   }
 
   private static Deadline aSecond() {
