@@ -19,6 +19,9 @@ public record FormatLevels(int oldest, int newest) {
   /// Adds records that the replicated state lacked. docs/upgrades.md lists them.
   public static final int FULLER_RECORDS = 4;
 
+  /// Adds the entries, files and messages of release 0.2.0. docs/upgrades.md lists them.
+  public static final int RELEASE_0_2 = 5;
+
   public FormatLevels {
     if (oldest < FIRST || newest < oldest) {
       throw new IllegalArgumentException("format levels %s to %s".formatted(oldest, newest));
@@ -28,7 +31,7 @@ public record FormatLevels(int oldest, int newest) {
   /// The levels that this program supports. A version that adds a level must still support the one
   /// before it.
   public static FormatLevels supported() {
-    return new FormatLevels(FIRST, FULLER_RECORDS);
+    return new FormatLevels(FIRST, RELEASE_0_2);
   }
 
   /// The highest level that is not too new for any of these nodes.
