@@ -66,7 +66,7 @@ groups:
         expr: min(depot_tls_ca_expiry_timestamp_seconds) - time() < 400 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The cluster's CA expires within 400 days. docs/tls.md says how to change to a new one."
+          summary: "The cluster's CA expires within 400 days. docs/operate/tls.md says how to change to a new one."
       - alert: DepotTlsFilesUnfit
         expr: depot_tls_files_ok == 0
         for: 5m

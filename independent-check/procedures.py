@@ -23,7 +23,7 @@ def parse():
     parser.add_argument("--seconds", type=float, default=240, help="of faults under traffic")
     parser.add_argument("--space", default="geo", choices=["geo", "euclidean:2", "euclidean:3", "euclidean:4"])
     # These four are off so that a plain run is typical, needs no root, and checks all that it can. Their gains were not
-    # measured; journal/independent-check.md has the runs. --awkward gains extreme coordinates: turn it on after a
+    # measured; journal/decisions/independent-check.md has the runs. --awkward gains extreme coordinates: turn it on after a
     # change to the geometry. --cuts gains network faults: turn it on wherever you are root. --secure gains the checks
     # of TLS and tokens: turn it on after a change to either. --no-commands gains a shorter run: turn it on only to
     # trace one fault.

@@ -23,16 +23,16 @@ class LibraryIT {
   private record Result(int exitCode, String output) {}
 
   @Test
-  void theReadmesExampleRunsOnTheModulePathWithTheJarAlone() throws Exception {
+  void theManualsExampleRunsOnTheModulePathWithTheJarAlone() throws Exception {
     var example =
-        Pattern.compile("## As a Java library\n.*?```java\n(.*?)```", Pattern.DOTALL)
-            .matcher(Files.readString(ROOT.resolve("README.md")));
-    assertThat(example.find()).as("the README has an example in Java").isTrue();
+        Pattern.compile("## A first plan\n.*?```java\n(.*?)```", Pattern.DOTALL)
+            .matcher(Files.readString(ROOT.resolve("docs/reference/library.md")));
+    assertThat(example.find()).as("the manual has an example in Java").isTrue();
 
     var command =
         Pattern.compile("Run it with `java ([^`]*)`")
-            .matcher(Files.readString(ROOT.resolve("README.md")));
-    assertThat(command.find()).as("the README says how to run it").isTrue();
+            .matcher(Files.readString(ROOT.resolve("docs/reference/library.md")));
+    assertThat(command.find()).as("the manual says how to run it").isTrue();
     Files.writeString(directory.resolve("Example.java"), example.group(1));
 
     Result result =

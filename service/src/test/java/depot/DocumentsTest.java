@@ -109,7 +109,7 @@ class DocumentsTest {
 
     assertThat(files(ROOT.resolve("journal"), ".md"))
         .filteredOn(entry -> !entry.equals(index) && !listed.contains(entry))
-        .as("entries that %s lacks", index)
+        .as("entries that %s lacks; run tools/journal-index", index)
         .isEmpty();
   }
 

@@ -2,7 +2,7 @@ package depot;
 
 import org.junit.jupiter.api.function.Executable;
 
-/// Marks a check as expected to fail, because it shows a bug under "Known issues" in the README.
+/// Marks a check as expected to fail, because it shows a bug in docs/known-issues.md.
 ///
 /// The check states the right behaviour. The build fails once it passes, or if it fails for another
 /// reason, so that neither a fix nor a broken set-up goes unnoticed.
@@ -11,7 +11,7 @@ public final class KnownBug {
 
   /// Requires that the check fails with a message that contains the symptom.
   ///
-  /// @param id the bug's id in the README
+  /// @param id the bug's id on that page
   /// @param symptom text in the message of the failure, or of one of its causes
   public static void expectFailure(String id, String symptom, Executable check) {
     try {

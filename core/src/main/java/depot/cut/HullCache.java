@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 /// only about the segments that have newer drops. Hulls are hints: losing them costs time alone.
 public final class HullCache {
   /// The side of a new grid's cells is between this share of the radius and half of that. A grid
-  /// twice as coarse or as fine gave radii 0.2% longer: see journal/hull-annealing.md.
+  /// twice as coarse or as fine gave radii 0.2% longer: see journal/decisions/hull-annealing.md.
   private static final double MAX_SIDE_RADII = 1 / 3.5;
 
   private static final double MAX_COARSE_SIDE_RADII = 1 / 2.2;

@@ -415,14 +415,14 @@ public record Question(
     Siting siting = Siting.ANYWHERE;
     // Gains a plan while partitions are unavailable; how often was not measured. Off, because it
     // ignores their drops. Turn it on when a plan for the rest is better than none. See
-    // journal/healthy-partitions-named-as-missing.md.
+    // journal/bugs/healthy-partitions-named-as-missing.md.
     boolean allowPartial;
     // Gained 0.3 to 0.6% of the radius, with ten seconds against a warm one. Off, because sites
     // then move. Turn it on to compare runs, or if the last plan is unreadable. See
-    // journal/warm-plans.md.
+    // journal/decisions/warm-plans.md.
     boolean fresh;
     // Gains the classic algorithm, but no time: 0.54 s against 0.10. Off, because its radius is
-    // only a bound. Turn it on to compare with the literature. See journal/rounds.md.
+    // only a bound. Turn it on to compare with the literature. See journal/decisions/rounds.md.
     boolean oneRound;
     int threads;
     @Nullable String name;

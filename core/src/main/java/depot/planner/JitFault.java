@@ -6,12 +6,13 @@ import java.util.Optional;
 
 /// HotSpot's C2 compiler can turn one of two fresh objects into null when it deoptimises, and so
 /// give a wrong number with no error. Neither a jar nor running code can turn that optimisation
-/// off, so every entry point refuses a JVM that has it on. See journal/jit-miscompilation.md.
+/// off, so every entry point refuses a JVM that has it on. See
+/// journal/decisions/jit-miscompilation.md.
 public final class JitFault {
   /// A waiver, which lets depot run in a JVM whose options cannot be changed. It gains no speed
   /// that we could measure. Off, because 4 runs of 18 failed on JDK 25.0.3 with the optimisation
   /// on. Set it to true only on a JDK that is known to be repaired. See
-  /// journal/jit-miscompilation.md.
+  /// journal/decisions/jit-miscompilation.md.
   private static final String WAIVER = "depot.jitRepaired";
 
   private static final boolean EXPOSED = !Boolean.getBoolean(WAIVER) && mergesAllocations();

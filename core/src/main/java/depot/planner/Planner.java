@@ -23,7 +23,8 @@ public record Planner(
     long heapBytes,
     InstantSource wallClock,
     long seed) {
-  /// The searches' memory follows the cells that they are given: see journal/sharing-a-planner.md.
+  /// The searches' memory follows the cells that they are given: see
+  /// journal/decisions/sharing-a-planner.md.
   private static final long BYTES_PER_CELL_PER_AXIS = 256;
 
   private static final int MIN_CELLS = 1 << 16;

@@ -19,7 +19,7 @@ import java.util.OptionalInt;
 /// what radius or bound comes of it, and from that estimates the k that would just have met the
 /// question's. A round that misses by a little is worth nothing. So each is longer than the last,
 /// and can expect to do better than the one that its estimate came from. See
-/// journal/fewest-sites.md.
+/// journal/decisions/fewest-sites.md.
 final class SiteCountSearch {
   /// Each round's share of the time left. Few sites need little time and more tries.
   private static final List<Double> ROUND_SHARES = List.of(0.15, 0.35, 1.0);

@@ -29,7 +29,8 @@ final class FreshStart {
   private static final double LATE_FIRST_STEP = StepSize.MAX / 4;
 
   /// Annealing's share of the time rises linearly with the dimension of the drops. The line was
-  /// fitted to trials on even and clustered drops in two to four dimensions: see journal/shapes.md.
+  /// fitted to trials on even and clustered drops in two to four dimensions: see
+  /// journal/decisions/shapes.md.
   private static final double MIN_DIMENSION_TO_ANNEAL = 1.92;
 
   private static final double ANNEALING_SHARE_PER_DIMENSION = 0.55;

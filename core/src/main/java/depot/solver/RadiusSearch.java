@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 /// The [SiteMethod] is chosen here. A plan on a surface, with sites anywhere, uses the [HullMethod]
 /// if *the drops fill their cells*: in a grid about a fifth of the radius wide, enough of the
 /// occupied cells have a drop near each corner. Hulls fill in the gaps between sparser drops, of
-/// which the [NetMethod] makes good use. journal/hull-annealing.md has the measurements.
+/// which the [NetMethod] makes good use. journal/decisions/hull-annealing.md has the measurements.
 public final class RadiusSearch {
   /// The share of the cells that must be full.
   private static final double MIN_FULL_SHARE = 0.45;

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/// Drops that fall where none fell before, on counted work. journal/new-places.md has the figures.
+/// Drops that fall where none fell before, on counted work. journal/decisions/new-places.md has the
+/// figures.
 class NewPlacesTest {
   private static final Points COURIER = Workload.named("courier", 300_000, 1, 1).partition(0);
   private static final Segment INDEXED = Segment.of(COURIER);

@@ -32,8 +32,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 /// Ceilings on the radius and the factor that whole plans reach with a fixed amount of work.
 ///
 /// Time is a [WorkClock] and there is one thread, so a result depends on the seed alone, and not on
-/// the machine. journal/quality-gate.md says how the ceilings were set and which changes they
-/// catch.
+/// the machine. journal/decisions/quality-gate.md says how the ceilings were set and which changes
+/// they catch.
 class QualityGateTest {
   private static final long AMPLE_HEAP_BYTES = 4L << 30;
 

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 /// In JDK 25 a virtual thread keeps its carrier while it waits for another thread to load or
 /// initialise a class. That thread may wait for a lock whose next owner is a virtual thread with no
 /// carrier. Once all the carriers wait for the class, nothing runs again: see
-/// journal/frozen-start.md.
+/// journal/bugs/frozen-start.md.
 ///
 /// Carriers that are only busy get no others. Those would stay for as long as the load did, and
 /// take the processors from the threads of replication.

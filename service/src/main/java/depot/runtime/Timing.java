@@ -21,8 +21,8 @@ public final class Timing {
 
   private Timing() {}
 
-  /// Elections, and a leader's calls to its followers. `journal/ratis-settings.md` has the
-  /// measurements. `AdaptiveTimeout` lengthens several of these on overloaded machines.
+  /// Elections, and a leader's calls to its followers. `journal/decisions/ratis-settings.md` has
+  /// the measurements. `AdaptiveTimeout` lengthens several of these on overloaded machines.
   public static final class Raft {
     private Raft() {}
 

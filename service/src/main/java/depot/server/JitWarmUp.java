@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /// Makes the JVM load and compile the planning code before the first real question. It costs
 /// processor time and resident memory, so a node that holds few drops skips it. See
-/// journal/first-plan.md.
+/// journal/decisions/first-plan.md.
 final class JitWarmUp implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(JitWarmUp.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);

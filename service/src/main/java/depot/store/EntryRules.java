@@ -5,6 +5,6 @@ package depot.store;
 public enum EntryRules {
   /// Those of format levels 1 and 2.
   ORIGINAL,
-  /// Those of format level 3; see docs/upgrades.md.
+  /// Those of format level 3; see docs/operate/upgrades.md.
   STRICT
 }

@@ -57,7 +57,7 @@ class RandomDelaysTest {
   private static final long SEED = Long.getLong("delays.seed", 1);
   // Gains twice as many storms of links alone; whether they find more was not measured. Off,
   // because it leaves out restarts and faulty disks. Turn it on to look for a race like that of
-  // journal/vote-during-append.md.
+  // journal/bugs/vote-during-append.md.
   private static final boolean ONLY_LINKS = "links".equals(System.getProperty("delays.only"));
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 

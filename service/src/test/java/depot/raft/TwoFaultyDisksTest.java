@@ -9,7 +9,7 @@ import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/// `journal/second-faulty-disk.md` shows why three replicas cannot pass this.
+/// `journal/bugs/second-faulty-disk.md` shows why three replicas cannot pass this.
 class TwoFaultyDisksTest {
   @Test
   void anEmptyDiskAndAnOldOneLoseNothingSilently(@TempDir Path root) throws Exception {

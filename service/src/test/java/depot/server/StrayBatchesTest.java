@@ -27,8 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/// What is open in journal/leader-of-another-cluster.md: the Java client has come to use a leader's
-/// address, and then that address or the user's URL changes hands.
+/// What is open in journal/bugs/leader-of-another-cluster.md: the Java client has come to use a
+/// leader's address, and then that address or the user's URL changes hands.
 class StrayBatchesTest {
   private static final Points DROP = Points.of(Space.GEO, 1, 2);
   private static final Duration PATIENCE = Duration.ofMinutes(1);

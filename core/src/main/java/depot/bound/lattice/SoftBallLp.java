@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 /// centred on another lattice. Each requires that its weight and its *risk* add up to at most 1.
 /// The risk allows for real balls that hold more than the soft one, and grows with the root of the
 /// sum of the squared weights. Multiplicative primal-dual steps solve it, while the radius is
-/// steered to a total weight of k. See journal/solid-volumes.md.
+/// steered to a total weight of k. See journal/decisions/solid-volumes.md.
 public final class SoftBallLp {
   /// How far outside the data the two lattices reach.
   private static final double ROW_REACH_RADII = 0.8;

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 ///
 /// The walks choose how many sites cover the region at a target radius, and the target follows that
 /// number towards k. A warm start adds a [MovePrice]. The constants come from trials: see
-/// journal/hull-annealing.md.
+/// journal/decisions/hull-annealing.md.
 public final class HullAnnealer {
   /// The band narrows geometrically, as a share of the radius.
   private static final double FIRST_BAND = 0.12;
@@ -87,7 +87,7 @@ public final class HullAnnealer {
 
   /// The price of a move, as a share of a site's. Within these limits, it follows the number of
   /// moves towards a share of their budget. The constants of a warm start are from
-  /// journal/warm-plans.md.
+  /// journal/decisions/warm-plans.md.
   private static final double MIN_MOVE_PRICE = 0.03;
 
   private static final double MAX_MOVE_PRICE = 2;

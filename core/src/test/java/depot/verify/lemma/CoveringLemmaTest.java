@@ -28,7 +28,7 @@ class CoveringLemmaTest {
 
   /// Gains the machine proof of the lemma on which certificates with discs rest. Off, because it
   /// takes 990 processor seconds. Turn it on after changing a kernel or the prover; `.ci/run`
-  /// always does. See journal/verifying-discs.md.
+  /// always does. See journal/decisions/verifying-discs.md.
   @Test
   @EnabledIfSystemProperty(named = "depot.proveKernels", matches = "true")
   void theLemmaHoldsForEveryShippedKernel() throws IOException {

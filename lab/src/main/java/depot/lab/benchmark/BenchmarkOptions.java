@@ -31,7 +31,7 @@ final class BenchmarkOptions {
 
   // Gains runs that compare with those from before new places; factors differed by under 0.01. Off,
   // because real traffic reaches new places. Turn it on for such a comparison. See
-  // journal/new-places.md.
+  // journal/decisions/new-places.md.
   @Option(names = "--calm", description = "No drops fall in new places.")
   boolean calm;
 

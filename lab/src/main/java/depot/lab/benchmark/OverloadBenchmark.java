@@ -58,7 +58,7 @@ public final class OverloadBenchmark implements Callable<Integer> {
 
   // Gains a flood that is forwarded too; the difference was not measured. Off, to measure the
   // leader alone. Turn it on to imitate clients that do not know the leader. See
-  // journal/overload.md.
+  // journal/decisions/overload.md.
   @Option(
       names = "--all-nodes",
       description = "Sends to every node in turn, not only to the leader.")

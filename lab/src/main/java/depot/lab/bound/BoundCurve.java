@@ -42,12 +42,12 @@ public final class BoundCurve implements Runnable {
 
   // Gains the bound of a warm plan: starting from earlier rows proved 35.275 km against 35.222.
   // Off, so that each search stands alone. Turn it on to imitate successive nights. See
-  // journal/warm-plans.md.
+  // journal/decisions/warm-plans.md.
   @Option(names = "--warm", description = "Starts each search from the one before.")
   private boolean warm;
 
   // Gains a baseline. Off, because the bound is weaker: 32.87 km against 34.28 in 2 s on dense
-  // drops. Turn it on to see what discs add. See journal/finding-discs.md.
+  // drops. Turn it on to see what discs add. See journal/decisions/finding-discs.md.
   @Option(names = "--no-discs", description = "Weighs drops alone.")
   private boolean noDiscs;
 

@@ -45,7 +45,8 @@ public final class FaultsCommand implements Callable<Integer> {
   private int minPlans = 1_000;
 
   // Gains a run of minutes; there is nothing else to measure. Off, because one trial has too few
-  // faults to show much. Turn it on to repeat a seed that failed. See journal/fault-suite.md.
+  // faults to show much. Turn it on to repeat a seed that failed. See
+  // journal/decisions/fault-suite.md.
   @Option(names = "--one", description = "Runs just the trial of the given seed.")
   private boolean one;
 

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "procedures",
     description =
-        "Follows every procedure of docs/operations.md under traffic, and checks that nothing is lost.",
+        "Follows every procedure of docs/operate under traffic, and checks that nothing is lost.",
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 public final class ProceduresCommand implements Callable<Integer> {

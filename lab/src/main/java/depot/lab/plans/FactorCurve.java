@@ -53,12 +53,12 @@ public final class FactorCurve implements Runnable {
 
   // Gains figures for sites at drops. Off, because sites anywhere are the default, and better:
   // 0.1237 against 0.136 in the 4-cube. Turn it on after changing that search. See
-  // journal/sites-at-drops.md.
+  // journal/decisions/sites-at-drops.md.
   @Option(names = "--at-drops")
   private boolean atDrops;
 
   // Gains figures for the classic algorithm. Off, because it was five times slower on a map, and
-  // gives only a bound. Turn it on to repeat the comparison in journal/rounds.md.
+  // gives only a bound. Turn it on to repeat the comparison in journal/decisions/rounds.md.
   @Option(names = "--one-round")
   private boolean oneRound;
 

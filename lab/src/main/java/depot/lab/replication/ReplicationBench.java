@@ -24,7 +24,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /// Measures replication alone, in three processes on Linux. The figures are in
-/// `journal/ratis-settings.md`.
+/// `journal/decisions/ratis-settings.md`.
 @Command(
     name = "replication",
     description = "Measures the footprint, throughput and failover of replication alone.",

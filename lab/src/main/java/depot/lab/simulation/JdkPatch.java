@@ -30,7 +30,7 @@ import java.util.regex.Pattern;
 
 /// Writes the classes that `--patch-module` puts into `java.base`, by editing those of the running
 /// JDK to call [JdkHooks]. With them, ordinary blocking code runs in simulated time. See
-/// journal/simulation.md.
+/// journal/decisions/simulation.md.
 final class JdkPatch {
   private static final ClassDesc HOOKS = ClassDesc.of(JdkHooks.class.getName());
   private static final String VIRTUAL_THREAD = "java/lang/VirtualThread";

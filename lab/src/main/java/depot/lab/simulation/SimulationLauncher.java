@@ -32,7 +32,7 @@ final class SimulationLauncher {
           "-XX:ActiveProcessorCount=2",
           "-Xmx1500m",
           "-XX:+UseSerialGC",
-          // See journal/jit-miscompilation.md.
+          // See journal/decisions/jit-miscompilation.md.
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:-ReduceAllocationMerges",
           // The threads of a killed process are then garbage.

@@ -22,7 +22,7 @@ public final class RadiusCurve implements Runnable {
 
   // Gains figures for sites at drops. Off, because sites anywhere are the default, and better:
   // 0.1237 against 0.136 in the 4-cube. Turn it on after changing that search. See
-  // journal/sites-at-drops.md.
+  // journal/decisions/sites-at-drops.md.
   @Option(names = "--at-drops")
   private boolean atDrops;
 

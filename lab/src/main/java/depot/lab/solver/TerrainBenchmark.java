@@ -35,13 +35,13 @@ public final class TerrainBenchmark implements Runnable {
 
   // Gains figures for sites at drops. Off, because sites anywhere are the default, and better:
   // 0.1237 against 0.136 in the 4-cube. Turn it on after changing that search. See
-  // journal/sites-at-drops.md.
+  // journal/decisions/sites-at-drops.md.
   @Option(names = "--at-drops", description = "Also plans with sites at drops.")
   private boolean atDrops;
 
   // Gains a comparison of the two kinds of question. Off, because it adds a plan for each, at a
   // cost that was not measured. Turn it on after changing the search for the fewest sites. See
-  // journal/fewest-sites.md.
+  // journal/decisions/fewest-sites.md.
   @Option(names = "--fewest", description = "Also asks for the fewest sites at each plan's radius.")
   private boolean fewest;
 

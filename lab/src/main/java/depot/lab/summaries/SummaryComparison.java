@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/// Prints the table of `journal/summaries.md`.
+/// Prints the table of `journal/decisions/summaries.md`.
 @Command(
     name = "summaries",
     description = "Compares the three summaries: size, time, and error against tree depth.",

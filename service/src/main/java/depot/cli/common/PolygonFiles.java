@@ -20,7 +20,7 @@ public final class PolygonFiles {
 
   // Gains the use of polygons that would be refused; there is no figure for that. Off, because the
   // area of a ring that crosses itself is a guess. Turn it on when you cannot mend the file, and
-  // check how many drops the result covers. See journal/reading-other-formats.md.
+  // check how many drops the result covers. See journal/decisions/reading-other-formats.md.
   @Option(
       names = "--repair-polygons",
       description = "Repair polygons that are not valid, such as those that cross themselves.")

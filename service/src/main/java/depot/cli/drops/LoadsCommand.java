@@ -31,7 +31,8 @@ public final class LoadsCommand implements Callable<Integer> {
   private @Nullable Integer partition;
 
   // Gains the whole history of loads; there is nothing to measure. Off, because the few that need
-  // attention would be lost in it. Turn it on to find the id of a finished load. journal/loads.md
+  // attention would be lost in it. Turn it on to find the id of a finished load.
+  // journal/decisions/loads.md
   // describes loads, but not this switch.
   @Option(names = "--all", description = "Lists the complete and the retracted loads too.")
   private boolean all;

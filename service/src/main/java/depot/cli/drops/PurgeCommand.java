@@ -63,7 +63,7 @@ public final class PurgeCommand implements Callable<Integer> {
 
   // Gains a purge that can finish beside another cluster's files; there is nothing to measure. Off,
   // because they may be that cluster's only copy. Turn it on once you know that nobody needs them.
-  // journal/cluster-identity.md says how they come to be set aside.
+  // journal/decisions/cluster-identity.md says how they come to be set aside.
   @Option(
       names = "--delete-foreign",
       description = "Also deletes, unread, the files of other clusters that nodes have set aside.")

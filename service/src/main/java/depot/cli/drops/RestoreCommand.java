@@ -59,7 +59,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   // Gains the rest of an interrupted restore, without emptying the cluster; the time saved was not
   // measured. Off, so that a restore into a cluster with drops is refused. Turn it on after an
-  // interruption, with the same backup. See journal/batch-ids.md.
+  // interruption, with the same backup. See journal/decisions/batch-ids.md.
   @Option(names = "--resume", description = "Go on with an interrupted restore of this backup.")
   private boolean resume;
 

@@ -49,7 +49,7 @@ public final class RetractCommand implements Callable<Integer> {
 
   // Gains a count before a removal that cannot be undone; its benefit was not measured. Off,
   // because it removes nothing. Turn it on before any removal that you have not tried. See
-  // journal/misspelt-dry-run.md.
+  // journal/bugs/misspelt-dry-run.md.
   @Option(names = "--dry-run", description = "Says how many drops would go, and changes nothing.")
   private boolean dryRun;
 

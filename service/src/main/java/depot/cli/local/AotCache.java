@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.TreeSet;
 
 /// The JDK's ahead-of-time cache for nodes: their classes, loaded and linked, and the profiles of
-/// their hot methods. A node is as correct without it. See journal/aot-cache.md.
+/// their hot methods. A node is as correct without it. See journal/decisions/aot-cache.md.
 public final class AotCache {
   /// Makes `depot train` the JVM that is recorded.
   public static final String RECORD_OPTION = "--record-in";

@@ -234,7 +234,7 @@ public record LocalClusterSpec(
       command.add("-XX:ActiveProcessorCount=" + coresOfADataNode());
     }
     // Each JVM's second compiler would compile the same code, and take the cores that a restarted
-    // cluster needs to recover. See journal/recovery-on-few-cores.md.
+    // cluster needs to recover. See journal/bugs/recovery-on-few-cores.md.
     if (nodes > Runtime.getRuntime().availableProcessors()) {
       command.add("-XX:TieredStopAtLevel=1");
     }

@@ -50,7 +50,7 @@ public final class AdminCommand implements Callable<Integer> {
 
   // Gains the recovery of groups that wait for a node which will never return; there is no figure
   // for that. Off, because batches that only that node still had are given up. Turn it on after
-  // reading the list of partitions at risk. See journal/declared-losses.md.
+  // reading the list of partitions at risk. See journal/decisions/declared-losses.md.
   @Option(
       names = "--accept-risk",
       description = "For 'lost'. Without this, it only lists the partitions at risk.")

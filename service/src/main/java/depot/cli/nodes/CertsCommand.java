@@ -51,7 +51,7 @@ public final class CertsCommand implements Callable<Integer> {
 
   // Gains new certificates with no restart: a cluster whose own had expired was healthy 6 s after a
   // renewal. Off, so that no key is overwritten by mistake. Turn it on before a host's certificate
-  // expires. See journal/tls.md.
+  // expires. See journal/decisions/tls.md.
   @Option(names = "--renew", description = "Replaces the keys and certificates of these hosts.")
   private boolean renew;
 

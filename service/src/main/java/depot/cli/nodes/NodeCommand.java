@@ -148,7 +148,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   // Gains a cluster on one node; what that saves was not measured. Off, because one lost disk then
   // loses acknowledged drops. Turn it on for a trial, or for drops that you can send again. No
-  // journal entry weighs it; journal/attack-reviews.md has a bug that it met.
+  // journal entry weighs it; journal/decisions/attack-reviews.md has a bug that it met.
   @Option(
       names = "--single-copy",
       // Or else picocli would make the flag the opposite of what the file says.

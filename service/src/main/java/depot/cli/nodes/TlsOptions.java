@@ -27,7 +27,7 @@ final class TlsOptions {
 
   // Gains the cost of TLS: 6 to 17% of the nodes' work in a backfill, and up to half its time on
   // one shared core. Off, because tokens and drops then travel in the clear. Turn it on only on a
-  // network that you trust. See journal/tls.md.
+  // network that you trust. See journal/decisions/tls.md.
   @Option(
       names = "--no-tls",
       // Or else picocli would make the flag the opposite of what a configuration file says.

@@ -54,7 +54,7 @@ public final class UpCommand implements Callable<Integer> {
 
   // Gains a cluster on one node; what that saves was not measured. Off, because one lost disk then
   // loses acknowledged drops. Turn it on for a trial, or for drops that you can send again. No
-  // journal entry weighs it; journal/attack-reviews.md has a bug that it met.
+  // journal entry weighs it; journal/decisions/attack-reviews.md has a bug that it met.
   @Option(
       names = "--single-copy",
       description = "Allows --nodes 1. Keeps one copy, giving up the two-machine promise.")
@@ -62,7 +62,7 @@ public final class UpCommand implements Callable<Integer> {
 
   // Gains encryption and tokens; that gain has no figure. Off, because this cluster is on loopback,
   // every client would need the files, and TLS adds 6 to 17% to the nodes' work in a backfill. Turn
-  // it on if others use the machine, or to rehearse a real cluster. See journal/tls.md.
+  // it on if others use the machine, or to rehearse a real cluster. See journal/decisions/tls.md.
   @Option(
       names = "--secure",
       description = "For a new cluster: TLS and tokens, which it makes in DIR/secrets.")

@@ -100,7 +100,7 @@ public final class PlanCommand implements Callable<Integer> {
 
   // Gains a plan while some partitions are unavailable; how often that helps was not measured. Off,
   // because such a plan ignores their drops. Turn it on when a plan for the rest is better than
-  // none. See journal/healthy-partitions-named-as-missing.md.
+  // none. See journal/bugs/healthy-partitions-named-as-missing.md.
   @Option(
       names = "--allow-partial",
       description = "Accept a plan that lists the partitions it could not reach; exit code 3.")
@@ -108,7 +108,7 @@ public final class PlanCommand implements Callable<Integer> {
 
   // Gains a search that owes nothing to earlier plans: ten fresh seconds ended 0.3 to 0.6% below
   // one warm second. Off, because the sites then move and get new ids. Turn it on to compare runs,
-  // or when the earlier plan cannot be read. See journal/warm-plans.md.
+  // or when the earlier plan cannot be read. See journal/decisions/warm-plans.md.
   @Option(names = "--fresh", description = "Do not start from any of the cluster's earlier plans.")
   private boolean fresh;
 
@@ -128,7 +128,7 @@ public final class PlanCommand implements Callable<Integer> {
   // Gains the classic algorithm, with one exchange and no audit. No gain in time was found: on 100
   // million drops it took 0.54 s against 0.10. Off, because its radius is only a bound, and it
   // refused uniform data at the default epsilon. Turn it on to compare with the literature. See
-  // journal/rounds.md.
+  // journal/decisions/rounds.md.
   @Option(
       names = "--one-round",
       description =

@@ -58,7 +58,7 @@ public final class ScoreCommand implements Callable<Integer> {
 
   // Gains a score while some partitions are unavailable; how often that helps was not measured.
   // Off, because the radius then ignores their drops. Turn it on when a score for the rest is
-  // better than none. See journal/healthy-partitions-named-as-missing.md.
+  // better than none. See journal/bugs/healthy-partitions-named-as-missing.md.
   @Option(
       names = "--allow-partial",
       description = "Accept a score that lists the partitions it could not reach; exit code 3.")

@@ -19,7 +19,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
 /// A finished plan stays here only while its publication would spoil a reservation ahead of it, and
 /// evicts that one after [#MAX_WAIT]. The queue decides who goes next and nothing else: the chain
 /// checks every plan that leaves it. All times are those that the catalog's leader wrote into the
-/// log. See journal/publication-order.md.
+/// log. See journal/decisions/publication-order.md.
 final class PublicationQueue {
   /// With more ahead of it, a plan would be refused for its [lag][PlanChain#MAX_LAG].
   static final int MAX_RESERVATIONS = PlanChain.MAX_LAG;

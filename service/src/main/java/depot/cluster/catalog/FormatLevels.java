@@ -6,20 +6,20 @@ import java.util.Optional;
 /// The format levels that a version of depot reads and can write, both ends included.
 ///
 /// The catalog holds the cluster's level, and raises it once every member supports the next. Nobody
-/// writes a log entry or a file of a higher level than the cluster's. See docs/upgrades.md.
+/// writes a log entry or a file of a higher level than the cluster's. See docs/operate/upgrades.md.
 public record FormatLevels(int oldest, int newest) {
   public static final int FIRST = 1;
 
   /// Adds retractions, erasures and purges.
   public static final int REMOVALS = 2;
 
-  /// Adds entries that are checked more strictly. docs/upgrades.md lists them.
+  /// Adds entries that are checked more strictly. docs/operate/upgrades.md lists them.
   public static final int STRICT_ENTRIES = 3;
 
-  /// Adds records that the replicated state lacked. docs/upgrades.md lists them.
+  /// Adds records that the replicated state lacked. docs/operate/upgrades.md lists them.
   public static final int FULLER_RECORDS = 4;
 
-  /// Adds the entries, files and messages of release 0.2.0. docs/upgrades.md lists them.
+  /// Adds the entries, files and messages of release 0.2.0. docs/operate/upgrades.md lists them.
   public static final int RELEASE_0_2 = 5;
 
   public FormatLevels {

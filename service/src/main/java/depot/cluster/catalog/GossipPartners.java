@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 /// partners are its successors on the rings. So every node calls three nodes and is called by
 /// three, however large the cluster, and connections are reused. A new map is sent to one partner
 /// in each round, and reaches n nodes in about log n rounds. The catalog's members receive no more
-/// calls than other nodes. See journal/many-machines.md.
+/// calls than other nodes. See journal/decisions/many-machines.md.
 public final class GossipPartners {
   private static final int RINGS = 3;
 

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /// part in few copies at once. Repairs go first, and may run more copies at once.
 ///
 /// Only a repair or a full disk may worsen a group's spread over zones, and only if there is no
-/// other place. See journal/zones.md.
+/// other place. See journal/decisions/zones.md.
 final class ReplicaMovePlanner {
   static final int MAX_REPAIRS_PER_NODE = 4;
   static final int MAX_REBALANCES_PER_NODE = 2;

@@ -17,7 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Runs a [NightlySchedule]. Every planner does so, with no election: all ask under the same id,
-/// which is the date, and the chain takes only one plan for an id. See journal/nightly-schedule.md.
+/// which is the date, and the chain takes only one plan for an id. See
+/// journal/decisions/nightly-schedule.md.
 ///
 /// One thread calls [#runIfDue] repeatedly.
 public final class NightlyScheduler {

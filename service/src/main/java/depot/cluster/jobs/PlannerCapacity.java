@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /// Shares one planner's memory and cores among the plans that it works on. See
-/// journal/sharing-a-planner.md.
+/// journal/decisions/sharing-a-planner.md.
 ///
 /// A *slot* is the right to run one plan, with a share of the heap. Long plans share half of the
 /// heap and short ones a quarter, in separate slots, so neither kind can starve the other. A plan

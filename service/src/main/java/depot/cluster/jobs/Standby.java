@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 
 /// Holds the latest drafts of other planners' requests, so that this planner can finish a plan
 /// whose planner is lost. It does nothing else until a [PlanJobClient] gives it the request. A
-/// draft is only in memory: without it, a successor starts afresh. See journal/standby-planner.md.
+/// draft is only in memory: without it, a successor starts afresh. See
+/// journal/decisions/standby-planner.md.
 final class Standby {
   /// The reply says whether the standby now has the whole draft.
   static final RpcMethod<DraftUpdate, Boolean> UPDATE =

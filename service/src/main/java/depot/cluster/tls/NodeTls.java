@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /// A node's certificate and trusted authorities, for both its ports and both directions. It reloads
 /// its files, so a renewal needs no restart. Files that do not match, as when only one of two has
-/// been replaced yet, leave the last good ones in use. See journal/tls.md.
+/// been replaced yet, leave the last good ones in use. See journal/decisions/tls.md.
 public final class NodeTls implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(NodeTls.class);
 

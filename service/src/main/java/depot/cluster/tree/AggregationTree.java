@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /// This node's place in the tree that carries pins and queries to the partitions. Any node can be
 /// the root, an inner node or a leaf, and keeps no state between operations.
 public final class AggregationTree {
-  /// The most children of a node; see journal/tree-against-flat-merge.md.
+  /// The most children of a node; see journal/decisions/tree-against-flat-merge.md.
   public static final int FAN_IN = 16;
 
   /// Replies are reckoned at their largest, which few reach.

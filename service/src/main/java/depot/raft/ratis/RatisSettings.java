@@ -17,7 +17,7 @@ import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
-/// How Ratis is tuned. `journal/ratis-settings.md` has the reasons and the measurements.
+/// How Ratis is tuned. `journal/decisions/ratis-settings.md` has the reasons and the measurements.
 final class RatisSettings {
 
   /// The largest command, and the entry around it.
@@ -42,17 +42,18 @@ final class RatisSettings {
     // These two would take the wait for a sync off the log's writer; we did not measure the gain.
     // Off, because an acknowledgment must mean that the entry is on disk, and every fault test ran
     // with a plain sync. Never turn on the first, and the second only after repeating the tests of
-    // power loss. journal/ratis-settings.md has the other settings, and no trial of these.
+    // power loss. journal/decisions/ratis-settings.md has the other settings, and no trial of
+    // these.
     Log.setUnsafeFlushEnabled(properties, false);
     Log.setAsyncFlushEnabled(properties, false);
     // This would let a re-sent append join the one in progress; we did not measure the gain. Off,
     // because such an append can be acknowledged and never stored. Turn it on only with a Ratis
-    // that has mended that. journal/ratis-settings.md has no trial of it.
+    // that has mended that. journal/decisions/ratis-settings.md has no trial of it.
     Log.setAppendEntriesComposeEnabled(properties, false);
     // This would let a restarted replica apply its log before it hears of a leader; we did not
     // measure the gain. Off, because recording the commit index doubles the syncs, and a new leader
     // finds it anyway. Turn it on only if that replay comes to matter, and then repeat the fault
-    // tests. journal/ratis-settings.md has no trial of it.
+    // tests. journal/decisions/ratis-settings.md has no trial of it.
     Log.setLogMetadataEnabled(properties, false);
 
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_APPEND_BYTES));

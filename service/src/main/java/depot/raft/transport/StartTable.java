@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /// request and no reply from any other start.
 ///
 /// So a peer that has answered a starting replica has finished with that replica's earlier
-/// processes, even one that is only paused. See journal/two-processes-one-name.md.
+/// processes, even one that is only paused. See journal/bugs/two-processes-one-name.md.
 public final class StartTable {
   private static final Logger LOG = LoggerFactory.getLogger(StartTable.class);
 

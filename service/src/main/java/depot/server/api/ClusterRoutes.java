@@ -44,7 +44,7 @@ public final class ClusterRoutes {
             .orElseThrow(() -> new ProblemException(404, "there is no node '%s'".formatted(id)));
     // acceptRisk gains the recovery of groups that wait for this node; there is no figure for that.
     // Off, because it gives up what only that node had. Turn it on after reading the refusal. See
-    // journal/declared-losses.md.
+    // journal/decisions/declared-losses.md.
     if (standing == NodeState.LOST && !call.query("acceptRisk").equals(Optional.of("true"))) {
       throw new ProblemException(
           400,

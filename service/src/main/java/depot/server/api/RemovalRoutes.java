@@ -158,7 +158,7 @@ public final class RemovalRoutes {
     requireFormatLevel(FormatLevels.REMOVALS);
     // Gains a count before a removal that cannot be undone; its benefit was not measured. Off,
     // because it removes nothing. Turn it on before any untried removal. See
-    // journal/misspelt-dry-run.md.
+    // journal/bugs/misspelt-dry-run.md.
     return switch (call.query("dryRun").orElse("false")) {
       case "true" -> true;
       case "false" -> false;

@@ -88,7 +88,7 @@ public final class HttpServer implements AutoCloseable {
     threads.setName("http");
     threads.setVirtualThreadsExecutor(Threads.virtualPerTask("http-request"));
     // After a malformed request, Jetty may read into a buffer that it has released. From a pool,
-    // those bytes would begin another connection's request: see journal/shared-buffers.md.
+    // those bytes would begin another connection's request: see journal/bugs/shared-buffers.md.
     server = new Server(threads, null, ByteBufferPool.NON_POOLING);
     var connections = new ConnectionTable(maxClientConnections);
     Optional<StrangerTurns> turns = credentials.secret().map(_ -> new StrangerTurns());
@@ -143,7 +143,7 @@ public final class HttpServer implements AutoCloseable {
             UriCompliance.Violation.SUSPICIOUS_PATH_CHARACTERS));
     // Direct buffers would save a copy; we did not measure the gain. Off, because with no pool they
     // would be freed only long after their use. Turn them on only with a pool that is safe: see
-    // journal/shared-buffers.md.
+    // journal/bugs/shared-buffers.md.
     http.setUseInputDirectByteBuffers(false);
     http.setUseOutputDirectByteBuffers(false);
     http.setHeaderCacheSize(0);

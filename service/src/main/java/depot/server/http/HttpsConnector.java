@@ -39,7 +39,8 @@ final class HttpsConnector {
     settings.setSslContext(context);
     settings.setWantClientAuth(true);
     // Renegotiation gains our clients nothing, and would let a caller demand handshakes without
-    // end. Leave it off. No journal entry measures it; journal/key-updates.md has a like attack.
+    // end. Leave it off. No journal entry measures it; journal/bugs/key-updates.md has a like
+    // attack.
     settings.setRenegotiationAllowed(false);
     var large = new LargeHandshakes();
     var tls =

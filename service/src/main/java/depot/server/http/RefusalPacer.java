@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 /// Reading and refusing a request costs about a sixth as much as saving a small batch, so a flood
 /// of them could take all the time. Up to a rate, refusals leave at once. Beyond it they are held
 /// for a while, which costs nothing and keeps their connections from bringing more. The rate is
-/// enforced by the generic cell rate algorithm. See journal/overload.md.
+/// enforced by the generic cell rate algorithm. See journal/decisions/overload.md.
 final class RefusalPacer {
   static final int PER_CORE_SECOND = 1_000;
 

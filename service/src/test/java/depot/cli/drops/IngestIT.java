@@ -156,7 +156,8 @@ class IngestIT {
     assertThat(held()).isEqualTo(300);
   }
 
-  /// As docs/formats.md says: nothing tells these rows from new deliveries to the same places.
+  /// As docs/reference/formats.md says: nothing tells these rows from new deliveries to the same
+  /// places.
   @Test
   void exportsThatOverlapAlwaysCountInFull() throws IOException {
     Points hour = rows(100);

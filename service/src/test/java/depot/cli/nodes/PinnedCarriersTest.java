@@ -21,7 +21,7 @@ import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/// The deadlock of journal/frozen-start.md, in the process of a starting node.
+/// The deadlock of journal/bugs/frozen-start.md, in the process of a starting node.
 class PinnedCarriersTest {
   private static final int CARRIERS = 8;
   private static final String DEADLOCKED = "every carrier waits for the class";

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/// The upgrade that docs/operations.md prescribes, seen by a client with the usual settings.
+/// The upgrade that docs/operate/upgrades.md prescribes, seen by a client with the usual settings.
 @Execution(ExecutionMode.CONCURRENT)
 class RollingRestartIT {
   private static final int PARTITIONS = 3;

@@ -81,7 +81,7 @@ class SecretsIT {
     }
   }
 
-  /// The steps are those of docs/tls.md.
+  /// The steps are those of docs/operate/tls.md.
   @Test
   void aNewAuthorityAndANewSecretShutOutWhoeverStoleANodesFiles() throws IOException {
     Path home = directory.resolve("c");

@@ -34,7 +34,7 @@ public final class DiskMatrixCommand implements Callable<Integer> {
   private Pattern only = Pattern.compile("");
 
   // Gains the names to choose from; there is nothing to measure. Off, because it tests nothing.
-  // Turn it on to write a pattern. journal/disk-fault-matrix.md describes the cells.
+  // Turn it on to write a pattern. journal/decisions/disk-fault-matrix.md describes the cells.
   @Option(names = "--list", description = "Prints the cells' names, and runs none.")
   private boolean list;
 

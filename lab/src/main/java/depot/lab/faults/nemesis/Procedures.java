@@ -22,8 +22,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/// The procedures of docs/operations.md, with the commands that it gives. Each step is taken the
-/// moment that the status allows it.
+/// The procedures of docs/operate, with the commands that it gives. Each step is taken the moment
+/// that the status allows it.
 final class Procedures {
   private static final Duration POLL = Duration.ofMillis(20);
 

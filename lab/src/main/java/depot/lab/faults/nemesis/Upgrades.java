@@ -17,8 +17,8 @@ final class Upgrades {
 
   private Upgrades() {}
 
-  /// The procedure of docs/upgrades.md, each step taken as soon as the status allows. Then one node
-  /// is started with the version before, which must refuse.
+  /// The procedure of docs/operate/upgrades.md, each step taken as soon as the status allows. Then
+  /// one node is started with the version before, which must refuse.
   static void rollingUpgrade(FaultContext context) throws IOException, InterruptedException {
     int old = context.damageable().version();
     if (old == LaterVersion.MAX_VERSION) {
