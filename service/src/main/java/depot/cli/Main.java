@@ -83,14 +83,7 @@ public final class Main {
 
   /// Runs a command, and returns its [ExitCode] code.
   static int run(PrintWriter out, PrintWriter err, String... arguments) {
-    CommandLine command =
-        new CommandLine(new Main())
-            .setOut(out)
-            .setErr(err)
-            .setExpandAtFiles(false)
-            .setParameterExceptionHandler((mistake, _) -> ErrorHandler.usage(mistake))
-            .setExecutionExceptionHandler(
-                (failure, where, _) -> ErrorHandler.report(failure, where));
+    CommandLine command = commandLine(out, err);
     if (arguments.length == 0) {
       command.usage(err);
       return ExitCode.BAD_INPUT;
@@ -122,5 +115,17 @@ public final class Main {
     } catch (OutOfMemoryError e) {
       return ErrorHandler.report(e, command);
     }
+  }
+
+  static CommandLine commandLine(PrintWriter out, PrintWriter err) {
+    return new CommandLine(new Main())
+        .setOut(out)
+        .setErr(err)
+        .setExpandAtFiles(false)
+        // Given a RunLast itself, picocli replaces both writers if System.out or System.err has
+        // changed since that was built, and `depot node` changes System.err.
+        .setExecutionStrategy(parsed -> new CommandLine.RunLast().execute(parsed))
+        .setParameterExceptionHandler((mistake, _) -> ErrorHandler.usage(mistake))
+        .setExecutionExceptionHandler((failure, where, _) -> ErrorHandler.report(failure, where));
   }
 }

@@ -30,11 +30,20 @@ class ReleaseIT {
     run(
         """
         mkdir opt etc
+        secret=$(mktemp "$ROOT/deploy/secret.XXXXXX")
+        trap 'rm "$secret"' EXIT
         tar -xzf "$("$ROOT/tools/release" --no-build .)" -C opt --strip-components 1
         for name in secret {ingest,read,plan,export,admin}-token; do echo "a-long-enough-$name" >etc/$name; done
         opt/depot certs --dir authority a.example
         cp -R authority/a.example etc/tls
         """);
+  }
+
+  @Test
+  void itHoldsNoUntrackedFileOfTheCheckout() {
+    assertThat(directory.resolve("opt/deploy").toFile().list())
+        .contains("compose.yml")
+        .noneMatch(name -> name.startsWith("secret"));
   }
 
   @Test
