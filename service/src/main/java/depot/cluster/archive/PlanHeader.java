@@ -64,12 +64,7 @@ public record PlanHeader(
     return complete && !scoped && kind != Question.Kind.SCORE;
   }
 
-  /// A hash collision costs only a warm start: the planner compares the questions themselves.
   static String subjectOf(Question question) {
-    return "%s %s %x"
-        .formatted(
-            question.k(),
-            question.siting(),
-            Objects.hash(question.siting(), question.fixed(), question.scope()));
+    return Level4Subject.of(question);
   }
 }
