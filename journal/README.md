@@ -47,6 +47,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Raising the lower bound](decisions/lower-bounds.md) | Weighted drops from a linear programme, proved feasible in one pass |
 | [What many machines showed](decisions/many-machines.md) | Three partners to gossip with, a map that is seldom saved, and a status through aggregators |
 | [The map is one document](decisions/map-page.md) | Vendored libraries, and no Node in the build |
+| [Measurements up to release 0.1.0](decisions/measurements.md) | Every benchmark run, commit by commit, with its goal |
 | [Drops in new places](decisions/new-places.md) | A search leaves a few sites spare, and the coarse levels of a cached net follow every cut |
 | [A nightly plan that runs once](decisions/nightly-schedule.md) | Every planner asks, under one id |
 | [A node's footprint](decisions/node-footprint.md) | The serial collector, one Netty arena, and a trimmed heap |

@@ -24,4 +24,4 @@ did. Without them the factor is that of the first plan, 1.99 to 2.07 in these ru
 cluster has ever made, so its wait includes cold JVMs.
 
 Run again beside `7a24e97`, it gave 1.0955 to 1.0984 against 1.0879 to 1.0899, and 1.5 to 2.1 s against 0.43 to 0.47: see
-[docs/performance.md](../../docs/performance.md#the-main-benchmark-beside-the-baseline).
+[docs/performance.md](measurements.md#the-main-benchmark-beside-the-baseline).

@@ -4,7 +4,7 @@
 
 **The problem.** Nothing had run on more than nine machines, and a run on a thousand can be afforded once. So we read the code for
 anything that grows with the cluster, and then stepped up. Every machine has one core and 4 GiB, but for three planners; their
-processors differ by up to a factor of two, and their network costs processor time. [docs/performance.md](../../docs/performance.md#separate-machines)
+processors differ by up to a factor of two, and their network costs processor time. [docs/performance.md](measurements.md#separate-machines)
 has the figures, and [lab/fleet](../../lab/fleet/README.md) the commands.
 
 | Step | Data nodes | What it showed |

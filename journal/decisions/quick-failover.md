@@ -71,7 +71,7 @@ which came within a minute after the nodes were restarted; those two were not tr
 
 ## On thirty machines
 
-[Three real zones](../../docs/performance.md#thirty-machines-in-three-zones) met the goals for writes and lateness under single faults, and showed something that one machine had hidden in its noise.
+[Three real zones](measurements.md#thirty-machines-in-three-zones) met the goals for writes and lateness under single faults, and showed something that one machine had hidden in its noise.
 Four of 96 three-second plans had a factor near 1.47: a good bound, and the greedy sites. Their searches had moved 0.3 MB, exactly the one audit that times the others, and their slowest nodes were quick.
 
 We guessed at a race among the nets, and took stack dumps of 45 plans with no fault; none went wrong. The schedule of faults then showed that a node of the planner's zone had failed during each of the four.

@@ -114,8 +114,10 @@ class DocumentsTest {
   }
 
   private static List<Path> documents() throws IOException {
-    var documents =
-        new ArrayList<>(List.of(ROOT.resolve("README.md"), ROOT.resolve("ARCHITECTURE.md")));
+    var documents = new ArrayList<Path>();
+    for (String name : List.of("README", "ARCHITECTURE", "CHANGELOG", "CONTRIBUTING")) {
+      documents.add(ROOT.resolve(name + ".md"));
+    }
     for (String directory : List.of("docs", "journal", "independent-check", "lab/fleet")) {
       documents.addAll(files(ROOT.resolve(directory), ".md"));
     }
