@@ -64,6 +64,7 @@ public final class PlanArchive {
   private final PlanChainClient chain;
   private final PlanBodyStore store;
   private final PlanBodyClient bodies;
+  private final UnlistedBodies unlisted;
   private final PlanRepair repair;
   private final long unnamedLimitBytes;
 
@@ -71,6 +72,7 @@ public final class PlanArchive {
   private volatile @Nullable CachedFront lastRead;
 
   private volatile boolean level3Begun;
+  private volatile Predicate<Plan> unfitStart = _ -> false;
 
   /// @param unnamedLimitBytes beyond this, the oldest plans without a name expire
   public PlanArchive(
@@ -80,7 +82,8 @@ public final class PlanArchive {
     this.topology = topology;
     this.chain = new PlanChainClient(catalog);
     this.bodies = new PlanBodyClient(store, topology, peers);
-    this.repair = new PlanRepair(topology, chain, store, bodies, System::nanoTime);
+    this.unlisted = new UnlistedBodies(topology, peers, chain, store);
+    this.repair = new PlanRepair(topology, chain, store, bodies, unlisted, System::nanoTime);
     this.unnamedLimitBytes = unnamedLimitBytes;
     this.peers = peers;
     peers.serve(AGE, (time, _) -> chain.ageOf(time).map(Duration::toNanos).orElse(-1L));
@@ -106,23 +109,26 @@ public final class PlanArchive {
     return chain.read(new PlanChainCommand.Latest(name), Timing.CLIENT_READ);
   }
 
-  /// Removes a plan from the chain. Its body is deleted later, like that of an expired plan.
+  /// Removes a plan from the chain, and its body from the disks.
   ///
   /// Its request is withdrawn first. Otherwise a planner that has not heard of the plan would make
   /// another, and so would the schedule.
   public void delete(long id) throws ArchiveUnavailableException {
-    for (PlanListing listing :
+    PlanListing listing =
         chain
             .submit(new PlanChainCommand.Before(id + 1, null, 1), Timing.CLIENT_COMMIT)
-            .listings()) {
-      String request = listing.header().request();
-      if (listing.id() == id) {
-        boolean scheduled = request.startsWith(Requester.SCHEDULED_ID_PREFIX);
-        closeForGood(request, PLAN_DELETED.formatted(scheduled ? "schedule" : "user"));
-        rememberSiteIds(listing);
-      }
+            .first()
+            .filter(found -> found.id() == id)
+            .orElse(null);
+    if (listing == null) {
+      return;
     }
+    String request = listing.header().request();
+    boolean scheduled = request.startsWith(Requester.SCHEDULED_ID_PREFIX);
+    closeForGood(request, PLAN_DELETED.formatted(scheduled ? "schedule" : "user"));
+    rememberSiteIds(listing);
     chain.submit(new PlanChainCommand.Delete(id), Timing.CLIENT_COMMIT);
+    unlisted.deleteEverywhere(listing);
   }
 
   /// A plan that cannot be read must be deleted all the same.
@@ -265,7 +271,13 @@ public final class PlanArchive {
     }
   }
 
-  private List<PlanListing> listAll(Duration timeout) throws ArchiveUnavailableException {
+  /// Takes the questions out of the notes on all requests but these.
+  public void forgetQuestions(List<String> running) throws ArchiveUnavailableException {
+    chain.submit(new PlanChainCommand.ForgetQuestions(running), Timing.CLIENT_COMMIT);
+  }
+
+  /// The newest plan first.
+  public List<PlanListing> listAll(Duration timeout) throws ArchiveUnavailableException {
     return chain
         .list(id -> new PlanChainCommand.Before(id, null, PlanChainClient.PAGE_PLANS), timeout)
         .plans();
@@ -409,7 +421,9 @@ public final class PlanArchive {
     var earlier = new PlanChainCommand.Earlier(PlanHeader.subjectOf(question), question.name());
     List<PlanListing> found = chain.submit(earlier, timeout).listings();
     try {
-      return found.isEmpty() ? Optional.empty() : Optional.of(read(found.getFirst(), timeout));
+      return found.isEmpty()
+          ? Optional.empty()
+          : Optional.of(read(found.getFirst(), timeout)).filter(unfitStart.negate());
     } catch (ArchiveUnavailableException e) {
       if (isLost(found.getFirst())) {
         return Optional.empty();
@@ -418,8 +432,17 @@ public final class PlanArchive {
     }
   }
 
+  /// From now on, this node takes no such plan for an [earlier][#earlier] one.
+  public void neverStartFrom(Predicate<Plan> unfit) {
+    unfitStart = unfit;
+  }
+
+  public UnlistedBodies unlistedBodies() {
+    return unlisted;
+  }
+
   /// Whether it is certain that no holder has the body, so that waiting for it is of no use.
-  private boolean isLost(PlanListing plan) {
+  public boolean isLost(PlanListing plan) {
     // A node that has left the cluster may never answer.
     List<String> members =
         topology.map().members().stream().map(Member::id).filter(plan.holders()::contains).toList();

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -153,6 +154,14 @@ public final class PlanChain implements CatalogTable {
           page(before, limit, listing -> listing.holders().contains(node));
       case PlanChainCommand.BeforeLosses(int limit) ->
           page(Long.MAX_VALUE, limit, listing -> listing.lastBeforeLoss() != null);
+      case PlanChainCommand.WithBodies(List<String> keys) -> {
+        Set<String> wanted = Set.copyOf(keys);
+        yield found(listings.values().stream().filter(it -> wanted.contains(it.header().body())));
+      }
+      case PlanChainCommand.ForgetQuestions(List<String> running) -> {
+        notes.forgetQuestions(Set.copyOf(running));
+        yield found(Stream.empty());
+      }
       case PlanChainCommand.Move move -> found(move(move).stream());
       case PlanChainCommand.Trace trace -> trace(trace);
       case PlanChainCommand.Close close -> close(close);

@@ -98,6 +98,32 @@ sealed interface PlanChainCommand {
     }
   }
 
+  /// Finds the plans that have one of these [bodies][PlanBody#key].
+  @JsonTypeName("with-bodies")
+  record WithBodies(List<String> keys) implements PlanChainCommand {
+    public WithBodies {
+      keys = List.copyOf(keys);
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_2;
+    }
+  }
+
+  /// For a purge: takes the questions out of the notes on all requests but those that are running.
+  @JsonTypeName("forget-questions")
+  record ForgetQuestions(List<String> running) implements PlanChainCommand {
+    public ForgetQuestions {
+      running = List.copyOf(running);
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_2;
+    }
+  }
+
   /// Changes a plan's holders, unless they have changed since it was seen. Finds the plan if it has
   /// the new ones.
   ///

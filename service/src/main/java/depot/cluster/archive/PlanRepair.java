@@ -37,6 +37,7 @@ final class PlanRepair {
   private final PlanChainClient chain;
   private final PlanBodyStore store;
   private final PlanBodyClient bodies;
+  private final UnlistedBodies unlisted;
   private final LongSupplier nanoClock;
   private final String self;
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
@@ -52,11 +53,13 @@ final class PlanRepair {
       PlanChainClient chain,
       PlanBodyStore store,
       PlanBodyClient bodies,
+      UnlistedBodies unlisted,
       LongSupplier nanoClock) {
     this.topology = topology;
     this.chain = chain;
     this.store = store;
     this.bodies = bodies;
+    this.unlisted = unlisted;
     this.nanoClock = nanoClock;
     this.self = topology.self().id();
     this.nextRoundNanos = nanoClock.getAsLong();
@@ -117,6 +120,9 @@ final class PlanRepair {
       round.repair(plan);
     }
     store.sweep(present, listed, held.newestId());
+    var _ =
+        unlisted.sweep(
+            present.stream().filter(key -> !listed.contains(key)).collect(Collectors.toSet()));
   }
 
   private final class Round {

@@ -5,6 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,9 @@ final class RequestNotes {
   static final Duration AGE_MARGIN = Duration.ofSeconds(30);
 
   private static final Pattern NAMED_DROP = Pattern.compile("the drop at \\[.* from the nearest");
+
+  /// The question in a note, in base64, as the package `jobs` writes it.
+  private static final Pattern QUESTION = Pattern.compile("\"json\":\"[^\"]++\"");
 
   /// The final note of a request whose clients may have been told that there will be no plan.
   record FinalNote(String text, long closedAtNanos) {
@@ -72,8 +77,22 @@ final class RequestNotes {
 
   /// An earlier release stored refusals with the drop that was out of reach.
   void removeNamedDrops() {
-    open.replaceAll((_, text) -> withoutDrop(text));
-    closed.replaceAll((_, note) -> new FinalNote(withoutDrop(note.text()), note.closedAtNanos()));
+    rewrite((_, text) -> withoutDrop(text));
+  }
+
+  /// Each note becomes like that of a large question, which the catalog never has.
+  void forgetQuestions(Set<String> except) {
+    rewrite((request, text) ->
+        except.contains(request)
+            ? text
+            : withoutDrop(QUESTION.matcher(text).replaceAll("\"json\":\"\"")));
+  }
+
+  /// @param change from a request and its note
+  private void rewrite(BinaryOperator<String> change) {
+    open.replaceAll(change);
+    closed.replaceAll(
+        (request, note) -> new FinalNote(change.apply(request, note.text()), note.closedAtNanos()));
     closedChars = 0;
     closed.forEach((request, note) -> closedChars += chars(request, note));
   }

@@ -474,6 +474,41 @@ class PlanArchiveTest {
   }
 
   @Test
+  void aDeletedPlansFilesGoAtOnceAndFromAHolderThatWasDownOnceItIsBack() throws IOException {
+    publish(at("kept", 1, 1));
+    PlanListing kept = latest();
+    publish(at("deleted", 2, 2));
+    PlanListing deleted = latest();
+    await().until(() -> copies(deleted).size() == 3 && copies(kept).size() == 3);
+    String down = deleted.holders().getLast();
+    network.dead.add(down);
+
+    archives.getFirst().delete(deleted.id());
+    await().until(() -> copies(deleted).equals(List.of(down)));
+
+    network.dead.clear();
+    PlanArchive back = archives.get(Integer.parseInt(down.substring(1)));
+    back.maintain();
+    catalog.advance(PlanChain.MAX_CUT_AGE.plusMillis(1));
+    back.maintain();
+    assertThat(copies(deleted)).isEmpty();
+    assertThat(copies(kept)).hasSize(3);
+  }
+
+  @Test
+  void anUnlistedBodyStaysForAsLongAsItMayBePublished() throws IOException {
+    String key = new PlanBodyStore(directory.resolve("n0")).put(PlanBody.of(at(null, 1, 1)));
+    UnlistedBodies bodies = archives.getFirst().unlistedBodies();
+
+    assertThat(bodies.sweep(bodies.stored())).containsExactly(key);
+    catalog.advance(PlanChain.MAX_CUT_AGE.minusSeconds(1));
+    assertThat(bodies.sweep(bodies.stored())).containsExactly(key);
+    catalog.advance(Duration.ofSeconds(2));
+    assertThat(bodies.sweep(bodies.stored())).isEmpty();
+    assertThat(bodies.stored()).isEmpty();
+  }
+
+  @Test
   void aDamagedCopyIsNeverServedAndALostOneIsReplaced() throws IOException {
     Plan plan = publish(at(null, 1, 1)).orElseThrow();
     await().until(() -> copies(latest()).size() == 3);
