@@ -139,7 +139,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
       // The reason in any other note may be that of an earlier attempt.
       return archive
           .tryTrace(request, Timing.CLIENT_READ)
-          .flatMap(PlanRequests::stateIn)
+          .flatMap(RequestNotes::stateIn)
           .filter(RequestState.Withdrawn.class::isInstance)
           .orElse(
               new RequestState.Unavailable(

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -186,8 +187,32 @@ record PlannerClient(Topology topology, Peers peers) {
     callAll(planner -> poll(planner, poll));
   }
 
+  /// Asks every planner for its running and queued requests. One that two planners have is listed
+  /// once.
+  PlanRequests.Overview overview() {
+    var byId = new HashMap<String, OpenRequest>();
+    var unreachable = new ArrayList<String>();
+    for (var planner : openRequests().entrySet()) {
+      if (planner.getValue().isEmpty()) {
+        unreachable.add(planner.getKey());
+      }
+      for (OpenRequest open : planner.getValue().orElse(List.of())) {
+        byId.merge(open.id(), open, (one, other) -> one.isRunning() ? one : other);
+      }
+    }
+    Comparator<OpenRequest> order =
+        Comparator.comparing(OpenRequest::requester)
+            .thenComparingDouble(OpenRequest::secondsElapsed)
+            .reversed();
+    return new PlanRequests.Overview(byId.values().stream().sorted(order).toList(), unreachable);
+  }
+
+  Optional<OpenRequest> findOpen(String request) {
+    return overview().requests().stream().filter(open -> open.id().equals(request)).findFirst();
+  }
+
   /// For each planner, its open requests; or empty if it does not answer.
-  SequencedMap<String, Optional<List<OpenRequest>>> openRequests() {
+  private SequencedMap<String, Optional<List<OpenRequest>>> openRequests() {
     return callAll(planner ->
         call(planner, PlanJobServer.LIST, new RpcMethod.Empty(), Timeouts.plannerCall(0))
             .map(List::of));

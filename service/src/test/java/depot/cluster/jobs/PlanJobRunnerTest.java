@@ -174,7 +174,7 @@ class PlanJobRunnerTest {
   @Test
   void aRequestThatIsStillClosedIsNotGivenTheReasonOfAnEarlierRefusal() throws Exception {
     var old = new RequestState.Unanswerable("there are no drops to plan for");
-    var note = new PlanRequests.Note(PlanJob.of(QUICK, USER), 0, old);
+    var note = new RequestNotes.Note(PlanJob.of(QUICK, USER), 0, old);
     archives.getLast().close("a", JsonMapper.shared().writeValueAsString(note));
 
     assertThat(answer("a", QUICK)).isInstanceOf(RequestState.Unavailable.class);
@@ -186,7 +186,7 @@ class PlanJobRunnerTest {
     network.setFormatLevel(FormatLevels.REMOVALS);
     withdraw();
     log = command -> is("reopen-request", command) ? Optional.empty() : commit(command);
-    var later = new PlanRequests.Note(PlanJob.of(QUICK, USER), 1, new RequestState.Withdrawn());
+    var later = new RequestNotes.Note(PlanJob.of(QUICK, USER), 1, new RequestState.Withdrawn());
 
     archives.getFirst().closeForGood("a", JsonMapper.shared().writeValueAsString(later));
   }
@@ -500,7 +500,7 @@ class PlanJobRunnerTest {
   }
 
   private void withdraw() throws ArchiveUnavailableException {
-    var note = new PlanRequests.Note(PlanJob.of(QUICK, USER), 0, new RequestState.Withdrawn());
+    var note = new RequestNotes.Note(PlanJob.of(QUICK, USER), 0, new RequestState.Withdrawn());
     archives.getLast().close("a", JsonMapper.shared().writeValueAsString(note));
   }
 

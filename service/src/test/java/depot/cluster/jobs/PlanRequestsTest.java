@@ -124,7 +124,7 @@ class PlanRequestsTest {
   @Test
   void aPauseAfterANoteWasReadCountsTowardsTheRequestsAge() throws Exception {
     var working = new RequestState.Working("n0", null);
-    var note = new PlanRequests.Note(PlanJob.of(LONG, USER), 0, working);
+    var note = new RequestNotes.Note(PlanJob.of(LONG, USER), 0, working);
     archives.get(4).trace("a", JsonMapper.shared().writeValueAsString(note));
     InstantSource pausing =
         () -> {

@@ -9,7 +9,7 @@ class PlanningFormatTest {
   @Test
   void everySampleIsReadAndWrittenBackUnchanged() throws IOException {
     FormatSamples.checkJson("request state", RequestState.class);
-    FormatSamples.checkJson("request note", PlanRequests.Note.class);
+    FormatSamples.checkJson("request note", RequestNotes.Note.class);
     FormatSamples.checkCodec("request to a planner", PlanJobServer.Poll.class);
     FormatSamples.checkCodec("reply of a planner", PlanJobServer.PollReply.class);
     FormatSamples.checkCodec("update of a draft", DraftUpdate.Header.class);
