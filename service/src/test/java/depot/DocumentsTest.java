@@ -109,13 +109,15 @@ class DocumentsTest {
 
     assertThat(files(ROOT.resolve("journal"), ".md"))
         .filteredOn(entry -> !entry.equals(index) && !listed.contains(entry))
-        .as("entries that %s lacks", index)
+        .as("entries that %s lacks; run tools/journal-index", index)
         .isEmpty();
   }
 
   private static List<Path> documents() throws IOException {
-    var documents =
-        new ArrayList<>(List.of(ROOT.resolve("README.md"), ROOT.resolve("ARCHITECTURE.md")));
+    var documents = new ArrayList<Path>();
+    for (String name : List.of("README", "ARCHITECTURE", "CHANGELOG", "CONTRIBUTING")) {
+      documents.add(ROOT.resolve(name + ".md"));
+    }
     for (String directory : List.of("docs", "journal", "independent-check", "lab/fleet")) {
       documents.addAll(files(ROOT.resolve(directory), ".md"));
     }
