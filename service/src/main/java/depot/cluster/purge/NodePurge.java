@@ -1,56 +1,41 @@
 package depot.cluster.purge;
 
 import depot.cluster.archive.PlanArchive;
+import depot.cluster.archive.UnlistedBodies;
 import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.catalog.Topology;
+import depot.cluster.jobs.OpenRequest;
 import depot.cluster.membership.LocalReplicas;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PurgePoint;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
-import depot.cut.Cut;
-import depot.cut.VacatedSites;
-import depot.geometry.Points;
-import depot.plan.Coverage;
-import depot.plan.Plan;
-import depot.query.DropLookupQuery;
 import depot.query.DropSource;
+import depot.raft.Replica;
 import depot.raft.Replication;
-import depot.runtime.Threads;
-import depot.runtime.Timing;
-import depot.search.Deadline;
 import depot.store.DurableFiles;
-import depot.store.PartitionStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
-/// One node's part in a purge: it deletes the files that still hold removed drops. A purge keeps no
-/// state that matters. Its client asks each node again until that node finds nothing left.
+/// One node's part in a purge: it deletes the files that still hold removed places. One node also
+/// runs the [PlanPurge], for which the others wait. A purge keeps no state that matters. Its client
+/// asks each node again until that node finds nothing left.
 public final class NodePurge {
-  private static final Logger log = LoggerFactory.getLogger(NodePurge.class);
   private static final RpcMethod<Request, Report> STEP =
       RpcMethod.of("purge.step", Request.class, Report.class);
 
-  private static final int MAX_ROUNDS = 4;
   private static final int MAX_REPORTED = 10;
-  private static final double QUERY_TIMEOUT_SECONDS = 60;
 
-  /// @param round any text. The node examines its plans once for each
+  /// @param round any text. The cluster examines its plans once for each
   /// @param deleteForeign whether the files of other clusters that it has set aside go too
   public record Request(String round, List<PurgePoint> points, boolean deleteForeign) {
     public Request {
@@ -61,42 +46,70 @@ public final class NodePurge {
 
   /// @param remaining some of what may still hold removed drops, in words; empty once nothing does
   /// @param withdrawn the plans that this round has removed from the archive
-  /// @param deletedBodies how many files of plans it has deleted
+  /// @param deletedBodies how many files of plans this step has deleted
   /// @param foreign the directories with files of other clusters, which were not examined
   public record Report(
       List<String> remaining, List<Long> withdrawn, int deletedBodies, List<String> foreign) {}
 
+  /// This node's services for plans.
+  public interface Planning {
+    PlanArchive archive();
+
+    DropSource drops();
+
+    /// None, unless it is a planner.
+    OpenRequest[] openRequests();
+
+    /// Forgets the drafts that it holds for other planners.
+    void discardDrafts();
+  }
+
+  /// What this node knows of one round.
+  private static final class Round {
+    List<Long> withdrawn = List.of();
+    PlanPurge.@Nullable Outcome outcome;
+
+    /// The bodies that were here once the plans had been withdrawn, and are not known to be listed.
+    Set<String> undecided = Set.of();
+  }
+
   private final Peers peers;
   private final PartitionHost partitions;
-  private final PlanArchive archive;
-  private final Supplier<DropSource> drops;
-  private final Predicate<Coverage> mayBeLost;
+  private final Planning planning;
+  private final CatalogPurge catalog;
+  private final PlanPurgeRunner plans;
   private final Path groups;
   private final Path foreign;
-  private final SequencedMap<String, Future<PlanArchive.Withdrawal>> rounds = new LinkedHashMap<>();
+  private final RecentRounds<Round> rounds = new RecentRounds<>(_ -> {});
 
-  /// For each recent purge, the bodies that show none of its drops. Examined again, they might show
-  /// one that was removed since, and each such plan would cost the purge another round.
-  private final SequencedMap<List<PurgePoint>, Set<String>> passedBodies = new LinkedHashMap<>();
-
-  /// @param mayBeLost whether a declared loss may have taken batches of a cut
+  /// @param catalogReplica this node's, while it has one
   /// @param groups where this node keeps its replicas
   /// @param foreign where this node sets the files of other clusters aside
   public NodePurge(
+      Topology topology,
       Peers peers,
       PartitionHost partitions,
-      PlanArchive archive,
-      Supplier<DropSource> drops,
-      Predicate<Coverage> mayBeLost,
+      Planning planning,
+      Supplier<Optional<Replica>> catalogReplica,
       Path groups,
       Path foreign) {
     this.peers = peers;
     this.partitions = partitions;
-    this.archive = archive;
-    this.drops = drops;
-    this.mayBeLost = mayBeLost;
+    this.planning = planning;
     this.groups = groups;
     this.foreign = foreign;
+    PlanArchive archive = planning.archive();
+    catalog = new CatalogPurge(topology, peers, archive, catalogReplica);
+    var removals = new PartitionRemovals(topology, peers, partitions);
+    var planners = new PlannerWatch(topology, peers, archive, planning::openRequests);
+    plans =
+        new PlanPurgeRunner(
+            topology,
+            peers,
+            () ->
+                new PlanPurge(
+                    new PlanPurge.Cluster(
+                        archive, planning.drops(), removals, planners, catalog, Thread::sleep)));
     peers.serve(STEP, (request, _) -> step(request));
   }
 
@@ -107,134 +120,89 @@ public final class NodePurge {
         .orElseGet(() -> new Report(List.of("it does not answer"), List.of(), 0, List.of()));
   }
 
-  private Report step(Request request) {
+  private synchronized Report step(Request request) {
+    String key = request.round() + " " + request.points().hashCode();
+    Round round = rounds.get(key, Round::new);
     var remaining = new ArrayList<String>();
     List<String> aside = List.of();
+    int deleted = 0;
     try {
-      for (PurgePoint point : request.points()) {
-        Optional<String> left = partitions.purge(point);
-        if (left.isEmpty() && partitions.statistics(point.partition()).isEmpty()) {
-          left =
-              Replication.filesOnDisk(groups, LocalReplicas.name(point.partition()))
-                  .map(path -> "a replica that does not run, in " + path);
-        }
-        left.ifPresent(
-            what -> remaining.add("partition %s: %s".formatted(point.partition(), what)));
-      }
-      for (Path kept : Replication.differingOnDisk(groups)) {
-        remaining.add(
-            "%s, a replica that was set aside; delete it if you do not need it".formatted(kept));
-      }
+      purgeReplicas(request.points(), round.outcome, remaining);
       if (request.deleteForeign()) {
         DurableFiles.deleteTree(foreign);
       }
       aside = DurableFiles.list(foreign).stream().map(Path::toString).toList();
+      PlanPurge.Outcome outcome = round.outcome;
+      if (outcome == null) {
+        remaining.addFirst(awaitPlans(key, round));
+      } else {
+
+        catalog.step(outcome.catalogIndex()).ifPresent(what -> remaining.add("the catalog: " + what));
+        if (!catalog.runsHere()) {
+          idleReplica(GroupAssignment.CATALOG).ifPresent(it -> remaining.add("the catalog: " + it));
+        }
+        deleted = deleteBodies(round, outcome, remaining);
+      }
     } catch (IOException failure) {
-      remaining.add("its disk has failed: " + failure.getMessage());
+      remaining.add("its disk or the catalog has failed: " + failure.getMessage());
     }
-    PlanArchive.Withdrawal done = withdrawal(request, remaining);
     return new Report(
-        remaining.stream().limit(MAX_REPORTED).toList(), done.plans(), done.bodies(), aside);
+        remaining.stream().limit(MAX_REPORTED).toList(), round.withdrawn, deleted, aside);
   }
 
-  /// The plans are examined in the background. After a failure, the next call begins again.
-  private synchronized PlanArchive.Withdrawal withdrawal(Request request, List<String> remaining) {
-    String round = request.round();
-    Future<PlanArchive.Withdrawal> work =
-        rounds.computeIfAbsent(round, _ -> startWithdrawal(request.points()));
-    if (rounds.size() > MAX_ROUNDS) {
-      rounds.pollFirstEntry();
+  /// Says what the plans wait for. The step in which they are done only prepares the next.
+  private String awaitPlans(String key, Round round) throws IOException {
+    PlanPurgeRunner.Progress progress = plans.ask(key);
+    round.withdrawn = progress.withdrawn();
+    if (progress.outcome().isPresent()) {
+      round.undecided = planning.archive().unlistedBodies().stored();
+      planning.discardDrafts();
+      round.outcome = progress.outcome().get();
     }
-    switch (work.state()) {
-      case SUCCESS -> {
-        return work.resultNow();
+    return progress.activity();
+  }
+
+  private void purgeReplicas(
+      List<PurgePoint> points, PlanPurge.@Nullable Outcome outcome, List<String> remaining)
+      throws IOException {
+    for (PurgePoint point : points) {
+      int partition = point.partition();
+      // Asked first: forgetting those places makes the replica's checkpoints count as old again.
+      boolean remembers =
+          outcome != null
+              && partition >= 0
+              && partition < outcome.seals().size()
+              && partitions.remembersRemovedPlaces(partition, outcome.seals().get(partition));
+      Optional<String> left =
+          remembers ? Optional.of("a replica that is behind") : partitions.purge(point);
+      if (left.isEmpty() && partitions.statistics(partition).isEmpty()) {
+        left = idleReplica(partition);
       }
-      case RUNNING, CANCELLED ->
-          remaining.add("plans that are still to be examined, and may yet be withdrawn");
-      case FAILED -> {
-        rounds.remove(round);
-        remaining.add("plans that could not be examined: " + work.exceptionNow().getMessage());
-      }
+      left.ifPresent(what -> remaining.add("partition %s: %s".formatted(partition, what)));
     }
-    return new PlanArchive.Withdrawal(List.of(), 0);
-  }
-
-  private Future<PlanArchive.Withdrawal> startWithdrawal(List<PurgePoint> points) {
-    Set<String> passed = passedBodies.computeIfAbsent(points, _ -> ConcurrentHashMap.newKeySet());
-    if (passedBodies.size() > MAX_ROUNDS) {
-      passedBodies.pollFirstEntry();
+    for (Path kept : Replication.differingOnDisk(groups)) {
+      remaining.add(
+          "%s, a replica that was set aside; delete it if you do not need it".formatted(kept));
     }
-    var work =
-        new FutureTask<>(() -> {
-          PlanArchive.Withdrawal done =
-              archive.withdraw(() -> removedDropsTest(drops.get(), points, mayBeLost), passed);
-          if (done.bodies() > 0) {
-            log.info(
-                "A purge deleted {} files of plans, and withdrew plans {}",
-                done.bodies(),
-                done.plans());
-          }
-          Path catalog = groups.resolve(LocalReplicas.name(GroupAssignment.CATALOG));
-          // It counts as a deletion, since a new replica may have copied it meanwhile.
-          return OldRefusals.purge(catalog, archive)
-              ? new PlanArchive.Withdrawal(done.plans(), done.bodies() + 1)
-              : done;
-        });
-    Threads.virtual("purge-plans").start(work);
-    return work;
   }
 
-  /// The cut is pinned after the plans were stored, so each of their drops is in it unless it was
-  /// removed.
-  static Predicate<Plan> removedDropsTest(
-      DropSource source, List<PurgePoint> points, Predicate<Coverage> mayBeLost) {
-    Coverage pinned = source.pin(Timeouts.after(Timing.CLIENT_COMMIT));
-    if (!pinned.partitions().equals(source.partitions())) {
-      throw new IllegalStateException("some partitions are unavailable");
+  private Optional<String> idleReplica(int group) throws IOException {
+    return Replication.filesOnDisk(groups, LocalReplicas.name(group))
+        .map(path -> "a replica that does not run, in " + path);
+  }
+
+  /// Returns how many went. A repair may still bring a withdrawn plan here.
+  private int deleteBodies(Round round, PlanPurge.Outcome outcome, List<String> remaining)
+      throws IOException {
+    UnlistedBodies bodies = planning.archive().unlistedBodies();
+    var suspects = new HashSet<>(round.undecided);
+    suspects.addAll(outcome.bodies());
+    suspects.retainAll(bodies.stored());
+    round.undecided = bodies.sweep(suspects);
+    if (!round.undecided.isEmpty()) {
+      remaining.add("files of plans that are not listed");
     }
-    return plan -> {
-      var cut =
-          new Cut(
-              source,
-              pinned,
-              Deadline.after(QUERY_TIMEOUT_SECONDS, System::nanoTime),
-              QUERY_TIMEOUT_SECONDS);
-      return (points.stream().anyMatch(point -> precedes(plan, point))
-              || mayPrecedeALoss(plan, points, mayBeLost))
-          && !cut.descendsFrom(plan.coverage())
-          && plan.forEachK().stream().anyMatch(one -> showsRemovedDrop(one, cut));
-    };
-  }
-
-  /// Otherwise the plan shows no drop of that partition that was removed before the purge began.
-  /// Examining it all the same would keep a purge going for as long as plans and removals do.
-  private static boolean precedes(Plan plan, PurgePoint point) {
-    return point.removal() > PartitionStore.REMOVED_IN_LOG_ONLY
-        && plan.coverage()
-            .entryOf(point.partition())
-            .filter(entry -> entry.version() < point.removal())
-            .isPresent();
-  }
-
-  /// After a declared loss versions are used again, so a plan with a higher one may be the earlier.
-  private static boolean mayPrecedeALoss(
-      Plan plan, List<PurgePoint> points, Predicate<Coverage> mayBeLost) {
-    Set<Integer> purged =
-        points.stream()
-            .filter(point -> point.removal() > PartitionStore.REMOVED_IN_LOG_ONLY)
-            .map(PurgePoint::partition)
-            .collect(Collectors.toSet());
-    return mayBeLost.test(plan.coverage().restrictedTo(purged));
-  }
-
-  /// A plan shows its certificate's rows, its farthest drop, and the drops under its sites.
-  private static boolean showsRemovedDrop(Plan plan, Cut cut) {
-    Plan.SiteStatistics statistics = plan.statistics();
-    Points exact = plan.certificate().rows();
-    if (statistics != null) {
-      exact = exact.concat(Points.of(plan.space(), statistics.farthestDrop()));
-    }
-    return cut.ask(new DropLookupQuery(exact)).cardinality() < exact.size()
-        || !VacatedSites.of(plan, cut).isEmpty();
+    suspects.removeAll(bodies.stored());
+    return suspects.size();
   }
 }

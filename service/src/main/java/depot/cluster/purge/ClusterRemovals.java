@@ -1,0 +1,58 @@
+package depot.cluster.purge;
+
+import depot.geometry.Points;
+import depot.geometry.Polygon;
+import depot.plan.Coverage;
+import depot.store.PlaceFilter;
+import depot.store.RemovedPlaces;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/// The [RemovedPlaces] of all partitions together. Not thread-safe.
+final class ClusterRemovals {
+  /// Filters are kept apart, since a fuller one errs more. Each may take a mebibyte.
+  private static final int MAX_FILTERS = 64;
+
+  /// An erasure reaches every partition within seconds, so a few of them date it.
+  private static final int MAX_VERSIONS_PER_POLYGON = 64;
+
+  private final Map<Integer, PlaceFilter> filters = new HashMap<>();
+  private final Map<Polygon, Map<Integer, Long>> erasedAt = new LinkedHashMap<>();
+
+  void add(int partition, RemovedPlaces places) {
+    if (!places.retracted().isEmpty()) {
+      filters.merge(partition % MAX_FILTERS, places.retracted(), PlaceFilter::union);
+    }
+    places
+        .erased()
+        .forEach((polygon, version) -> {
+          Map<Integer, Long> versions = erasedAt.computeIfAbsent(polygon, _ -> new HashMap<>());
+          if (versions.size() < MAX_VERSIONS_PER_POLYGON) {
+            versions.put(partition, version);
+          }
+        });
+  }
+
+  Collection<PlaceFilter> retracted() {
+    return filters.values();
+  }
+
+  Set<Polygon> polygons() {
+    return erasedAt.keySet();
+  }
+
+  /// Whether a cut has the latest erasure of a polygon, in the partitions that it covers.
+  boolean isErasedIn(Coverage cut, Polygon polygon) {
+    return erasedAt.getOrDefault(polygon, Map.of()).entrySet().stream()
+        .allMatch(erased ->
+            cut.entryOf(erased.getKey()).stream()
+                .allMatch(entry -> entry.version() >= erased.getValue()));
+  }
+
+  static boolean anyMayContain(Collection<PlaceFilter> filters, Points places, int place) {
+    return filters.stream().anyMatch(filter -> filter.mayContain(places, place));
+  }
+}

@@ -1,0 +1,85 @@
+package depot.cluster.purge;
+
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.Topology;
+import depot.cluster.membership.BoundedFanOut;
+import depot.cluster.partition.PartitionHost;
+import depot.cluster.rpc.MessageCodec;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.RpcMethod;
+import depot.cluster.rpc.Timeouts;
+import depot.runtime.Timing;
+import depot.store.RemovedPlaces;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/// The partitions' records of their [RemovedPlaces], from any node.
+final class PartitionRemovals implements PlanPurge.Removals {
+  private static final RpcMethod<Request, Optional<RemovedPlaces>> READ =
+      new RpcMethod<>(
+          "purge.removed-places",
+          MessageCodec.json(Request.class),
+          new MessageCodec<>(
+                  RemovedPlaces::encode, bytes -> RemovedPlaces.read(ByteBuffer.wrap(bytes)))
+              .optional());
+
+  /// For a million vertices.
+  private static final Duration READ_TIMEOUT = Timeouts.slowTransfer(16 << 20);
+
+  record Request(int partition, long version) {}
+
+  private final Topology topology;
+  private final Peers peers;
+  private final PartitionHost partitions;
+
+  PartitionRemovals(Topology topology, Peers peers, PartitionHost partitions) {
+    this.topology = topology;
+    this.peers = peers;
+    this.partitions = partitions;
+    peers.serve(READ, (asked, _) -> partitions.removedPlaces(asked.partition(), asked.version()));
+  }
+
+  @Override
+  public List<Long> seal(ClusterRemovals found) throws IOException {
+    List<Long> seals =
+        ofEachPartition(partition -> partitions.sealRemovedPlaces(partition, Timing.CLIENT_COMMIT));
+    // One at a time, since each may be megabytes.
+    for (int partition = 0; partition < seals.size(); partition++) {
+      found.add(partition, read(new Request(partition, seals.get(partition))));
+    }
+    return seals;
+  }
+
+  @Override
+  public void forget(List<Long> seals) throws IOException {
+    var _ =
+        ofEachPartition(partition ->
+            partitions.forgetRemovedPlaces(partition, seals.get(partition), Timing.CLIENT_COMMIT));
+  }
+
+  private RemovedPlaces read(Request request) throws IOException {
+    return peers
+        .select(() -> topology.map().replicas(request.partition()).stream().map(Member::id).toList())
+        .firstAnswer(node -> peers.tryCall(node, READ, request, READ_TIMEOUT).flatMap(it -> it))
+        .orElseThrow(() -> unavailable(request.partition()));
+  }
+
+  private List<Long> ofEachPartition(IntFunction<Optional<Long>> step) throws IOException {
+    List<Optional<Long>> replies =
+        BoundedFanOut.map(
+            IntStream.range(0, topology.map().partitions()).boxed().toList(), step::apply);
+    if (replies.contains(Optional.<Long>empty())) {
+      throw unavailable(replies.indexOf(Optional.<Long>empty()));
+    }
+    return replies.stream().map(Optional::orElseThrow).toList();
+  }
+
+  private static IOException unavailable(int partition) {
+    return new IOException("partition %s does not answer; see 'depot status'".formatted(partition));
+  }
+}

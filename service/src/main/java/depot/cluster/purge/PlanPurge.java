@@ -1,0 +1,234 @@
+package depot.cluster.purge;
+
+import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cluster.archive.PlanArchive;
+import depot.cluster.archive.PlanChain;
+import depot.cluster.archive.PlanListing;
+import depot.cluster.jobs.OpenRequest;
+import depot.cluster.rpc.Timeouts;
+import depot.cut.Cut;
+import depot.geometry.Points;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.query.DropSource;
+import depot.runtime.Timing;
+import depot.search.Deadline;
+import depot.store.PlaceFilter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The part of a purge that one node does for all: it withdraws the plans that show a removed
+/// place, and has the catalog and the partitions forget what they kept of such places.
+///
+/// It covers every question that was asked before it began, so it waits for those that are open. A
+/// later plan can get a removed place only from its own question, or from the plan that it starts
+/// from; the planners are told to start from none that has one.
+final class PlanPurge {
+  private static final Logger log = LoggerFactory.getLogger(PlanPurge.class);
+  private static final double QUERY_TIMEOUT_SECONDS = 60;
+  private static final Duration WATCH_PAUSE = Duration.ofMillis(500);
+
+  /// A request that has ended may still be published for [PlanChain#MAX_CUT_AGE], and one that has
+  /// lost its planner shows again on another sooner than that.
+  private static final int QUIET_WATCHES =
+      (int) PlanChain.MAX_CUT_AGE.plusSeconds(1).dividedBy(WATCH_PAUSE);
+
+  interface Removals {
+    /// Adds each partition's removed places, and returns the version of each one's seal.
+    List<Long> seal(ClusterRemovals found) throws IOException;
+
+    void forget(List<Long> seals) throws IOException;
+  }
+
+  interface Planners {
+    /// Of every planner, each of which will start from no plan that has one of these sites.
+    List<OpenRequest> openRequests(PlaceFilter removedSites) throws IOException;
+  }
+
+  interface CatalogLog {
+    /// Returns an index at or after every entry so far, in a file that takes no more.
+    long closeFile() throws IOException;
+  }
+
+  interface Sleeper {
+    void sleep(Duration time) throws InterruptedException;
+  }
+
+  /// What it works with.
+  record Cluster(
+      PlanArchive archive,
+      DropSource drops,
+      Removals removals,
+      Planners planners,
+      CatalogLog catalog,
+      Sleeper sleeper) {}
+
+  /// What is then left for each node to delete.
+  ///
+  /// @param bodies the keys of the withdrawn plans
+  /// @param seals by partition, the version up to which its removed places are forgotten
+  /// @param catalogIndex no later entry of the catalog's log has what it forgot
+  record Outcome(List<String> bodies, List<Long> seals, long catalogIndex) {}
+
+  private final Cluster cluster;
+  private final ClusterRemovals removals = new ClusterRemovals();
+
+  /// The keys of their bodies, by id. It outlasts a failed run, and so does [#removedSites].
+  private final Map<Long, String> withdrawn = new ConcurrentSkipListMap<>();
+
+  private PlaceFilter removedSites = PlaceFilter.EMPTY;
+  private long newestExamined;
+  private volatile String activity = "plans that are still to be examined";
+
+  PlanPurge(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /// What it is waiting for, in words. Any thread may ask.
+  String activity() {
+    return activity;
+  }
+
+  /// So far. Any thread may ask.
+  List<Long> withdrawn() {
+    return List.copyOf(withdrawn.keySet());
+  }
+
+  /// After a failure it may be run again, and goes on from the last plan that it examined.
+  Outcome run() throws IOException, InterruptedException {
+    List<Long> seals = cluster.removals().seal(removals);
+    var _ = withdrawNew(this::inspect);
+    awaitOpenRequests();
+    for (boolean mayHaveHeirs = withdrawNew(this::inspect);
+        mayHaveHeirs;
+        mayHaveHeirs = withdrawNew(() -> this::inherited)) {
+      awaitOpenRequests();
+    }
+    activity = "the catalog's notes on requests";
+    cluster
+        .archive()
+        .forgetQuestions(
+            cluster.planners().openRequests(removedSites).stream().map(OpenRequest::id).toList());
+    long index = cluster.catalog().closeFile();
+    cluster.removals().forget(seals);
+    return new Outcome(List.copyOf(withdrawn.values()), seals, index);
+  }
+
+  /// Gives a test of plans, whose result is as for [PlanInspector#inspect].
+  private interface Inspection {
+    Function<Plan, Optional<Points>> begin() throws IOException;
+  }
+
+  /// Examines the plans that it has not seen, the oldest first. Returns whether it withdrew one
+  /// that has a site on a removed place.
+  private boolean withdrawNew(Inspection inspection) throws IOException {
+    activity = "plans that are still to be examined, and may yet be withdrawn";
+    List<PlanListing> plans =
+        cluster.archive().listAll(Timing.CLIENT_COMMIT).reversed().stream()
+            .filter(listing -> listing.id() > newestExamined)
+            .toList();
+    if (plans.isEmpty()) {
+      return false;
+    }
+    // After the listing, so that the cut has each drop of these plans unless it was removed.
+    Function<Plan, Optional<Points>> test = inspection.begin();
+    boolean anySite = false;
+    for (PlanListing listing : plans) {
+      Optional<Points> sites =
+          read(listing).map(test).orElse(Optional.of(Points.of(cluster.drops().space())));
+      if (sites.isPresent()) {
+        removedSites = removedSites.with(sites.get());
+        anySite |= !sites.get().isEmpty();
+        withdraw(listing);
+      }
+      newestExamined = listing.id();
+    }
+    return anySite;
+  }
+
+  /// Empty if no sound copy is left. A damaged one may still hold a removed place.
+  private Optional<Plan> read(PlanListing listing) throws ArchiveUnavailableException {
+    try {
+      return Optional.of(cluster.archive().read(listing, Timing.CLIENT_COMMIT));
+    } catch (ArchiveUnavailableException e) {
+      if (cluster.archive().isLost(listing)) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  private void withdraw(PlanListing listing) throws ArchiveUnavailableException {
+    long id = listing.id();
+    // It may have been deleted since the listing.
+    if (cluster.archive().before(id + 1, null, 1).first().filter(it -> it.id() == id).isPresent()) {
+      withdrawn.put(id, listing.header().body());
+      cluster.archive().delete(id);
+      log.info("A purge withdrew plans [{}]", id);
+    }
+  }
+
+  private Function<Plan, Optional<Points>> inspect() throws IOException {
+    DropSource drops = cluster.drops();
+    Coverage pinned = drops.pin(Timeouts.after(Timing.CLIENT_COMMIT));
+    if (!pinned.partitions().equals(drops.partitions())) {
+      throw new IOException("some partitions are unavailable; see 'depot status'");
+    }
+    var inspector =
+        new PlanInspector(
+            removals,
+            () ->
+                new Cut(
+                    drops,
+                    pinned,
+                    Deadline.after(QUERY_TIMEOUT_SECONDS, System::nanoTime),
+                    QUERY_TIMEOUT_SECONDS));
+    return plan -> inspector.inspect(plan, removedSites);
+  }
+
+  /// For a plan that was asked for after the purge began. A wider test could keep the purge going
+  /// for as long as plans and removals do.
+  private Optional<Points> inherited(Plan plan) {
+    Plan.Movement movement = plan.movement();
+    if (movement == null || movement.fromPlan() == 0 || !PlannerWatch.hasSiteIn(plan, removedSites)) {
+      return Optional.empty();
+    }
+    var sites = new Points.Builder(plan.space());
+    for (Plan one : plan.forEachK()) {
+      for (int site = 0; site < one.sites().size(); site++) {
+        if (removedSites.mayContain(one.sites(), site)) {
+          sites.add(one.sites(), site);
+        }
+      }
+    }
+    return Optional.of(sites.build());
+  }
+
+  /// Returns once no request that is open now can publish a plan.
+  private void awaitOpenRequests() throws IOException, InterruptedException {
+    var _ = cluster.planners().openRequests(removedSites);
+    long toldNanos = System.nanoTime();
+    for (int quiet = 0; quiet < QUIET_WATCHES; ) {
+      cluster.sleeper().sleep(WATCH_PAUSE);
+      double waitedSeconds = (System.nanoTime() - toldNanos) / 1e9;
+      Optional<OpenRequest> older =
+          cluster.planners().openRequests(removedSites).stream()
+              .filter(request -> request.secondsElapsed() >= waitedSeconds)
+              .findFirst();
+      quiet = older.isPresent() ? 0 : quiet + 1;
+      activity =
+          older
+              .map(request ->
+                  "request %s, whose plan must be examined too. Wait up to %.0f s for it, or cancel it"
+                      .formatted(request.id(), Math.max(1, request.seconds() - request.secondsElapsed())))
+              .orElse("plans that may yet be published");
+    }
+  }
+}
