@@ -76,7 +76,8 @@ class Chart {
   }
 
   /** @param moves as from {@link movesBetween} */
-  compareWith(other, moves) {
+  compareWith(plan, other, moves) {
+    this.draw('opened', other ? this.dots(plan, moves.opened) : []);
     this.draw('other', other ? this.dots(other, moves.closed) : []);
     this.draw('moves', (moves?.moved ?? []).map(({from, to}) => arrow(this.projection.toMap(from.at), this.projection.toMap(to.at))));
   }

@@ -18,7 +18,7 @@ async function call(path, options = {}) {
   return response;
 }
 
-const getJson = async (path) => (await call(path)).json();
+const getJson = async (path, options) => (await call(path, options)).json();
 
 function downloadsOf(plan) {
   const names = ['sites.csv', ...(plan.space === 'geo' ? ['sites.geojson'] : []), ...(plan.kind === 'score' ? [] : ['certificate.csv']), ...(plan.certificate.discs > 0 ? ['discs.csv'] : [])];
@@ -48,8 +48,6 @@ async function ask(question, onAccepted, onProgress) {
       requireCurrent(reply.plan, response.headers.get('Depot-Cut-Age'), (performance.now() - startMillis) / 1000);
       return getJson(`/v1/plans/${reply.plan}`);
     }
-    // A node of an earlier release redirects to the plan all the same.
-    if (reply.state !== 'working') return reply;
     onProgress(reply);
   }
 }

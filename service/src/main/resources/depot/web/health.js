@@ -38,9 +38,15 @@ const nameOf = (thing) => thing.id ?? groupName(thing);
 /** The name of the square that was clicked, which stays chosen when the status is renewed. */
 let explained;
 
+/** Whatever the page knew of the cluster may be false by now. */
+function describeSilence() {
+  Object.assign($('health-badge'), {hidden: false, textContent: 'no answer', className: 'badge'});
+  $('health-words').textContent = 'The node that serves this page does not give the status of the cluster. Open the page at another node.';
+  for (const id of ['health-picture', 'health-detail', 'problems']) $(id).replaceChildren();
+}
+
 function describeHealth(status) {
   Object.assign($('health-badge'), {hidden: false, textContent: `cluster ${status.state}`, className: `badge ${status.state}`});
-  if (!status.nodes) return $('health-picture').replaceChildren();
   $('health-words').textContent = dropsWords(status);
   $('problems').replaceChildren(...status.problems.slice(0, PROBLEMS_SHOWN).map((problem) => element('li', {}, problem)));
   const groups = [status.catalog, ...status.partitions];
@@ -50,10 +56,11 @@ function describeHealth(status) {
   const explain = (thing) => {
     explained = nameOf(thing);
     const holds = (node, group) => group.replicas.some((copy) => copy.node === node.id);
-    const related = thing.replicas ? status.nodes.filter((node) => holds(node, thing)) : groups.filter((group) => holds(thing, group));
+    const isGroup = groups.includes(thing);
+    const related = isGroup ? status.nodes.filter((node) => holds(node, thing)) : groups.filter((group) => holds(thing, group));
     const marked = new Set([thing, ...related]);
     squares.forEach((square, other) => square.classList.toggle('marked', marked.has(other)));
-    $('health-detail').textContent = thing.replicas ? groupWords(thing) : nodeWords(thing, related);
+    $('health-detail').textContent = isGroup ? groupWords(thing) : nodeWords(thing, related);
   };
   const block = (title, things, peers) => {
     const grid = element('div', {className: 'squares', style: `--side: ${peers > 2000 ? 6 : peers > 200 ? 9 : 18}px`});

@@ -37,6 +37,7 @@ const LAYERS = [
     'circle-radius': dot(), 'circle-color': ['case', ['get', 'given'], 'white', COLORS.site], 'circle-opacity': 0.9,
     'circle-stroke-color': ['case', ['get', 'given'], COLORS.given, 'white'], 'circle-stroke-width': zoomed(['case', ['get', 'given'], 0.8, 0.2], 1.5),
   }},
+  {id: 'opened', type: 'circle', paint: {'circle-color': COLORS.moved, 'circle-radius': dot()}},
   {id: 'moves', type: 'line', layout: {'line-join': 'round', 'line-cap': 'round'}, paint: {'line-color': COLORS.moved, 'line-width': zoomed(1.2, 3)}},
   {id: 'pins', type: 'circle', paint: ring('#e6a700', dot(2), 2.5)},
   {id: 'suspects', type: 'circle', paint: ring('#7b2fbe', 8, 2.5)},

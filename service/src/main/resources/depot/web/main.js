@@ -2,6 +2,7 @@
 // cluster's plans.
 
 const HEALTH_GAP_MS = 30_000;
+const HEALTH_TIMEOUT_MS = 8_000;
 const USUAL_SCHEDULE_NAME = 'nightly';
 const WHOLE_WORLD = [[-50, -150], [65, 150]];
 
@@ -39,9 +40,9 @@ function show(plan, other) {
 
 function compareWith(other) {
   compared = other;
-  const moves = other && movesBetween(other, shown);
-  describeComparison(shown, other, moves);
-  chart?.compareWith(other, moves);
+  const moves = other && movesBetween(other, shown, address.pins);
+  describeComparison(shown, other, moves, (at) => chart?.goTo(at));
+  chart?.compareWith(shown, other, moves);
   remember({compare: other?.id});
   scrollToTop();
 }
@@ -86,9 +87,9 @@ function showMarks() {
   remember({});
 }
 
-/** Shows another of the cluster's plans, as a step that Back undoes. */
-async function step(plan, other) {
-  remember({plan: plan.id, site: undefined}, true);
+/** Shows another of the cluster's plans, with those ids pinned, as a step that Back undoes. */
+async function step(plan, pins, other) {
+  remember({plan: plan.id, site: undefined, pins: new Set(pins)}, true);
   show(plan, other);
   await Promise.all([listArchive(), shadeOnce()]);
 }
@@ -110,11 +111,9 @@ const fetchPlan = (id) => getJson(`/v1/plans/${id}`);
 async function listArchive(path = '/v1/plans?limit=10', newer = []) {
   const page = await getJson(path);
   const plans = [...newer, ...page.plans];
-  fillTable('archive', ['Plan', 'Depots', 'Radius', 'Factor', ''], plans.map((plan) => [
-    link(`${plan.id} ${plan.name ?? ''}${plan.complete ? '' : ' PARTIAL'}${plan.allPartitions === false ? ' (some partitions)' : ''}`, async () => {
-      address.pins.clear();
-      await step(await fetchPlan(plan.id));
-    }),
+  fillTable('archive', ['Plan', 'New depots', 'Radius', 'Factor', ''], plans.map((plan) => [
+    link(`${plan.id} ${plan.name ?? ''}${plan.complete ? '' : ' PARTIAL'}${plan.allPartitions ? '' : ' (some partitions)'}${plan.leftOut ? ' (an area)' : ''}`,
+      async () => step(await fetchPlan(plan.id), [])),
     plan.kind === 'score' ? 'score' : count(plan.k), length(space, plan.radius), factorText(plan.factor),
     !shown ? '' : plan.id === shown.id ? 'shown' : link('compare', async () => compareWith(await fetchPlan(plan.id))),
   ]));
@@ -173,23 +172,28 @@ async function whatIf() {
       drafts.push(draft);
       drawProgress(drafts, question.seconds, space);
     });
+    // The next what-if would otherwise take this plan's place under the name.
+    $('question').elements.name.value = '';
     // Given depots come first and in their order, and the pinned ones first among them.
-    address.pins = new Set(plan.sites.slice(0, pinned.length).map((site) => site.id));
-    await step(plan);
+    await step(plan, plan.sites.slice(0, pinned.length).map((site) => site.id));
   } finally {
     busy(false);
   }
 }
 
+/** The sites that were moved or added since the plan that is shown. They are pinned with the step to their score, so that Back unpins them. */
+const edited = [];
+
 /** A run of edits is compared with the plan from which it began. */
-const scorer = new Scorer((plan) => attempt(() => step(plan, shown.kind === 'score' && compared ? compared : shown))());
+const scorer = new Scorer((plan) => attempt(() => step(plan, [...address.pins, ...edited.splice(0)], shown.kind === 'score' && compared ? compared : shown))());
 
 /** Shows edited sites at once, and their score when it comes. */
 async function score(sites, pin) {
-  if (pin !== undefined) address.pins.add(pin);
+  if (pin !== undefined) edited.push(pin);
   choose(null);
   chart.drawSites(sites);
   await scorer.score(shown, sites).catch((failure) => {
+    edited.length = 0;
     chart.drawSites(shown.sites);
     throw failure;
   });
@@ -222,7 +226,7 @@ async function clickMap(event) {
 }
 
 async function checkHealth() {
-  describeHealth(await getJson('/v1/status').catch(() => ({state: 'unreachable'})));
+  await getJson('/v1/status', {signal: AbortSignal.timeout(HEALTH_TIMEOUT_MS)}).then(describeHealth, describeSilence);
 }
 
 async function connect() {

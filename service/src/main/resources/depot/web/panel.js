@@ -58,7 +58,19 @@ function describePlan(plan, downloads, goTo) {
   $('downloads').replaceChildren(...Object.entries(downloads).map(([name, blob]) => link(name, async () => save(name, await blob()))));
 }
 
-function describeComparison(plan, other, moves) {
+function listChanges(plan, moves, goTo, rows = ROWS_AT_ONCE) {
+  const changes = [
+    ...moves.moved.map(({to, apart}) => [to, `moved ${length(plan.space, apart, Math.round)}`]),
+    ...moves.opened.map((site) => [site, 'opened']), ...moves.closed.map((site) => [site, 'closed']),
+  ];
+  fillTable('changes', changes.length ? ['Id', 'Place', 'Change'] : [],
+    changes.slice(0, rows).map(([site, change]) => [String(site.id), link(placeOf(site), () => goTo(site.at)), change]));
+  Object.assign($('more-changes'), {hidden: changes.length <= rows, onclick: () => listChanges(plan, moves, goTo, 4 * rows)});
+}
+
+function describeComparison(plan, other, moves, goTo) {
+  // The plan's own count is from the plan that it started from, and includes the sites that opened.
+  $('movement').textContent = other ? '' : movementWords(plan);
   $('comparison').hidden = $('other-key').hidden = !other;
   if (!other) return;
   const row = (name, figure) => [name, figure(plan), figure(other)];
@@ -72,4 +84,5 @@ function describeComparison(plan, other, moves) {
   ]);
   $('comparison-note').textContent = `From plan ${other.id}: ${counted(moves.moved.length, 'depot')} moved by over ${length(plan.space, moves.threshold)}, ` +
     `${count(moves.stayed)} stayed, ${count(moves.opened.length)} opened and ${count(moves.closed.length)} closed.`;
+  listChanges(plan, moves, goTo);
 }

@@ -2,33 +2,41 @@
 
 const SPELLINGS = {lat: /^lat(itude)?$/, lon: /^(lon|lng|long|longitude)$/, x: /^x$/, y: /^y$/, z: /^z$/, w: /^w$/};
 
-function fieldsOf(line) {
-  return [...`${line},`.matchAll(/("(?:[^"]|"")*"|[^,]*),/g)].map(([, field]) => field.replace(/^"|"$/g, '').trim());
-}
-
-/** @param labelled whether to give objects, with the columns `id` and `name` if the file has them */
-async function pointsIn(file, space, labelled) {
-  const [header, ...rows] = (await file.text()).trimEnd().split(/\r?\n/).map(fieldsOf);
+/** The points of a CSV file, and its other columns, from each one's name to its values. */
+async function tableIn(file, space) {
+  const {data: [header = [], ...rows], errors: [error]} = Papa.parse(await file.text(), {skipEmptyLines: 'greedy', transform: (field) => field.trim()});
   const axes = axesOf(space);
   const columns = axes.map((axis) => header.findIndex((name) => SPELLINGS[axis].test(name.toLowerCase())));
   if (columns.includes(-1)) throw new Error(`${file.name} needs the columns ${axes.join(',')}.`);
-  const points = rows.map((row, index) => columns.map((column) => {
-    if (row.length !== header.length || !row[column] || !Number.isFinite(Number(row[column]))) {
-      throw new Error(`${file.name}:${index + 2}: “${row.join(',')}” is not a point.`);
-    }
-    return Number(row[column]);
-  }));
-  const [id, name] = ['id', 'name'].map((label) => header.findIndex((it) => it.toLowerCase() === label));
-  return labelled ? points.map((at, index) => depotOf(space, {at, id: rows[index][id], name: rows[index][name]})) : points;
+  if (error) throw new Error(`${file.name}: ${error.message}.`);
+  // A decimal comma is taken only in degrees, where it cannot be a separator of thousands.
+  const number = (field) => (field ? Number(space === 'geo' ? field.replace(',', '.') : field) : NaN);
+  const points = rows.map((row) => {
+    const at = columns.map((column) => number(row[column]));
+    if (row.length !== header.length || !at.every(Number.isFinite)) throw new Error(`${file.name}: “${row.join(',')}” is not a point.`);
+    return at;
+  });
+  const others = [...header.entries()].filter(([column, name]) => name && !columns.includes(column))
+    .map(([column, name]) => [/^(id|name)$/i.test(name) ? name.toLowerCase() : name, rows.map((row) => row[column])]);
+  return {points, columns: Object.fromEntries(others)};
+}
+
+function depotsIn({points, columns}, space) {
+  return points.map((at, index) => {
+    const {id, name, ...others} = Object.fromEntries(Object.entries(columns).map(([column, values]) => [column, values[index]]));
+    return depotOf(space, {at, id, name, columns: others});
+  });
 }
 
 const jsonIn = (file) => new Response(file).json().catch(() => Promise.reject(new Error(`${file.name} is not GeoJSON.`)));
 
 function rangeIn(text) {
   const [first, last = first] = text.split('-').map(Number);
-  if (last < first || last - first > 20_000) throw new Error(`“${text}” is not a range of partitions.`);
+  if (!/^\d+(-\d+)?$/.test(text) || last < first || last - first > 20_000) throw new Error(`“${text}” is not a range of partitions.`);
   return Array.from({length: last - first + 1}, (_, step) => first + step);
 }
+
+const partitionsIn = (text) => text.replace(/\s*[-–]\s*/g, '-').match(/[^,\s]+/g)?.flatMap(rangeIn);
 
 /**
  * @param pinned sites that stay, before any from a file
@@ -36,14 +44,14 @@ function rangeIn(text) {
  */
 async function questionIn(form, space, pinned, corners) {
   const field = form.elements;
-  const points = (input, labelled) => input.files[0] && pointsIn(input.files[0], space, labelled);
+  const [depots, candidates] = await Promise.all([field.fixed, field.candidates].map(({files: [file]}) => file && tableIn(file, space)));
   const polygons = (input) => input.files[0] && jsonIn(input.files[0]);
   const scope = {
-    only: field.only.value.match(/\d+(-\d+)?/g)?.flatMap(rangeIn), within: await polygons(field.within), exclude: await polygons(field.exclude),
+    only: partitionsIn(field.only.value), within: await polygons(field.within), exclude: await polygons(field.exclude),
     ...(corners.length > 2 && {[field.drawn.value]: polygonOf(space, corners)}),
     allowPartial: field.allowPartial.checked, name: field.name.value || undefined,
   };
-  const kept = [...pinned.map((site) => depotOf(space, site)), ...await points(field.fixed, true) ?? []];
+  const kept = [...pinned.map((site) => depotOf(space, site)), ...(depots ? depotsIn(depots, space) : [])];
   const mine = kept.length ? kept : undefined;
   if (field.goal.value === 'score') {
     if (!mine) throw new Error('Pin some depots, or choose a file under “My depots”, to score.');
@@ -54,10 +62,11 @@ async function questionIn(form, space, pinned, corners) {
   return {
     ...(field.goal.value === 'k' ? {k: Number(field.k.value)} : {radius}),
     seconds: Number(field.seconds.value), fresh: field.fresh.checked,
-    fixed: mine, sites: await points(field.candidates) ?? field.sites.value, ...scope,
+    fixed: mine, sites: candidates?.points ?? field.sites.value, columns: candidates && {sites: candidates.columns}, ...scope,
   };
 }
 
+/** A hidden field is disabled too, since a bad value in it would stop the form without a word. */
 function showFieldsOfGoal(form) {
-  for (const label of form.querySelectorAll('[data-goal]')) label.hidden = label.dataset.goal !== form.elements.goal.value;
+  for (const label of form.querySelectorAll('[data-goal]')) label.hidden = label.control.disabled = label.dataset.goal !== form.elements.goal.value;
 }

@@ -4,10 +4,12 @@ const ROWS_AT_ONCE = 25;
 
 const optional = (value, format) => (value === undefined ? '–' : format(value));
 
+const placeOf = (site) => site.name ?? site.town ?? pointText(site.at);
+
 /** For each column: its heading, the value by which it sorts, and its text. */
 const SITE_COLUMNS = {
   id: ['Id', (site) => site.id, String],
-  place: ['Place', (site) => site.name ?? site.town ?? pointText(site.at), String],
+  place: ['Place', placeOf, String],
   drops: ['Drops', (site) => site.drops, count],
   radius: ['Farthest', (site) => site.radius, (value, space) => length(space, value)],
   nearestDrop: ['Nearest', (site) => site.nearestDrop, (value, space) => length(space, value)],

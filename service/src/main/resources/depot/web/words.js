@@ -35,15 +35,23 @@ function spread({space, demand, distances}) {
   ];
 }
 
+/** The bound holds only among the plans that the question allows. */
+function rulesOf(plan) {
+  const given = plan.sites.filter((site) => isGiven(plan, site)).length;
+  const siting = {drops: ' with new depots only at drops', candidates: ' with new depots only at the candidate sites'}[plan.question?.sites] ?? '';
+  return (given ? ` that keeps the ${counted(given, 'given depot')}` : '') + siting;
+}
+
 function headline(plan) {
   const reach = `${plan.drops === 1 ? 'The one drop' : `Every one of ${count(plan.drops)} drops`} is within ` +
     `${length(plan.space, plan.radius)} of ${plan.sites.length === 1 ? 'the depot' : `one of ${counted(plan.sites.length, 'depot')}`}.`;
   if (plan.kind === 'fewest') {
-    return `${reach} Reaching ${length(plan.space, plan.question.radius)} takes at least ${counted(plan.leastSites, 'new depot')}; this has ${count(plan.k)}.`;
+    return `${reach} Reaching ${length(plan.space, plan.question.radius)} takes at least ${counted(plan.leastSites, 'new depot')}` +
+      `${rulesOf(plan) && ` in any plan${rulesOf(plan)}`}; this has ${count(plan.k)}.`;
   }
   if (!plan.lowerBound) return reach;
-  return `${reach} No plan can do better than ${length(plan.space, plan.lowerBound, Math.floor)}, ` +
-    `so this is within ${(Math.ceil((plan.factor - 1) * 1000) / 10).toFixed(1)}% of the best.`;
+  return `${reach} No plan${rulesOf(plan)} can do better than ${length(plan.space, plan.lowerBound, Math.floor)}, ` +
+    `so this is within ${(Math.ceil((plan.factor - 1) * 1000) / 10).toFixed(1)}% of the best${rulesOf(plan) && ' such plan'}.`;
 }
 
 function notes(plan) {
@@ -52,11 +60,13 @@ function notes(plan) {
   const given = plan.sites.filter((site) => isGiven(plan, site)).length;
   if (given) lines.push(`${count(given)} of the depots were given, and are drawn hollow.`);
   if (!isFlat(plan)) lines.push('The plot shows x and y alone; distances are in all the dimensions. Click a depot for its reach.');
-  if (plan.movement) {
-    const start = plan.movement.fromPlan ? `since plan ${plan.movement.fromPlan}` : 'from those given';
-    lines.push(`${counted(plan.movement.moved, 'site')} moved by over a tenth of the radius ${start}.`);
-  }
   return lines;
+}
+
+function movementWords({movement}) {
+  if (!movement) return '';
+  const start = movement.fromPlan ? `Since plan ${movement.fromPlan}` : 'From the sites that were given';
+  return `${start}, ${counted(movement.moved, 'depot')} opened, or moved by over a tenth of the radius.`;
 }
 
 /** What a reader must not overlook, as [style, sentence]. */
@@ -73,7 +83,8 @@ function warnings(plan) {
   }
   if (plan.only) found.push(['', `ONLY partition${plan.only.length === 1 ? '' : 's'} ${plan.only.join(', ')}, as asked.`]);
   if (plan.leftOut) found.push(['', `${counted(plan.leftOut, 'drop')} outside the area that was asked for ${plan.leftOut === 1 ? 'is' : 'are'} left out.`]);
-  if (plan.superseded) found.push(['', `SUPERSEDED: there is a newer plan${plan.name ? ` named “${plan.name}”` : ''}.`]);
+  // Plans without a name are mostly what-ifs, which have nothing to do with each other.
+  if (plan.superseded && plan.name) found.push(['', `SUPERSEDED: there is a newer plan named “${plan.name}”.`]);
   return found;
 }
 

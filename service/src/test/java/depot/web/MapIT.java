@@ -43,7 +43,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /// The map in headless Chromium. Screenshots are left in `target/screenshots`.
 @Execution(ExecutionMode.CONCURRENT)
 class MapIT {
-  private interface Visit {
+  interface Visit {
     void look(Page page) throws IOException;
   }
 
@@ -84,8 +84,7 @@ class MapIT {
             Assertions.assertThat(Files.readAllLines(sites)).hasSize(41);
 
             click(page, "1");
-            assertThat(page.locator("#warnings")).containsText("SUPERSEDED");
-            screenshot(page, 1, "superseded");
+            assertThat(page.locator("#plan-title")).hasText("Plan 1");
             askTheOtherQuestions(page);
 
             page.evaluate("location.hash = 'plan=1&view=40.4,-74.6,41.1,-73.4'");
@@ -348,7 +347,7 @@ class MapIT {
     assertThat(page.locator("#headline")).containsText("one of 2 depots");
   }
 
-  private static void ask(Page page, int k, int seconds) {
+  static void ask(Page page, int k, int seconds) {
     page.locator("[name=k]").fill(Integer.toString(k));
     page.getByLabel("Seconds").fill(Integer.toString(seconds));
     page.locator("#ask").click();
@@ -359,12 +358,12 @@ class MapIT {
     click(page, "Sign in");
   }
 
-  private static void click(Page page, String button) {
+  static void click(Page page, String button) {
     page.getByRole(AriaRole.BUTTON, new Page.GetByRoleOptions().setName(button).setExact(true))
         .click();
   }
 
-  private static void screenshot(Page page, int plan, String name) {
+  static void screenshot(Page page, int plan, String name) {
     screenshot(page, Integer.toString(plan), name);
   }
 
@@ -375,7 +374,7 @@ class MapIT {
   }
 
   /// Fails too if the page throws, or asks for anything from elsewhere.
-  private static void browse(String url, Visit visit) throws IOException {
+  static void browse(String url, Visit visit) throws IOException {
     browse(url, url.split("#", -1)[0], visit);
   }
 
