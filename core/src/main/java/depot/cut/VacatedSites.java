@@ -1,5 +1,6 @@
 package depot.cut;
 
+import java.util.function.IntToDoubleFunction;
 import depot.audit.AuditResult;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -48,22 +49,32 @@ public final class VacatedSites {
         IntStream.range(0, sites.size())
             .filter(site -> distanceToDrop(plan, site) <= ON_A_DROP * scale(sites, site))
             .toArray();
+    return farFromDrops(
+        sites, onDrops, site -> distanceToDrop(plan, site) + ROUNDING * scale(sites, site), cut);
+  }
+
+  /// Which of any places do not show a drop of a cut.
+  public static BitSet withoutDrop(Points places, Cut cut) {
+    int[] all = IntStream.range(0, places.size()).toArray();
+    return farFromDrops(places, all, place -> ON_A_DROP * scale(places, place), cut);
+  }
+
+  /// Those of some sites that have no drop within their limit.
+  private static BitSet farFromDrops(
+      Points sites, int[] suspects, IntToDoubleFunction limit, Cut cut) {
     var vacated = new BitSet();
-    if (onDrops.length == 0) {
+    if (suspects.length == 0) {
       return vacated;
     }
-    BitSet exact = cut.ask(new DropLookupQuery(sites.select(onDrops)));
-    IntStream.range(0, onDrops.length)
+    BitSet exact = cut.ask(new DropLookupQuery(sites.select(suspects)));
+    IntStream.range(0, suspects.length)
         .filter(i -> !exact.get(i))
-        .forEach(i -> vacated.set(onDrops[i]));
+        .forEach(i -> vacated.set(suspects[i]));
     int[] others = vacated.stream().toArray();
     if (others.length == 0) {
       return vacated;
     }
-    double[] limits =
-        IntStream.of(others)
-            .mapToDouble(site -> distanceToDrop(plan, site) + ROUNDING * scale(sites, site))
-            .toArray();
+    double[] limits = IntStream.of(others).mapToDouble(limit).toArray();
     Points asked = sites.select(others);
     double within = 2 * DoubleStream.of(limits).max().orElseThrow();
     cut.ask(new NearestDropsQuery(asked, within)).findings().stream()

@@ -1,5 +1,6 @@
 package depot.store;
 
+import java.util.Set;
 import depot.geometry.Polygon;
 import depot.index.Segment;
 import java.nio.BufferUnderflowException;
@@ -71,6 +72,15 @@ public final class ErasureHistory {
   /// @throws RefusedException if its polygons were not restored whole
   Segment leftSince(long time, Segment drops) {
     return restoredErasures().notErasedAfter(time, drops);
+  }
+
+  /// The polygons of the restored backup; none if they were not restored whole.
+  Set<Polygon> restoredPolygons() {
+    try {
+      return restoredErasures().lastErased().keySet();
+    } catch (RefusedException _) {
+      return Set.of();
+    }
   }
 
   /// One page of the records for a backup of a version. The pages stop short of [#END] if later

@@ -31,7 +31,7 @@ record Removal(long version, long since, long drops, List<Polygon> erased) {
     erased = erased.stream().map(Removal::intern).toList();
   }
 
-  private static Polygon intern(Polygon polygon) {
+  static Polygon intern(Polygon polygon) {
     synchronized (INTERNED) {
       WeakReference<Polygon> reference = INTERNED.get(polygon);
       Polygon known = reference == null ? null : reference.get();

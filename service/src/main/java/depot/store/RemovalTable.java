@@ -119,6 +119,11 @@ final class RemovalTable {
     return Optional.of(then);
   }
 
+  /// A checkpoint drops the polygons that were erased again, so their earlier erasures count too.
+  boolean mayHaveRetraction() {
+    return !Set.copyOf(lastErased.values()).containsAll(byVersion.keySet());
+  }
+
   Optional<Removal> at(long version) {
     return Optional.ofNullable(byVersion.get(version));
   }

@@ -1,5 +1,7 @@
 package depot.store;
 
+import java.util.LinkedHashMap;
+import java.util.function.UnaryOperator;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -54,6 +56,9 @@ final class Remover {
         saved.isEmpty()
             ? new RemovalResult.NoSuchBatch()
             : retractSaved(saved.get(), part, drops, dryRun, rules);
+    if (!dryRun && (saved.isPresent() || inLoad.isPresent())) {
+      record(places -> places.withRetracted(PlaceFilter.EMPTY.with(drops)));
+    }
     if (inLoad.isPresent() && !dryRun) {
       boolean taken = result instanceof RemovalResult.Removed removed && !removed.repeated();
       contents.loads.retract(inLoad.get().loadId(), taken ? saved.orElseThrow().drops() : 0);
@@ -73,9 +78,37 @@ final class Remover {
     if (rules == EntryRules.STRICT && erasure.isPresent()) {
       contents.removals.requireRoomFor(polygons);
     }
-    return dryRun
-        ? new RemovalResult.Removed(contents.version(), dropsOf(erasure), false)
-        : append(erasureKey(id, polygons), erasure, List.of());
+    if (dryRun) {
+      return new RemovalResult.Removed(contents.version(), dropsOf(erasure), false);
+    } else if (erasure.isEmpty()) {
+      record(places -> places.withErased(polygons, contents.version() + 1));
+    }
+    return append(erasureKey(id, polygons), erasure, List.of());
+  }
+
+  /// From now on the partition keeps its [UnpurgedPlaces]. The rows of any earlier retraction are
+  /// not known.
+  void beginRecording() {
+    if (contents.unpurged.isEmpty()) {
+      boolean unknown = contents.removals.mayHaveRetraction();
+      contents.unpurged =
+          Optional.of(
+              UnpurgedPlaces.NONE.withRetracted(
+                  unknown ? PlaceFilter.EVERYTHING : PlaceFilter.EMPTY));
+    }
+  }
+
+  /// Has no effect before [#beginRecording].
+  void record(UnaryOperator<UnpurgedPlaces> change) {
+    contents.unpurged = contents.unpurged.map(change);
+  }
+
+  RemovedPlaces removedPlaces() {
+    var erased = new LinkedHashMap<Polygon, Long>();
+    history.restoredPolygons().forEach(polygon -> erased.put(polygon, 0L));
+    erased.putAll(contents.removals.lastErased());
+    return new RemovedPlaces(PlaceFilter.EMPTY, erased)
+        .union(contents.unpurged.map(UnpurgedPlaces::all).orElse(RemovedPlaces.NONE));
   }
 
   /// The answer to an erasure whose id was used before.

@@ -1,5 +1,6 @@
 package depot.store;
 
+import java.util.Optional;
 import depot.index.DamagedSegmentException;
 import depot.load.Load;
 import java.io.IOException;
@@ -17,12 +18,13 @@ import java.util.TreeMap;
 ///
 /// ```
 /// manifest = "DMAN" format:1 partition:4 version:8 drops:8 digest:8 runs parts pins loads
-///            removals? crc:4                                  removals only in format 4
+///            removals? unpurged? crc:4                        from formats 4 and 5
 /// runs     = count:4 (length:1 file name)*
 /// parts    = count:4 (id:16 content:16 index:1 count:1)*      in order of arrival
 /// pins     = count:4 (version:8 usedAtMillis:8)*
 /// loads    = see LoadFormat
 /// removals = count:4 (version:8 since:8 drops:8 polygons)*    see PolygonCodec
+/// unpurged = see UnpurgedPlaces
 /// ```
 record StoreManifest(
     int partition,
@@ -33,7 +35,8 @@ record StoreManifest(
     List<BatchPart> parts,
     SortedMap<Long, Long> pins,
     List<Load> loads,
-    List<Removal> removals) {
+    List<Removal> removals,
+    Optional<UnpurgedPlaces> unpurged) {
   static final String FILE_NAME = "manifest";
 
   private static final int MAGIC = 'D' << 24 | 'M' << 16 | 'A' << 8 | 'N';
@@ -41,6 +44,9 @@ record StoreManifest(
 
   /// Written only once the partition has applied an entry of format level 2.
   private static final byte FORMAT_WITH_REMOVALS = 4;
+
+  /// Written only once the partition has applied an entry of format level 5 that needs it.
+  private static final byte FORMAT_WITH_UNPURGED = 5;
 
   private static final int FIXED_BYTES = 45 + RecordChecksum.BYTES;
 
@@ -57,7 +63,7 @@ record StoreManifest(
     try (var files = Files.list(checkpoint)) {
       if (files.findAny().isEmpty()) {
         return new StoreManifest(
-            partition, 0, 0, 0, List.of(), List.of(), new TreeMap<>(), List.of(), List.of());
+            partition, 0, 0, 0, List.of(), List.of(), new TreeMap<>(), List.of(), List.of(), Optional.empty());
       }
     }
     StoreManifest manifest = decode(Files.readAllBytes(checkpoint.resolve(FILE_NAME)));
@@ -74,9 +80,9 @@ record StoreManifest(
       throw new DamagedSegmentException("the manifest does not begin with DMAN");
     }
     byte format = bytes.get();
-    if (format != FORMAT && format != FORMAT_WITH_REMOVALS) {
+    if (format < FORMAT || format > FORMAT_WITH_UNPURGED) {
       throw new UnknownFormatException(
-          "a manifest of format %s, not %s or %s".formatted(format, FORMAT, FORMAT_WITH_REMOVALS));
+          "a manifest of format %s, not %s to %s".formatted(format, FORMAT, FORMAT_WITH_UNPURGED));
     }
     try {
       return decodeBody(bytes, format);
@@ -109,12 +115,15 @@ record StoreManifest(
     for (int left = format == FORMAT ? 0 : bytes.getInt(); left > 0; left--) {
       removals.add(Removal.read(bytes));
     }
-    return new StoreManifest(partition, version, drops, digest, runs, parts, pins, loads, removals);
+    Optional<UnpurgedPlaces> unpurged =
+        format == FORMAT_WITH_UNPURGED ? Optional.of(UnpurgedPlaces.read(bytes)) : Optional.empty();
+    return new StoreManifest(partition, version, drops, digest, runs, parts, pins, loads, removals, unpurged);
   }
 
   byte[] encode() {
     byte[] encodedLoads = LoadFormat.encode(loads);
-    boolean withRemovals = !removals.isEmpty() || loads.stream().anyMatch(Load::isRetracted);
+    byte[] encodedPlaces = unpurged.map(UnpurgedPlaces::encode).orElse(new byte[0]);
+    boolean withRemovals = unpurged.isPresent() || !removals.isEmpty() || loads.stream().anyMatch(Load::isRetracted);
     int removalsBytes =
         withRemovals ? Integer.BYTES + removals.stream().mapToInt(Removal::bytes).sum() : 0;
     int runsBytes = runs.stream().mapToInt(name -> 1 + name.length()).sum();
@@ -125,8 +134,9 @@ record StoreManifest(
                 + parts.size() * BatchPart.BYTES
                 + pins.size() * 2 * Long.BYTES
                 + encodedLoads.length
-                + removalsBytes);
-    bytes.putInt(MAGIC).put(withRemovals ? FORMAT_WITH_REMOVALS : FORMAT);
+                + removalsBytes + encodedPlaces.length);
+    byte older = withRemovals ? FORMAT_WITH_REMOVALS : FORMAT;
+    bytes.putInt(MAGIC).put(unpurged.isPresent() ? FORMAT_WITH_UNPURGED : older);
     bytes.putInt(partition).putLong(version).putLong(drops);
     bytes.putLong(digest).putInt(runs.size());
     runs.forEach(
@@ -140,6 +150,6 @@ record StoreManifest(
       bytes.putInt(removals.size());
       removals.forEach(removal -> removal.write(bytes));
     }
-    return RecordChecksum.append(bytes, 0);
+    return RecordChecksum.append(bytes.put(encodedPlaces), 0);
   }
 }

@@ -42,7 +42,7 @@ import tools.jackson.databind.json.JsonMapper;
     mixinStandardHelpOptions = true,
     description = {
       "Deletes the drops that were erased or retracted from every node's disk. It needs an administrator's token.",
-      "Archived plans that show any of them are withdrawn, and older plans can no longer be verified."
+      "Archived plans with a coordinate in an erased area or on a retracted row are withdrawn, and older plans can no longer be verified."
           + " Backups are not changed. It is safe to repeat."
     })
 public final class PurgeCommand implements Callable<Integer> {
@@ -75,23 +75,13 @@ public final class PurgeCommand implements Callable<Integer> {
         ClusterConnection connection = cluster.connect()) {
       // The nodes of earlier versions confirm a purge that has passed over removed drops.
       int level = ClusterStatus.fetch(connection).formatLevel();
-      if (level < FormatLevels.STRICT_ENTRIES) {
-        throw new IOException(FormatLevels.notReached(FormatLevels.STRICT_ENTRIES, level));
+      if (level < FormatLevels.RELEASE_0_2) {
+        throw new IOException(FormatLevels.notReached(FormatLevels.RELEASE_0_2, level));
       }
       List<PurgePoint> points = begin(connection);
-      if (points.isEmpty()) {
-        terminal.result("Nothing to purge: no drop has been erased or retracted");
-        return ExitCode.DONE;
-      }
       Deadline deadline = Timeouts.after(Duration.ofSeconds(waitSeconds));
       var withdrawn = new TreeSet<Long>();
-      SortedMap<String, NodePurge.Report> reports;
-      // A repair may copy a plan while it is being withdrawn, so the last round must find none.
-      do {
-        reports = round(connection, points, deadline, terminal);
-        reports.values().forEach(report -> withdrawn.addAll(report.withdrawn()));
-      } while (remaining(reports).isEmpty()
-          && reports.values().stream().anyMatch(report -> report.deletedBodies() > 0));
+      SortedMap<String, NodePurge.Report> reports = round(connection, points, deadline, terminal, withdrawn);
       if (!withdrawn.isEmpty()) {
         terminal.result("Withdrew the plans " + withdrawn);
       }
@@ -114,7 +104,6 @@ public final class PurgeCommand implements Callable<Integer> {
     }
   }
 
-  /// Returns the partitions that have had a removal.
   private static List<PurgePoint> begin(ClusterConnection connection) throws IOException {
     var points = new ConcurrentLinkedQueue<PurgePoint>();
     ParallelTasks.forEach(
@@ -122,12 +111,14 @@ public final class PurgeCommand implements Callable<Integer> {
         CALLS_AT_ONCE,
         partition ->
             points.add(post(connection, "partitions/" + partition, new byte[0], PurgePoint.class)));
-    return points.stream().filter(point -> point.removal() > 0).toList();
+    return List.copyOf(points);
   }
 
   /// Asks each node until it has nothing left, or the time is over.
+  ///
+  /// @param withdrawn gains the plans that any node reports
   private SortedMap<String, NodePurge.Report> round(
-      ClusterConnection connection, List<PurgePoint> points, Deadline deadline, Terminal terminal)
+      ClusterConnection connection, List<PurgePoint> points, Deadline deadline, Terminal terminal, Set<Long> withdrawn)
       throws IOException, InterruptedException {
     byte[] request =
         JsonMapper.shared()
@@ -147,6 +138,7 @@ public final class PurgeCommand implements Callable<Integer> {
                           "nodes/" + URLEncoder.encode(node, UTF_8),
                           request,
                           NodePurge.Report.class)));
+          reports.values().forEach(report -> withdrawn.addAll(report.withdrawn()));
           List<String> remaining = remaining(reports);
           if (!remaining.isEmpty() && !deadline.passed()) {
             terminal.progress("Waiting for " + remaining.getFirst());

@@ -84,6 +84,7 @@ final class PlanPurge {
   private final Map<Long, String> withdrawn = new ConcurrentSkipListMap<>();
 
   private PlaceFilter removedSites = PlaceFilter.EMPTY;
+  private List<Long> seals = List.of();
   private long newestExamined;
   private volatile String activity = "plans that are still to be examined";
 
@@ -103,7 +104,10 @@ final class PlanPurge {
 
   /// After a failure it may be run again, and goes on from the last plan that it examined.
   Outcome run() throws IOException, InterruptedException {
-    List<Long> seals = cluster.removals().seal(removals);
+    // Only once: the plans that have passed were not examined for later removals.
+    if (seals.isEmpty()) {
+      seals = cluster.removals().seal(removals);
+    }
     var _ = withdrawNew(this::inspect);
     awaitOpenRequests();
     for (boolean mayHaveHeirs = withdrawNew(this::inspect);

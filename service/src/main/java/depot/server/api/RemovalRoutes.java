@@ -92,7 +92,7 @@ public final class RemovalRoutes {
   private HttpReply beginPurge(HttpCall call) throws InterruptedException {
     call.requireOnlyParameters();
     int partition = batches.partition(call);
-    requireFormatLevel(FormatLevels.STRICT_ENTRIES);
+    requireFormatLevel(FormatLevels.RELEASE_0_2);
     return HttpReply.json(
         200,
         host.beginPurge(partition, Timing.CLIENT_COMMIT)
@@ -109,7 +109,7 @@ public final class RemovalRoutes {
     if (topology.map().member(node).isEmpty()) {
       throw new ProblemException(404, "there is no node '%s'".formatted(node));
     }
-    requireFormatLevel(FormatLevels.STRICT_ENTRIES);
+    requireFormatLevel(FormatLevels.RELEASE_0_2);
     NodePurge.Request request;
     try {
       request =
