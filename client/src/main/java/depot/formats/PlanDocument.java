@@ -248,29 +248,30 @@ record PlanDocument(
     asked.requireCompatible(points.space(), Set.copyOf(asked.scope().only()));
     double bound = asked.kind() == Question.Kind.PLAN ? required("lowerBound", lowerBound) : 0;
     var plan =
-        new Plan(
-            id,
-            issuedAt,
-            asked,
-            coverage(),
-            missing,
-            points,
-            radius,
-            certificates.apply(
-                certificate
-                    .orElse(CertificateEntry.DEFAULT)
-                    .toHeader(points.space(), bound, smallerK)),
-            exact.orElse(true) ? statistics(points.space()) : null,
-            movement.orElse(null),
-            steps.orElse(List.of()),
-            leftOutByPartition(),
-            asked.kind() == Question.Kind.FEWEST ? required("leastSites", leastSites) : 0,
-            publishedAt.orElse(null),
-            IntStream.range(0, sites.size())
-                .mapToObj(site -> sites.get(site).toLabel(site))
-                .toList(),
-            smaller,
-            nextSiteId.orElse(0L));
+        Plan.builder(asked, points, radius)
+            .id(id)
+            .issuedAt(issuedAt)
+            .coverage(coverage())
+            .missing(missing)
+            .certificate(
+                certificates.apply(
+                    certificate
+                        .orElse(CertificateEntry.DEFAULT)
+                        .toHeader(points.space(), bound, smallerK)))
+            .statistics(exact.orElse(true) ? statistics(points.space()) : null)
+            .movement(movement.orElse(null))
+            .steps(steps.orElse(List.of()))
+            .leftOut(leftOutByPartition())
+            .leastSites(
+                asked.kind() == Question.Kind.FEWEST ? required("leastSites", leastSites) : 0)
+            .publishedAt(publishedAt.orElse(null))
+            .labels(
+                IntStream.range(0, sites.size())
+                    .mapToObj(site -> sites.get(site).toLabel(site))
+                    .toList())
+            .smallerPlans(smaller)
+            .nextSiteId(nextSiteId.orElse(0L))
+            .build();
     compareDerivedFields(plan);
     compareFieldsOfTheQuestion(plan);
     return plan;

@@ -5,10 +5,16 @@ import static depot.formats.BadInputException.quote;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import depot.plan.Effort;
+import depot.plan.Goal;
+import depot.plan.Naming;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.ServiceRules;
 import depot.plan.SiteColumns;
+import depot.plan.SiteConstraints;
 import depot.plan.Siting;
+import depot.plan.StartingSites;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -101,15 +107,15 @@ public final class QuestionJson {
   /// Without the candidate sites themselves.
   static ObjectNode toTree(Question question) {
     ObjectNode tree = JsonValue.JSON.createObjectNode();
-    if (!question.smallerKs().isEmpty()) {
-      ArrayNode ks = tree.putArray("k");
-      question.smallerKs().forEach(ks::add);
-      ks.add(question.k());
-    } else if (question.k() > 0) {
-      tree.put("k", question.k());
-    }
-    if (question.radius() > 0) {
-      tree.put("radius", question.radius());
+    switch (question.goal()) {
+      case Goal.MinRadius goal when goal.smallerKs().isEmpty() -> tree.put("k", goal.k());
+      case Goal.MinRadius goal -> {
+        ArrayNode ks = tree.putArray("k");
+        goal.smallerKs().forEach(ks::add);
+        ks.add(goal.k());
+      }
+      case Goal.MinSites goal -> tree.put("radius", goal.radius());
+      case Goal.Score _ -> {}
     }
     tree.put("seconds", question.seconds())
         .put("factor", question.factor())
@@ -150,30 +156,49 @@ public final class QuestionJson {
     if (Stream.of("k", "radius", "score").filter(json::has).count() > 1) {
       throw new IllegalArgumentException("give only one of k, radius and score");
     }
-    List<Integer> ks = json.has("radius") || json.has("score") ? List.of(0) : ks(json.get("k"));
+    Goal goal = goal(json, space);
     Optional<GivenSitesJson> fixed = fixed(json, space);
     Optional<GivenSitesJson> from = givenSites(json, "from", space);
     return new Question(
-        ks.getLast(),
+        goal,
+        ServiceRules.DEFAULT,
+        new Scope(only(json), polygons(json, "within", check), polygons(json, "exclude", check)),
+        new SiteConstraints(
+            siting(json, () -> candidates.apply(space.get())),
+            fixed.map(GivenSitesJson::points).orElse(null)),
+        new StartingSites(
+            json.has("fresh") && json.get("fresh").flag(),
+            from.map(GivenSitesJson::points).orElse(null),
+            json.has("maxMoved") ? json.get("maxMoved").integer() : Question.MAX_SITES),
+        effort(json),
+        new Naming(
+            json.has("name") ? json.get("name").text() : null,
+            new SiteColumns.Given(
+                columns(json, "fixed", fixed),
+                columns(json, "sites", Optional.empty()),
+                columns(json, "from", from))));
+  }
+
+  private static Goal goal(JsonValue json, Supplier<Space> space) {
+    if (json.has("score")) {
+      return new Goal.Score();
+    }
+    if (json.has("radius")) {
+      return new Goal.MinSites(radius(json.get("radius"), space));
+    }
+    JsonValue k = json.get("k");
+    List<JsonValue> values = k.node().isArray() && !k.node().isEmpty() ? k.list() : List.of(k);
+    return Goal.MinRadius.of(values.stream().map(QuestionJson::k).toList());
+  }
+
+  private static Effort effort(JsonValue json) {
+    return new Effort(
         json.has("seconds") ? json.get("seconds").number() : Question.DEFAULT_SECONDS,
         json.has("factor") ? json.get("factor").number() : 1,
         json.has("epsilon") ? json.get("epsilon").number() : Question.DEFAULT_EPSILON,
-        siting(json, () -> candidates.apply(space.get())),
-        json.has("allowPartial") && json.get("allowPartial").flag(),
-        json.has("fresh") && json.get("fresh").flag(),
-        json.has("oneRound") && json.get("oneRound").flag(),
         json.has("threads") ? json.get("threads").integer() : 0,
-        json.has("name") ? json.get("name").text() : null,
-        fixed.map(GivenSitesJson::points).orElse(null),
-        json.has("radius") ? radius(json.get("radius"), space) : 0,
-        new Scope(only(json), polygons(json, "within", check), polygons(json, "exclude", check)),
-        from.map(GivenSitesJson::points).orElse(null),
-        json.has("maxMoved") ? json.get("maxMoved").integer() : Question.MAX_SITES,
-        ks.subList(0, ks.size() - 1),
-        new SiteColumns.Given(
-            columns(json, "fixed", fixed),
-            columns(json, "sites", Optional.empty()),
-            columns(json, "from", from)));
+        json.has("oneRound") && json.get("oneRound").flag(),
+        json.has("allowPartial") && json.get("allowPartial").flag());
   }
 
   private static SiteColumns columns(JsonValue json, String kind, Optional<GivenSitesJson> sites) {
@@ -198,13 +223,6 @@ public final class QuestionJson {
     return json.has(name)
         ? Optional.of(GivenSitesJson.read(space.get(), json.get(name)))
         : Optional.empty();
-  }
-
-  /// Ascending.
-  private static List<Integer> ks(JsonValue k) {
-    return k.node().isArray() && !k.node().isEmpty()
-        ? k.list().stream().map(QuestionJson::k).distinct().sorted().toList()
-        : List.of(k(k));
   }
 
   private static String word(Siting siting) {

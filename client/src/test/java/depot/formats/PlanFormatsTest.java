@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,29 +147,33 @@ class PlanFormatsTest {
             new double[] {1 / 3.0},
             new long[] {9},
             exact ? null : "kernel");
-    return new Plan(
-        17,
-        Instant.parse("2027-01-04T02:00:09.412Z"),
-        Question.of(k, 0.5)
-            .withFactor(1.25)
-            .withEpsilon(0.3)
-            .withSiting(Siting.AT_DROPS)
-            .withAllowPartial(true)
-            .withFresh(true)
-            .withOneRound(!exact)
-            .withThreads(3)
-            .withName("nightly"),
-        Coverage.of(new Coverage.Entry(0, 41, 70_000_000_000L), new Coverage.Entry(5, 0, 0)),
-        List.of(2, 3),
-        sites,
-        3,
-        space == Space.GEO
-            ? new Certificate(sites, counts, 2, discs, Certificate.Centres.DROPS)
-            : new Certificate(sites, counts, 2),
-        exact ? new Plan.SiteStatistics(sites.at(1), 5, counts, random.doubles(k).toArray()) : null,
-        exact ? new Plan.Movement(16, 4, 0.1, 0.7) : null,
-        List.of(new Plan.Step("pin", 0.013, 4_096)),
-        new TreeMap<>(),
-        0);
+    return Plan.builder(
+            Question.of(k, 0.5)
+                .withFactor(1.25)
+                .withEpsilon(0.3)
+                .withSiting(Siting.AT_DROPS)
+                .withAllowPartial(true)
+                .withFresh(true)
+                .withOneRound(!exact)
+                .withThreads(3)
+                .withName("nightly"),
+            sites,
+            3)
+        .id(17)
+        .issuedAt(Instant.parse("2027-01-04T02:00:09.412Z"))
+        .coverage(
+            Coverage.of(new Coverage.Entry(0, 41, 70_000_000_000L), new Coverage.Entry(5, 0, 0)))
+        .missing(List.of(2, 3))
+        .certificate(
+            space == Space.GEO
+                ? new Certificate(sites, counts, 2, discs, Certificate.Centres.DROPS)
+                : new Certificate(sites, counts, 2))
+        .statistics(
+            exact
+                ? new Plan.SiteStatistics(sites.at(1), 5, counts, random.doubles(k).toArray())
+                : null)
+        .movement(exact ? new Plan.Movement(16, 4, 0.1, 0.7) : null)
+        .steps(List.of(new Plan.Step("pin", 0.013, 4_096)))
+        .build();
   }
 }

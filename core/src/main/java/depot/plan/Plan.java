@@ -15,46 +15,64 @@ import org.jspecify.annotations.Nullable;
 
 /// An answer: the sites, the radius that they reach, and a proof of how near it is to the optimum.
 ///
-/// @param id 0 until it is published
-/// @param issuedAt when the snapshot of the drops that it covers was begun
+/// Each field of a part has an accessor here, such as [#sites()] and [#radius()].
+///
 /// @param question what was asked
-/// @param coverage the partition versions that it covers. It counts only the drops in the
-///   question's area
-/// @param missing the partitions that a cluster could not reach, if the question allowed that
-/// @param sites the question's fixed depots in their order, and then the new sites
-/// @param radius the distance from the farthest drop to its nearest site, rounded up
-/// @param certificate its bound is 0 unless the question gave k
-/// @param statistics null for a one-round plan, whose radius is only an upper bound
-/// @param movement null unless the plan started from an earlier one
-/// @param steps what each step of planning cost
-/// @param leftOut for each partition that has drops outside the question's area, how many
-/// @param leastSites if the question gave a radius, the certificate proves that it takes this many
-///   new sites; otherwise 0
-/// @param publishedAt when it got its id; null until then
-/// @param labels one for each site
+/// @param publication its id, and when and how it was made
+/// @param covered the drops that it is about
+/// @param layout the sites, and how they serve those drops
+/// @param proof that no plan is much better
+/// @param history how the sites relate to those of earlier plans
 /// @param smallerPlans if several values of k were asked for, this plan is for the greatest, and
 ///   these are for the others, ascending. They have the same id and cover the same drops
-/// @param nextSiteId above the id of every site here and in the plans that led to this one, so that
-///   a site that has closed lends its id to none. It is raised to above those of the labels
 @SuppressWarnings("exports") // Users need not have the nullness annotations.
 public record Plan(
-    long id,
-    Instant issuedAt,
     Question question,
-    Coverage coverage,
-    List<Integer> missing,
-    Points sites,
-    double radius,
-    Certificate certificate,
-    @Nullable SiteStatistics statistics,
-    @Nullable Movement movement,
-    List<Step> steps,
-    SortedMap<Integer, Long> leftOut,
-    int leastSites,
-    @Nullable Instant publishedAt,
-    List<SiteLabel> labels,
-    List<Plan> smallerPlans,
-    long nextSiteId) {
+    Publication publication,
+    CoveredDrops covered,
+    SiteLayout layout,
+    Proof proof,
+    SiteHistory history,
+    List<Plan> smallerPlans) {
+
+  /// A plan's id, and when and how it was made.
+  public record Publication(
+      long id, Instant issuedAt, @Nullable Instant publishedAt, List<Step> steps) {
+    /// Copies the steps.
+    public Publication {
+      steps = List.copyOf(steps);
+    }
+  }
+
+  /// The drops that a plan is about.
+  public record CoveredDrops(
+      Coverage coverage, List<Integer> missing, SortedMap<Integer, Long> leftOut) {
+    /// Copies the collections.
+    public CoveredDrops {
+      missing = missing.stream().sorted().toList();
+      leftOut = Collections.unmodifiableSortedMap(new TreeMap<>(leftOut));
+    }
+  }
+
+  /// A plan's sites, and how they serve its drops.
+  public record SiteLayout(Points sites, double radius, List<ServiceRule.Details> details) {
+    /// Copies the details.
+    public SiteLayout {
+      details = List.copyOf(details);
+    }
+  }
+
+  /// A certificate, and what it proves beside its own bound.
+  public record Proof(Certificate certificate, int leastSites) {}
+
+  /// How a plan's sites relate to those of the plans that led to it.
+  public record SiteHistory(List<SiteLabel> labels, long nextSiteId, @Nullable Movement movement) {
+    /// Raises `nextSiteId` to above the ids of the labels.
+    public SiteHistory {
+      labels = List.copyOf(labels);
+      nextSiteId = Math.max(nextSiteId, SiteLabel.idAfter(labels));
+    }
+  }
 
   /// What the final pass over all the drops found.
   ///
@@ -71,7 +89,8 @@ public record Plan(
       long[] drops,
       double[] radii,
       double @Nullable [] nearest,
-      @Nullable Distances distances) {
+      @Nullable Distances distances)
+      implements ServiceRule.Details {
     /// Only the figures that every exact plan must have.
     public SiteStatistics(
         double[] farthestDrop, int farthestPartition, long[] drops, double[] radii) {
@@ -112,90 +131,111 @@ public record Plan(
     }
   }
 
-  /// Copies the collections.
+  /// Checks the sites' ids. A [#builder] is easier to read.
   public Plan {
-    missing = missing.stream().sorted().toList();
-    steps = List.copyOf(steps);
-    labels = List.copyOf(labels);
     smallerPlans = List.copyOf(smallerPlans);
-    if (labels.size() != sites.size()
-        || labels.stream().mapToLong(SiteLabel::id).distinct().count() != sites.size()) {
+    List<SiteLabel> labels = history.labels();
+    if (labels.size() != layout.sites().size()
+        || labels.stream().mapToLong(SiteLabel::id).distinct().count() != labels.size()) {
       throw new IllegalArgumentException("each site needs an id of its own");
     }
-    leftOut = Collections.unmodifiableSortedMap(new TreeMap<>(leftOut));
-    nextSiteId = Math.max(nextSiteId, SiteLabel.idAfter(labels));
   }
 
-  /// A plan that knows of no site that has closed.
-  public Plan(
-      long id,
-      Instant issuedAt,
-      Question question,
-      Coverage coverage,
-      List<Integer> missing,
-      Points sites,
-      double radius,
-      Certificate certificate,
-      @Nullable SiteStatistics statistics,
-      @Nullable Movement movement,
-      List<Step> steps,
-      SortedMap<Integer, Long> leftOut,
-      int leastSites,
-      @Nullable Instant publishedAt,
-      List<SiteLabel> labels,
-      List<Plan> smallerPlans) {
-    this(
-        id,
-        issuedAt,
-        question,
-        coverage,
-        missing,
-        sites,
-        radius,
-        certificate,
-        statistics,
-        movement,
-        steps,
-        leftOut,
-        leastSites,
-        publishedAt,
-        labels,
-        smallerPlans,
-        0);
+  /// Begins a plan with the fields that have no default.
+  public static PlanBuilder builder(Question question, Points sites, double radius) {
+    return new PlanBuilder(question, sites, radius);
   }
 
-  /// An unpublished plan for one k, whose sites are only numbered.
-  public Plan(
-      long id,
-      Instant issuedAt,
-      Question question,
-      Coverage coverage,
-      List<Integer> missing,
-      Points sites,
-      double radius,
-      Certificate certificate,
-      @Nullable SiteStatistics statistics,
-      @Nullable Movement movement,
-      List<Step> steps,
-      SortedMap<Integer, Long> leftOut,
-      int leastSites) {
-    this(
-        id,
-        issuedAt,
-        question,
-        coverage,
-        missing,
-        sites,
-        radius,
-        certificate,
-        statistics,
-        movement,
-        steps,
-        leftOut,
-        leastSites,
-        null,
-        SiteLabel.numbered(sites.size()),
-        List.of());
+  /// Begins a changed copy.
+  public PlanBuilder toBuilder() {
+    return PlanBuilder.copyOf(this);
+  }
+
+  /// 0 until it is published.
+  public long id() {
+    return publication.id();
+  }
+
+  /// When the snapshot of the drops that it covers was begun.
+  public Instant issuedAt() {
+    return publication.issuedAt();
+  }
+
+  /// When it got its id; null until then.
+  public @Nullable Instant publishedAt() {
+    return publication.publishedAt();
+  }
+
+  /// What each step of planning cost.
+  public List<Step> steps() {
+    return publication.steps();
+  }
+
+  /// The partition versions that it covers. It counts only the drops in the question's area.
+  public Coverage coverage() {
+    return covered.coverage();
+  }
+
+  /// The partitions that a cluster could not reach, if the question allowed that.
+  public List<Integer> missing() {
+    return covered.missing();
+  }
+
+  /// For each partition that has drops outside the question's area, how many.
+  public SortedMap<Integer, Long> leftOut() {
+    return covered.leftOut();
+  }
+
+  /// The question's fixed depots in their order, and then the new sites.
+  public Points sites() {
+    return layout.sites();
+  }
+
+  /// The distance from the farthest drop to its nearest site, rounded up.
+  public double radius() {
+    return layout.radius();
+  }
+
+  /// Null for a one-round plan, whose radius is only an upper bound.
+  public @Nullable SiteStatistics statistics() {
+    return details(SiteStatistics.class).orElse(null);
+  }
+
+  /// Its bound is 0 unless the question gave k.
+  public Certificate certificate() {
+    return proof.certificate();
+  }
+
+  /// If the question gave a radius, the certificate proves that it takes this many new sites;
+  /// otherwise 0.
+  public int leastSites() {
+    return proof.leastSites();
+  }
+
+  /// One for each site.
+  public List<SiteLabel> labels() {
+    return history.labels();
+  }
+
+  /// Above the id of every site here and in the plans that led to this one, so that a site that has
+  /// closed lends its id to none.
+  public long nextSiteId() {
+    return history.nextSiteId();
+  }
+
+  /// Null unless the plan started from an earlier one.
+  public @Nullable Movement movement() {
+    return history.movement();
+  }
+
+  /// What was found for one of the question's [ServiceRule]s, if the plan says.
+  public <D extends ServiceRule.Details> Optional<D> details(Class<D> type) {
+    for (ServiceRule.Details found : layout.details()) {
+      if (type.isInstance(found)) {
+        return Optional.of(type.cast(found));
+      }
+    }
+    return Optional.empty();
   }
 
   /// How many of the sites, from the first, were given and not chosen.
@@ -206,73 +246,59 @@ public record Plan(
 
   /// The sites that were chosen, without the fixed depots.
   public Points newSites() {
-    return sites.select(IntStream.range(fixedSites(), sites.size()).toArray());
+    return sites().select(IntStream.range(fixedSites(), sites().size()).toArray());
   }
 
   /// The number of new sites that was asked for, or else that was found.
   public int k() {
-    return question.k() > 0 ? question.k() : sites.size() - fixedSites();
+    return question.goal() instanceof Goal.MinRadius goal
+        ? goal.k()
+        : sites().size() - fixedSites();
   }
 
   /// How many drops lie outside the question's area.
   public long dropsLeftOut() {
-    return leftOut.values().stream().mapToLong(drops -> drops).sum();
+    return leftOut().values().stream().mapToLong(drops -> drops).sum();
   }
 
   /// The space of the sites and drops.
   public Space space() {
-    return sites.space();
+    return sites().space();
   }
 
   /// Whether no partition is missing.
   public boolean complete() {
-    return missing.isEmpty();
+    return missing().isEmpty();
   }
 
   /// A radius that no k sites can beat, as the certificate proves.
   public double lowerBound() {
-    return certificate.lowerBound();
+    return certificate().lowerBound();
   }
 
   /// The radius divided by the lower bound: the proved approximation ratio.
   public double factor() {
-    return Rounding.factorUp(radius, lowerBound());
+    return Rounding.factorUp(radius(), lowerBound());
   }
 
   /// A copy with an id and a time of publication.
   public Plan published(long newId, Instant at) {
-    return copy(newId, at, smallerPlans.stream().map(plan -> plan.published(newId, at)).toList());
+    return toBuilder()
+        .id(newId)
+        .publishedAt(at)
+        .smallerPlans(smallerPlans.stream().map(plan -> plan.published(newId, at)).toList())
+        .build();
   }
 
   /// A plan of its own for each k that was asked for, ascending.
   public List<Plan> forEachK() {
-    return Stream.concat(smallerPlans.stream(), Stream.of(copy(id, publishedAt, List.of())))
+    return Stream.concat(
+            smallerPlans.stream(), Stream.of(toBuilder().smallerPlans(List.of()).build()))
         .toList();
   }
 
   /// The one of [#forEachK] that has this k.
   public Optional<Plan> forK(int wanted) {
     return forEachK().stream().filter(plan -> plan.k() == wanted).findFirst();
-  }
-
-  private Plan copy(long newId, @Nullable Instant at, List<Plan> smaller) {
-    return new Plan(
-        newId,
-        issuedAt,
-        question,
-        coverage,
-        missing,
-        sites,
-        radius,
-        certificate,
-        statistics,
-        movement,
-        steps,
-        leftOut,
-        leastSites,
-        at,
-        labels,
-        smaller,
-        nextSiteId);
   }
 }

@@ -1,5 +1,8 @@
 package depot.plan;
 
+import static depot.plan.Arguments.refuse;
+import static depot.plan.Arguments.require;
+
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.time.Duration;
@@ -20,43 +23,22 @@ import org.jspecify.annotations.Nullable;
 /// Each of these throws [IllegalArgumentException] for a value that is out of range, or options
 /// that cannot be combined.
 ///
-/// @param k how many new sites; 0 if a radius is given instead, or the fixed depots are scored
-/// @param seconds the time limit; 0 asks for the first plan that keeps the guaranteed factor
-/// @param factor the search stops early once this is proved; 1 lets it use all its time
-/// @param epsilon the ε of the guaranteed factor
-/// @param siting where a new site may stand
-/// @param allowPartial whether a cluster may leave out the partitions that it cannot reach
-/// @param fresh whether to start from no earlier plan's sites or certificate
-/// @param oneRound whether to use the merged coreset alone, with no pass over all the drops
-/// @param threads 0 leaves the number to the planner
-/// @param name under which a cluster keeps the plan, or null
-/// @param fixed depots that exist already and stay, or null
-/// @param radius to be reached by the fewest new sites; 0 if k is given
+/// @param goal what is to be found
+/// @param rules what it means to serve the drops
 /// @param scope the drops that are to be served
-/// @param from the sites to start from in place of an earlier plan's, or null
-/// @param maxMoved the most sites that may end over a tenth of the radius from every starting site;
-///   [#MAX_SITES] for no limit
-/// @param smallerKs more values of k to plan for on the same drops, ascending and all below `k`
-/// @param columns names and other columns of the given sites, which the plan passes on
+/// @param constraints where sites may stand, and which stand already
+/// @param start the sites from which the search starts
+/// @param effort how much it may spend, and what it settles for
+/// @param naming what the plan and its sites are to be called
 @SuppressWarnings("exports") // Users need not have the nullness annotations.
 public record Question(
-    int k,
-    double seconds,
-    double factor,
-    double epsilon,
-    Siting siting,
-    boolean allowPartial,
-    boolean fresh,
-    boolean oneRound,
-    int threads,
-    @Nullable String name,
-    @Nullable Points fixed,
-    double radius,
+    Goal goal,
+    ServiceRules rules,
     Scope scope,
-    @Nullable Points from,
-    int maxMoved,
-    List<Integer> smallerKs,
-    SiteColumns.Given columns) {
+    SiteConstraints constraints,
+    StartingSites start,
+    Effort effort,
+    Naming naming) {
   /// The most values of k in one question.
   public static final int MAX_VALUES_OF_K = 8;
 
@@ -75,7 +57,7 @@ public record Question(
   /// The ε of the guaranteed factor, unless one is set.
   public static final double DEFAULT_EPSILON = 0.1;
 
-  /// What is to be found.
+  /// The kinds of [Goal], as stored plans name them.
   public enum Kind {
     /// The smallest radius that k new sites reach.
     PLAN("plan"),
@@ -97,100 +79,46 @@ public record Question(
     }
   }
 
-  /// Checks every field. The factories and `with` methods are easier to read.
-  public Question {
-    require(
-        radius >= 0 && radius <= Space.MAX_MAGNITUDE, "radius", radius, "above 0 and at most 1e18");
-    refuse(k != 0 && radius > 0, "give either k or a radius, not both");
-    int minK = radius > 0 || fixed != null ? 0 : 1;
-    require(k >= minK && k <= MAX_SITES, "k", k, "from 1 to " + MAX_SITES);
-    require(seconds >= 0 && seconds <= MAX_SECONDS, "seconds", seconds, "from 0 to " + MAX_SECONDS);
-    require(factor >= 1 && Double.isFinite(factor), "factor", factor, "at least 1");
-    require(epsilon >= 1e-4 && epsilon <= 100, "epsilon", epsilon, "from 0.0001 to 100");
-    require(threads >= 0 && threads <= MAX_THREADS, "threads", threads, "from 1 to " + MAX_THREADS);
-    require(
-        name == null || name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}"),
-        "name",
-        name,
-        "1 to 64 letters, digits, dots, dashes and underscores");
-    int depots = fixed == null ? 1 : fixed.size();
-    require(depots >= 1 && depots <= MAX_SITES, "the given depots", depots, "1 to " + MAX_SITES);
-    if (fixed != null) {
-      fixed.requireValid("the given depots");
-    }
-    refuse(
-        k == 0 && radius == 0 && !(siting instanceof Siting.Anywhere),
-        "a score chooses no sites, so it cannot say where they may stand");
-    refuse(
-        fixed != null
-            && siting instanceof Siting.Among among
-            && among.candidates().space() != fixed.space(),
-        "the fixed depots and the candidate sites are of different spaces");
-    refuse(
-        oneRound && (fixed != null || radius > 0 || siting instanceof Siting.Among),
-        "one round cannot be combined with fixed depots, candidate sites, a radius or a score");
-    require(maxMoved >= 0 && maxMoved <= MAX_SITES, "maxMoved", maxMoved, "from 0 to " + MAX_SITES);
-    if (from != null) {
-      require(
-          !from.isEmpty() && from.size() <= MAX_SITES,
-          "the sites to start from",
-          from.size(),
-          "1 to " + MAX_SITES);
-      from.requireValid("the sites to start from");
-    }
-    refuse(
-        (from != null || maxMoved < MAX_SITES) && (k == 0 || fresh || oneRound),
-        "sites to start from, and a limit on moves, cannot be combined with fresh, one round, a radius or a score");
-    smallerKs = List.copyOf(smallerKs);
-    require(
-        smallerKs.size() < MAX_VALUES_OF_K,
-        "the values of k",
-        smallerKs.size() + 1,
-        "at most " + MAX_VALUES_OF_K);
-    for (int i = 0; i < smallerKs.size(); i++) {
-      int next = i + 1 < smallerKs.size() ? smallerKs.get(i + 1) : k;
-      require(
-          smallerKs.get(i) >= 1 && smallerKs.get(i) < next,
-          "each k",
-          smallerKs.get(i),
-          "at least 1, and below the next");
-    }
-    refuse(
-        !smallerKs.isEmpty() && (oneRound || from != null || maxMoved < MAX_SITES),
-        "several values of k cannot be combined with one round, sites to start from or a limit on moves");
-    refuse(
-        !columns.fixed().fits(fixed == null ? 0 : fixed.size())
-            || !columns.from().fits(from == null ? 0 : from.size())
-            || !columns
-                .candidates()
-                .fits(siting instanceof Siting.Among among ? among.candidates().size() : 0),
-        "each column needs a value for each of its sites");
+  /// Checks that the parts can be combined. The factories and `with` methods are easier to read.
+  public Question(
+      Goal goal,
+      ServiceRules rules,
+      Scope scope,
+      SiteConstraints constraints,
+      StartingSites start,
+      Effort effort,
+      Naming naming) {
+    this.goal = goal;
+    this.rules = rules;
+    this.scope = scope;
+    this.constraints = constraints;
+    this.start = start;
+    this.effort = effort;
+    this.naming = naming;
+    requireCombinable();
   }
 
   /// Asks for the smallest radius that `k` new sites reach.
   public static Question sites(int k) {
-    return new Fields().change(fields -> fields.k = k);
+    return sites(List.of(k));
   }
 
   /// Asks for a plan for each of several values of k, in any order. They share the time limit. See
   /// [Plan#forEachK()].
   public static Question sites(List<Integer> ks) {
-    refuse(ks.isEmpty(), "give at least one k");
-    List<Integer> ascending = ks.stream().distinct().sorted().toList();
-    return sites(ascending.getLast())
-        .with(copy -> copy.smallerKs = ascending.subList(0, ascending.size() - 1));
+    return withDefaults(Goal.MinRadius.of(ks), SiteConstraints.NONE);
   }
 
   /// Asks for the fewest new sites that reach a radius: in metres for [Space#GEO], and otherwise in
   /// the unit of the coordinates.
   public static Question fewestSites(double radius) {
-    require(radius > 0, "radius", radius, "above 0 and at most 1e18");
-    return new Fields().change(fields -> fields.radius = radius);
+    return withDefaults(new Goal.MinSites(radius), SiteConstraints.NONE);
   }
 
   /// Asks for the radius that existing depots reach. It chooses no sites, and so needs no time.
   public static Question score(Points depots) {
-    return new Fields().change(fields -> fields.fixed = depots).withSeconds(0);
+    return withDefaults(new Goal.Score(), new SiteConstraints(Siting.ANYWHERE, depots))
+        .withSeconds(0);
   }
 
   /// Short for `sites(k).withSeconds(seconds)`.
@@ -206,22 +134,22 @@ public record Question(
 
   /// Sets the time limit as [#within(Duration)] does.
   public Question withSeconds(double limit) {
-    return with(copy -> copy.seconds = limit);
+    return with(copy -> copy.effort = effort.withSeconds(limit));
   }
 
   /// Stops the search as soon as the radius is proved to be within this factor of the optimum.
   public Question withFactor(double target) {
-    return with(copy -> copy.factor = target);
+    return with(copy -> copy.effort = effort.withFactor(target));
   }
 
   /// Sets the ε of the [guaranteed factor][#guaranteedFactor()], which is 0.1 by default.
   public Question withEpsilon(double tolerance) {
-    return with(copy -> copy.epsilon = tolerance);
+    return with(copy -> copy.effort = effort.withEpsilon(tolerance));
   }
 
   /// Says where a new site may stand, which is anywhere by default.
   public Question withSiting(Siting rule) {
-    return with(copy -> copy.siting = rule);
+    return with(copy -> copy.constraints = new SiteConstraints(rule, fixed()));
   }
 
   /// Chooses the new sites among these candidates.
@@ -231,7 +159,7 @@ public record Question(
 
   /// Keeps these existing depots, or none if null. They serve drops, but do not count towards k.
   public Question withFixed(@Nullable Points depots) {
-    return with(copy -> copy.fixed = depots);
+    return with(copy -> copy.constraints = new SiteConstraints(siting(), depots));
   }
 
   /// Restricts the question to some of the drops.
@@ -239,81 +167,173 @@ public record Question(
     return with(copy -> copy.scope = drops);
   }
 
+  /// Adds a rule for what it means to serve the drops, as [ServiceRules#with] does.
+  public Question withRule(ServiceRule rule) {
+    return with(copy -> copy.rules = rules.with(rule));
+  }
+
   /// Sets the number of threads. The default of 0 leaves it to the planner.
   public Question withThreads(int count) {
-    return with(copy -> copy.threads = count);
+    return with(copy -> copy.effort = effort.withThreads(count));
   }
 
   /// Says whether to ignore earlier plans, which a cluster starts from by default.
   public Question withFresh(boolean ignoreEarlier) {
-    return with(copy -> copy.fresh = ignoreEarlier);
+    return with(copy -> copy.start = start.withFresh(ignoreEarlier));
   }
 
   /// Starts from these sites, or as usual if null. They may be more or fewer than k, and are moved
   /// to where sites may stand.
   public Question withFrom(@Nullable Points sites) {
-    return with(copy -> copy.from = sites);
+    return with(copy -> copy.start = start.withFrom(sites));
   }
 
   /// Limits how many sites may end over a tenth of the radius from every site that the plan starts
   /// from. If no such plan is found that keeps the guaranteed factor, the question is refused.
   public Question withMaxMoved(int sites) {
-    return with(copy -> copy.maxMoved = sites);
+    return with(copy -> copy.start = start.withMaxMoved(sites));
   }
 
   /// Says whether to use the coreset alone. The plan's radius is then only an upper bound.
   public Question withOneRound(boolean coresetOnly) {
-    return with(copy -> copy.oneRound = coresetOnly);
+    return with(copy -> copy.effort = effort.withOneRound(coresetOnly));
   }
 
   /// Says whether a cluster may leave out the partitions that it cannot reach.
   public Question withAllowPartial(boolean allowed) {
-    return with(copy -> copy.allowPartial = allowed);
+    return with(copy -> copy.effort = effort.withAllowPartial(allowed));
   }
 
   /// Names the plan, or not if null. A cluster keeps a named plan until it is deleted.
   public Question withName(@Nullable String planName) {
-    return with(copy -> copy.name = planName);
+    return with(copy -> copy.naming = new Naming(planName, columns()));
   }
 
   /// Sets the columns of the fixed depots, candidates and starting sites, after those are set.
   public Question withColumns(SiteColumns.Given given) {
-    return with(copy -> copy.columns = given);
+    return with(copy -> copy.naming = new Naming(name(), given));
   }
 
   /// This question for each of its values of k alone, ascending.
   public List<Question> forEachK() {
-    return Stream.concat(smallerKs.stream(), Stream.of(k))
-        .map(one ->
-            with(copy -> {
-              copy.k = one;
-              copy.smallerKs = List.of();
-            }))
-        .toList();
+    return smallerKs().isEmpty()
+        ? List.of(this)
+        : Stream.concat(smallerKs().stream(), Stream.of(k()))
+            .map(one -> with(copy -> copy.goal = new Goal.MinRadius(one, List.of())))
+            .toList();
   }
 
-  /// Which of the three kinds of question this is.
+  /// The kind of its goal.
   public Kind kind() {
-    return k > 0 ? Kind.PLAN : radius > 0 ? Kind.FEWEST : Kind.SCORE;
+    return goal.kind();
+  }
+
+  /// How many new sites; 0 if the goal does not say.
+  public int k() {
+    return goal instanceof Goal.MinRadius given ? given.k() : 0;
+  }
+
+  /// More values of k to plan for on the same drops, ascending and all below [#k()].
+  public List<Integer> smallerKs() {
+    return goal instanceof Goal.MinRadius given ? given.smallerKs() : List.of();
+  }
+
+  /// The radius that the fewest new sites are to reach; 0 if the goal does not say.
+  public double radius() {
+    return goal instanceof Goal.MinSites given ? given.radius() : 0;
+  }
+
+  /// See [SiteConstraints].
+  public Siting siting() {
+    return constraints.siting();
+  }
+
+  /// See [SiteConstraints].
+  public @Nullable Points fixed() {
+    return constraints.fixed();
+  }
+
+  /// See [StartingSites].
+  public boolean fresh() {
+    return start.fresh();
+  }
+
+  /// See [StartingSites].
+  public @Nullable Points from() {
+    return start.from();
+  }
+
+  /// See [StartingSites].
+  public int maxMoved() {
+    return start.maxMoved();
+  }
+
+  /// See [Effort].
+  public double seconds() {
+    return effort.seconds();
+  }
+
+  /// See [Effort].
+  public double factor() {
+    return effort.factor();
+  }
+
+  /// See [Effort].
+  public double epsilon() {
+    return effort.epsilon();
+  }
+
+  /// See [Effort].
+  public int threads() {
+    return effort.threads();
+  }
+
+  /// See [Effort].
+  public boolean oneRound() {
+    return effort.oneRound();
+  }
+
+  /// See [Effort].
+  public boolean allowPartial() {
+    return effort.allowPartial();
+  }
+
+  /// See [Naming].
+  public @Nullable String name() {
+    return naming.name();
+  }
+
+  /// See [Naming].
+  public SiteColumns.Given columns() {
+    return naming.columns();
+  }
+
+  /// The least [FormatLevel] at which a cluster can answer it: the greatest that any part needs.
+  public int formatLevel() {
+    return rules.formatLevel();
   }
 
   /// The factor that every plan of k sites keeps, however little time it had: 2 + ε, or 3 + ε among
   /// candidates.
   public double guaranteedFactor() {
-    return Siting.greedyFactor(siting) + epsilon;
+    return Siting.greedyFactor(siting()) + epsilon();
   }
 
   /// Whether an earlier plan's sites and certificate could be of use.
   public boolean startsWarm() {
-    return kind() == Kind.PLAN && !fresh && !oneRound && from == null && smallerKs.isEmpty();
+    return kind() == Kind.PLAN
+        && !fresh()
+        && !oneRound()
+        && from() == null
+        && smallerKs().isEmpty();
   }
 
   /// Whether both have the same k, siting, fixed depots and scope, so that the sites and
   /// certificate that answer one also hold for the other.
   public boolean hasSameConstraints(Question other) {
-    return k == other.k
-        && siting.equals(other.siting)
-        && Objects.equals(fixed, other.fixed)
+    return k() == other.k()
+        && rules.equals(other.rules)
+        && constraints.equals(other.constraints)
         && scope.equals(other.scope);
   }
 
@@ -321,10 +341,12 @@ public record Question(
   ///
   /// @throws IllegalArgumentException if it has points of another space, or names another partition
   public void requireCompatible(Space space, Set<Integer> partitions) {
+    Points fixed = fixed();
+    Points from = from();
     if (fixed != null) {
       require(fixed.space() == space, "the given depots", fixed.space(), "of space " + space);
     }
-    if (siting instanceof Siting.Among among) {
+    if (siting() instanceof Siting.Among among) {
       Space theirs = among.candidates().space();
       require(theirs == space, "the candidate sites", theirs, "of space " + space);
     }
@@ -337,123 +359,75 @@ public record Question(
 
   /// The number of threads to use on this machine.
   public int effectiveThreads() {
-    return threads > 0 ? threads : Runtime.getRuntime().availableProcessors();
+    return threads() > 0 ? threads() : Runtime.getRuntime().availableProcessors();
   }
 
   /// The fixed depots, or else an empty set of points of this space.
   public Points fixedIn(Space space) {
-    return fixed == null ? Points.of(space) : fixed;
+    return Objects.requireNonNullElse(fixed(), Points.of(space));
   }
 
-  /// Counts the given sites, and does not list them: a site may stand on a drop, and a log that
-  /// names it is beyond the reach of a purge.
-  @Override
-  public String toString() {
-    return ("Question[k=%s, seconds=%s, factor=%s, epsilon=%s, siting=%s, allowPartial=%s, fresh=%s,"
-            + " oneRound=%s, threads=%s, name=%s, fixed=%s sites, radius=%s, scope=%s, from=%s sites,"
-            + " maxMoved=%s, smallerKs=%s, columns=%s]")
-        .formatted(
-            k,
-            seconds,
-            factor,
-            epsilon,
-            siting,
-            allowPartial,
-            fresh,
-            oneRound,
-            threads,
-            name,
-            fixed == null ? 0 : fixed.size(),
-            radius,
-            scope,
-            from == null ? 0 : from.size(),
-            maxMoved,
-            smallerKs,
-            columns);
+  private void requireCombinable() {
+    Points fixed = fixed();
+    Points from = from();
+    int candidates = siting() instanceof Siting.Among among ? among.candidates().size() : 0;
+    refuse(goal instanceof Goal.Score && fixed == null, "a score needs depots");
+    refuse(
+        goal instanceof Goal.Score && !(siting() instanceof Siting.Anywhere),
+        "a score chooses no sites, so it cannot say where they may stand");
+    refuse(
+        oneRound() && (fixed != null || kind() != Kind.PLAN || candidates > 0),
+        "one round cannot be combined with fixed depots, candidate sites, a radius or a score");
+    refuse(
+        start.constrains() && (kind() != Kind.PLAN || fresh() || oneRound()),
+        "sites to start from, and a limit on moves, cannot be combined with fresh, one round, a radius or a score");
+    refuse(
+        !smallerKs().isEmpty() && (oneRound() || start.constrains()),
+        "several values of k cannot be combined with one round, sites to start from or a limit on moves");
+    refuse(
+        !columns().fixed().fits(fixed == null ? 0 : fixed.size())
+            || !columns().from().fits(from == null ? 0 : from.size())
+            || !columns().candidates().fits(candidates),
+        "each column needs a value for each of its sites");
+    rules.all().forEach(rule -> rule.requireBuiltFor(this));
   }
 
-  private Question with(Consumer<Fields> change) {
-    var copy = new Fields();
-    copy.k = k;
-    copy.seconds = seconds;
-    copy.factor = factor;
-    copy.epsilon = epsilon;
-    copy.siting = siting;
-    copy.allowPartial = allowPartial;
-    copy.fresh = fresh;
-    copy.oneRound = oneRound;
-    copy.threads = threads;
-    copy.name = name;
-    copy.fixed = fixed;
-    copy.radius = radius;
-    copy.scope = scope;
-    copy.from = from;
-    copy.maxMoved = maxMoved;
-    copy.smallerKs = smallerKs;
-    copy.columns = columns;
-    return copy.change(change);
+  private static Question withDefaults(Goal goal, SiteConstraints constraints) {
+    return new Question(
+        goal,
+        ServiceRules.DEFAULT,
+        Scope.EVERYTHING,
+        constraints,
+        StartingSites.DEFAULT,
+        Effort.DEFAULT,
+        Naming.NONE);
   }
 
-  private static void require(boolean holds, String field, @Nullable Object value, String rule) {
-    if (!holds) {
-      throw new IllegalArgumentException("%s must be %s, not %s".formatted(field, rule, value));
-    }
+  private Question with(Consumer<Parts> change) {
+    var copy = new Parts(this);
+    change.accept(copy);
+    return new Question(
+        copy.goal, copy.rules, copy.scope, copy.constraints, copy.start, copy.effort, copy.naming);
   }
 
-  private static void refuse(boolean impossible, String reason) {
-    if (impossible) {
-      throw new IllegalArgumentException(reason);
-    }
-  }
+  /// A question's parts, while one of them is being changed.
+  private static final class Parts {
+    Goal goal;
+    ServiceRules rules;
+    Scope scope;
+    SiteConstraints constraints;
+    StartingSites start;
+    Effort effort;
+    Naming naming;
 
-  /// A question's fields with their defaults, while one of them is being changed.
-  private static final class Fields {
-    int k;
-    double seconds = DEFAULT_SECONDS;
-    double factor = 1;
-    double epsilon = DEFAULT_EPSILON;
-    Siting siting = Siting.ANYWHERE;
-    // Gains a plan while partitions are unavailable; how often was not measured. Off, because it
-    // ignores their drops. Turn it on when a plan for the rest is better than none. See
-    // journal/bugs/healthy-partitions-named-as-missing.md.
-    boolean allowPartial;
-    // Gained 0.3 to 0.6% of the radius, with ten seconds against a warm one. Off, because sites
-    // then move. Turn it on to compare runs, or if the last plan is unreadable. See
-    // journal/decisions/warm-plans.md.
-    boolean fresh;
-    // Gains the classic algorithm, but no time: 0.54 s against 0.10. Off, because its radius is
-    // only a bound. Turn it on to compare with the literature. See journal/decisions/rounds.md.
-    boolean oneRound;
-    int threads;
-    @Nullable String name;
-    @Nullable Points fixed;
-    double radius;
-    Scope scope = Scope.EVERYTHING;
-    @Nullable Points from;
-    int maxMoved = MAX_SITES;
-    List<Integer> smallerKs = List.of();
-    SiteColumns.Given columns = SiteColumns.Given.NONE;
-
-    Question change(Consumer<Fields> change) {
-      change.accept(this);
-      return new Question(
-          k,
-          seconds,
-          factor,
-          epsilon,
-          siting,
-          allowPartial,
-          fresh,
-          oneRound,
-          threads,
-          name,
-          fixed,
-          radius,
-          scope,
-          from,
-          maxMoved,
-          smallerKs,
-          columns);
+    Parts(Question question) {
+      goal = question.goal;
+      rules = question.rules;
+      scope = question.scope;
+      constraints = question.constraints;
+      start = question.start;
+      effort = question.effort;
+      naming = question.naming;
     }
   }
 }

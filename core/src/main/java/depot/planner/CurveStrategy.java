@@ -2,6 +2,7 @@ package depot.planner;
 
 import depot.cut.Cut;
 import depot.plan.Certificate;
+import depot.plan.Plan;
 import depot.plan.Question;
 import depot.search.Deadline;
 import java.util.ArrayList;
@@ -87,6 +88,13 @@ final class CurveStrategy implements PlanStrategy {
     }
     SiteEvaluation greatest = curve.removeLast();
     return greatest.withSmaller(curve);
+  }
+
+  @Override
+  public boolean meetsGuarantees(Plan plan) {
+    return begun
+        .get(questions.stream().map(Question::k).toList().indexOf(plan.k()))
+        .meetsGuarantees(plan);
   }
 
   /// @param seconds all of its time, of which a lost planner may have used some

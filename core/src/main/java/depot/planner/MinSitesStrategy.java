@@ -2,7 +2,6 @@ package depot.planner;
 
 import depot.audit.AuditResult;
 import depot.cut.Cut;
-import depot.cut.NetFetcher;
 import depot.geometry.Points;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
@@ -10,16 +9,14 @@ import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.search.Deadline;
 import depot.search.schedule.Scheduler;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// The fewest new sites that reach a radius, and a proved lower bound on their number.
 final class MinSitesStrategy implements PlanStrategy {
+  private final StrategyContext context;
   private final Question question;
   private final Deadline deadline;
-  private final Planner planner;
   private final StepTimer timer;
-  private final Consumer<PlanProgress> progress;
   private @Nullable SiteCountBounds bounds;
 
   /// The sites of [#bounds], and any that a final cut needed besides. The next attempt to publish
@@ -29,17 +26,11 @@ final class MinSitesStrategy implements PlanStrategy {
   /// The rows of [#bounds], and its sites if they must be drops, are drops of this.
   private Coverage source = Coverage.NONE;
 
-  MinSitesStrategy(
-      Question question,
-      Deadline deadline,
-      Planner planner,
-      StepTimer timer,
-      Consumer<PlanProgress> progress) {
-    this.question = question;
-    this.deadline = deadline;
-    this.planner = planner;
-    this.timer = timer;
-    this.progress = progress;
+  MinSitesStrategy(StrategyContext context) {
+    this.context = context;
+    this.question = context.question();
+    this.deadline = context.deadline();
+    this.timer = context.timer();
   }
 
   @Override
@@ -50,14 +41,16 @@ final class MinSitesStrategy implements PlanStrategy {
       return;
     }
     // A trial of the final audits tells how much time to leave for them.
-    cut.tally(question.fixedIn(cut.drops().space()).concat(start.sites()));
+    cut.tally(context.fixed().concat(start.sites()));
     double tallySeconds = timer.charge("audit");
     double reserve = 2 * (Math.min(pinSeconds, 0.2) + tallySeconds);
     try {
-      new SiteCountSearch(question, start, cut, nets(cut), tallySeconds)
+      new SiteCountSearch(question, start, cut, context.nets(cut), tallySeconds)
           .run(
               new Scheduler(
-                  question.effectiveThreads(), deadline.extendedBy(-reserve), planner.seed()));
+                  question.effectiveThreads(),
+                  deadline.extendedBy(-reserve),
+                  context.planner().seed()));
     } finally {
       timer.charge("search");
     }
@@ -67,7 +60,7 @@ final class MinSitesStrategy implements PlanStrategy {
   public SiteEvaluation evaluate(Cut cut) {
     SiteCountBounds last = boundsOn(cut);
     var cover = new GreedyRadiusCover(question, cut);
-    Points fixed = question.fixedIn(cut.drops().space());
+    Points fixed = context.fixed();
     Points added = evaluatedSites == null ? last.sites() : evaluatedSites;
     AuditResult tally = cut.tally(fixed.concat(added));
     if (!cover.isMetBy(tally.radius())) {
@@ -87,7 +80,7 @@ final class MinSitesStrategy implements PlanStrategy {
   private SiteCountBounds boundsOn(Cut cut) {
     if (bounds == null || !cut.descendsFrom(source)) {
       var cover = new GreedyRadiusCover(question, cut);
-      Points net = cover.net(nets(cut));
+      Points net = cover.net(context.nets(cut));
       Points sites = cover.completed(cover.covering(net));
       evaluatedSites = null;
       bounds =
@@ -97,17 +90,15 @@ final class MinSitesStrategy implements PlanStrategy {
     return bounds;
   }
 
-  private NetFetcher nets(Cut cut) {
-    return new NetFetcher(cut, planner.cache(), planner.maxCells());
-  }
-
   private void report(Cut cut, SiteCountBounds counts) {
-    progress.accept(
-        new PlanProgress(
-            cut.clock().secondsElapsed(),
-            question.radius(),
-            0,
-            counts.sites().size(),
-            counts.leastSites()));
+    context
+        .progress()
+        .accept(
+            new PlanProgress(
+                cut.clock().secondsElapsed(),
+                question.radius(),
+                0,
+                counts.sites().size(),
+                counts.leastSites()));
   }
 }

@@ -40,7 +40,7 @@ record OneRoundStrategy(Question question, long heapBytes) implements PlanStrate
       double radius = Rounding.radiusUp(gap(picks, sites) + net.error());
       if (Rounding.factorUp(radius, witnesses.lowerBound()) <= factor) {
         return new SiteEvaluation(
-            cut.coverage(), cut.inArea(), sites, radius, witnesses, null, 0, List.of());
+            cut.coverage(), cut.inArea(), sites, radius, witnesses, List.of(), 0, List.of());
       }
       Coreset finer =
           nets.fetch(Math.min(0.99 * net.error(), (factor - 2) * witnesses.lowerBound()), budget);

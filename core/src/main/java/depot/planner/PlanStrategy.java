@@ -1,6 +1,9 @@
 package depot.planner;
 
 import depot.cut.Cut;
+import depot.plan.Goal;
+import depot.plan.Plan;
+import depot.plan.Question;
 
 /// How one kind of question is solved. What it has found outlives any one cut.
 interface PlanStrategy {
@@ -21,5 +24,21 @@ interface PlanStrategy {
   /// are if the guarantees allow, so that the nodes can use what they remember of that audit.
   default SiteEvaluation evaluateInHaste(Cut cut) {
     return evaluate(cut);
+  }
+
+  /// Whether a plan keeps what its question was promised beforehand. One that does not is a bug,
+  /// and is never published. These are the promises under [depot.plan.NearestSite].
+  default boolean meetsGuarantees(Plan plan) {
+    Question question = plan.question();
+    int added = plan.sites().size() - plan.fixedSites();
+    return switch (question.goal()) {
+      case Goal.MinRadius goal ->
+          plan.factor() <= question.guaranteedFactor()
+              && plan.lowerBound() <= plan.radius()
+              && added <= goal.k();
+      case Goal.MinSites goal ->
+          plan.radius() <= goal.radius() * (1 + 1e-6) && plan.leastSites() <= added;
+      case Goal.Score _ -> added == 0;
+    };
   }
 }

@@ -1,5 +1,6 @@
 package depot.planner;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -8,8 +9,6 @@ import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.plan.Question;
-import depot.plan.Scope;
-import depot.plan.SiteColumns;
 import depot.plan.Siting;
 import depot.solver.greedy.FarthestFirst;
 import java.util.List;
@@ -61,24 +60,12 @@ class CoincidentPointsTest {
 
   private static Plan plan(int k, Siting siting, @Nullable Points fixed) {
     var question =
-        new Question(
-            k,
-            0.2,
-            1,
-            0.1,
-            siting,
-            false,
-            true,
-            false,
-            2,
-            null,
-            fixed,
-            0,
-            Scope.EVERYTHING,
-            null,
-            Question.MAX_SITES,
-            List.of(),
-            SiteColumns.Given.NONE);
+        (k > 0 ? Question.sites(k) : Question.score(requireNonNull(fixed)))
+            .withSeconds(0.2)
+            .withSiting(siting)
+            .withFresh(true)
+            .withThreads(2)
+            .withFixed(fixed);
     return Plans.issued(Plans.ask(Plans.drops(List.of(DROPS)), question));
   }
 }

@@ -17,7 +17,6 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
-import depot.plan.SiteColumns;
 import depot.plan.Siting;
 import depot.query.AuditQuery;
 import depot.query.CoveredResult;
@@ -299,24 +298,11 @@ class FailingDropsTest {
     Plan plan =
         issued(
             ask(
-                new Question(
-                    k,
-                    seconds,
-                    1,
-                    1,
-                    Siting.AT_DROPS,
-                    false,
-                    false,
-                    false,
-                    2,
-                    null,
-                    null,
-                    radius,
-                    Scope.EVERYTHING,
-                    null,
-                    Question.MAX_SITES,
-                    List.of(),
-                    SiteColumns.Given.NONE),
+                (radius > 0 ? Question.fewestSites(radius) : Question.sites(k))
+                    .withSeconds(seconds)
+                    .withEpsilon(1)
+                    .withSiting(Siting.AT_DROPS)
+                    .withThreads(2),
                 null));
 
     var verifier = new Verifier(plan);
@@ -486,24 +472,10 @@ class FailingDropsTest {
     Plan plan =
         issued(
             ask(
-                new Question(
-                    k,
-                    seconds,
-                    1,
-                    0.1,
-                    Siting.AT_DROPS,
-                    false,
-                    false,
-                    false,
-                    2,
-                    null,
-                    null,
-                    k == 0 ? 12 : 0,
-                    Scope.EVERYTHING,
-                    null,
-                    Question.MAX_SITES,
-                    List.of(),
-                    SiteColumns.Given.NONE),
+                (k == 0 ? Question.fewestSites(12) : Question.sites(k))
+                    .withSeconds(seconds)
+                    .withSiting(Siting.AT_DROPS)
+                    .withThreads(2),
                 null));
     var verifier = new Verifier(plan);
     List.of(0, 1, 2).forEach(batch -> verifier.accept(batch, batches.get(batch)));
@@ -564,24 +536,13 @@ class FailingDropsTest {
         Plan plan =
             issued(
                 ask(
-                    new Question(
-                        k,
-                        seconds,
-                        1,
-                        0.1,
-                        siting,
-                        true,
-                        false,
-                        false,
-                        2,
-                        null,
-                        fixed,
-                        k == 0 ? 12 : 0,
-                        scope,
-                        null,
-                        Question.MAX_SITES,
-                        List.of(),
-                        SiteColumns.Given.NONE),
+                    (k == 0 ? Question.fewestSites(12) : Question.sites(k))
+                        .withSeconds(seconds)
+                        .withSiting(siting)
+                        .withAllowPartial(true)
+                        .withThreads(2)
+                        .withFixed(fixed)
+                        .withScope(scope),
                     null));
 
         var verifier = new Verifier(plan);

@@ -110,20 +110,11 @@ class MoveLimitTest {
   void theVerifierRejectsAPlanThatMovesTooMany() {
     Plan plan = plan(drops(), HUNDRED.withFrom(GREEDY), null);
     var forged =
-        new Plan(
-            plan.id(),
-            plan.issuedAt(),
-            plan.question().withMaxMoved(5),
-            plan.coverage(),
-            plan.missing(),
-            plan.sites(),
-            plan.radius(),
-            plan.certificate(),
-            plan.statistics(),
-            null,
-            plan.steps(),
-            plan.leftOut(),
-            0);
+        plan.toBuilder()
+            .question(plan.question().withMaxMoved(5))
+            .movement(null)
+            .leastSites(0)
+            .build();
 
     assertThat(faults(forged, drops())).singleElement().asString().contains("at most 5 may");
   }

@@ -3,6 +3,7 @@ package depot.planner;
 import static depot.planner.Plans.ask;
 import static depot.planner.Plans.drops;
 import static depot.planner.Plans.issued;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -11,8 +12,6 @@ import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.plan.Question;
-import depot.plan.Scope;
-import depot.plan.SiteColumns;
 import depot.plan.Siting;
 import depot.plan.SuspectSite;
 import depot.query.LocalDropSource;
@@ -141,24 +140,14 @@ class QuestionsTest {
 
   private static Question question(
       int k, double radius, Siting siting, @Nullable Points fixed, double seconds) {
-    return new Question(
-        k,
-        seconds,
-        1,
-        0.01,
-        siting,
-        false,
-        false,
-        false,
-        2,
-        null,
-        fixed,
-        radius,
-        Scope.EVERYTHING,
-        null,
-        Question.MAX_SITES,
-        List.of(),
-        SiteColumns.Given.NONE);
+    return (k > 0
+            ? Question.sites(k)
+            : radius > 0 ? Question.fewestSites(radius) : Question.score(requireNonNull(fixed)))
+        .withSeconds(seconds)
+        .withEpsilon(0.01)
+        .withSiting(siting)
+        .withThreads(2)
+        .withFixed(fixed);
   }
 
   private static Points some(Points pool, int most, SplittableRandom random) {

@@ -1,20 +1,16 @@
 package depot.verify;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
-import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
-import depot.plan.Scope;
-import depot.plan.SiteColumns;
 import depot.plan.Siting;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -81,21 +77,7 @@ class QuestionConformanceCheckTest {
 
   private static List<String> faults(
       Question question, Points sites, Certificate proof, int least) {
-    var plan =
-        new Plan(
-            1,
-            Instant.EPOCH,
-            question,
-            Coverage.NONE,
-            List.of(),
-            sites,
-            1,
-            proof,
-            null,
-            null,
-            List.of(),
-            new TreeMap<>(),
-            least);
+    var plan = Plan.builder(question, sites, 1).id(1).certificate(proof).leastSites(least).build();
     var faults = new VerificationErrors();
     new QuestionConformanceCheck(plan).report(faults);
     Verifier.certificateCheck(plan).objections(1).forEach(it -> faults.require(false, "%s", it));
@@ -103,24 +85,12 @@ class QuestionConformanceCheckTest {
   }
 
   private static Question question(int k, double radius, Siting siting, @Nullable Points fixed) {
-    return new Question(
-        k,
-        0,
-        1,
-        0.1,
-        siting,
-        false,
-        false,
-        false,
-        0,
-        null,
-        fixed,
-        radius,
-        Scope.EVERYTHING,
-        null,
-        Question.MAX_SITES,
-        List.of(),
-        SiteColumns.Given.NONE);
+    return (k > 0
+            ? Question.sites(k)
+            : radius > 0 ? Question.fewestSites(radius) : Question.score(requireNonNull(fixed)))
+        .withSeconds(0)
+        .withSiting(siting)
+        .withFixed(fixed);
   }
 
   private static Certificate proof(double bound, double... rows) {

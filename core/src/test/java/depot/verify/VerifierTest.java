@@ -10,13 +10,11 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Siting;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,24 +41,21 @@ class VerifierTest {
     double bound = 1.5;
 
     Plan plan() {
-      return new Plan(
-          1,
-          Instant.EPOCH,
-          Question.of(k, 0)
-              .withSiting(Siting.AT_DROPS)
-              .withAllowPartial(true)
-              .withFresh(true)
-              .withOneRound(!exact),
-          new Coverage(entries),
-          missing,
-          sites,
-          radius,
-          new Certificate(witnesses, new long[] {1, 1, 1, 1, 1}, bound),
-          exact ? new Plan.SiteStatistics(farthest, farthestPartition, drops, radii) : null,
-          null,
-          List.of(),
-          new TreeMap<>(),
-          0);
+      return Plan.builder(
+              Question.of(k, 0)
+                  .withSiting(Siting.AT_DROPS)
+                  .withAllowPartial(true)
+                  .withFresh(true)
+                  .withOneRound(!exact),
+              sites,
+              radius)
+          .id(1)
+          .coverage(new Coverage(entries))
+          .missing(missing)
+          .certificate(new Certificate(witnesses, new long[] {1, 1, 1, 1, 1}, bound))
+          .statistics(
+              exact ? new Plan.SiteStatistics(farthest, farthestPartition, drops, radii) : null)
+          .build();
     }
   }
 

@@ -5,8 +5,6 @@ import depot.index.PlaceCursor;
 import depot.index.Segment;
 import depot.plan.Plan;
 import depot.plan.Question;
-import depot.plan.Scope;
-import depot.plan.SiteColumns;
 import depot.plan.Siting;
 import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
@@ -80,24 +78,11 @@ public final class TerrainBenchmark implements Runnable {
       double seconds,
       Siting siting) {
     var question =
-        new Question(
-            k,
-            seconds,
-            1,
-            Question.DEFAULT_EPSILON,
-            siting,
-            false,
-            true,
-            false,
-            options.threads,
-            null,
-            null,
-            radius,
-            Scope.EVERYTHING,
-            null,
-            Question.MAX_SITES,
-            List.of(),
-            SiteColumns.Given.NONE);
+        (radius > 0 ? Question.fewestSites(radius) : Question.sites(k))
+            .withSeconds(seconds)
+            .withSiting(siting)
+            .withFresh(true)
+            .withThreads(options.threads);
     DropSource drops = SearchBenchmarkOptions.dropsOf(holdings);
     var deadline = Deadline.after(seconds, System::nanoTime);
     PlanOutcome outcome =

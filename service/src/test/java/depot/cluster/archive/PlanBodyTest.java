@@ -7,7 +7,6 @@ import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.SolidDiscs;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class PlanBodyTest {
@@ -20,20 +19,13 @@ class PlanBodyTest {
         new Certificate(points, new long[] {7, 8}, 1, discs, Certificate.Centres.ANYWHERE);
     Plan sample = SamplePlans.at(null, 1);
     var plan =
-        new Plan(
-            0,
-            sample.issuedAt(),
-            sample.question(),
-            sample.coverage(),
-            sample.missing(),
-            sample.sites(),
-            2,
-            certificate,
-            null,
-            null,
-            sample.steps(),
-            new TreeMap<>(),
-            0);
+        Plan.builder(sample.question(), sample.sites(), 2)
+            .issuedAt(sample.issuedAt())
+            .coverage(sample.coverage())
+            .missing(sample.missing())
+            .certificate(certificate)
+            .steps(sample.steps())
+            .build();
 
     assertThat(PlanBody.of(plan).plan().certificate())
         .usingRecursiveComparison()

@@ -98,23 +98,14 @@ public final class SamplePlans {
   }
 
   static Plan withSiteId(Plan plan, long id) {
-    return new Plan(
-        0,
-        plan.issuedAt(),
-        plan.question(),
-        plan.coverage(),
-        plan.missing(),
-        plan.sites(),
-        plan.radius(),
-        plan.certificate(),
-        null,
-        null,
-        List.of(),
-        plan.leftOut(),
-        0,
-        null,
-        List.of(new SiteLabel(id, Map.of())),
-        List.of());
+    return Plan.builder(plan.question(), plan.sites(), plan.radius())
+        .issuedAt(plan.issuedAt())
+        .coverage(plan.coverage())
+        .missing(plan.missing())
+        .certificate(plan.certificate())
+        .leftOut(plan.leftOut())
+        .labels(List.of(new SiteLabel(id, Map.of())))
+        .build();
   }
 
   private static Plan copy(
@@ -138,23 +129,14 @@ public final class SamplePlans {
       SortedMap<Integer, Long> leftOut,
       Certificate certificate,
       Coverage cut) {
-    return new Plan(
-        0,
-        issuedAt,
-        question,
-        cut,
-        plan.missing(),
-        plan.sites(),
-        plan.radius(),
-        certificate,
-        null,
-        null,
-        List.of(),
-        leftOut,
-        0,
-        null,
-        plan.labels(),
-        List.of());
+    return Plan.builder(question, plan.sites(), plan.radius())
+        .issuedAt(issuedAt)
+        .coverage(cut)
+        .missing(plan.missing())
+        .certificate(certificate)
+        .leftOut(leftOut)
+        .labels(plan.labels())
+        .build();
   }
 
   public static Plan at(@Nullable String name, long... versions) {
@@ -163,19 +145,19 @@ public final class SamplePlans {
             .filter(partition -> versions[partition] != MISSING)
             .mapToObj(partition -> new Coverage.Entry(partition, versions[partition], 5))
             .toList();
-    return new Plan(
-        0,
-        Instant.ofEpochSecond(made.incrementAndGet()),
-        Question.of(1, 0).withAllowPartial(true).withOneRound(true).withName(name),
-        new Coverage(covered),
-        IntStream.range(0, versions.length).filter(p -> versions[p] == MISSING).boxed().toList(),
-        Points.of(Space.EUCLIDEAN_2, 0.1, 0.2),
-        3,
-        new Certificate(Points.of(Space.EUCLIDEAN_2, 0, 0.3, 4.1, 0), new long[] {7, 7}, 2),
-        null,
-        null,
-        List.of(),
-        new TreeMap<>(),
-        0);
+    return Plan.builder(
+            Question.of(1, 0).withAllowPartial(true).withOneRound(true).withName(name),
+            Points.of(Space.EUCLIDEAN_2, 0.1, 0.2),
+            3)
+        .issuedAt(Instant.ofEpochSecond(made.incrementAndGet()))
+        .coverage(new Coverage(covered))
+        .missing(
+            IntStream.range(0, versions.length)
+                .filter(p -> versions[p] == MISSING)
+                .boxed()
+                .toList())
+        .certificate(
+            new Certificate(Points.of(Space.EUCLIDEAN_2, 0, 0.3, 4.1, 0), new long[] {7, 7}, 2))
+        .build();
   }
 }

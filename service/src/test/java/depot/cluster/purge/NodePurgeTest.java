@@ -14,9 +14,7 @@ import depot.plan.Question;
 import depot.plan.Siting;
 import depot.query.LocalDropSource;
 import depot.query.PartitionSnapshot;
-import java.time.Instant;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -147,19 +145,11 @@ class NodePurgeTest {
             new double[] {served == 1 ? nearest : 500, 1000},
             new double[] {nearest, 1000},
             null);
-    return new Plan(
-        1,
-        Instant.EPOCH,
-        question,
-        Coverage.of(new Coverage.Entry(0, 3, served + 1)),
-        List.of(),
-        site.concat(Points.of(Space.GEO, 10.009, 10)),
-        1000,
-        Certificate.none(Space.GEO),
-        statistics,
-        null,
-        List.of(),
-        new TreeMap<>(),
-        0);
+    return Plan.builder(question, site.concat(Points.of(Space.GEO, 10.009, 10)), 1000)
+        .id(1)
+        .coverage(Coverage.of(new Coverage.Entry(0, 3, served + 1)))
+        .certificate(Certificate.none(Space.GEO))
+        .statistics(statistics)
+        .build();
   }
 }

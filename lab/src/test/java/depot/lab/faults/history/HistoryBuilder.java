@@ -14,7 +14,6 @@ import depot.plan.SiteLabel;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import tools.jackson.databind.node.ObjectNode;
 
 /// A made-up history of two partitions, one exchange a second. Each batch is one drop on the x
@@ -44,24 +43,18 @@ final class HistoryBuilder {
 
   /// The plan that is true if partition 1 is at this version and its farthest drop at `x`.
   Plan plan(long id, long version, double x) {
-    return new Plan(
-        id,
-        Instant.EPOCH.plusSeconds(exchanges.size()),
-        Question.of(1, 0),
-        Coverage.of(new Coverage.Entry(0, 1, 1), new Coverage.Entry(1, version, version)),
-        List.of(),
-        Points.of(PLANE, 0, 0),
-        x * (1 + 1e-9),
-        new Certificate(Points.of(PLANE, -1, 0, x, 0), new long[] {1, 1}, (x + 1) / 2 - 1e-6),
-        new Plan.SiteStatistics(
-            new double[] {x, 0}, 1, new long[] {1 + version}, new double[] {x * (1 + 1e-9)}),
-        null,
-        List.of(),
-        new TreeMap<>(),
-        0,
-        Instant.EPOCH.plusSeconds(exchanges.size()),
-        SiteLabel.numbered(1),
-        List.of());
+    return Plan.builder(Question.of(1, 0), Points.of(PLANE, 0, 0), x * (1 + 1e-9))
+        .id(id)
+        .issuedAt(Instant.EPOCH.plusSeconds(exchanges.size()))
+        .coverage(Coverage.of(new Coverage.Entry(0, 1, 1), new Coverage.Entry(1, version, version)))
+        .certificate(
+            new Certificate(Points.of(PLANE, -1, 0, x, 0), new long[] {1, 1}, (x + 1) / 2 - 1e-6))
+        .statistics(
+            new Plan.SiteStatistics(
+                new double[] {x, 0}, 1, new long[] {1 + version}, new double[] {x * (1 + 1e-9)}))
+        .publishedAt(Instant.EPOCH.plusSeconds(exchanges.size()))
+        .labels(SiteLabel.numbered(1))
+        .build();
   }
 
   HistoryBuilder ask(Plan plan) {

@@ -1,0 +1,49 @@
+package depot.planner;
+
+import depot.geometry.Points;
+import depot.plan.Certificate;
+import depot.plan.Goal;
+import depot.plan.NearestSite;
+import depot.plan.Question;
+import depot.plan.ServiceRule;
+
+/// Chooses the [PlanStrategy] for a question's goal and rules.
+final class Strategies {
+  private Strategies() {}
+
+  /// Begins with the goal's strategy under [NearestSite], and hands it to each rule in turn. A rule
+  /// wraps the strategy that it is given, or returns another. The rules that define the radius come
+  /// first.
+  static PlanStrategy of(StrategyContext context) {
+    Question question = context.question();
+    if (!question.smallerKs().isEmpty()) {
+      return new CurveStrategy(
+          question,
+          context.deadline(),
+          k -> context.handover().forK(k).inherited().isPresent(),
+          (one, share) -> of(context.forOneK(one, share)));
+    }
+    PlanStrategy strategy = forGoal(context);
+    for (ServiceRule rule : question.rules().all()) {
+      strategy =
+          switch (rule) {
+            case NearestSite _ -> strategy;
+          };
+    }
+    return strategy;
+  }
+
+  private static PlanStrategy forGoal(StrategyContext context) {
+    Question question = context.question();
+    Points fixed = context.fixed();
+    return switch (question.goal()) {
+      case Goal.MinRadius _ when question.oneRound() ->
+          new OneRoundStrategy(question, context.planner().heapBytes());
+      case Goal.MinRadius _ -> new MinRadiusStrategy(context);
+      case Goal.MinSites _ -> new MinSitesStrategy(context);
+      case Goal.Score _ ->
+          cut ->
+              SiteEvaluation.exact(cut, fixed, Certificate.none(fixed.space()), cut.tally(fixed));
+    };
+  }
+}
