@@ -11,6 +11,7 @@ import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nam
 import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -32,10 +33,11 @@ import depot.plan.Scope;
 import depot.plan.Siting;
 import depot.plan.SolidDiscs;
 import depot.plan.SuspectSite;
-import depot.raft.Replication;
+import depot.raft.storage.ReplicasOnDisk;
 import depot.search.Deadline;
 import depot.search.schedule.Scheduler;
 import depot.search.schedule.WorkClock;
+import depot.server.Node;
 import java.util.List;
 import java.util.Timer;
 import java.util.concurrent.AbstractExecutorService;
@@ -226,17 +228,22 @@ class LayersTest {
     }
   }
 
-  /// The one arrow from the contract to its implementation is [Replication]'s static methods.
+  /// Only [Node] chooses the implementation.
   @Test
   void raftIsUsedOnlyThroughItsContract() {
     noClasses()
         .that()
         .resideOutsideOfPackage(RAFT_IMPLEMENTATION)
-        .and(not(equivalentTo(Replication.class)))
+        .and(not(belongToAnyOf(Node.class)))
         .should()
-        .dependOnClassesThat()
-        .resideInAPackage(RAFT_IMPLEMENTATION)
+        .dependOnClassesThat(
+            resideInAPackage(RAFT_IMPLEMENTATION).and(not(equivalentTo(ReplicasOnDisk.class))))
         .check(SHIPPED);
+  }
+
+  @Test
+  void noPackagesDependOnEachOtherInACircle() {
+    slices().matching("depot.(**)").should().beFreeOfCycles().check(SHIPPED);
   }
 
   @Test

@@ -51,7 +51,4 @@ public interface StateMachine {
   /// @param throttle must be called with the size of each read, and may block
   /// @throws IOException if one is damaged, missing or can't be read
   default void scrub(IntConsumer throttle) throws IOException {}
-
-  /// A hint, on any thread, that this replica began or ceased to lead. It must not block.
-  default void leadershipChanged(boolean leading) {}
 }

@@ -1,7 +1,7 @@
 /// Raft groups, on Apache Ratis. This package is the whole contract: start at [Replication].
 ///
-/// Nothing outside uses the sub-packages. Each of them depends only on the contract and on those
-/// below it:
+/// A node starts it with `RatisReplication`, and `ReplicasOnDisk` lists its files. Nothing else
+/// outside uses the sub-packages. Each of them depends only on the contract and on those below it:
 ///
 /// - `replica` starts, recovers, runs and stops each replica.
 /// - `ratis` runs a replica inside Ratis, and replaces or guards the parts of Ratis that need it.

@@ -16,6 +16,7 @@ import depot.cluster.rpc.HttpRpcTransport;
 import depot.cluster.rpc.Peers;
 import depot.cluster.tls.NodeTls;
 import depot.raft.Replication;
+import depot.raft.replica.RatisReplication;
 import depot.server.api.ClusterRoutes;
 import depot.server.api.MapRoutes;
 import depot.server.api.ProbeRoutes;
@@ -63,7 +64,7 @@ public final class Node implements AutoCloseable {
     }
 
     default Replication replicate(Replication.Settings settings) throws IOException {
-      return Replication.start(settings);
+      return RatisReplication.start(settings);
     }
 
     default AutoCloseable trimHeap(boolean whileBusy) {

@@ -5,7 +5,7 @@ import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.RpcEndpoint;
-import depot.raft.Replication;
+import depot.raft.storage.ReplicasOnDisk;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -99,7 +99,7 @@ final class NodeDirectory implements AutoCloseable {
       recorded = readOwner();
       recorded.ifPresent(this::requireSameNames);
       map = MapCache.read(mapFile());
-      parts.putAll(Replication.clustersOnDisk(groups()));
+      parts.putAll(ReplicasOnDisk.clusters(groups()));
       mapsCluster().ifPresent(cluster -> parts.put(mapFile(), Set.of(cluster)));
       recorded.ifPresent(owner -> parts.put(directory.resolve(IDENTITY), Set.of(owner.cluster())));
     } catch (IOException | IllegalArgumentException e) {

@@ -10,6 +10,7 @@ import depot.KnownBug;
 import depot.raft.ReplicaStatus.Phase;
 import depot.raft.TestGroup.Node;
 import depot.raft.storage.LogFile;
+import depot.raft.storage.ReplicasOnDisk;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -119,7 +120,7 @@ class DifferingReplicaTest {
       awaitSetAside(a, "line4 ");
       group.write(1);
       a.replication().discard(TestGroup.GROUP, TestGroup.peers(List.of(b, c)));
-      assertThat(Replication.differingOnDisk(a.directory))
+      assertThat(ReplicasOnDisk.differing(a.directory))
           .containsExactly(a.replicaDir().differing());
     }
   }
@@ -192,7 +193,7 @@ class DifferingReplicaTest {
         c.stop();
         c.start();
         group.assertNothingLost();
-        assertThat(Replication.differingOnDisk(c.directory)).hasSize(round);
+        assertThat(ReplicasOnDisk.differing(c.directory)).hasSize(round);
       }
     }
   }

@@ -10,6 +10,7 @@ import depot.raft.storage.CheckpointManifest;
 import depot.raft.storage.GroupMembers;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.ReplicaDirectory;
+import depot.raft.storage.ReplicasOnDisk;
 import depot.raft.storage.StoredReplica;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,7 +51,7 @@ class ForeignReplicaTest {
       victim.stop();
       plantCheckpoint(victim, ReplicaDirectory.of(root, OTHER, TestGroup.GROUP));
 
-      assertThat(Replication.clustersOnDisk(victim.directory).get(victim.replicaDir().directory()))
+      assertThat(ReplicasOnDisk.clusters(victim.directory).get(victim.replicaDir().directory()))
           .containsOnly(victim.cluster, OTHER);
       assertThat(new StoredReplica(victim.replicaDir()).damage().orElseThrow())
           .contains("another cluster");

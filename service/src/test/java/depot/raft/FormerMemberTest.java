@@ -9,6 +9,7 @@ import depot.raft.ReplicaStatus.Phase;
 import depot.raft.TestGroup.Node;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.RepairMarkers;
+import depot.raft.storage.ReplicasOnDisk;
 import depot.raft.storage.StoredReplica;
 import depot.store.DurableFiles;
 import java.io.IOException;
@@ -192,7 +193,7 @@ class FormerMemberTest {
     moveWithRecordTo(a, d, e);
     Path record = recordOf(b);
     Files.move(b.replicaDir().directory(), record.resolve("left-over"));
-    assertThat(Replication.filesOnDisk(b.directory, TestGroup.GROUP)).contains(record);
+    assertThat(ReplicasOnDisk.withFiles(b.directory, TestGroup.GROUP)).contains(record);
     b.knownMembers = TestGroup.peers(List.of(a, c));
     group.stopAll();
     rollBack.call();
@@ -204,7 +205,7 @@ class FormerMemberTest {
     eventually(
         () -> b.phase().running() || b.replica().status().detail().contains("delete " + record));
     holdsThroughout(() -> Stream.of(a, b, c).map(Node::phase).noneMatch(Phase::running));
-    assertThat(Replication.filesOnDisk(b.directory, TestGroup.GROUP)).isEmpty();
+    assertThat(ReplicasOnDisk.withFiles(b.directory, TestGroup.GROUP)).isEmpty();
     Files.delete(record);
     eventually(() -> Stream.of(a, b, c).map(Node::phase).allMatch(Phase::running));
   }

@@ -3,6 +3,7 @@ package depot.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.raft.TestGroup.Node;
+import depot.raft.replica.RatisReplication;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -55,7 +56,7 @@ class ManyUnlistedNodesTest {
       var self = new RaftMember(id, "127.0.0.1:" + bind.getPort());
       try {
         started.add(
-            Replication.start(
+            RatisReplication.start(
                 new Replication.Settings(
                     member.cluster,
                     self,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import depot.raft.replica.RatisReplication;
 import depot.raft.storage.ReplicaDirectory;
 import depot.store.DurableFiles;
 import java.io.IOException;
@@ -73,7 +74,7 @@ public final class TestGroup implements AutoCloseable {
         }
         try {
           replication =
-              Replication.start(
+              RatisReplication.start(
                   new Replication.Settings(
                       cluster, peer, bind, directory, secret, Optional.empty()));
         } catch (IOException portTaken) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.KnownBug;
 import depot.raft.TestGroup.Node;
+import depot.raft.replica.RatisReplication;
 import depot.raft.transport.StartTable;
 import depot.raft.transport.UnnumberedCall;
 import depot.runtime.Timing;
@@ -573,7 +574,7 @@ class TwoProcessesTest {
           bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), probe.getLocalPort());
         }
         try {
-          return Replication.start(
+          return RatisReplication.start(
               new Replication.Settings(first.peer, bind, root.resolve("second"), first.secret));
         } catch (IOException portTaken) {
           assertThat(attempt).as("%s", portTaken).isLessThan(3);

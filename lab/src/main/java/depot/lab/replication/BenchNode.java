@@ -8,6 +8,7 @@ import depot.raft.Replica;
 import depot.raft.ReplicaStatus;
 import depot.raft.Replication;
 import depot.raft.StateMachine;
+import depot.raft.replica.RatisReplication;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -51,7 +52,7 @@ public final class BenchNode {
     int port = Integer.parseInt(peers.get(self).address().split(":", 2)[1]);
     var bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
     Replication replication =
-        Replication.start(
+        RatisReplication.start(
             new Replication.Settings(peers.get(self), bind, directory, Optional.empty()));
     for (int group = 0; group < groups; group++) {
       replicas.add(replication.host("group-" + group, peers, new NoOpStateMachine()));

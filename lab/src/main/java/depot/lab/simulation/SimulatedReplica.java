@@ -201,7 +201,6 @@ final class SimulatedReplica implements Replica {
       phase = Phase.LEADING;
       leader = Optional.of(node.self);
       others().forEach(peer -> followers.put(peer, new Progress(loop.nowNanos())));
-      announceLeadership();
       append(new SimulatedGroup.Entry(new byte[0]));
     }
   }
@@ -212,18 +211,9 @@ final class SimulatedReplica implements Replica {
       phase = Phase.FOLLOWING;
       followers.clear();
       postponeElection(Timing.Raft.STEP_DOWN_WAIT);
-      announceLeadership();
       pending.values().forEach(reply -> process.start(() -> reply.complete(notLeader())));
       pending.clear();
     }
-  }
-
-  private void announceLeadership() {
-    process.start(() -> {
-      if (!closed) {
-        machine.leadershipChanged(phase == Phase.LEADING);
-      }
-    });
   }
 
   private boolean leadsNewestTerm() {

@@ -15,7 +15,7 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.query.DropLookupQuery;
 import depot.query.DropSource;
-import depot.raft.Replication;
+import depot.raft.storage.ReplicasOnDisk;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
 import depot.search.Deadline;
@@ -115,13 +115,13 @@ public final class NodePurge {
         Optional<String> left = partitions.purge(point);
         if (left.isEmpty() && partitions.statistics(point.partition()).isEmpty()) {
           left =
-              Replication.filesOnDisk(groups, LocalReplicas.name(point.partition()))
+              ReplicasOnDisk.withFiles(groups, LocalReplicas.name(point.partition()))
                   .map(path -> "a replica that does not run, in " + path);
         }
         left.ifPresent(
             what -> remaining.add("partition %s: %s".formatted(point.partition(), what)));
       }
-      for (Path kept : Replication.differingOnDisk(groups)) {
+      for (Path kept : ReplicasOnDisk.differing(groups)) {
         remaining.add(
             "%s, a replica that was set aside; delete it if you do not need it".formatted(kept));
       }

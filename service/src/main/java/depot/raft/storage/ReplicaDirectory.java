@@ -5,23 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import depot.raft.RaftMember;
 import depot.raft.Replica;
 import depot.store.DurableFiles;
-import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.apache.ratis.protocol.RaftGroupId;
 
 /// Where one replica keeps its files.
@@ -40,12 +33,12 @@ import org.apache.ratis.protocol.RaftGroupId;
 ///                        as `retired`: its name is the entry that the group had reached
 /// ```
 public record ReplicaDirectory(UUID cluster, String group, Path directory) {
-  private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9-]{0,99}");
-  private static final Pattern GROUP_ID =
+  static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9-]{0,99}");
+  static final Pattern GROUP_ID =
       Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
   private static final String TRASH = ".discarded";
   private static final Pattern LEFT_AT = Pattern.compile(".*\\.(\\d{1,18})-(\\d{1,18})\\" + TRASH);
-  private static final String DIFFERS = ".differs";
+  static final String DIFFERS = ".differs";
 
   public static ReplicaDirectory of(Path root, UUID cluster, String group) {
     if (!NAME.matcher(group).matches()) {
@@ -60,60 +53,11 @@ public record ReplicaDirectory(UUID cluster, String group, Path directory) {
   }
 
   /// Turns a cluster's identity into a group's id, and the id back into the identity.
-  private static UUID xorWithName(UUID id, String group) {
+  static UUID xorWithName(UUID id, String group) {
     UUID name = UUID.nameUUIDFromBytes(group.getBytes(UTF_8));
     return new UUID(
         id.getMostSignificantBits() ^ name.getMostSignificantBits(),
         id.getLeastSignificantBits() ^ name.getLeastSignificantBits());
-  }
-
-  /// See [Replication#clustersOnDisk].
-  public static Map<Path, Set<UUID>> clusters(Path root) throws IOException {
-    var found = new TreeMap<Path, Set<UUID>>();
-    for (Path directory : DurableFiles.list(root)) {
-      String group = DurableFiles.name(directory);
-      if (NAME.matcher(group).matches() && Files.isDirectory(directory)) {
-        found.put(
-            directory,
-            groupIds(directory).stream()
-                .map(id -> xorWithName(id, group))
-                .collect(Collectors.toCollection(TreeSet::new)));
-      }
-    }
-    return found;
-  }
-
-  /// See [Replication#filesOnDisk].
-  public static Optional<Path> withFiles(Path root, String group) throws IOException {
-    var directories = new ArrayList<>(List.of(root.resolve(group)));
-    directories.addAll(trash(root, group + "."));
-    for (Path directory : directories) {
-      if (DurableFiles.list(directory).stream()
-          .anyMatch(entry ->
-              Files.isDirectory(entry)
-                  || DurableFiles.name(entry).startsWith(ReplacedFiles.PREFIX))) {
-        return Optional.of(directory);
-      }
-    }
-    return Optional.empty();
-  }
-
-  /// The ids that a replica's log and checkpoints bear.
-  private static List<UUID> groupIds(Path directory) throws IOException {
-    var ids = new ArrayList<UUID>();
-    DurableFiles.list(directory).stream()
-        .map(DurableFiles::name)
-        .filter(GROUP_ID.asMatchPredicate())
-        .map(UUID::fromString)
-        .forEach(ids::add);
-    for (Checkpoint checkpoint : Checkpoint.all(directory)) {
-      try {
-        ids.add(checkpoint.manifest().group());
-      } catch (IOException | UnknownFormatException _) {
-        // That does not make it foreign. The replica deals with it when it starts.
-      }
-    }
-    return ids;
   }
 
   Path ratis() {
@@ -165,13 +109,6 @@ public record ReplicaDirectory(UUID cluster, String group, Path directory) {
   /// it is renamed to `GROUP.RANDOM.differs`.
   public Path differing() {
     return directory.resolveSibling(group + DIFFERS);
-  }
-
-  /// See [depot.raft.Replication#differingOnDisk].
-  public static List<Path> allDiffering(Path root) throws IOException {
-    return DurableFiles.list(root).stream()
-        .filter(it -> DurableFiles.name(it).endsWith(DIFFERS))
-        .toList();
   }
 
   public void setAsideAsDiffering() throws IOException {
@@ -266,7 +203,7 @@ public record ReplicaDirectory(UUID cluster, String group, Path directory) {
     return trash(directory.resolveSibling(""), group + ".");
   }
 
-  private static List<Path> trash(Path root, String prefix) throws IOException {
+  static List<Path> trash(Path root, String prefix) throws IOException {
     return DurableFiles.list(root).stream()
         .filter(it -> DurableFiles.name(it).startsWith(prefix))
         .filter(it -> DurableFiles.name(it).endsWith(TRASH))

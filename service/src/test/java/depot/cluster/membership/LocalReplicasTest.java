@@ -9,6 +9,7 @@ import depot.raft.RaftMember;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus;
 import depot.raft.Replication;
+import depot.raft.replica.RatisReplication;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -48,7 +49,7 @@ class LocalReplicasTest {
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     Path groups = disk.resolve("groups");
     try (var replication =
-        Replication.start(new Replication.Settings(self, anyPort, groups, Optional.empty()))) {
+        RatisReplication.start(new Replication.Settings(self, anyPort, groups, Optional.empty()))) {
       Files.deleteIfExists(groups);
       Files.writeString(groups, "a file, in which nothing can be created");
       var replicas = new LocalReplicas(replication);

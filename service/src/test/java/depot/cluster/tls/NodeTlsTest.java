@@ -13,6 +13,7 @@ import depot.cluster.rpc.RpcEndpoint;
 import depot.raft.RaftMember;
 import depot.raft.Replication;
 import depot.raft.ReplicationProbe;
+import depot.raft.replica.RatisReplication;
 import depot.server.api.RpcRoute;
 import depot.server.http.Credentials;
 import depot.server.http.HttpServer;
@@ -235,7 +236,7 @@ class NodeTlsTest {
       }
       peer = new RaftMember("node", HOST + ":" + bind.getPort());
       replication =
-          Replication.start(
+          RatisReplication.start(
               new Replication.Settings(
                   new UUID(0, 0), peer, bind, directory.resolve("groups"), Optional.empty(), tls));
     }
