@@ -9,25 +9,28 @@ while the others were out of reach. It ran its partition. With the third member 
 
 **Cause.** The map is saved about once a second, so the one on the disk still gave the node machine A. The label is checked only before a replica starts.
 
-**Fix.** Before it asks for another label, a node creates and syncs the empty file `map.moving`. It deletes it once the catalog has accepted the label that it runs under, and the saved map shows that.
-While the file exists, the node starts no partition, and keeps asking.
+## The first fix: a marker
 
-**Cost.** A node that was stopped during a move needs the catalog once before its partitions start, even under its old label. If the catalog is gone for good and no peer has taken that label, delete the file.
-A node that cannot create the file does not change machines. Earlier releases ignore it. After a move on a full disk the file stays, and the next start needs the catalog once.
+Before it asked for another label, a node synced the empty file `map.moving`, and started no partition while that existed. It needed a second fix at once: a node that waited so reported that it had
+started its replicas, and `admin lost` would not have waited for it. And it left two holes. A disk that is put back from before the move has no marker. The catalog's own replica could not wait for it, or a catalog would wait for itself.
+We believed that closing them took a call to the catalog at every start. An aimed trial on real processes then had a batch acknowledged by two nodes on one machine, while `/readyz` said "runs no partition".
 
-**Tests.** `ReturnToFormerMachineTest`.
+## The fix: the leader counts machines
 
-## A waiting node passed for one with no replica
+No map can say where a process runs now, but the process can. Each reply to an append states its machine (`TwoMachineRule`). Ratis commits nothing without the leader's own copy, so the leader
+counts a follower on its own machine only as far as a member on another machine has acknowledged. That holds for the catalog as for the partitions, and costs a few bytes in each reply.
 
-A reading of that fix found it; it was not shown on real nodes. A node that waited under its recorded label reported that it had started its replicas, and listed none.
-So `admin lost` would not have waited for it as a [forgotten newcomer](forgotten-newcomer.md), and an old disk could have run without its batches.
-Its report now says that it is still starting. Where a group has no running majority and no fence, `admin lost` then waits until the catalog has accepted that node.
-Test: `ReturnToFormerMachineTest.itsReportSaysThatItHasYetToStartThem`.
+| Option | Why not |
+|---|---|
+| Refuse every reply from the leader's machine | A replica may move between two nodes of one machine. The newcomer would never catch up |
+| Count each machine once towards the majority | During such a move, the death of one other member would stop a group that has two sound machines |
+| Stop the replicas once the node hears of its move | It shortens the exposure, and does not end it |
 
-## What remains
+The marker is gone, and so is the rule that a moved member of the catalog first asks where the others are: it now starts at once. A replica that runs on a peer's machine answers its leader, so nobody
+would report it. Its node therefore asks to be replaced once the catalog has refused its label for the repair delay.
 
-- A disk that is put back from before the move has no such file, and looks like that of a node that never moved. To ask the catalog at every start would stop all restarts while it is down.
-- The catalog's own replica does not wait for the file. A catalog that has lost a member could otherwise wait for itself, with no way back to the old label.
+A node whose own map shows the move still starts no partition. Safety no longer rests on that, but it keeps a replica that is no further copy from being counted on, as the holder of a fence for instance.
 
-Both need the same return, and a start at which only old maps answer. The node hears of its move within seconds, and is then not ready, but replicas that have started run until it is restarted.
-To stop them at that point would shorten the exposure, and not end it. That was not tried.
+A cluster of single copies waives the rule, since a copy moves by way of a group of two. A node of release 0.1.0 states no machine and counts none, so the rule holds in a group once its members are upgraded.
+
+**Tests.** `SharedMachineTest` and `NodeRegistrationTest.aNodeThatStaysOnItsPeersMachineAsksToBeReplaced`.

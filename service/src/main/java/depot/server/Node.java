@@ -175,13 +175,16 @@ public final class Node implements AutoCloseable {
     directory.claim(cluster, settings.seeds());
     transport.setIdentity(cluster);
 
-    var replicas =
-        new LocalReplicas(open(replication(cluster, directory.groups(), tls, transport)));
+    Replication replication = open(replication(cluster, directory.groups(), tls, transport));
+    var replicas = new LocalReplicas(replication);
     var cache = new MapCache(settings.self(), transport, directory.mapFile());
     transport.setMembers(() -> cache.known().map(Node::mayHaveEarlierMembers));
     var state = new CatalogState(NodeServices.CATALOG_TABLES, cache::adopt);
     var announcements = new AddressAnnouncements(transport, cache, replicas, settings.seeds());
     bootstrap.findMap(cluster, cache, replicas, state, announcements);
+    if (cache.map().config().replicas() == 1) {
+      replication.allowOneMachine();
+    }
     var peers =
         new Peers(
             settings.self().id(),
@@ -211,6 +214,7 @@ public final class Node implements AutoCloseable {
         new Replication.Settings(
             cluster,
             LocalReplicas.peer(settings.self()),
+            settings.self().machine(),
             new InetSocketAddress(settings.bindHost(), settings.self().replicationPort()),
             groups,
             settings.credentials().secret(),

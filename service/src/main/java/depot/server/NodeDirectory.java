@@ -31,7 +31,6 @@ import org.slf4j.LoggerFactory;
 /// ```
 /// identity     the cluster's name and identity, the node's name and its seeds
 /// map          the cached map of the cluster
-/// map.moving   empty; present while a change of machine may be missing from that map
 /// groups/      the replicas, and the latest starts of their peers
 /// partitions/  the partitions' working files
 /// plans/       the archive's bodies

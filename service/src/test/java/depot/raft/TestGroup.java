@@ -55,6 +55,7 @@ public final class TestGroup implements AutoCloseable {
     final Path directory;
     final LineListMachine machine;
     public List<RaftMember> knownMembers = List.of();
+    String machineLabel;
     UUID cluster = new UUID(0, 0);
     Optional<String> secret = Optional.of("shared");
     volatile InetSocketAddress bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -63,6 +64,7 @@ public final class TestGroup implements AutoCloseable {
 
     Node(String id, Path root) {
       peer = new RaftMember(id, "127.0.0.1:1");
+      machineLabel = id;
       directory = root.resolve(id);
       machine = new LineListMachine(root.resolve(id + "-diary"));
     }
@@ -76,7 +78,7 @@ public final class TestGroup implements AutoCloseable {
           replication =
               RatisReplication.start(
                   new Replication.Settings(
-                      cluster, peer, bind, directory, secret, Optional.empty()));
+                      cluster, peer, machineLabel, bind, directory, secret, Optional.empty(), () -> false));
         } catch (IOException portTaken) {
           assertThat(attempt).as("%s", portTaken).isLessThan(3);
         }

@@ -36,8 +36,6 @@ public final class MapCache implements Topology {
   private final Member self;
   private final RpcTransport transport;
   private final Path file;
-  private final Path moveMarker;
-  private volatile boolean moving;
   private final AtomicReference<@Nullable CatalogMap> map = new AtomicReference<>();
   private final AtomicBoolean refreshRequested = new AtomicBoolean(true);
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -47,8 +45,6 @@ public final class MapCache implements Topology {
     this.self = self;
     this.transport = transport;
     this.file = file;
-    moveMarker = file.resolveSibling(file.getFileName() + ".moving");
-    moving = Files.exists(moveMarker);
     read(file).ifPresent(this::adopt);
     savedEpoch = epoch();
     transport.serve(EXCHANGE, (offer, _) -> answer(offer));
@@ -86,31 +82,6 @@ public final class MapCache implements Topology {
       DurableFiles.replace(file, JsonCodec.encodeChecked(current.since(0)));
       DurableFiles.sync(file.toAbsolutePath().resolveSibling(""));
       savedEpoch = current.epoch();
-    }
-  }
-
-  /// Whether this node has asked the catalog for another machine, in this process or an earlier
-  /// one, and has not been accepted since. The map may then give it a machine that a peer has
-  /// taken.
-  public boolean isMoving() {
-    return moving;
-  }
-
-  /// Call it before each request that would change this node's machine.
-  public synchronized void beginMove() throws IOException {
-    if (!moving) {
-      Files.write(moveMarker, new byte[0]);
-      DurableFiles.sync(file.toAbsolutePath().resolveSibling(""));
-      moving = true;
-    }
-  }
-
-  /// Call it once the catalog has accepted this node's machine, and the map shows that.
-  public synchronized void endMove() throws IOException {
-    if (moving) {
-      moving = false;
-      save();
-      Files.deleteIfExists(moveMarker);
     }
   }
 

@@ -9,12 +9,11 @@ import depot.cluster.catalog.NodeRecord;
 import depot.raft.FailureStreak;
 import depot.raft.ReplicaStatus.Phase;
 import depot.runtime.Timing;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -32,6 +31,9 @@ final class NodeRegistration {
   private final Duration repairDelay;
   private final LongSupplier nanoClock;
   private final Map<Integer, FailureStreak> failures = new HashMap<>();
+
+  /// Since when the catalog has refused this node's machine.
+  private OptionalLong refusedAtNanos = OptionalLong.empty();
 
   NodeRegistration(
       MapCache cache,
@@ -54,21 +56,12 @@ final class NodeRegistration {
       return;
     }
     boolean failing = failing();
-    if (record.isPresent() && failing && !record.get().away()) {
-      log.error(
-          "this node's disk has been failing for {} s: asking to be replaced",
-          repairDelay.toSeconds());
-      catalog.change(
-          new MapChange.MarkAway(cache.self().id(), record.get().epoch()),
-          Timing.Membership.NODE_STATE_COMMIT);
-    } else if (!failing
-        && (cache.isMoving()
-            || record.filter(it -> !it.away() && it.member().equals(cache.self())).isEmpty())) {
-      try {
-        register();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+    if (record.isPresent() && failing) {
+      askToBeReplaced(record.get(), "this node's disk has been failing");
+    } else if (record.filter(it -> !it.away() && it.member().equals(cache.self())).isPresent()) {
+      refusedAtNanos = OptionalLong.empty();
+    } else if (!failing) {
+      register();
     }
     DiskLevel level = disk.get();
     if (record.isPresent() && record.get().disk() != level) {
@@ -78,46 +71,45 @@ final class NodeRegistration {
     }
   }
 
-  private void register() throws IOException {
+  private void askToBeReplaced(NodeRecord record, String reason) {
+    if (!record.away()) {
+      log.error("{} for {} s: asking to be replaced", reason, repairDelay.toSeconds());
+      catalog.change(
+          new MapChange.MarkAway(cache.self().id(), record.epoch()),
+          Timing.Membership.NODE_STATE_COMMIT);
+    }
+  }
+
+  private void register() {
     CatalogClient.Outcome outcome = join(cache.self());
     if (outcome instanceof CatalogClient.Outcome.Accepted) {
       log.info("joined the cluster at epoch {}", cache.map().epoch());
-      if (!isRecordedElsewhere()) {
-        cache.endMove();
-      }
     } else if (outcome instanceof CatalogClient.Outcome.Refused) {
-      releaseFormerMachine();
+      cache
+          .map()
+          .nodeRecord(cache.self().id())
+          .filter(it -> !it.member().machine().equals(cache.self().machine()))
+          .ifPresent(this::noteMachineRefused);
     }
   }
 
-  private boolean isRecordedElsewhere() {
-    Member self = cache.self();
-    return cache
-        .map()
-        .member(self.id())
-        .filter(it -> !it.machine().equals(self.machine()))
-        .isPresent();
-  }
-
-  private CatalogClient.Outcome join(Member member) throws IOException {
-    if (isRecordedElsewhere()) {
-      cache.beginMove();
-    }
+  private CatalogClient.Outcome join(Member member) {
     return catalog.change(new MapChange.Join(member), Timing.Membership.NODE_STATE_COMMIT);
   }
 
   /// Nodes that have exchanged machines would each wait for the other's old label. So one that is
-  /// refused gives its own up. It still runs no partition, since the map's label is not its own.
-  /// That is said only once: it must not keep returning if its groups report it away.
-  private void releaseFormerMachine() throws IOException {
-    Member self = cache.self();
-    Member inTransit = self.inTransit();
-    if (cache
-        .map()
-        .member(self.id())
-        .filter(it -> !it.machine().equals(self.machine()) && !it.equals(inTransit))
-        .isPresent()) {
+  /// refused gives its own up. That is said only once: it must not keep returning once it is away.
+  ///
+  /// If it is still refused after the repair delay, it shares a machine with a peer. A replica that
+  /// runs there answers its leader, so nobody else would have it moved.
+  private void noteMachineRefused(NodeRecord record) {
+    long now = nanoClock.getAsLong();
+    refusedAtNanos = OptionalLong.of(refusedAtNanos.orElse(now));
+    Member inTransit = cache.self().inTransit();
+    if (!record.member().equals(inTransit)) {
       var _ = join(inTransit);
+    } else if (now - refusedAtNanos.getAsLong() > repairDelay.toNanos()) {
+      askToBeReplaced(record, "this node has been on the machine of a peer");
     }
   }
 

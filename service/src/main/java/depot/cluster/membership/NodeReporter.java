@@ -114,14 +114,10 @@ public final class NodeReporter {
     Optional<String> formerMachine = formerMachine();
     if (formerMachine.isPresent()) {
       return Optional.of(
-          ("this node has moved from machine %s to %s, and runs no partition until the catalog"
+          ("this node has moved from machine %s to %s, and starts no partition until the catalog"
                   + " accepts that. It will not while that puts two replicas of a group on one"
                   + " machine: add a machine, or start this node on one of its own")
               .formatted(formerMachine.get(), cache.self().machine()));
-    }
-    if (cache.isMoving()) {
-      return Optional.of(
-          "this node has asked to change machines, and starts no partition until the catalog accepts the one that it is on");
     }
     // Otherwise an upgrade could go on, and raise the level, past a node that was just rolled back.
     if (!record.get().member().formatLevels().equals(cache.self().formatLevels())) {

@@ -188,9 +188,10 @@ public final class RunningReplica {
   /// The reply carries the members' starts until the leader's first entry is known to be committed.
   public AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
     AppendEntriesReplyProto reply = appendHandler.append(request);
-    return adapter.getLastAppliedTermIndex().getTerm() == request.getLeaderTerm()
-        ? reply
-        : AppendedStarts.addTo(reply, membersAndSelf(), ratisServer.peerClient.starts());
+    return ratisServer.twoMachines.addMachineTo(
+        adapter.getLastAppliedTermIndex().getTerm() == request.getLeaderTerm()
+            ? reply
+            : AppendedStarts.addTo(reply, membersAndSelf(), ratisServer.peerClient.starts()));
   }
 
   private List<RaftMember> membersAndSelf() {
@@ -286,12 +287,22 @@ public final class RunningReplica {
     }
     return new ReplicaStatus(
         leading ? ReplicaStatus.Phase.LEADING : ReplicaStatus.Phase.FOLLOWING,
-        "",
+        describeSharedMachine(),
         leader(),
         members,
         term,
         division.getInfo().getLastAppliedIndex(),
         followers);
+  }
+
+  private String describeSharedMachine() {
+    return adapter.senders().values().stream()
+        .filter(LogSender::isFollowerOnLeadersMachine)
+        .map(LogSender::peer)
+        .sorted()
+        .findFirst()
+        .map(peer -> peer + " is on this machine too, so each write needs a replica on another")
+        .orElse("");
   }
 
   public RatisWatchdog newWatchdog() {

@@ -43,6 +43,7 @@ public final class SharedRatisServer implements AutoCloseable {
   public final ReplicationClient peerClient;
   public final PeerStateCollector peerStateCollector;
   public final DeclaredLosses losses = new DeclaredLosses();
+  public final TwoMachineRule twoMachines;
   public final TransferLimit transfers = new TransferLimit();
   final AtomicLong commandBytesLeft = new AtomicLong(Runtime.getRuntime().maxMemory() / 8);
   public final AtomicInteger hostedGroups = new AtomicInteger();
@@ -59,6 +60,7 @@ public final class SharedRatisServer implements AutoCloseable {
       throws IOException {
     this.self = settings.self();
     this.peerClient = peerClient;
+    this.twoMachines = new TwoMachineRule(settings.machine());
     this.heartbeatBatcher = new HeartbeatBatcher(peerClient, network);
     this.takeoverTimer = new TakeoverTimer(network.loop().next(), peerClient.adaptiveTimeout());
     this.peerStateCollector = new PeerStateCollector(peerClient, self.id());
@@ -69,7 +71,7 @@ public final class SharedRatisServer implements AutoCloseable {
             .setServerId(RaftPeerId.valueOf(self.id()))
             .setProperties(RatisSettings.create(settings.directory()))
             .setParameters(
-                new RatisTransport(peerClient, heartbeatBatcher, settings, adapterOf)
+                new RatisTransport(peerClient, heartbeatBatcher, twoMachines, settings, adapterOf)
                     .asParameters())
             .setStateMachineRegistry(adapterOf::apply)
             .build();

@@ -100,6 +100,29 @@ class NodeRegistrationTest {
     assertThat(first.cache.map().requireNode("n2").away()).isTrue();
   }
 
+  /// It may run a replica there, and then no leader reports it.
+  @Test
+  void aNodeThatStaysOnItsPeersMachineAsksToBeReplaced() {
+    TestNode node = new MovedNodes("m1", "m1", "m2").nodes.getFirst();
+    var second = new AtomicInteger();
+    var registration =
+        new NodeRegistration(
+            node.cache,
+            node.catalog,
+            node.replicas,
+            () -> DiskLevel.AMPLE,
+            REPAIR_DELAY,
+            () -> Duration.ofSeconds(second.get()).toNanos());
+    var away = new ArrayList<Boolean>();
+    for (; second.get() < 30; second.incrementAndGet()) {
+      registration.check();
+      away.add(node.cache.map().requireNode("n0").away());
+    }
+
+    assertThat(away.subList(0, 11)).containsOnly(false);
+    assertThat(away.subList(11, 30)).containsOnly(true);
+  }
+
   /// The three members of a catalog, which were on `m0`, `m1` and `m2`. The first leads.
   private final class MovedNodes {
     final List<TestNode> nodes = new ArrayList<>();

@@ -109,7 +109,7 @@ class ReplicaCopiesIT {
   }
 
   @Test
-  void aNodeThatMovesOntoItsPeersMachineHoldsNothingUntilItMovesOn() throws IOException {
+  void aNodeThatMovesOntoItsPeersMachineIsNoCopyUntilItMovesOn() throws IOException {
     try (var cluster = TestCluster.up(directory, 3, 1)) {
       var deliveries = new AcknowledgedBatches(cluster, 1);
       deliveries.saveRound();
@@ -124,10 +124,11 @@ class ReplicaCopiesIT {
           .during(SEVERAL_ELECTIONS)
           .atMost(SEVERAL_ELECTIONS.multipliedBy(6))
           .until(() ->
-              cluster.status().groupsOf("node-02").stream()
+              cluster.status().partitions().stream()
                   .flatMap(group -> group.replicas().stream())
                   .filter(copy -> copy.node().equals("node-02"))
                   .allMatch(copy -> copy.phase().equals("absent")));
+      assertThat(cluster.status().catalog().missingCopies()).hasValue(1L);
       assertThat(cluster.status().state()).isEqualTo("degraded");
       assertThat(cluster.status().partitions().getFirst().missingCopies()).hasValue(1L);
 

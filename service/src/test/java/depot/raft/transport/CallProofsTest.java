@@ -371,6 +371,7 @@ class CallProofsTest {
     return new Replication.Settings(
         new UUID(0, 0),
         new RaftMember(node, HOST + ":1"),
+        node,
         new InetSocketAddress(InetAddress.ofLiteral(HOST), 0),
         Path.of(""),
         secret,
