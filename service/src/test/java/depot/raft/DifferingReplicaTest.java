@@ -120,8 +120,7 @@ class DifferingReplicaTest {
       awaitSetAside(a, "line4 ");
       group.write(1);
       a.replication().discard(TestGroup.GROUP, TestGroup.peers(List.of(b, c)));
-      assertThat(ReplicasOnDisk.differing(a.directory))
-          .containsExactly(a.replicaDir().differing());
+      assertThat(ReplicasOnDisk.differing(a.directory)).containsExactly(a.replicaDir().differing());
     }
   }
 

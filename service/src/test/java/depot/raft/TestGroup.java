@@ -78,7 +78,14 @@ public final class TestGroup implements AutoCloseable {
           replication =
               RatisReplication.start(
                   new Replication.Settings(
-                      cluster, peer, machineLabel, bind, directory, secret, Optional.empty(), () -> false));
+                      cluster,
+                      peer,
+                      machineLabel,
+                      bind,
+                      directory,
+                      secret,
+                      Optional.empty(),
+                      () -> false));
         } catch (IOException portTaken) {
           assertThat(attempt).as("%s", portTaken).isLessThan(3);
         }

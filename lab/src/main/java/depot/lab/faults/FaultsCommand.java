@@ -47,12 +47,10 @@ public final class FaultsCommand implements Callable<Integer> {
   // Gains a run of minutes; there is nothing else to measure. Off, because one trial has too few
   // faults to show much. Turn it on to repeat a seed that failed. See
   // journal/decisions/fault-suite.md.
-  @Option(names = "--one", description = "Runs just the trial of the given seed.")
+  @Option(names = "--one", description = "Runs just the trials of the given seed.")
   private boolean one;
 
-  @Option(
-      names = "--seed",
-      description = "The seed of the first trial; the others count up from it.")
+  @Option(names = "--seed", description = "The first seed; the others count up from it.")
   private long seed = System.currentTimeMillis() / 1_000;
 
   @Option(names = "--clusters", description = "How many trials run at once.")
@@ -82,52 +80,72 @@ public final class FaultsCommand implements Callable<Integer> {
         lane.get();
       }
     }
-    System.out.printf("%nIn all, over %d trials from seed %d:%n%s%n", started, seed, results);
+    System.out.printf("%nIn all, over %d seeds from %d:%n%s%n", started, seed, results);
     return results.exitCode();
   }
 
   private boolean runTrials() throws IOException, InterruptedException {
-    for (Optional<FaultTrial> next = nextTrial(); next.isPresent(); next = nextTrial()) {
-      Path home = directory.resolve("seed-" + next.get().seed());
-      DurableFiles.deleteTree(home);
-      TrialResults found = next.get().run(home);
-      System.out.printf("%n%s%n%s%n", next.get(), found);
-      if (found.violations().isEmpty()) {
-        Path log = home.resolveSibling(home.getFileName() + ".log");
-        Files.move(home.resolve("faults.log"), log, StandardCopyOption.REPLACE_EXISTING);
-        DurableFiles.deleteTree(home);
-      } else {
-        Files.write(
-            home.resolve("violations.txt"),
-            found.violations().stream().map(Object::toString).toList());
-        System.out.println("Its logs, disks and history are in " + home);
-      }
-      synchronized (this) {
-        results = results.plus(found);
+    for (List<FaultTrial> next = nextTrials(); !next.isEmpty(); next = nextTrials()) {
+      for (int i = 0; i < next.size(); i++) {
+        FaultTrial trial = next.get(i);
+        String suffix = i == 0 ? "" : "-" + trial.rounds().getFirst();
+        run(trial, directory.resolve("seed-" + trial.seed() + suffix));
       }
     }
     return true;
   }
 
-  private synchronized Optional<FaultTrial> nextTrial() {
+  private void run(FaultTrial trial, Path home) throws IOException, InterruptedException {
+    DurableFiles.deleteTree(home);
+    TrialResults found = trial.run(home);
+    System.out.printf("%n%s%n%s%n", trial, found);
+    if (found.violations().isEmpty()) {
+      Path log = home.resolveSibling(home.getFileName() + ".log");
+      Files.move(home.resolve("faults.log"), log, StandardCopyOption.REPLACE_EXISTING);
+      DurableFiles.deleteTree(home);
+    } else {
+      Files.write(
+          home.resolve("violations.txt"),
+          found.violations().stream().map(Object::toString).toList());
+      System.out.println("Its logs, disks and history are in " + home);
+    }
+    synchronized (this) {
+      results = results.plus(found);
+    }
+  }
+
+  private synchronized List<FaultTrial> nextTrials() {
     boolean enough = results.faultCount() >= minFaults && results.plans() >= minPlans;
-    return started > 0 && (one || enough) ? Optional.empty() : Optional.of(trial(seed + started++));
+    return started > 0 && (one || enough) ? List.of() : trialsOf(seed + started++);
+  }
+
+  /// The mixed trial, and then the standalone schedule whose turn it is.
+  List<FaultTrial> trialsOf(long own) {
+    if (rounds != null) {
+      return List.of(trial(own, rounds));
+    }
+    List<FaultSchedule> standalone = FaultSchedule.standalone();
+    return List.of(
+        trial(own, null),
+        trial(own, List.of(standalone.get(Math.floorMod(own, standalone.size())))));
   }
 
   /// Three nodes leave no spare for repair, four have a catalog of three, and five or more have a
   /// catalog of five.
-  private FaultTrial trial(long own) {
+  ///
+  /// @param given the rounds, unless the seed picks them
+  private FaultTrial trial(long own, @Nullable List<FaultSchedule> given) {
     var random = new SplittableRandom(own);
     int nodes = List.of(3, 4, 4, 5, 6).get(random.nextInt(5));
-    if (rounds != null) {
-      nodes = rounds.stream().mapToInt(FaultSchedule::minNodes).reduce(nodes, Math::max);
+    if (given != null) {
+      nodes = given.stream().mapToInt(FaultSchedule::minNodes).reduce(nodes, Math::max);
     }
     Space space = random.nextBoolean() ? Space.GEO : Space.euclidean(2 + random.nextInt(3));
     var variant = new ProgramVariant(random.nextInt(4) > 0, Optional.ofNullable(sabotage));
     TrafficRates rates =
         TrafficRates.forCores(Runtime.getRuntime().availableProcessors() / (one ? 1 : clusters));
     return new FaultTrial(
-        own, nodes, nodes + 1, space, variant, rates, rounds == null ? mix(own, random) : rounds);
+        own, nodes, nodes + 1, space, variant, rates, given == null ? mix(own, random) : given);
   }
 
   /// Successive seeds take the named schedules in turn, so that none is left out.

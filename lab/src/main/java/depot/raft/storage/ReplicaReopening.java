@@ -14,7 +14,7 @@ public record ReplicaReopening(long lastIndex, Optional<String> damage) {
   /// Runs the node's own code, which also removes what a crash left over.
   public static ReplicaReopening of(Path groups, String group) throws IOException {
     UUID cluster =
-        ReplicaDirectory.clusters(groups).getOrDefault(groups.resolve(group), Set.of()).stream()
+        ReplicasOnDisk.clusters(groups).getOrDefault(groups.resolve(group), Set.of()).stream()
             .findFirst()
             .orElse(new UUID(0, 0));
     var stored = new StoredReplica(ReplicaDirectory.of(groups, cluster, group));

@@ -6,9 +6,9 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 
 /// No entry is committed on one machine alone, whatever any map says of the members' machines.
 ///
-/// Each reply to an append states the follower's machine. Ratis commits nothing without the leader's
-/// own copy, so it is enough that a [LogSender] counts a follower on the leader's machine only as far
-/// as a member on another has come.
+/// Each reply to an append states the follower's machine. Ratis commits nothing without the
+/// leader's own copy, so it is enough that a [LogSender] counts a follower on the leader's machine
+/// only as far as a member on another has come.
 public final class TwoMachineRule {
   /// A number that neither Ratis nor `AppendedStarts` uses. Format level 4 passes over the field.
   private static final int FIELD = 1001;

@@ -34,8 +34,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 /// ```
 public record ReplicaDirectory(UUID cluster, String group, Path directory) {
   static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9-]{0,99}");
-  static final Pattern GROUP_ID =
-      Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+  static final Pattern GROUP_ID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
   private static final String TRASH = ".discarded";
   private static final Pattern LEFT_AT = Pattern.compile(".*\\.(\\d{1,18})-(\\d{1,18})\\" + TRASH);
   static final String DIFFERS = ".differs";

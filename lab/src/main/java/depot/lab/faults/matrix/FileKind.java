@@ -43,6 +43,8 @@ enum FileKind {
       "GROUP/checkpoint-[\\d-]+/manifest", "GROUP/unfinished/.depot-draft", PARTITION, CATALOG),
   /// Only for comparing replicas. If it fails its checksum, it is ignored.
   ENTRY_DIGESTS("GROUP/checkpoint-[\\d-]+/digests", "GROUP/unfinished/digests", PARTITION, CATALOG),
+  /// Written, checked and used like [#ENTRY_DIGESTS].
+  TERM_HISTORY("GROUP/checkpoint-[\\d-]+/terms", "GROUP/unfinished/terms", PARTITION, CATALOG),
   /// Exists only during a repair, so its cells damage the checkpoint to cause one.
   DOWNLOAD(
       "GROUP/incoming/([0-9a-f]{64}(\\.partial)?|log/.*)", "GROUP/incoming/*", PARTITION, CATALOG),
@@ -67,8 +69,6 @@ enum FileKind {
   /// Exists between a write and a rename, and is discarded at a start. The failed syncs above
   /// affect these, and the power-loss test leaves them in every state.
   DRAFT("(.*/)?\\.depot-draft|.*\\.tmp|plans/draft.*|GROUP/unfinished/.*", ""),
-  /// Written, checked and used like [#ENTRY_DIGESTS].
-  TERM_HISTORY("GROUP/checkpoint-[\\d-]+/terms", ""),
   /// Exists while a batch of over a mebibyte arrives. It has a run's format, and is read as one.
   BATCH_PART(".*\\.part", ""),
   /// Empty files whose names say that a repair is under way. The power-loss test covers them.
@@ -122,6 +122,7 @@ enum FileKind {
             RAFT_MEMBERS,
             RAFT_LOCK,
             ENTRY_DIGESTS,
+            TERM_HISTORY,
             CACHED_MAP,
             NODE_LOCK,
             IDENTITY,
@@ -163,7 +164,8 @@ enum FileKind {
       case REPLICA_DIRECTORY -> Optional.of(replica.directory());
       case TERM_AND_VOTE, RAFT_MEMBERS -> newest(disk, replica.logDirectory());
       case RAFT_LOCK -> newest(disk, replica.logDirectory().resolveSibling(""));
-      case CHECKPOINT_MANIFEST, ENTRY_DIGESTS -> newest(disk, replica.checkpoint().path());
+      case CHECKPOINT_MANIFEST, ENTRY_DIGESTS, TERM_HISTORY ->
+          newest(disk, replica.checkpoint().path());
       case DOWNLOAD -> DurableFiles.list(replica.checkpoint().files()).stream().findFirst();
       case STORE_MANIFEST, FLUSHED_RUN, MERGED_RUN, CATALOG_MAP, CATALOG_PLANS, CATALOG_FENCES ->
           newest(disk, replica.checkpoint().files());
@@ -171,8 +173,7 @@ enum FileKind {
       case PLAN_BODY -> newest(disk, disk.root().resolve("plans"));
       case CACHED_MAP, NODE_LOCK, IDENTITY -> newest(disk, disk.root());
       case STARTS -> newest(disk, disk.root().resolve("groups"));
-      case DRAFT, TERM_HISTORY, BATCH_PART, REPAIR_MARKER, PROMISE_MARKER, SET_ASIDE, RETIRED ->
-          Optional.empty();
+      case DRAFT, BATCH_PART, REPAIR_MARKER, PROMISE_MARKER, SET_ASIDE, RETIRED -> Optional.empty();
     };
   }
 

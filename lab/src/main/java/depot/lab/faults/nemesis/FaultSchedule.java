@@ -58,7 +58,7 @@ public enum FaultSchedule {
   MACHINE_REPLACEMENT(Procedures::machineReplacement),
   DRAIN_AND_ACTIVATE(Procedures::drainAndActivate),
   BACKUP_AND_RESTORE(Procedures::backupAndRestore),
-  // Not among those that seeds take in turn, since one more would change the rounds of every seed.
+  // From here on, each has a cluster of its own.
   STALLED_LINKS(StalledLinkSchedules::recoverInTurn),
   NEWCOMER_DIES(StuckMoveSchedules::newcomerDies),
   CALLED_OFF_NEWCOMER_IS_EMPTIED(StuckMoveSchedules::calledOffNewcomerIsEmptied),
@@ -80,6 +80,13 @@ public enum FaultSchedule {
 
   public static List<FaultSchedule> faults() {
     return List.copyOf(EnumSet.range(STORM, REMOVALS));
+  }
+
+  /// Those that a seed runs on a fresh cluster, after its mixed trial. Most need five machines and
+  /// room for a move. A new schedule belongs here: one more among the [#faults] would change the
+  /// mixed trial of every seed.
+  public static List<FaultSchedule> standalone() {
+    return List.copyOf(EnumSet.complementOf(EnumSet.range(STORM, BACKUP_AND_RESTORE)));
   }
 
   /// The operator's procedures, and the two faults for which the procedure is to start the nodes
