@@ -50,7 +50,6 @@ final class SimulatedReplica implements Replica {
   private final SimulatedNetwork network;
   private final SimulatedGroup group;
   private final SimulatedDisk.LogCopy copy;
-  private final StateMachine machine;
   private final boolean fences;
   private final CommandApplier applier;
   private final Map<SimulatedGroup.Entry, CompletableFuture<RaftReply>> pending =
@@ -82,7 +81,6 @@ final class SimulatedReplica implements Replica {
     this.group = group;
     this.copy = process.machine().disk().logOf(group);
     this.members = members;
-    this.machine = machine;
     applier = new CommandApplier(node, copy, machine, this::onApplied);
     process.after(0, this::tick);
   }
