@@ -12,8 +12,15 @@ import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
 import depot.query.DropSource;
+<<<<<<< HEAD
 import depot.raft.Replica;
 import depot.raft.Replication;
+=======
+import depot.raft.storage.ReplicasOnDisk;
+import depot.runtime.Threads;
+import depot.runtime.Timing;
+import depot.search.Deadline;
+>>>>>>> main
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -127,7 +134,24 @@ public final class NodePurge {
     List<String> aside = List.of();
     int deleted = 0;
     try {
+<<<<<<< HEAD
       purgeReplicas(request.points(), round.outcome, remaining);
+=======
+      for (PurgePoint point : request.points()) {
+        Optional<String> left = partitions.purge(point);
+        if (left.isEmpty() && partitions.statistics(point.partition()).isEmpty()) {
+          left =
+              ReplicasOnDisk.withFiles(groups, LocalReplicas.name(point.partition()))
+                  .map(path -> "a replica that does not run, in " + path);
+        }
+        left.ifPresent(
+            what -> remaining.add("partition %s: %s".formatted(point.partition(), what)));
+      }
+      for (Path kept : ReplicasOnDisk.differing(groups)) {
+        remaining.add(
+            "%s, a replica that was set aside; delete it if you do not need it".formatted(kept));
+      }
+>>>>>>> main
       if (request.deleteForeign()) {
         DurableFiles.deleteTree(foreign);
       }
