@@ -17,6 +17,8 @@ as one with a lower version already was. The status then no longer names it as c
 
 ## Still open
 
+Closed since, by [a purge by area](../decisions/purge-by-area.md). This is how it stood before.
+
 An erasure that finds no drop is no removal. So a purge may leave a plan that shows an address whose batch was lost before it could be erased. Delete such a plan by hand.
 A tester of this fix showed it on six processes: the erasure took 0 drops, the purge said that there was nothing to purge, and the plan still served the address.
 

@@ -17,6 +17,8 @@ Two of them said that a drop was exactly there. The planner's log had it too, wh
 
 ## Still open
 
+Closed since, by [a purge by area](../decisions/purge-by-area.md). This is how it stood before.
+
 A plan repeats its question. So it has a removed address if the caller gave that in `from` and no site stayed there, or gave it as any kind of site for drops that did not include it, as after the removal.
 Such a plan does not say that a drop was ever there.
 

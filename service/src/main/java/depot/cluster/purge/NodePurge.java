@@ -12,15 +12,8 @@ import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
 import depot.query.DropSource;
-<<<<<<< HEAD
 import depot.raft.Replica;
-import depot.raft.Replication;
-=======
 import depot.raft.storage.ReplicasOnDisk;
-import depot.runtime.Threads;
-import depot.runtime.Timing;
-import depot.search.Deadline;
->>>>>>> main
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -134,24 +127,7 @@ public final class NodePurge {
     List<String> aside = List.of();
     int deleted = 0;
     try {
-<<<<<<< HEAD
       purgeReplicas(request.points(), round.outcome, remaining);
-=======
-      for (PurgePoint point : request.points()) {
-        Optional<String> left = partitions.purge(point);
-        if (left.isEmpty() && partitions.statistics(point.partition()).isEmpty()) {
-          left =
-              ReplicasOnDisk.withFiles(groups, LocalReplicas.name(point.partition()))
-                  .map(path -> "a replica that does not run, in " + path);
-        }
-        left.ifPresent(
-            what -> remaining.add("partition %s: %s".formatted(point.partition(), what)));
-      }
-      for (Path kept : ReplicasOnDisk.differing(groups)) {
-        remaining.add(
-            "%s, a replica that was set aside; delete it if you do not need it".formatted(kept));
-      }
->>>>>>> main
       if (request.deleteForeign()) {
         DurableFiles.deleteTree(foreign);
       }
@@ -204,14 +180,14 @@ public final class NodePurge {
       }
       left.ifPresent(what -> remaining.add("partition %s: %s".formatted(partition, what)));
     }
-    for (Path kept : Replication.differingOnDisk(groups)) {
+    for (Path kept : ReplicasOnDisk.differing(groups)) {
       remaining.add(
           "%s, a replica that was set aside; delete it if you do not need it".formatted(kept));
     }
   }
 
   private Optional<String> idleReplica(int group) throws IOException {
-    return Replication.filesOnDisk(groups, LocalReplicas.name(group))
+    return ReplicasOnDisk.withFiles(groups, LocalReplicas.name(group))
         .map(path -> "a replica that does not run, in " + path);
   }
 
