@@ -130,7 +130,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   @Override
   public Optional<String> planProblem() {
-    return planning.archive().problem();
+    return planning.problem();
   }
 
   @Override

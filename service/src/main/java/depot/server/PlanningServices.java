@@ -18,6 +18,7 @@ import depot.cluster.jobs.PlannerCapacity;
 import depot.cluster.partition.PartitionAccess;
 import depot.cluster.rpc.Peers;
 import depot.cluster.tree.AggregationTree;
+import depot.cluster.tree.Reach;
 import depot.query.DropSource;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
@@ -42,12 +43,14 @@ import org.slf4j.LoggerFactory;
 final class PlanningServices implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(PlanningServices.class);
 
+  private final String node;
   private final Peers peers;
   private final AggregationTree tree;
   private final PlanArchive archive;
   private final PeriodicTask planRepair;
   private final PeriodicTask treeKeepAlive;
   private final PeriodicTask outageProbe;
+  private final PeriodicTask reachCheck;
   private final PlanJobRunner jobRunner;
   private final PlanRequests requests;
   private final ClusterCalendar calendar;
@@ -65,6 +68,7 @@ final class PlanningServices implements AutoCloseable {
       Path directory,
       long archiveLimitBytes)
       throws IOException {
+    this.node = topology.self().id();
     this.peers = peers;
     Runtime runtime = Runtime.getRuntime();
 
@@ -106,6 +110,12 @@ final class PlanningServices implements AutoCloseable {
             Timing.Planning.OUTAGE_PROBE_DELAY,
             Timing.Planning.OUTAGE_PROBE_DELAY,
             tree::probeOutages);
+    reachCheck =
+        PeriodicTask.withFixedDelay(
+            Threads.virtual("reach-check"),
+            Timing.Planning.OUTAGE_PROBE_DELAY,
+            Timing.Planning.OUTAGE_PROBE_DELAY,
+            this::checkReach);
     planRepair =
         new PeriodicTask(
             "repairing-plans", Timing.Membership.RECONCILE_PERIOD, archive::maintainIfDue);
@@ -123,6 +133,19 @@ final class PlanningServices implements AutoCloseable {
     } catch (ArchiveUnavailableException e) {
       log.debug("The chain of plans does not know of format level 3 yet: {}", e.getMessage());
     }
+  }
+
+  private void checkReach() throws InterruptedException {
+    if (jobServer != null) {
+      tree.checkReach();
+    }
+  }
+
+  /// Why this node is not ready: it lacks a plan, or is a planner that is cut off from the data.
+  Optional<String> problem() {
+    return archive
+        .problem()
+        .or(() -> Optional.of(tree.reach()).filter(Reach::isCutOff).map(it -> it.complaint(node)));
   }
 
   DropSource drops() {
@@ -240,6 +263,7 @@ final class PlanningServices implements AutoCloseable {
     nameReservation.ifPresent(Thread::interrupt);
     treeKeepAlive.close();
     outageProbe.close();
+    reachCheck.close();
     planRepair.close();
     catalogWatch.close();
   }

@@ -5,6 +5,7 @@ import depot.planner.DraftHandover;
 import depot.planner.SearchDraft;
 import depot.runtime.Timing;
 import depot.search.Deadline;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -74,8 +75,23 @@ final class DraftSender implements DraftHandover {
     latest = draft;
   }
 
-  /// @param needsSuccessor the plan was stopped because this node is shutting down, so the standby
-  ///   keeps the draft
+  /// The latest drafts, for this planner to go on from.
+  Map<Standby.Key, Standby.Inheritance> latest() {
+    var drafts = new HashMap<>(inherited);
+    addLatestTo(drafts);
+    return drafts;
+  }
+
+  private void addLatestTo(Map<Standby.Key, Standby.Inheritance> drafts) {
+    SearchDraft draft = latest;
+    if (draft != null) {
+      drafts.put(key, new Standby.Inheritance(draft, deadline.secondsLeft()));
+    }
+    byK.values().forEach(sender -> sender.addLatestTo(drafts));
+  }
+
+  /// @param needsSuccessor the plan was stopped because this node is shutting down or is cut off, so
+  ///   the standby keeps the draft
   void stop(boolean needsSuccessor) {
     discard = !needsSuccessor;
     closed.countDown();

@@ -48,6 +48,11 @@ final class Leases {
     expire();
   }
 
+  /// Ends the request on this planner, even if it is detached.
+  synchronized void abandon() {
+    abandoned = true;
+  }
+
   boolean isAbandoned() {
     if (!abandoned && !detached && latest.passed()) {
       expire();

@@ -7,19 +7,23 @@ import depot.cut.RefusalDeadline;
 import depot.search.Deadline;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Follows one request to its end: finds it a planner, and another whenever that one stops
-/// answering. Two planners may then work on it at once, but the chain takes only one plan for a
-/// request.
+/// answering or says that it is impaired. Two planners may then work on it at once, but the chain
+/// takes only one plan for a request. Only a planner's [AttemptLoop] makes attempts.
 ///
 /// One thread at a time uses it.
 final class PlanJobClient {
@@ -31,6 +35,9 @@ final class PlanJobClient {
 
   private static final int MAX_LOST_PLANNERS_IF_LARGE = 2;
 
+  /// While no sound planner has room. Each offer may carry a large question.
+  private static final double SECONDS_BETWEEN_OFFERS = 1;
+
   private final String id = UUID.randomUUID().toString();
   private final PlannerClient planners;
   private final String request;
@@ -41,6 +48,11 @@ final class PlanJobClient {
   /// The planners that had the request, and stopped answering.
   private final SortedSet<String> lost = new TreeSet<>();
 
+  /// The planners whose last reply said that another may reach more of the data.
+  private final Set<String> impaired = new HashSet<>();
+
+  private Deadline nextOffer;
+  private boolean moved;
   private boolean ofAdministrator;
   private boolean joined;
   private String knownJob = "";
@@ -59,6 +71,7 @@ final class PlanJobClient {
     this.question = question;
     this.deadline = deadline;
     this.clientDisconnected = clientDisconnected;
+    this.nextOffer = deadline.fromNow(0);
   }
 
   /// Tells the planners who asks, which the question of a what-if does not say.
@@ -82,7 +95,7 @@ final class PlanJobClient {
 
   /// Whether a planner that this client has given up may yet publish a plan.
   boolean mayHaveStrayPlanner() {
-    return !lost.isEmpty() && !RefusalDeadline.of(deadline, question.seconds()).passed();
+    return (moved || !lost.isEmpty()) && !RefusalDeadline.of(deadline, question.seconds()).passed();
   }
 
   Deadline replyLimit() {
@@ -111,8 +124,7 @@ final class PlanJobClient {
     return state.isPresent() ? state.get() : place(planners.select());
   }
 
-  /// Gives the request to a planner: the first that holds its draft or is idle, so that one of them
-  /// stays warm, or failing that any with room.
+  /// Offers the request round after round, until a planner answers or its refusal is due.
   private RequestState place(ReplicaSelector selector) throws InterruptedException {
     Deadline limit =
         RefusalDeadline.of(deadline, question.seconds()).deadline().orWhen(this::isAbandoned);
@@ -120,17 +132,7 @@ final class PlanJobClient {
       return new RequestState.Withdrawn();
     }
     do {
-      var busy = new ArrayList<String>();
-      for (String planner : selector) {
-        Optional<RequestState> state = poll(planner, PlanJobServer.Action.START_IF_IDLE, question);
-        if (state.orElse(null) instanceof RequestState.Busy) {
-          busy.add(planner);
-        } else if (state.isPresent()) {
-          return state.get();
-        }
-      }
-      Collections.rotate(busy, request.hashCode());
-      Optional<RequestState> state = placeAmong(busy);
+      Optional<RequestState> state = offer(selector, _ -> true);
       if (state.isPresent()) {
         return state.get();
       }
@@ -141,6 +143,26 @@ final class PlanJobClient {
             "no planner answers, of %s. See 'depot status', start a planner, and ask again"
                 .formatted(planners.planners()),
             List.of());
+  }
+
+  /// Gives the request to a planner: the first that holds its draft or is idle, so that one of them
+  /// stays warm, or failing that any with room, and an impaired one last.
+  ///
+  /// @param suits is asked once the planner has replied
+  private Optional<RequestState> offer(Iterable<String> candidates, Predicate<String> suits) {
+    var busy = new ArrayList<String>();
+    for (String planner : candidates) {
+      Optional<RequestState> state =
+          poll(planner, PlanJobServer.Action.START_IF_IDLE, question).filter(_ -> suits.test(planner));
+      if (state.orElse(null) instanceof RequestState.Busy) {
+        busy.add(planner);
+      } else if (state.isPresent()) {
+        return state;
+      }
+    }
+    Collections.rotate(busy, request.hashCode());
+    busy.sort(Comparator.comparing(impaired::contains));
+    return placeAmong(busy);
   }
 
   /// Publishes each state to `status` until one is final, and returns that one. If the client
@@ -168,6 +190,9 @@ final class PlanJobClient {
         }
       }
       state = polled.isPresent() ? polled.get() : moveFrom(working.planner());
+      if (state instanceof RequestState.Working now && impaired.contains(now.planner())) {
+        state = moveFromImpaired(now.planner()).orElse(state);
+      }
       if (state instanceof RequestState.Working && replyLimit().passed()) {
         return overdue(state);
       }
@@ -198,6 +223,27 @@ final class PlanJobClient {
     if (state instanceof RequestState.Working successor) {
       had.add(successor.planner());
       planners.announce(new Takeovers.Takeover(request, had));
+    }
+    return state;
+  }
+
+  /// Empty if no sound planner takes the request. It then stays, since its planner may recover.
+  private Optional<RequestState> moveFromImpaired(String planner) {
+    if (!nextOffer.passed()) {
+      return Optional.empty();
+    }
+    var others = new ArrayList<String>();
+    planners.selectSuccessorOf(planner).forEach(others::add);
+    others.remove(planner);
+    Optional<RequestState> state =
+        offer(others, other -> !impaired.contains(other))
+            .filter(answer -> !(answer instanceof RequestState.Busy));
+    if (state.isEmpty()) {
+      nextOffer = deadline.fromNow(SECONDS_BETWEEN_OFFERS);
+    } else {
+      log.info("Planner {} cannot reach the data for request {}; moved it", planner, request);
+      moved = true;
+      release(planner);
     }
     return state;
   }
@@ -251,7 +297,14 @@ final class PlanJobClient {
 
   private Optional<RequestState> poll(String planner, PlanJobServer.Action action, PlanJob job) {
     Optional<PlanJobServer.PollReply> reply = planners.poll(planner, message(action, job));
-    reply.ifPresent(answered -> joined = answered.joined());
+    reply.ifPresent(answered -> {
+      joined = answered.joined();
+      if (answered.impaired() == null) {
+        impaired.remove(planner);
+      } else {
+        impaired.add(planner);
+      }
+    });
     reply.map(PlanJobServer.PollReply::job).ifPresent(named -> knownJob = named);
     return reply.flatMap(PlanJobServer.PollReply::state);
   }

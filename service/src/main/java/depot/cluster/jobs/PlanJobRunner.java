@@ -5,6 +5,7 @@ import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanHeader;
 import depot.cluster.archive.Requester;
 import depot.cluster.tree.AggregationTree;
+import depot.cluster.tree.Reach;
 import depot.cut.NetCache;
 import depot.cut.RefusalDeadline;
 import depot.formats.PlanSize;
@@ -13,6 +14,7 @@ import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.planner.DraftHandover;
+import depot.planner.PlanAttempts;
 import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
 import depot.planner.Planner;
@@ -30,6 +32,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,7 +93,12 @@ public final class PlanJobRunner implements PlanJobServer.Work {
   }
 
   @Override
-  public RequestState answer(
+  public Reach reach() {
+    return tree.reach();
+  }
+
+  @Override
+  public PlanJobServer.Attempts begin(
       String request,
       Requester requester,
       Question question,
@@ -101,7 +109,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     // A node of an earlier release has not checked this.
     Optional<String> tooLarge = PlanSize.objection(question);
     if (tooLarge.isPresent()) {
-      return new RequestState.Unanswerable(tooLarge.get());
+      return () -> Optional.of(new RequestState.Unanswerable(tooLarge.get()));
     }
     ArchivePublisher publication =
         archive.publisherFor(
@@ -115,23 +123,46 @@ public final class PlanJobRunner implements PlanJobServer.Work {
                 ? AggregationTree.Priority.NORMAL
                 : AggregationTree.Priority.SCHEDULED);
     var planner = new Planner(drops, start, nets, heapBytes, calendar, request.hashCode());
-    PlanOutcome outcome;
     planning.incrementAndGet();
     // A planner that was down or cut off has not heard of a withdrawal.
     Duration delay = Timing.Planning.CLOSURE_CHECK_DELAY;
-    try (var _ =
+    var closureCheck =
         PeriodicTask.withFixedDelay(
-            Threads.virtual("closure-check"), delay, delay, publication::checkIfClosed)) {
-      do {
-        outcome =
-            start.find(waitForEarlierPlan(question, open)) || !limitsMoves(question)
-                ? planner.answer(
-                    question, open.orWhen(start::mustRestart), start.earlier(), progress, handover)
-                : new PlanOutcome.Unavailable(start.failure(), List.of());
-      } while (start.mustRestart());
-    } finally {
-      planning.decrementAndGet();
-    }
+            Threads.virtual("closure-check"), delay, delay, publication::checkIfClosed);
+    return new PlanJobServer.Attempts() {
+      private @Nullable PlanAttempts search;
+
+      @Override
+      public Optional<RequestState> next() {
+        Optional<PlanOutcome> outcome = attempt();
+        if (start.mustRestart()) {
+          search = null;
+          return Optional.empty();
+        }
+        return outcome.map(it -> stateOf(it, request, requester, question, deadline, publication));
+      }
+
+      private Optional<PlanOutcome> attempt() {
+        if (search == null) {
+          if (!start.find(waitForEarlierPlan(question, open)) && limitsMoves(question)) {
+            return Optional.of(new PlanOutcome.Unavailable(start.failure(), List.of()));
+          }
+          search =
+              planner.begin(
+                  question, open.orWhen(start::mustRestart), start.earlier(), progress, handover);
+        }
+        return search.next();
+      }
+
+      @Override
+      public void close() {
+        closureCheck.close();
+        planning.decrementAndGet();
+      }
+    };
+  }
+
+  private RequestState stateOf(PlanOutcome outcome, String request, Requester requester, Question question, Deadline deadline, ArchivePublisher publication) {
     if (publication.neverPublishable().isPresent()) {
       outcome = new PlanOutcome.Unanswerable(publication.neverPublishable().get());
     } else if (publication.isClosed() && !(outcome instanceof PlanOutcome.Issued)) {

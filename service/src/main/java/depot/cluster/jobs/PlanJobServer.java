@@ -10,6 +10,7 @@ import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.tree.Reach;
 import depot.cut.RefusalDeadline;
 import depot.formats.QuestionJson;
 import depot.plan.PlanProgress;
@@ -17,10 +18,8 @@ import depot.plan.Question;
 import depot.planner.DraftHandover;
 import depot.runtime.Threads;
 import depot.search.Deadline;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SortedSet;
@@ -59,25 +58,14 @@ public final class PlanJobServer {
   private static final Logger log = LoggerFactory.getLogger(PlanJobServer.class);
   private static final int MAX_OPEN_REQUESTS = 32;
   private static final int MAX_REMEMBERED_REQUESTS = 1_000;
-  private static final double QUEUEING_SECONDS_PAST_DEADLINE = 5;
 
   /// Work that has not given up by itself is stopped, in time for its reason to reach the client.
   private static final double STOP_SECONDS_PAST_REFUSAL = 0.05;
 
-  /// A plan that starts late, after a wait for a slot, still gets this share of its seconds, up to
-  /// the limit below: a slightly later plan is better than one with no search.
-  private static final double LATE_START_SHARE = 0.75;
-
-  private static final double MAX_LATE_START_SECONDS = 1.5;
-
-  /// A planner that takes over a draft gets this much longer, for the time that the takeover lost.
-  /// With the last steps of a plan, that is under 1.5 s late.
-  private static final double TAKEOVER_CREDIT_SECONDS = 0.75;
-
-  /// Answers a question, and publishes the plan under the request's id. Returns a final state.
+  /// Answers questions, and publishes each plan under its request's id.
   @FunctionalInterface
   public interface Work {
-    RequestState answer(
+    Attempts begin(
         String request,
         Requester requester,
         Question question,
@@ -85,6 +73,21 @@ public final class PlanJobServer {
         long heapBytes,
         Consumer<PlanProgress> progress,
         DraftHandover handover);
+
+    /// How much of the data the work can reach now.
+    default Reach reach() {
+      return Reach.FULL;
+    }
+  }
+
+  /// The attempts at one question, which share its search. The [AttemptLoop] makes them.
+  @FunctionalInterface
+  public interface Attempts extends AutoCloseable {
+    /// Returns a final state, or empty if another attempt is due.
+    Optional<RequestState> next();
+
+    @Override
+    default void close() {}
   }
 
   /// What to do about a request.
@@ -93,7 +96,7 @@ public final class PlanJobServer {
     START_IF_IDLE,
     @JsonProperty("start")
     START,
-    /// The user who was waiting has disconnected.
+    /// The user who was waiting has disconnected, or the request has left an impaired planner.
     @JsonProperty("release")
     RELEASE,
     @JsonProperty("withdraw")
@@ -141,14 +144,20 @@ public final class PlanJobServer {
   /// @param state empty if this planner does not have the request, and has not started it
   /// @param joined another client started the request
   /// @param job the id under which this planner is working on it
+  /// @param impaired true or absent. Another planner may [reach][Reach] more of the data
   record PollReply(
       Optional<RequestState> state,
       boolean joined,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String job) {
-    static final PollReply UNKNOWN = new PollReply(Optional.empty(), false, null);
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String job,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean impaired) {
+    static final PollReply UNKNOWN = new PollReply(Optional.empty(), false, null, null);
 
     static PollReply of(RequestState state, boolean joined) {
-      return new PollReply(Optional.of(state), joined, null);
+      return new PollReply(Optional.of(state), joined, null, null);
+    }
+
+    private PollReply from(Reach reach) {
+      return new PollReply(state, joined, job, reach.isImpaired() ? true : null);
     }
   }
 
@@ -156,7 +165,7 @@ public final class PlanJobServer {
   private record Spare(String client, PlanJob question, Deadline replyLimit) {}
 
   /// One request on this planner. It keeps no question, which may be large, once it has ended.
-  private final class Job {
+  final class Job {
     final String id = UUID.randomUUID().toString();
     final long createdNanos = nanoClock.getAsLong();
     final CountDownLatch confirmed = new CountDownLatch(1);
@@ -228,7 +237,7 @@ public final class PlanJobServer {
     }
 
     PollReply reply(RequestState state, Poll poll) {
-      return new PollReply(Optional.of(state), !firstClient.equals(poll.client()), id);
+      return new PollReply(Optional.of(state), !firstClient.equals(poll.client()), id, null);
     }
 
     boolean isOpen() {
@@ -277,7 +286,7 @@ public final class PlanJobServer {
         POLL,
         (poll, deadline) -> {
           PollReply reply = answer(poll, deadline);
-          return closed ? PollReply.UNKNOWN : reply;
+          return closed ? PollReply.UNKNOWN : reply.from(work.reach());
         });
     peers.serve(LIST, (_, _) -> openRequests());
     peers.serve(KEEP_SPARE, (poll, _) -> keepSpare(poll));
@@ -327,6 +336,10 @@ public final class PlanJobServer {
             poll.request(), (_, spare) -> spare.client().equals(poll.client()) ? null : spare);
         if (job != null) {
           job.leases.release(poll.client());
+          if (poll.detached() && work.reach().isImpaired()) {
+            // Another planner has it now.
+            job.leases.abandon();
+          }
         }
         return PollReply.UNKNOWN;
       }
@@ -412,9 +425,9 @@ public final class PlanJobServer {
                 && largeBytes + asked.largeBytes() > PlanRequests.MAX_LARGE_QUESTIONS_BYTES);
     boolean welcome =
         poll.action() == Action.START
-            || open.isEmpty()
+            || (!work.reach().isImpaired() && (open.isEmpty()
             || (standby.holds(poll.request())
-                && capacity.hasSlotFor(asked.seconds(), asked.requester()));
+                && capacity.hasSlotFor(asked.seconds(), asked.requester()))));
     if (full || !welcome) {
       String reason = "%s is working on %s plans".formatted(node, open.size());
       return PollReply.of(new RequestState.Busy(reason), false);
@@ -447,10 +460,11 @@ public final class PlanJobServer {
       job.awaitConfirmation();
       SortedSet<String> others = takeovers.plannersOf(job.request);
       others.remove(node);
+      var context = new AttemptLoop.Context(planners, standby, capacity, work, () -> closed);
       end =
           planners.mayEndTheLast(others)
               ? PlanJobClient.refusalAfterLosing(others)
-              : runUntilNotPreempted(job, question, Standby.Key.of(job.request, asked));
+              : new AttemptLoop(context, job, question, Standby.Key.of(job.request, asked)).run();
     } catch (InterruptedException | RuntimeException | Error e) {
       log.error("Request {} failed", job.request, e);
       end = new RequestState.Failed("the planner on %s failed: %s".formatted(node, e));
@@ -462,71 +476,5 @@ public final class PlanJobServer {
         job.status.post(end);
       }
     }
-  }
-
-  /// A pre-empted plan queues again, and starts over with the time that it has left.
-  private RequestState runUntilNotPreempted(Job job, Question question, Standby.Key key)
-      throws InterruptedException {
-    Deadline timeout = job.deadline.extendedBy(QUEUEING_SECONDS_PAST_DEADLINE);
-    while (job.isOpen()) {
-      Optional<PlannerCapacity.Slot> granted =
-          capacity.await(question, job.requester, job.queuesAhead, job.deadline, timeout);
-      if (granted.isEmpty()) {
-        break;
-      }
-      try (PlannerCapacity.Slot slot = granted.get()) {
-        RequestState end = runIn(slot, job, question, key);
-        if (end instanceof RequestState.Published || !slot.isPreempted()) {
-          return end;
-        }
-      }
-      log.info("Request {} was pre-empted, and is queued again", job.request);
-      job.threads = 0;
-      job.status.post(new RequestState.Working(node, null));
-    }
-    return new RequestState.Busy(
-        node + " was busy with other plans for all of this one's time. See GET /v1/requests");
-  }
-
-  private RequestState runIn(
-      PlannerCapacity.Slot slot, Job job, Question question, Standby.Key key) {
-    job.threads = slot.threads();
-    Map<Standby.Key, Standby.Inheritance> taken = standby.takeAll(key, question);
-    Optional<Standby.Inheritance> inherited =
-        taken.values().stream().min(Comparator.comparingDouble(Standby.Inheritance::secondsLeft));
-    inherited.ifPresent(
-        _ -> log.info("Request {} goes on from another planner's draft", job.request));
-    Deadline deadline = searchDeadline(job.deadline.orWhen(slot::isPreempted), question, inherited);
-    DraftSender drafts = DraftSender.start(planners, key, deadline, taken);
-    try {
-      return work.answer(
-          job.request,
-          job.requester,
-          question.withThreads(slot.threads()),
-          deadline,
-          slot.heapBytes(),
-          progress -> job.status.post(new RequestState.Working(node, progress)),
-          drafts);
-    } finally {
-      drafts.stop(closed);
-    }
-  }
-
-  /// A planner with another's draft counts from the time that the other had left, even if the
-  /// client has asked again and the request seems new.
-  private static Deadline searchDeadline(
-      Deadline asked, Question question, Optional<Standby.Inheritance> inherited) {
-    if (inherited.isPresent()) {
-      double left = inherited.get().secondsLeft() + TAKEOVER_CREDIT_SECONDS;
-      return endingIn(
-          asked, Math.min(left, asked.extendedBy(TAKEOVER_CREDIT_SECONDS).secondsLeft()));
-    }
-    double minSeconds = Math.min(LATE_START_SHARE * question.seconds(), MAX_LATE_START_SECONDS);
-    return asked.secondsLeft() >= minSeconds ? asked : endingIn(asked, minSeconds);
-  }
-
-  private static Deadline endingIn(Deadline deadline, double seconds) {
-    long endNanos = deadline.fromNow(seconds).endNanos();
-    return new Deadline(deadline.clock(), deadline.startNanos(), endNanos, deadline.cancelled());
   }
 }

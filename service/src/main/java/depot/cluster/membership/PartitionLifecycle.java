@@ -34,7 +34,8 @@ public interface PartitionLifecycle {
   /// How much room is left for replicas.
   DiskLevel diskLevel();
 
-  /// Which of its plans this node may lack, if any. It uses no network.
+  /// Which of its plans this node may lack, or which partitions it cannot plan for. It uses no
+  /// network.
   Optional<String> planProblem();
 
   /// Counts the copies of all the cluster's plans, on the disks of these nodes.

@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -67,6 +68,7 @@ public final class AggregationTree {
   private final Topology topology;
   private final BranchCaller caller;
   private final PartitionOutages outages = new PartitionOutages();
+  private final CutOffDetector cutOffDetector;
   private final int fanIn;
   private final LongSupplier nanoClock;
 
@@ -111,6 +113,7 @@ public final class AggregationTree {
             replies);
     this.fanIn = fanIn;
     this.nanoClock = nanoClock;
+    this.cutOffDetector = new CutOffDetector(topology, peers, outages, this::probe);
     peers.serve(
         BranchCaller.GATHER,
         (request, deadline) -> answerParent(TreeRequest.unpack(request), deadline));
@@ -119,7 +122,7 @@ public final class AggregationTree {
   /// The cluster's drops, with this node as the root. Take one for each plan: it counts its bytes,
   /// and its queries have one share of each node's cores, with another for its bulk queries.
   public DropSource drops(Priority priority) {
-    return new Root(priority);
+    return new Root(priority, cutOffDetector::noteStall);
   }
 
   public DropSource drops() {
@@ -129,7 +132,7 @@ public final class AggregationTree {
   /// Keeps the connections of the tree below this node open, and the failure detectors up to date,
   /// so that a plan after an idle hour waits for neither.
   public void keepAlive() {
-    var root = new Root(Priority.NORMAL);
+    var root = new Root(Priority.NORMAL, cutOffDetector::noteStall);
     Deadline deadline = Timeouts.after(Timeouts.SLOW_CALL);
     List<Coverage.Entry> entries = unpinned(root.partitions());
     List<PartitionTask> ofQueries = root.tasksFor(entries, true);
@@ -146,8 +149,23 @@ public final class AggregationTree {
     mayBeBack.removeIf(this::lacksMajority);
     if (!mayBeBack.isEmpty()) {
       Deadline deadline = Timeouts.after(Timing.Planning.OUTAGE_PROBE_TIMEOUT);
-      outages.end(new Root(Priority.NORMAL).pinOnCurrentMap(mayBeBack, deadline).partitions());
+      outages.end(probe(mayBeBack, deadline));
     }
+  }
+
+  /// Runs a round of the [CutOffDetector]. One thread of a planner calls this repeatedly.
+  public void checkReach() throws InterruptedException {
+    cutOffDetector.check(outages.lasting(0, nanoClock.getAsLong()));
+  }
+
+  /// As found by the latest [#checkReach].
+  public Reach reach() {
+    return cutOffDetector.reach();
+  }
+
+  /// A pin whose failure is noted nowhere. Returns the partitions that answered.
+  private Set<Integer> probe(SortedSet<Integer> partitions, Deadline deadline) {
+    return new Root(Priority.NORMAL, _ -> {}).pinOnCurrentMap(partitions, deadline).partitions();
   }
 
   /// Pings tell this far more cheaply than pins.
@@ -165,7 +183,7 @@ public final class AggregationTree {
       TreeRequest<R> request, Deadline deadline) {
     adoptSuspects(request);
     TreeResponse<R> response =
-        new ScatterGather<>(caller, fanIn, request, deadline.fromNow(0), deadline).run();
+        new ScatterGather<>(caller, fanIn, request, deadline.fromNow(0), deadline, _ -> {}).run();
     return response.pack(
         request.operation(), nodesOf(request.tasks(), caller.peers().detector()::hasFailed));
   }
@@ -208,7 +226,10 @@ public final class AggregationTree {
     /// Bulk queries queue apart. An audit would otherwise wait for every slice of a large summary.
     private final QueryOwner bulkOwner;
 
-    Root(Priority priority) {
+    private final IntConsumer onStall;
+
+    Root(Priority priority, IntConsumer onStall) {
+      this.onStall = onStall;
       long node = topology.self().id().hashCode();
       owner = new QueryOwner((node << 32) + rootsCreated.incrementAndGet(), priority);
       bulkOwner = new QueryOwner((node << 32) + rootsCreated.incrementAndGet(), priority);
@@ -308,7 +329,7 @@ public final class AggregationTree {
       boolean bulk = operation instanceof TreeOperation.Query<R> asked && asked.query().isBulk();
       var request = new TreeRequest<>(operation, bulk ? bulkOwner : owner, tasks, 0, suspects);
       TreeResponse<R> response =
-          new ScatterGather<>(caller, fanIn, request, retryUntil, deadline).run();
+          new ScatterGather<>(caller, fanIn, request, retryUntil, deadline, onStall).run();
       bytesMoved.addAndGet(response.bytesMoved());
       slowest.accumulateAndGet(response.slowest(), NodeTime::longer);
       if (operation instanceof TreeOperation.Query<R> asked && asked.query().returnsSummary()) {

@@ -54,6 +54,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -534,16 +535,10 @@ class PlanJobRunnerTest {
 
   private RequestState answer(String request, Question question) {
     Deadline deadline = Deadline.after(question.seconds(), this::slowNanos);
-    return runners
-        .getFirst()
-        .answer(
-            request,
-            USER,
-            question.withThreads(1),
-            deadline,
-            128 << 20,
-            _ -> {},
-            DraftHandover.NONE);
+    try (PlanJobServer.Attempts attempts =
+        runners.getFirst().begin(request, USER, question.withThreads(1), deadline, 128 << 20, _ -> {}, DraftHandover.NONE)) {
+      return Stream.generate(attempts::next).flatMap(Optional::stream).findFirst().orElseThrow();
+    }
   }
 
   private Plan planOf(RequestState state) throws ArchiveUnavailableException {

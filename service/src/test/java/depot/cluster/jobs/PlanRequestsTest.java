@@ -814,7 +814,7 @@ class PlanRequestsTest {
       var job = new Job(question.threads(), deadline, handover, new CompletableFuture<>());
       jobs.put(request + " on " + node, job);
       progress.accept(PROGRESS);
-      return ended ? PUBLISHED : job.outcome().join();
+      return () -> Optional.of(ended ? PUBLISHED : job.outcome().join());
     };
   }
 

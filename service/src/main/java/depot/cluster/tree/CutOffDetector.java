@@ -1,0 +1,183 @@
+package depot.cluster.tree;
+
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.NodeRole;
+import depot.cluster.catalog.Topology;
+import depot.cluster.rpc.FailureDetector;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.RpcMethod;
+import depot.cluster.rpc.Timeouts;
+import depot.search.Deadline;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Tells a partition that is down from one that only this planner cannot reach, by an indirect
+/// probe: a few other nodes, the *witnesses*, try to pin it.
+///
+/// The planner is cut off from a partition if a witness pins it both before and after a pin of its
+/// own that fails. So neither a partition that comes back nor one that goes down meanwhile is blamed
+/// on the planner. No call is made until a partition is in doubt.
+final class CutOffDetector {
+  /// Returns those of the partitions that the witness could pin.
+  static final RpcMethod<int[], int[]> WITNESS_PIN =
+      RpcMethod.of("tree.witness-pin", int[].class, int[].class);
+
+  private static final Logger log = LoggerFactory.getLogger(CutOffDetector.class);
+
+  /// Other planners come first, but may share this one's fault.
+  private static final int MAX_PLANNER_WITNESSES = 2;
+
+  private static final int MAX_WITNESSES = 3;
+
+  /// Long enough to find a replica silent, and ask the next.
+  private static final Duration WITNESS_PIN_TIMEOUT = Duration.ofSeconds(1);
+
+  /// Longer than a witness's, so that a partition that is merely slow is not taken for unreached. A
+  /// round still ends well within the five seconds after which a partial plan omits a partition.
+  private static final Duration OWN_PIN_TIMEOUT = Duration.ofMillis(1_500);
+
+  private final Topology topology;
+  private final Peers peers;
+  private final FailureDetector failures;
+  private final PartitionOutages outages;
+  private final BiFunction<SortedSet<Integer>, Deadline, Set<Integer>> pin;
+  private final Set<Integer> stalled = ConcurrentHashMap.newKeySet();
+  private Set<Integer> downInLastRound = Set.of();
+  private volatile Reach reach = Reach.FULL;
+
+  /// @param pin returns the partitions that answered, and puts none in doubt
+  CutOffDetector(
+      Topology topology,
+      Peers peers,
+      PartitionOutages outages,
+      BiFunction<SortedSet<Integer>, Deadline, Set<Integer>> pin) {
+    this.topology = topology;
+    this.peers = peers;
+    this.failures = peers.detector();
+    this.outages = outages;
+    this.pin = pin;
+    peers.serve(
+        WITNESS_PIN,
+        (partitions, _) ->
+            toArray(pin.apply(toSet(partitions), Timeouts.after(WITNESS_PIN_TIMEOUT))));
+  }
+
+  Reach reach() {
+    return reach;
+  }
+
+  /// Notes that a pin or query has no replica of a partition left to ask.
+  void noteStall(int partition) {
+    stalled.add(partition);
+  }
+
+  /// Runs one round. One thread calls this repeatedly.
+  ///
+  /// @param absent the partitions that plans have lately missed
+  void check(Set<Integer> absent) throws InterruptedException {
+    var doubted = new TreeSet<>(stalled);
+    stalled.removeAll(doubted);
+    doubted.addAll(absent);
+    if (reach.isCutOff()) {
+      // No plan is running that would notice an outage.
+      IntStream.range(0, topology.map().partitions()).forEach(doubted::add);
+    }
+    Reach found = doubted.isEmpty() ? Reach.FULL : examine(doubted);
+    if (found.isCutOff() && !reach.isCutOff()) {
+      log.warn("Questions go to other planners: {}", found.complaint(topology.self().id()));
+    } else if (reach.isCutOff() && !found.isCutOff()) {
+      log.info("No other node reaches more partitions than this planner any longer");
+    }
+    reach = found;
+  }
+
+  private Reach examine(SortedSet<Integer> doubted) throws InterruptedException {
+    otherPlanners().forEach(failures::probeIfQuiet);
+    SortedSet<Integer> up = pinnedByWitnesses(doubted);
+    // Otherwise the next partial plan would omit them without a wait.
+    outages.end(up);
+    var lacking = new TreeSet<>(doubted);
+    if (!up.isEmpty()) {
+      lacking.removeAll(pin.apply(doubted, Timeouts.after(failures.stretch(OWN_PIN_TIMEOUT))));
+    }
+    var down = new TreeSet<>(lacking);
+    down.removeAll(up);
+    up.retainAll(lacking);
+    List<Integer> unreached = List.copyOf(pinnedByWitnesses(up));
+    // One round alone may have met a change of leader.
+    List<Integer> stillDown = down.stream().filter(downInLastRound::contains).toList();
+    downInLastRound = unreached.isEmpty() ? Set.of() : down;
+    List<String> others = otherPlanners().toList();
+    return new Reach(
+        unreached,
+        stillDown,
+        !lacking.isEmpty() && !others.isEmpty() && failures.unsuspected(others).isEmpty());
+  }
+
+  /// Returns as soon as all the partitions are pinned.
+  private SortedSet<Integer> pinnedByWitnesses(SortedSet<Integer> wanted)
+      throws InterruptedException {
+    List<String> witnesses = wanted.isEmpty() ? List.of() : witnesses();
+    var replies = new ArrayBlockingQueue<int[]>(MAX_WITNESSES);
+    int[] asked = toArray(wanted);
+    for (String witness : witnesses) {
+      Thread.startVirtualThread(() -> replies.add(ask(witness, asked)));
+    }
+    var pinned = new TreeSet<Integer>();
+    for (int left = witnesses.size(); left > 0 && !pinned.containsAll(wanted); left--) {
+      pinned.addAll(toSet(replies.take()));
+    }
+    return pinned;
+  }
+
+  private int[] ask(String witness, int[] partitions) {
+    return peers
+        .tryCallUnless(
+            witness, WITNESS_PIN, partitions, Timeouts.CALL, () -> failures.isSuspected(witness))
+        .orElse(new int[0]);
+  }
+
+  private List<String> witnesses() {
+    return Stream.concat(
+            usable(topology.map().membersWith(NodeRole.PLANNER)).limit(MAX_PLANNER_WITNESSES),
+            usable(topology.map().members()))
+        .distinct()
+        .limit(MAX_WITNESSES)
+        .toList();
+  }
+
+  private Stream<String> usable(List<Member> nodes) {
+    return others(nodes)
+        .filter(node -> node.formatLevels().newest() >= FormatLevels.RELEASE_0_2)
+        .map(Member::id)
+        .filter(node -> !failures.isSuspected(node));
+  }
+
+  private Stream<String> otherPlanners() {
+    return others(topology.map().membersWith(NodeRole.PLANNER)).map(Member::id);
+  }
+
+  private Stream<Member> others(List<Member> nodes) {
+    return nodes.stream().filter(node -> !node.id().equals(topology.self().id()));
+  }
+
+  private static int[] toArray(Collection<Integer> partitions) {
+    return partitions.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  private static SortedSet<Integer> toSet(int[] partitions) {
+    return new TreeSet<>(IntStream.of(partitions).boxed().toList());
+  }
+}
