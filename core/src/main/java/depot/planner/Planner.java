@@ -10,7 +10,9 @@ import depot.query.DropSource;
 import depot.query.NetQuery;
 import depot.search.Deadline;
 import java.time.InstantSource;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Answers a question in five steps: pin, summarise, solve, audit, issue.
@@ -58,6 +60,17 @@ public record Planner(
       @Nullable Plan earlier,
       Consumer<PlanProgress> progress,
       DraftHandover handover) {
+    PlanAttempts attempts = begin(question, deadline, earlier, progress, handover);
+    return Stream.generate(attempts::next).flatMap(Optional::stream).findFirst().orElseThrow();
+  }
+
+  /// The same, for a caller that makes the attempts itself.
+  public PlanAttempts begin(
+      Question question,
+      Deadline deadline,
+      @Nullable Plan earlier,
+      Consumer<PlanProgress> progress,
+      DraftHandover handover) {
     question.requireCompatible(drops.space(), drops.partitions());
     boolean warm =
         earlier != null
@@ -65,12 +78,13 @@ public record Planner(
             && earlier.space() == drops.space()
             && earlier.question().hasSameConstraints(question);
     if (question.maxMoved() < question.k() && !warm && question.from() == null) {
-      return new PlanOutcome.Unanswerable(
-          "moves are limited, but no earlier plan for the same question was found; give the sites to start from");
+      return () ->
+          Optional.of(
+              new PlanOutcome.Unanswerable(
+                  "moves are limited, but no earlier plan for the same question was found; give the sites to start from"));
     }
     return new PlanExecution(
-            within(question.scope()), question, deadline, warm ? earlier : null, progress, handover)
-        .run();
+        within(question.scope()), question, deadline, warm ? earlier : null, progress, handover);
   }
 
   /// The cached nets are of all the drops, so a narrower scope neither reads nor adds to them.

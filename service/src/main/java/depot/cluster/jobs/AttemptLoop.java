@@ -77,7 +77,8 @@ final class AttemptLoop {
           turn = awaitTurn().orElse(null);
           if (turn == null) {
             return new RequestState.Busy(
-                node + " was busy with other plans for all of this one's time. See GET /v1/requests");
+                node
+                    + " was busy with other plans for all of this one's time. See GET /v1/requests");
           }
         }
         RequestState end = turn.attempt().orElse(null);
@@ -190,7 +191,8 @@ final class AttemptLoop {
       try (slot;
           var _ = attempts) {
         keptDrafts = cutOff ? drafts.latest() : Map.of();
-        drafts.stop(cutOff || context.work().reach().isImpaired() || context.closed().getAsBoolean());
+        drafts.stop(
+            cutOff || context.work().reach().isImpaired() || context.closed().getAsBoolean());
       }
     }
   }

@@ -90,8 +90,8 @@ final class DraftSender implements DraftHandover {
     byK.values().forEach(sender -> sender.addLatestTo(drafts));
   }
 
-  /// @param needsSuccessor the plan was stopped because this node is shutting down or is cut off, so
-  ///   the standby keeps the draft
+  /// @param needsSuccessor the plan was stopped because this node is shutting down or is cut off,
+  ///   so the standby keeps the draft
   void stop(boolean needsSuccessor) {
     discard = !needsSuccessor;
     closed.countDown();

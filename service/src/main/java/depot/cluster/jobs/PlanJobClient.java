@@ -153,7 +153,8 @@ final class PlanJobClient {
     var busy = new ArrayList<String>();
     for (String planner : candidates) {
       Optional<RequestState> state =
-          poll(planner, PlanJobServer.Action.START_IF_IDLE, question).filter(_ -> suits.test(planner));
+          poll(planner, PlanJobServer.Action.START_IF_IDLE, question)
+              .filter(_ -> suits.test(planner));
       if (state.orElse(null) instanceof RequestState.Busy) {
         busy.add(planner);
       } else if (state.isPresent()) {

@@ -162,7 +162,13 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     };
   }
 
-  private RequestState stateOf(PlanOutcome outcome, String request, Requester requester, Question question, Deadline deadline, ArchivePublisher publication) {
+  private RequestState stateOf(
+      PlanOutcome outcome,
+      String request,
+      Requester requester,
+      Question question,
+      Deadline deadline,
+      ArchivePublisher publication) {
     if (publication.neverPublishable().isPresent()) {
       outcome = new PlanOutcome.Unanswerable(publication.neverPublishable().get());
     } else if (publication.isClosed() && !(outcome instanceof PlanOutcome.Issued)) {

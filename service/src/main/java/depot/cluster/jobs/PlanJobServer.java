@@ -425,9 +425,10 @@ public final class PlanJobServer {
                 && largeBytes + asked.largeBytes() > PlanRequests.MAX_LARGE_QUESTIONS_BYTES);
     boolean welcome =
         poll.action() == Action.START
-            || (!work.reach().isImpaired() && (open.isEmpty()
-            || (standby.holds(poll.request())
-                && capacity.hasSlotFor(asked.seconds(), asked.requester()))));
+            || (!work.reach().isImpaired()
+                && (open.isEmpty()
+                    || (standby.holds(poll.request())
+                        && capacity.hasSlotFor(asked.seconds(), asked.requester()))));
     if (full || !welcome) {
       String reason = "%s is working on %s plans".formatted(node, open.size());
       return PollReply.of(new RequestState.Busy(reason), false);

@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 /// probe: a few other nodes, the *witnesses*, try to pin it.
 ///
 /// The planner is cut off from a partition if a witness pins it both before and after a pin of its
-/// own that fails. So neither a partition that comes back nor one that goes down meanwhile is blamed
-/// on the planner. No call is made until a partition is in doubt.
+/// own that fails. So neither a partition that comes back nor one that goes down meanwhile is
+/// blamed on the planner. No call is made until a partition is in doubt.
 final class CutOffDetector {
   /// Returns those of the partitions that the witness could pin.
   static final RpcMethod<int[], int[]> WITNESS_PIN =

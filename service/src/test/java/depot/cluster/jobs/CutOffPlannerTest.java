@@ -178,7 +178,8 @@ class CutOffPlannerTest {
       if (member.has(NodeRole.PLANNER)) {
         runners.add(new PlanJobRunner(tree, archive, InstantSource.system()));
         var capacity = new PlannerCapacity(1, 1 << 30);
-        servers.add(new PlanJobServer(topology, peers, capacity, runners.getLast(), this::slowNanos));
+        servers.add(
+            new PlanJobServer(topology, peers, capacity, runners.getLast(), this::slowNanos));
         servers.getLast().serve();
         PeriodicTask.Round round =
             () -> {

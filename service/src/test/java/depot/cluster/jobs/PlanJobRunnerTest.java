@@ -536,7 +536,16 @@ class PlanJobRunnerTest {
   private RequestState answer(String request, Question question) {
     Deadline deadline = Deadline.after(question.seconds(), this::slowNanos);
     try (PlanJobServer.Attempts attempts =
-        runners.getFirst().begin(request, USER, question.withThreads(1), deadline, 128 << 20, _ -> {}, DraftHandover.NONE)) {
+        runners
+            .getFirst()
+            .begin(
+                request,
+                USER,
+                question.withThreads(1),
+                deadline,
+                128 << 20,
+                _ -> {},
+                DraftHandover.NONE)) {
       return Stream.generate(attempts::next).flatMap(Optional::stream).findFirst().orElseThrow();
     }
   }
