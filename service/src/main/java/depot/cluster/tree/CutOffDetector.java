@@ -48,6 +48,10 @@ final class CutOffDetector {
   /// round still ends well within the five seconds after which a partial plan omits a partition.
   private static final Duration OWN_PIN_TIMEOUT = Duration.ofMillis(1_500);
 
+  /// A planner counts as isolated for this long after it has lacked a partition, so that every
+  /// client that polls it sees that.
+  private static final Duration ISOLATION_MEMORY = Duration.ofSeconds(10);
+
   private final Topology topology;
   private final Peers peers;
   private final FailureDetector failures;
@@ -55,6 +59,7 @@ final class CutOffDetector {
   private final BiFunction<SortedSet<Integer>, Deadline, Set<Integer>> pin;
   private final Set<Integer> stalled = ConcurrentHashMap.newKeySet();
   private Set<Integer> downInLastRound = Set.of();
+  private Deadline lackedLately = Timeouts.after(Duration.ZERO);
   private volatile Reach reach = Reach.FULL;
 
   /// @param pin returns the partitions that answered, and puts none in doubt
@@ -94,7 +99,7 @@ final class CutOffDetector {
       // No plan is running that would notice an outage.
       IntStream.range(0, topology.map().partitions()).forEach(doubted::add);
     }
-    Reach found = doubted.isEmpty() ? Reach.FULL : examine(doubted);
+    Reach found = doubted.isEmpty() && lackedLately.passed() ? Reach.FULL : examine(doubted);
     if (found.isCutOff() && !reach.isCutOff()) {
       log.warn("Questions go to other planners: {}", found.complaint(topology.self().id()));
     } else if (reach.isCutOff() && !found.isCutOff()) {
@@ -119,11 +124,14 @@ final class CutOffDetector {
     // One round alone may have met a change of leader.
     List<Integer> stillDown = down.stream().filter(downInLastRound::contains).toList();
     downInLastRound = unreached.isEmpty() ? Set.of() : down;
+    if (!lacking.isEmpty()) {
+      lackedLately = Timeouts.after(ISOLATION_MEMORY);
+    }
     List<String> others = otherPlanners().toList();
     return new Reach(
         unreached,
         stillDown,
-        !lacking.isEmpty() && !others.isEmpty() && failures.unsuspected(others).isEmpty());
+        !lackedLately.passed() && !others.isEmpty() && failures.unsuspected(others).isEmpty());
   }
 
   /// Returns as soon as all the partitions are pinned.

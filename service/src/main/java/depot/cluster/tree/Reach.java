@@ -7,7 +7,8 @@ import java.util.function.Predicate;
 ///
 /// @param unreached the partitions that other nodes can pin, and this one cannot
 /// @param down while there are any of those, the partitions that neither can pin
-/// @param isolated it lacks a partition and hears no other planner, so the fault may be its own
+/// @param isolated it has lately lacked a partition and hears no other planner, so the fault may be
+///   its own
 public record Reach(List<Integer> unreached, List<Integer> down, boolean isolated) {
   /// Nothing suggests that another planner would reach more.
   public static final Reach FULL = new Reach(List.of(), List.of(), false);

@@ -91,7 +91,7 @@ class CutOffPlannerTest {
 
     assertThat(planOf(end).missing()).isEmpty();
     assertThat(runners.getFirst().lastPlans()).isEmpty();
-    await().until(() -> reachOfFirst().unreached().equals(List.of(3)));
+    awaitUntil(() -> reachOfFirst().unreached().equals(List.of(3)));
   }
 
   @Test
@@ -242,7 +242,7 @@ class CutOffPlannerTest {
   private RequestState.Unavailable refusalWhenDue(Future<RequestState> end) throws Exception {
     // In steps, so that the client can renew its lease.
     awaitUntil(() -> {
-      skippedNanosOnPlanners.addAndGet(Duration.ofMillis(400).toNanos());
+      skippedNanosOnPlanners.addAndGet(Duration.ofMillis(800).toNanos());
       return end.isDone();
     });
     assertThat(end.get()).isInstanceOf(RequestState.Unavailable.class);
