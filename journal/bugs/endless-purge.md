@@ -12,7 +12,7 @@ PC7.
 
 **Cost.** None.
 
-**Test.** `NodePurgeTest.aRemovalAfterThePurgeBeganWithdrawsNoLaterPlan`.
+**Test.** `PlanPurgeTest.laterQuestionsDoNotKeepItGoingThoughEachShowsARemovedPlace`.
 
 **A second cause,** which the independent check found after that fix. Beside one retraction a second, a purge still ended with "an earlier checkpoint" after 40 s. A replica counted as
 not purged whenever it had two checkpoints, and a busy one nearly always has. It now notes the serial of its first purged checkpoint, and waits only for those before it

@@ -23,6 +23,6 @@ An erasure that finds no drop is no removal. So a purge may leave a plan that sh
 A tester of this fix showed it on six processes: the erasure took 0 drops, the purge said that there was nothing to purge, and the plan still served the address.
 
 No fix was built. A partition would have to record an erasure that takes nothing, which needs a format level. Or every purge would have to withdraw the plans that show a lost drop, erased or not,
-and those are the only record of what was lost. `NodePurgeTest.aPlanThatShowsAnAddressWhichWasLostBeforeItsErasureIsWithdrawn` is expected to fail.
+and those are the only record of what was lost. `PlanInspectorTest.aPlanThatShowsAnAddressWhichWasLostBeforeItsErasureIsWithdrawn` was expected to fail.
 
 A node of f44dca0b still tells plans by their versions. In a mixed cluster the others withdrew the plan, the purge exited 0, and that node kept its file. A second purge, after its upgrade, deleted it.

@@ -13,7 +13,7 @@ Two of them said that a drop was exactly there. The planner's log had it too, wh
 
 **Cost.** A plan is withdrawn also if a real depot stood on a removed drop. The documents promised that already.
 
-**Test.** `NodePurgeTest.aFixedDepotOrAScoredOneOnARemovedDropShowsIt`.
+**Test.** `PlanInspectorTest.aFixedDepotOrAScoredOneOnARemovedDropShowsIt`.
 
 ## Still open
 
@@ -37,4 +37,4 @@ These ways were weighed on paper:
 - **Store no `from`.** A plan promises all that was asked, and `depot verify` needs those sites to check the moves. A site of `from` that stays, and a fixed depot, are part of the answer anyway.
 - **Record which sites of `from` are drops.** That would mend plans made before the removal, but needs a new format of plans, and was not built.
 
-Its test is `NodePurgeTest.aPlanThatWasAskedToStartFromARemovedDropIsWithdrawn`, which is expected to fail.
+Its test is `PlanInspectorTest.aGivenPlaceInAnErasedAreaCountsBeforeAndAfterTheErasure`.

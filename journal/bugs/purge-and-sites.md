@@ -12,4 +12,4 @@ ST3, ST10.
 
 **Cost.** A plan with a site on a removed drop is now withdrawn even if that site serves other drops too. A plan made after the removal is not examined, so [it must not keep that site](kept-sites.md).
 
-**Test.** `NodePurgeTest`.
+**Test.** `PlanInspectorTest`.

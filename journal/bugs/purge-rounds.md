@@ -15,4 +15,4 @@ A purge that gives up also says now that the plans which are still being examine
 
 With the same seed, all three purges then exited 0, and none withdrew plans in more than one round. That run had another breach, [IC4](starved-curve.md).
 
-**Tests.** `PlanArchiveTest.aPurgesLaterRoundExaminesOnlyThePlansThatAreNewToIt`. `PurgeRoundsTest` shows that a pass does not carry over to the next purge.
+[A purge by area](../decisions/purge-by-area.md) has since replaced that part of the purge; see `PlanPurgeTest`.

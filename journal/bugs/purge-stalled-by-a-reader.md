@@ -11,4 +11,4 @@ in the log, since reads pass through it. So did an open load with such an id, in
 
 **Cost.** None but the decoding of such a file.
 
-**Tests.** `OldRefusalsTest.norIsTheRequestOrTheNameThatAReaderLooksUp`, `OldRefusalsTest.norIsAnOpenLoadInAReservationInTheLogOrInACheckpoint`.
+[A purge by area](../decisions/purge-by-area.md) has since replaced that part of the purge; see `PlanPurgeTest`.

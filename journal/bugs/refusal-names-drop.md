@@ -16,4 +16,4 @@ for such a refusal, and if it finds one, pads the log until a checkpoint has rep
 **A bug of this fix.** The search took the refusal's base64 form for a refusal in a checkpoint too. That form is a valid name for a plan, so any user could make every purge fail. A checkpoint
 is now searched for the plain text alone.
 
-**Tests.** `AsynchronousDeadlineTest.theCatalogKeepsNoDropThatARefusalNames`, `OldRefusalsTest`.
+**Tests.** `AsynchronousDeadlineTest.theCatalogKeepsNoDropThatARefusalNames`. [A purge by area](../decisions/purge-by-area.md) has since replaced that part of the purge; see `PlanPurgeTest`.
