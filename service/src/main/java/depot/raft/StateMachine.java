@@ -1,8 +1,10 @@
 package depot.raft;
 
 import depot.store.UnknownFormatException;
+import depot.store.VersionDigest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 
 /// The deterministic state that a group replicates.
@@ -51,4 +53,23 @@ public interface StateMachine {
   /// @param throttle must be called with the size of each read, and may block
   /// @throws IOException if one is damaged, missing or can't be read
   default void scrub(IntConsumer throttle) throws IOException {}
+
+  /// The current version. It is called after each command, so it must be cheap.
+  ///
+  /// A machine that has versions must make the same ones from the same log, and know the digest of
+  /// each for ever. Its replicas can then be compared however long ago they parted.
+  default VersionDigest latest() throws IOException {
+    return VersionDigest.INITIAL;
+  }
+
+  /// The digest of any version so far, from any thread. Empty if it cannot tell just now.
+  default Optional<Long> digestAt(long version) throws IOException {
+    return Optional.empty();
+  }
+
+  /// The latest version in a checkpoint that is not above a limit. It changes nothing, and may be
+  /// called before [#restore].
+  default VersionDigest latestIn(Path checkpoint, long limit) throws IOException {
+    return VersionDigest.INITIAL;
+  }
 }

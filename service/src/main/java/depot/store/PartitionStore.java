@@ -27,6 +27,7 @@ import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -443,10 +444,29 @@ public final class PartitionStore implements AutoCloseable {
   /// The digest of a version, however old. Empty if it has not been reached, or the store is
   /// closed.
   public Optional<Long> digestAt(long version) {
+    return digestAt(version, digests::lastingDigestAt);
+  }
+
+  /// The same, for a version that will not be asked about again.
+  public Optional<Long> digestOnceAt(long version) {
+    return digestAt(version, digests::digestAt);
+  }
+
+  public synchronized VersionDigest latest() {
+    return new VersionDigest(contents.version(), contents.digest());
+  }
+
+  /// The latest version in a checkpoint that is not above a limit. It only reads.
+  public static VersionDigest latestIn(int partition, Path checkpoint, long limit)
+      throws IOException {
+    return VersionDigests.latestIn(partition, checkpoint, limit);
+  }
+
+  private Optional<Long> digestAt(long version, LongUnaryOperator source) {
     if (version > version()) {
       return Optional.empty();
     }
-    long digest = digests.lastingDigestAt(version);
+    long digest = source.applyAsLong(version);
     synchronized (this) {
       return closed ? Optional.empty() : Optional.of(digest);
     }

@@ -1,5 +1,7 @@
 package depot.store;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +36,7 @@ final class VersionDigests {
         return known;
       }
       digest = contents.digest() - sharesAfter(version, contents.memtableReceipts());
-      younger = contents.runs.live().stream().filter(run -> run.range().to() > version).toList();
+      younger = youngerThan(version, contents.runs);
       List<SortedRun> held = younger.stream().filter(SortedRun::retain).toList();
       if (held.size() < younger.size()) {
         held.forEach(SortedRun::release);
@@ -70,6 +72,31 @@ final class VersionDigests {
       }
       return digest;
     }
+  }
+
+  /// The latest version in a checkpoint that is not above a limit. It only reads.
+  static VersionDigest latestIn(int partition, Path checkpoint, long limit) throws IOException {
+    StoreManifest manifest = StoreManifest.read(partition, checkpoint);
+    if (manifest.version() <= limit) {
+      return new VersionDigest(manifest.version(), manifest.digest());
+    }
+    var runs = new RunSet();
+    try {
+      for (String name : manifest.runs()) {
+        runs.add(SortedRun.open(checkpoint.resolve(name)));
+      }
+      long digest = manifest.digest();
+      for (SortedRun run : youngerThan(limit, runs)) {
+        digest -= sharesAfter(limit, run.receipts().stream());
+      }
+      return new VersionDigest(limit, digest);
+    } finally {
+      runs.all().forEach(SortedRun::release);
+    }
+  }
+
+  private static List<SortedRun> youngerThan(long version, RunSet runs) {
+    return runs.live().stream().filter(run -> run.range().to() > version).toList();
   }
 
   private static long sharesAfter(long version, Stream<BatchReceipt> receipts) {

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import depot.KnownBug;
 import depot.raft.ReplicaStatus.Phase;
 import depot.raft.TestGroup.Node;
 import depot.raft.storage.LogFile;
@@ -34,10 +33,17 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class DifferingReplicaTest {
   @TempDir Path root;
 
+  /// Like the catalog, it can be compared only by its entries and terms.
+  private TestGroup withoutVersions(int members) throws IOException {
+    var group = new TestGroup(root, members, members);
+    group.nodes().forEach(node -> node.machine.versioned = false);
+    return group;
+  }
+
   /// The terms agree, and the replica cannot tell at its start that the entry is committed.
   @Test
   void aRunningReplicaWithOtherContentStopsAndIsKeptUntilAnOperatorMovesIt() throws Exception {
-    try (var group = new TestGroup(root, 3, 3)) {
+    try (var group = withoutVersions(3)) {
       Node c = group.node("c");
       group.write(20);
       group.assertNothingLost();
@@ -65,7 +71,7 @@ class DifferingReplicaTest {
   /// Only its memory still shows the difference, so its next start could not find that again.
   @Test
   void aReplicaThatHasTrimmedTheEntryStopsToo() throws Exception {
-    try (var group = new TestGroup(root, 3, 3)) {
+    try (var group = withoutVersions(3)) {
       Node b = group.node("b");
       Node c = group.node("c");
       group.makeLeader(group.node("a"));
@@ -97,7 +103,7 @@ class DifferingReplicaTest {
   /// A copy from its peers would overwrite the only copy of an acknowledged entry.
   @Test
   void aStartingReplicaKeepsAnEntryThatTheOthersHaveLost() throws Exception {
-    try (var group = new TestGroup(root, 3, 3)) {
+    try (var group = withoutVersions(3)) {
       Node a = group.node("a");
       Node b = group.node("b");
       Node c = group.node("c");
@@ -127,7 +133,7 @@ class DifferingReplicaTest {
   /// No log holds the entry any more, and no process that applied it still runs.
   @Test
   void aDifferenceThatEveryMemberHasTrimmedIsFoundAfterARestart() throws Exception {
-    try (var group = new TestGroup(root, 3, 3)) {
+    try (var group = withoutVersions(3)) {
       Node c = group.node("c");
       long altered = runWithOtherContent(group);
       for (Node node : group.nodes()) {
@@ -147,7 +153,7 @@ class DifferingReplicaTest {
   /// The node dies while its replica stops. At the next start there is nobody to compare with.
   @Test
   void aVerdictOutlivesItsProcess() throws Exception {
-    try (var group = new TestGroup(root, 3, 3)) {
+    try (var group = withoutVersions(3)) {
       Node c = group.node("c");
       var _ = runWithOtherContent(group);
       // A run cannot end while its state machine is being read.
@@ -172,7 +178,7 @@ class DifferingReplicaTest {
 
   @Test
   void aGroupMovesBackToANodeThatKeepsAReplicaThatDiffered() throws Exception {
-    try (var group = new TestGroup(root, 3, 3)) {
+    try (var group = withoutVersions(3)) {
       Node a = group.node("a");
       Node b = group.node("b");
       Node c = group.node("c");
@@ -199,7 +205,7 @@ class DifferingReplicaTest {
 
   @Test
   void aReplicaWhoseCheckpointHoldsAnEntryThatTheOthersHaveLostIsKept() throws Exception {
-    try (var group = new TestGroup(root, 3, 3)) {
+    try (var group = withoutVersions(3)) {
       Node a = group.node("a");
       loseAnEntryOfA(group);
       a.start();
@@ -210,7 +216,7 @@ class DifferingReplicaTest {
 
   @Test
   void aDifferenceFromLongAgoIsFound() throws Exception {
-    try (var group = new TestGroup(root, 3, 3)) {
+    try (var group = withoutVersions(3)) {
       Node a = group.node("a");
       loseAnEntryOfA(group);
       outliveDigests(group, List.of(group.node("b"), group.node("c")));
@@ -223,7 +229,7 @@ class DifferingReplicaTest {
 
   @Test
   void aDifferenceIsFoundAfterBothPeersHaveCopiedALaterCheckpoint() throws Exception {
-    try (var group = new TestGroup(root, 3, 3)) {
+    try (var group = withoutVersions(3)) {
       Node a = group.node("a");
       loseAnEntryOfA(group);
       copyCheckpointsInTurn(group);
@@ -237,7 +243,7 @@ class DifferingReplicaTest {
   /// Its log ends with an entry that was replaced, but that it never took for committed.
   @Test
   void aSoundReplicaThatCannotBeComparedByDigestsGoesOn() throws Exception {
-    try (var group = new TestGroup(root, 3, 3)) {
+    try (var group = withoutVersions(3)) {
       Node a = group.node("a");
       group.makeLeader(a);
       group.assertNothingLost();
@@ -265,10 +271,92 @@ class DifferingReplicaTest {
       c.start();
       eventually(() -> Files.exists(c.replicaDir().differing()) || c.phase().running());
 
-      KnownBug.expectFailure(
-          "Replicas that differ",
-          "the only copy",
-          () -> assertThat(c.replicaDir().differing()).as("the only copy of a line").exists());
+      assertThat(c.replicaDir().differing()).as("the only copy of a line").exists();
+    }
+  }
+
+  /// No checkpoint has the entry, and the peers keep no digest of an entry from that time.
+  @Test
+  void otherContentThatOnlyTheLogHoldsIsFound() throws Exception {
+    try (var group = new TestGroup(root, 3, 3)) {
+      Node c = group.node("c");
+      var _ = runWithOtherContent(group);
+      c.stop();
+      copyCheckpointsInTurn(group, group.node("a"), group.node("b"), c);
+      group.link(c, group.node("b")).cut(false);
+      c.start();
+
+      awaitSetAside(c, "other ");
+    }
+  }
+
+  /// Its only source tells it no digest, like one that does not run, or runs release 0.1.0.
+  @Test
+  void noCheckpointIsCopiedOverOtherContent() throws Exception {
+    try (var group = new TestGroup(root, 3, 3)) {
+      Node a = group.node("a");
+      Node c = group.node("c");
+      var _ = runWithOtherContent(group);
+      c.stop();
+      copyCheckpointsInTurn(group, a, group.node("b"), c);
+      a.machine.beforeDigestIsTold =
+          _ -> {
+            throw new UnsupportedOperationException();
+          };
+      c.start();
+      c.replication().declareLost("b");
+      eventually(() -> c.phase().running() || c.replica().status().detail().contains("differs"));
+
+      assertThat(c.replica().status().detail()).contains("differs from that of a");
+      a.machine.beforeDigestIsTold = digest -> digest;
+      group.link(c, group.node("b")).cut(false);
+      awaitSetAside(c, "other ");
+    }
+  }
+
+  /// The entries agree, as they do once a difference lies far back. The states do not.
+  @Test
+  void aRunningReplicaWithAnotherStateStops() throws Exception {
+    try (var group = new TestGroup(root, 3, 3)) {
+      Node c = group.node("c");
+      group.assertNothingLost();
+      var _ = c.machine.apply("other ".getBytes(ISO_8859_1));
+      group.write(2);
+
+      eventually(() -> Files.exists(c.replicaDir().differing()));
+      group.assertNothingLost(List.of(group.node("a"), group.node("b")));
+    }
+  }
+
+  /// The verdict is on what an earlier run held. Here the peers make it up, once.
+  @Test
+  void aComparisonThatOutlivesItsRunSetsNothingAside() throws Exception {
+    try (var group = new TestGroup(root, 3, 3)) {
+      Node a = group.node("a");
+      Node b = group.node("b");
+      Node c = group.node("c");
+      group.makeLeader(c);
+      // Only c can now ask them.
+      group.link(a, b).cut(true);
+      group.link(b, a).cut(true);
+      var answered = new CompletableFuture<Boolean>();
+      a.machine.beforeDigestIsTold = _ -> 1;
+      b.machine.beforeDigestIsTold =
+          _ -> {
+            List.of(a, b).forEach(it -> it.machine.beforeDigestIsTold = digest -> digest);
+            var restored = new CompletableFuture<Boolean>();
+            c.machine.duringNextRestore = () -> restored.complete(true);
+            c.replica().reportDamage("it is to start again");
+            answered.complete(restored.join());
+            return 1;
+          };
+      group.write(1);
+      eventually(answered::isDone);
+
+      TestGroup.holdsThroughout(() -> !Files.exists(c.replicaDir().differing()));
+      group.link(a, b).cut(false);
+      group.link(b, a).cut(false);
+      group.assertNothingLost();
     }
   }
 
@@ -286,10 +374,14 @@ class DifferingReplicaTest {
     }
   }
 
-  /// While `a` is down, `b` and `c` are emptied and copy from each other, and so keep no digest.
   private static void copyCheckpointsInTurn(TestGroup group) throws IOException {
-    Node b = group.node("b");
-    Node c = group.node("c");
+    copyCheckpointsInTurn(group, group.node("b"), group.node("c"), group.node("a"));
+  }
+
+  /// While one is down, the other two are emptied and copy from each other, and so keep no digest of
+  /// an entry.
+  private static void copyCheckpointsInTurn(TestGroup group, Node b, Node c, Node down)
+      throws IOException {
     long applied = group.leader().replica().status().appliedIndex();
     eventually(() -> b.replica().status().appliedIndex() >= applied);
     b.requestCheckpoint();
@@ -298,7 +390,7 @@ class DifferingReplicaTest {
       node.stop();
       node.wipe();
       node.start();
-      List.of(b, c).forEach(it -> it.replication().declareLost("a"));
+      List.of(b, c).forEach(it -> it.replication().declareLost(down.id()));
       group.write(1);
     }
   }
@@ -361,7 +453,7 @@ class DifferingReplicaTest {
 
   @Test
   void withNoMajorityEitherWayBothGoOnAndSaySo() throws Exception {
-    try (var group = new TestGroup(root, 2, 2)) {
+    try (var group = withoutVersions(2)) {
       Node a = group.node("a");
       Node b = group.node("b");
       group.write(3);

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import depot.store.DurableFiles;
 import depot.store.UnknownFormatException;
+import depot.store.VersionDigest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.LongUnaryOperator;
 
 /// A state machine that keeps every command. A checkpoint adds one immutable file and links the
 /// earlier ones, as a partition does. The empty command changes nothing.
@@ -18,6 +21,7 @@ public final class LineListMachine implements StateMachine {
   private final Path directory;
   private final List<String> lines = new ArrayList<>();
   private int filed;
+  private long digest;
   volatile boolean failing;
 
   /// Whether the disk flips a bit in the next file that is written.
@@ -31,6 +35,12 @@ public final class LineListMachine implements StateMachine {
 
   /// Is called once, during the next restore.
   volatile Callable<?> duringNextRestore = () -> true;
+
+  /// Whether each line makes a version, as a batch does. The catalog has no versions.
+  volatile boolean versioned = true;
+
+  /// May change the digest that a peer is told.
+  volatile LongUnaryOperator beforeDigestIsTold = digest -> digest;
 
   public LineListMachine(Path directory) {
     this.directory = directory;
@@ -56,6 +66,7 @@ public final class LineListMachine implements StateMachine {
           Files.readAllLines(Files.createLink(directory.resolve(DurableFiles.name(file)), file)));
     }
     filed = lines.size();
+    digest = digestOf(lines);
   }
 
   /// Keeps the text up to the first space, and replies with the number of lines.
@@ -69,8 +80,43 @@ public final class LineListMachine implements StateMachine {
     }
     if (command.length > 0) {
       lines.add(new String(command, UTF_8).split(" ", 2)[0]);
+      digest = next(digest, lines.getLast());
     }
     return Integer.toString(lines.size()).getBytes(UTF_8);
+  }
+
+  @Override
+  public synchronized VersionDigest latest() {
+    return versioned ? new VersionDigest(lines.size(), digest) : VersionDigest.INITIAL;
+  }
+
+  @Override
+  public Optional<Long> digestAt(long version) {
+    return Optional.of(lines())
+        .filter(all -> all.size() >= version)
+        .map(all -> beforeDigestIsTold.applyAsLong(digestOf(all.subList(0, (int) version))));
+  }
+
+  @Override
+  public VersionDigest latestIn(Path checkpoint, long limit) throws IOException {
+    var all = new ArrayList<String>();
+    for (Path file : versioned ? DurableFiles.list(checkpoint) : List.<Path>of()) {
+      all.addAll(Files.readAllLines(file));
+    }
+    int version = (int) Math.min(limit, all.size());
+    return new VersionDigest(version, digestOf(all.subList(0, version)));
+  }
+
+  private static long digestOf(List<String> history) {
+    long sum = 0;
+    for (String line : history) {
+      sum = next(sum, line);
+    }
+    return sum;
+  }
+
+  private static long next(long before, String line) {
+    return before * 0x9e3779b97f4a7c15L + line.hashCode();
   }
 
   @Override

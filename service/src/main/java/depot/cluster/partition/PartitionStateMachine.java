@@ -17,6 +17,7 @@ import depot.store.SaveResult;
 import depot.store.SnapshotHandle;
 import depot.store.StoreSettings;
 import depot.store.UnknownFormatException;
+import depot.store.VersionDigest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -186,6 +187,25 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
           current.scrub(checkpointed, pace);
           return Optional.empty();
         });
+  }
+
+  @Override
+  public VersionDigest latest() throws IOException {
+    return store().orElseThrow(this::unusable).latest();
+  }
+
+  @Override
+  public Optional<Long> digestAt(long version) throws IOException {
+    return use(current -> current.digestOnceAt(version));
+  }
+
+  @Override
+  public VersionDigest latestIn(Path checkpoint, long limit) throws IOException {
+    try {
+      return PartitionStore.latestIn(partition, checkpoint, limit);
+    } catch (DamagedSegmentException | InternalError damage) {
+      throw new IOException("%s is damaged: %s".formatted(checkpoint, damage.getMessage()), damage);
+    }
   }
 
   /// Empty if there is no store just now, if it proves damaged, or if the thread is interrupted.

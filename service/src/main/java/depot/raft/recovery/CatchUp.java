@@ -1,5 +1,7 @@
 package depot.raft.recovery;
 
+import depot.raft.StateMachine;
+import depot.raft.storage.AppliedVersion;
 import depot.raft.storage.Checkpoint;
 import depot.raft.storage.CheckpointManifest;
 import depot.raft.storage.LogFile;
@@ -57,6 +59,7 @@ public final class CatchUp {
   private final ReplicationClient peerClient;
   private final TransferLimit transfers;
   private final StoredReplica stored;
+  private final StateMachine machine;
   private final String source;
   private final String group;
   private final Runnable onProgress;
@@ -66,12 +69,14 @@ public final class CatchUp {
       ReplicationClient peerClient,
       TransferLimit transfers,
       StoredReplica stored,
+      StateMachine machine,
       String source,
       Runnable onProgress) {
     this.onProgress = onProgress;
     this.peerClient = peerClient;
     this.transfers = transfers;
     this.stored = stored;
+    this.machine = machine;
     this.source = source;
     this.group = stored.replicaDir().group();
   }
@@ -186,10 +191,22 @@ public final class CatchUp {
           files.resolve(item.name()),
           localCopy != null && item.describes(localCopy) ? localCopy : download(item));
     }
+    requireKeepsVersion(files, manifest.position());
     Checkpoint.addTerms(
         stored.replicaDir().directory(),
         TermHistory.encode(sourceTerms(), manifest.group(), manifest.position()));
     stored.install(manifest);
+  }
+
+  /// The copy itself is read, so this needs no answer from a source that does not run.
+  private void requireKeepsVersion(Path files, LogPosition position) throws IOException {
+    AppliedVersion held = stored.heldVersion(machine);
+    if (!held.initial()
+        && held.isExcludedBy(
+            new AppliedVersion(position, machine.latestIn(files, held.version())))) {
+      throw new SourceException(
+          "its version %d differs from that of %s".formatted(held.version(), source));
+    }
   }
 
   /// None if the source is silent, or of a version that does not know the call.

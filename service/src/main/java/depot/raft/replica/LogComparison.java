@@ -1,6 +1,7 @@
 package depot.raft.replica;
 
 import depot.raft.RaftMember;
+import depot.raft.storage.AppliedVersion;
 import depot.raft.storage.EntryDigests;
 import depot.raft.storage.EntryDigests.Sum;
 import depot.raft.storage.GroupMembers;
@@ -21,19 +22,26 @@ import java.util.function.Predicate;
 /// Within the fault model they never differ. Raft compares only terms, and would go on beside a
 /// difference for ever, or overwrite the only copy of an acknowledged entry.
 ///
+/// The digests of the latest entries show any difference. Further back, the state machine's versions
+/// show one in what they cover, however old. The terms are all that is left for a machine without
+/// versions, and for peers that do not run.
+///
+/// @param version one that this replica has made
 /// @param asked the members that are worth a call
 record LogComparison(
     ReplicationClient peerClient,
     String group,
     EntryDigests own,
+    AppliedVersion version,
     GroupMembers members,
     Predicate<String> asked) {
 
-  /// @param peers those that have committed something else at that index
+  /// @param what the entry or the version
+  /// @param peers those that have committed something else in its place
   /// @param outvoted whether a majority of the members agrees on something else
-  record Difference(long index, List<String> peers, boolean outvoted) {
+  record Difference(String what, List<String> peers, boolean outvoted) {
     String describe() {
-      return "its committed entry %d differs from that of %s".formatted(index, peers);
+      return "its %s differs from that of %s".formatted(what, peers);
     }
   }
 
@@ -59,10 +67,31 @@ record LogComparison(
         forgotten = true;
       }
     }
+    if (!version.initial()) {
+      complete &= compareVersion(differences);
+    }
     if (forgotten && differences.stream().noneMatch(Difference::outvoted)) {
       compareTerms().ifPresent(differences::add);
     }
     return new Result(differences, complete);
+  }
+
+  /// Adds the difference, if there is one. Returns whether every peer has the same version.
+  private boolean compareVersion(List<Difference> differences) {
+    var limit = new ReplicationMethod.VersionLimit(group, version.version());
+    var others = new TreeMap<String, Optional<Long>>();
+    boolean everywhere = true;
+    for (String peer : peers()) {
+      Optional<AppliedVersion> theirs = ask(peer, ReplicationMethod.VERSION, limit);
+      Optional<Long> digest =
+          theirs.filter(it -> it.version() == version.version()).map(AppliedVersion::digest);
+      everywhere &= digest.equals(Optional.of(version.digest()));
+      if (theirs.filter(version::isExcludedBy).isPresent()) {
+        others.put(peer, digest);
+      }
+    }
+    difference("version " + version.version(), others).ifPresent(differences::add);
+    return everywhere;
   }
 
   /// For entries whose digests a peer has forgotten. It still knows where each term began.
@@ -70,16 +99,11 @@ record LogComparison(
     LogPosition last = own.terms().last();
     var others = new TreeMap<String, Long>();
     for (String peer : LogPosition.GENESIS.precedes(last) ? peers() : List.<String>of()) {
-      try {
-        peerClient
-            .call(peer, ReplicationMethod.TERMS, group, Timing.Raft.SMALL_CALL)
-            .excluding(last)
-            .ifPresent(theirs -> others.put(peer, theirs.term()));
-      } catch (IOException silent) {
-        // Or of a version that does not know the call.
-      }
+      ask(peer, ReplicationMethod.TERMS, group)
+          .flatMap(terms -> terms.excluding(last))
+          .ifPresent(theirs -> others.put(peer, theirs.term()));
     }
-    return difference(last.index(), others);
+    return difference(entry(last.index()), others);
   }
 
   private List<String> peers() {
@@ -116,25 +140,32 @@ record LogComparison(
     for (String peer : peers()) {
       ask(peer, index, index).filter(this::differs).ifPresent(sum -> others.put(peer, sum));
     }
-    return difference(index, others);
+    return difference(entry(index), others);
+  }
+
+  private static String entry(long index) {
+    return "committed entry " + index;
   }
 
   /// @param others what each peer that differs has instead
-  private Optional<Difference> difference(long index, Map<String, ?> others) {
+  private Optional<Difference> difference(String what, Map<String, ?> others) {
     boolean outvoted =
         others.values().stream()
             .anyMatch(other -> members.majority(member -> other.equals(others.get(member.id()))));
     return others.isEmpty()
         ? Optional.empty()
-        : Optional.of(new Difference(index, List.copyOf(others.keySet()), outvoted));
+        : Optional.of(new Difference(what, List.copyOf(others.keySet()), outvoted));
   }
 
-  /// Empty if the peer is silent, or of a version that does not know the call.
   private Optional<Sum> ask(String peer, long first, long last) {
     var range = new ReplicationMethod.EntryRange(group, first, last);
+    return ask(peer, ReplicationMethod.DIGEST, range);
+  }
+
+  /// Empty if the peer is silent, or of a release that does not know the call.
+  private <Q, R> Optional<R> ask(String peer, ReplicationMethod<Q, R> call, Q request) {
     try {
-      return Optional.of(
-          peerClient.call(peer, ReplicationMethod.DIGEST, range, Timing.Raft.SMALL_CALL));
+      return Optional.of(peerClient.call(peer, call, request, Timing.Raft.SMALL_CALL));
     } catch (IOException silent) {
       return Optional.empty();
     }

@@ -2,6 +2,7 @@ package depot.raft.replica;
 
 import depot.raft.ratis.RunningReplica;
 import depot.raft.ratis.SharedRatisServer;
+import depot.raft.storage.AppliedVersion;
 import depot.raft.storage.Checkpoint;
 import depot.raft.storage.EntryDigests;
 import depot.raft.storage.LogPosition;
@@ -42,6 +43,7 @@ final class PeerCheck {
   private final Consumer<Optional<String>> showDifference;
   private long dueAtNanos = System.nanoTime() + Timing.Replicas.PEER_CHECK_PERIOD.toNanos();
   private boolean sawLeader;
+  private boolean ended;
   private volatile boolean mayHaveFilesAside = true;
 
   /// The last entry that every member has been found to agree on.
@@ -70,34 +72,48 @@ final class PeerCheck {
         Thread.startVirtualThread(() -> check(leaderless));
       }
       if (replica.adapter().digests().last() > agreedIndex) {
-        Thread.startVirtualThread(this::compareLogs);
+        AppliedVersion compared = replica.adapter().markedVersion();
+        Thread.startVirtualThread(() -> compareLogs(compared));
       }
       dueAtNanos = System.nanoTime() + Timing.Replicas.PEER_CHECK_PERIOD.toNanos();
       sawLeader = false;
     }
   }
 
-  private void compareLogs() {
+  /// Call it before the run's files are read again. They may then be repaired or replaced, so a
+  /// comparison that is still under way says nothing about them.
+  synchronized void end() {
+    ended = true;
+  }
+
+  private void compareLogs(AppliedVersion compared) {
     EntryDigests own = replica.adapter().digests();
     long last = own.last();
+    boolean isLatest = compared.version() == replica.adapter().version().version();
     try {
       LogComparison.Result result =
           new LogComparison(
                   ratisServer.peerClient,
                   replicaDir.group(),
                   own,
+                  compared,
                   replica.members(),
                   id -> !id.equals(ratisServer.self.id()))
               .run();
-      showDifference.accept(
-          result.differences().stream().findFirst().map(LogComparison.Difference::describe));
-      if (result.outvoted().isPresent()) {
-        onOutvoted.accept(result.outvoted().get().describe());
-      } else if (result.complete()) {
+      report(result);
+      if (result.complete() && isLatest) {
         agreedIndex = last;
       }
     } catch (IllegalStateException stopping) {
       LOG.debug("{}: the comparison will be repeated", replicaDir.group(), stopping);
+    }
+  }
+
+  private synchronized void report(LogComparison.Result result) {
+    if (!ended) {
+      showDifference.accept(
+          result.differences().stream().findFirst().map(LogComparison.Difference::describe));
+      result.outvoted().map(LogComparison.Difference::describe).ifPresent(onOutvoted);
     }
   }
 

@@ -247,6 +247,7 @@ public final class ReplicaLifecycle implements Replica {
       switch (new ReplicaRecovery(
               ratisServer,
               stored,
+              machine,
               handle.knownMembers(),
               rememberedUnder(start),
               handle,
@@ -387,6 +388,7 @@ public final class ReplicaLifecycle implements Replica {
         new RatisStateMachineAdapter(
             replicaDir, machine, checkpoint, this::ignores, wakeups::release);
     stored.addCommittedTo(adapter.digests());
+    adapter.startVersions(stored.heldVersion(machine));
     return adapter;
   }
 
@@ -399,6 +401,9 @@ public final class ReplicaLifecycle implements Replica {
     restartRequested = false;
     handle.stopAnswering();
     var running = new RunningReplica(ratisServer, adapter);
+    var peerCheck =
+        new PeerCheck(
+            ratisServer, running, this::noteOutvoted, this::restartToCopy, handle::showDifference);
     try {
       running.requireLogMatches(checked);
       RatisInternals.allowEviction(running.log(), checked.entry().index());
@@ -408,13 +413,6 @@ public final class ReplicaLifecycle implements Replica {
       handle.showRunning(running);
       RatisWatchdog watchdog = running.newWatchdog();
       var checkpointPolicy = new CheckpointPolicy(adapter, running.log(), handle.catchUpSource());
-      var peerCheck =
-          new PeerCheck(
-              ratisServer,
-              running,
-              this::noteOutvoted,
-              this::restartToCopy,
-              handle::showDifference);
       while (running.alive() && adapter.failure().isEmpty() && !mustRestart(running)) {
         watchdog.check();
         peerCheck.startIfDue();
@@ -429,6 +427,7 @@ public final class ReplicaLifecycle implements Replica {
       }
     } finally {
       handle.stopAnswering();
+      peerCheck.end();
       stopped = Optional.of(running);
       try {
         lastRun = Optional.of(running.stop());

@@ -3,6 +3,7 @@ package depot.raft.replica;
 import depot.raft.FenceRecord;
 import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
+import depot.raft.StateMachine;
 import depot.raft.ratis.SharedRatisServer;
 import depot.raft.recovery.CatchUp;
 import depot.raft.recovery.DeclaredLosses;
@@ -51,6 +52,7 @@ final class ReplicaRecovery {
 
   private final SharedRatisServer ratisServer;
   private final StoredReplica stored;
+  private final StateMachine machine;
   private final List<RaftMember> knownMembers;
   private final Optional<RecoveryTarget> remembered;
   private final ReplicaHandle handle;
@@ -63,6 +65,7 @@ final class ReplicaRecovery {
   ReplicaRecovery(
       SharedRatisServer ratisServer,
       StoredReplica stored,
+      StateMachine machine,
       List<RaftMember> knownMembers,
       Optional<RecoveryTarget> remembered,
       ReplicaHandle handle,
@@ -70,6 +73,7 @@ final class ReplicaRecovery {
       StartRecord startRecord) {
     this.ratisServer = ratisServer;
     this.stored = stored;
+    this.machine = machine;
     this.knownMembers = knownMembers;
     this.remembered = remembered;
     this.handle = handle;
@@ -207,6 +211,7 @@ final class ReplicaRecovery {
                 ratisServer.peerClient,
                 stored.replicaDir().group(),
                 stored.committedDigests(),
+                stored.heldVersion(machine),
                 gate.members(),
                 id -> !id.equals(self) && gate.answers().containsKey(id))
             .run();
@@ -334,6 +339,7 @@ final class ReplicaRecovery {
                   ratisServer.peerClient,
                   ratisServer.transfers,
                   stored,
+                  machine,
                   source,
                   () -> handle.show(copying))
               .reach(theirs);

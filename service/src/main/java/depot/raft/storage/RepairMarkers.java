@@ -6,6 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,12 +18,16 @@ import java.util.regex.Pattern;
 /// damaged                 a file of the checkpoint failed its check: read them all at the next start
 /// must-reach-TERM-INDEX   a log that ends before this has lost entries, or is still being repaired
 /// UUID/applied-TERM-INDEX this entry was applied, and so is committed
+/// UUID/version-TERM-INDEX-VERSION-DIGEST
+///                         the state machine had this version once that entry was applied
 /// UUID/outvoted           a majority has committed another entry: the files are to be set aside
 /// promised                it has promised to ignore a peer: a start must ask the catalog which
 /// ```
 public record RepairMarkers(ReplicaDirectory replicaDir) {
   private static final Pattern MUST_REACH = Pattern.compile("must-reach-(\\d{1,18})-(\\d{1,18})");
   private static final Pattern APPLIED = Pattern.compile("applied-(\\d{1,18})-(\\d{1,18})");
+  private static final Pattern VERSION =
+      Pattern.compile("version-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-([0-9a-f]{16})");
 
   boolean damaged() {
     return Files.exists(replicaDir.directory().resolve("damaged"));
@@ -41,14 +47,45 @@ public record RepairMarkers(ReplicaDirectory replicaDir) {
     return highest(replicaDir.ratis(), APPLIED);
   }
 
+  /// There is one at most, unless an old copy was put back over the directory.
+  List<AppliedVersion> versions() throws IOException {
+    return DurableFiles.list(replicaDir.ratis()).stream()
+        .map(path -> VERSION.matcher(DurableFiles.name(path)))
+        .filter(Matcher::matches)
+        .map(name ->
+            new AppliedVersion(
+                position(name),
+                Long.parseLong(name.group(3)),
+                HexFormat.fromHexDigitsToLong(name.group(4))))
+        .toList();
+  }
+
+  /// Not synced. It replaces every other such marker.
+  public void setVersion(AppliedVersion now) throws IOException {
+    List<AppliedVersion> earlier = versions();
+    for (AppliedVersion old : earlier.isEmpty() ? List.of(now) : earlier) {
+      advance(version(old), version(now));
+    }
+  }
+
+  private Path version(AppliedVersion it) {
+    LogPosition entry = it.position();
+    String numbers = entry.term() + "-" + entry.index() + "-" + it.version();
+    return replicaDir
+        .ratis()
+        .resolve("version-" + numbers + "-" + HexFormat.of().toHexDigits(it.digest()));
+  }
+
+  private static LogPosition position(Matcher name) {
+    return new LogPosition(Long.parseLong(name.group(1)), Long.parseLong(name.group(2)));
+  }
+
   private static LogPosition highest(Path directory, Pattern marker) throws IOException {
     LogPosition highest = LogPosition.NONE;
     for (Path path : DurableFiles.list(directory)) {
       Matcher name = marker.matcher(DurableFiles.name(path));
       if (name.matches()) {
-        highest =
-            highest.max(
-                new LogPosition(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))));
+        highest = highest.max(position(name));
       }
     }
     return highest;

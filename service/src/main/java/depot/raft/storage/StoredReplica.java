@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.raft.RaftMember;
 import depot.raft.Replica;
+import depot.raft.StateMachine;
 import depot.store.DurableFiles;
+import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -150,6 +152,26 @@ public final class StoredReplica {
       digests.terms().addEncoded(own.terms(), replicaDir.id().getUuid(), own.position());
       digests.terms().add(own.position());
       log.addTerms(committedIndex(), digests.terms());
+    }
+  }
+
+  /// The latest version that this disk is known to hold, in its checkpoint or in its log.
+  public AppliedVersion heldVersion(StateMachine machine) throws IOException {
+    return markers.versions().stream()
+        .filter(it -> log.contains(it.position()))
+        .reduce(versionOfCheckpoint(machine), AppliedVersion::orLater);
+  }
+
+  /// A checkpoint that can't be read must not stop the start here: its restore leads to its repair.
+  private AppliedVersion versionOfCheckpoint(StateMachine machine) {
+    if (!hasValidCheckpoint()) {
+      return AppliedVersion.NONE;
+    }
+    Checkpoint own = checkpoint.orElseThrow();
+    try {
+      return new AppliedVersion(own.position(), machine.latestIn(own.files(), Long.MAX_VALUE));
+    } catch (IOException | UnknownFormatException unreadable) {
+      return AppliedVersion.NONE;
     }
   }
 

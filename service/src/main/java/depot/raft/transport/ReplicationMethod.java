@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.raft.ProcessStart;
+import depot.raft.storage.AppliedVersion;
 import depot.raft.storage.CheckpointManifest;
 import depot.raft.storage.EntryDigests;
 import depot.raft.storage.LogPosition;
@@ -68,6 +69,8 @@ public record ReplicationMethod<Q, R>(MethodDescriptor<Q, R> method) {
 
   public record EntryRange(String group, long first, long last) {}
 
+  public record VersionLimit(String group, long version) {}
+
   public record FileRange(String group, String digest, long offset) {}
 
   public static final ReplicationMethod<AppendEntriesRequestProto, AppendEntriesReplyProto> APPEND =
@@ -127,6 +130,10 @@ public record ReplicationMethod<Q, R>(MethodDescriptor<Q, R> method) {
   /// Where the replica's latest terms began, among its committed entries.
   public static final ReplicationMethod<String, TermHistory.Entries> TERMS =
       of("Terms", json(String.class), json(TermHistory.Entries.class));
+
+  /// A running replica's latest version that is not above a limit.
+  public static final ReplicationMethod<VersionLimit, AppliedVersion> VERSION =
+      of("Version", json(VersionLimit.class), json(AppliedVersion.class));
 
   /// The bytes of log between a position and the source's checkpoint.
   public static final ReplicationMethod<EntriesAfter, Long> BACKLOG =

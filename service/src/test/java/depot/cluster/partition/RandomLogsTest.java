@@ -19,6 +19,7 @@ import depot.store.LoadQuery;
 import depot.store.PartitionStore;
 import depot.store.SnapshotHandle;
 import depot.store.StoreSettings;
+import depot.store.VersionDigest;
 import java.io.IOException;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,7 @@ class RandomLogsTest {
   private static void replay(
       RandomLog log, PartitionStateMachine idle, PartitionStateMachine busy, Path directory)
       throws Exception {
+    var history = new ArrayList<VersionDigest>();
     for (int index = 0; index < 120; index++) {
       PartitionCommand command = log.next(index, store(idle).version());
       byte[] entry = command.encode();
@@ -70,6 +73,8 @@ class RandomLogsTest {
       assertThat(withoutReplay(busy.apply(entry)))
           .as("entry %s, %s", index, command)
           .isEqualTo(withoutReplay(idle.apply(entry)));
+      assertThat(busy.latest()).isEqualTo(idle.latest());
+      history.add(idle.latest());
       switch (log.random.nextInt(12)) {
         case 0, 1, 2 -> store(busy).compact(() -> Long.MAX_VALUE, () -> {});
         case 3 -> contents(busy);
@@ -84,6 +89,13 @@ class RandomLogsTest {
     assertThat(contents(busy)).isEqualTo(contents(idle));
     var all = new LoadQuery("", "", "", "");
     assertThat(store(busy).loads(all)).isEqualTo(store(idle).loads(all));
+    // Replicas are compared by these, so no merge, removal or restart may change one.
+    Path last = Files.createTempDirectory(directory, "checkpoint");
+    busy.checkpoint(last);
+    for (VersionDigest past : Set.copyOf(history)) {
+      assertThat(busy.digestAt(past.version())).contains(past.digest());
+      assertThat(idle.latestIn(last, past.version())).isEqualTo(past);
+    }
   }
 
   /// A restart forgets which request made a version.

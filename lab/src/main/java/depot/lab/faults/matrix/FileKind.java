@@ -72,7 +72,7 @@ enum FileKind {
   /// Exists while a batch of over a mebibyte arrives. It has a run's format, and is read as one.
   BATCH_PART(".*\\.part", ""),
   /// Empty files whose names say that a repair is under way. The power-loss test covers them.
-  REPAIR_MARKER("GROUP/(damaged|(must-reach|UUID/applied)-[\\d-]+|UUID/outvoted)", ""),
+  REPAIR_MARKER("GROUP/(damaged|(must-reach|UUID/(applied|version))-[\\da-f-]+|UUID/outvoted)", ""),
   /// An empty file that exists while a peer is fenced. The rounds with an old copy of a holder lose
   /// it.
   PROMISE_MARKER("GROUP/promised", ""),

@@ -1,0 +1,7 @@
+package depot.store;
+
+/// A version of a partition, with the digest of all the changes that led to it.
+public record VersionDigest(long version, long digest) {
+  /// Before the first change.
+  public static final VersionDigest INITIAL = new VersionDigest(0, 0);
+}
