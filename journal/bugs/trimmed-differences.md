@@ -33,6 +33,7 @@ Every item of a history is a committed entry, so a gap hides a difference and ne
 
 ## What remains
 
+Partitions are now [compared by their versions](../decisions/comparing-versions.md), however long ago they parted. The rest holds for the catalog.
 Once the digests are gone, a difference in content alone is not found. Nor is one that lies over 1,024 terms back, or before checkpoints that an earlier version took.
 A sum over the whole history would not do for a replica that returns after long: the peers would need that sum at *its* last entry, and so at every entry, for ever. A sum for each whole term would miss its last term, and every
-term that a replica has in part from a copy. We did not take that cost. `DifferingReplicaTest.otherContentFromLongAgoIsFound` is expected to fail.
+term that a replica has in part from a copy. We did not take that cost.
