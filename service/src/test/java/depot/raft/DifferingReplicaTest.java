@@ -378,8 +378,8 @@ class DifferingReplicaTest {
     copyCheckpointsInTurn(group, group.node("b"), group.node("c"), group.node("a"));
   }
 
-  /// While one is down, the other two are emptied and copy from each other, and so keep no digest of
-  /// an entry.
+  /// While one is down, the other two are emptied and copy from each other, and so keep no digest
+  /// of an entry.
   private static void copyCheckpointsInTurn(TestGroup group, Node b, Node c, Node down)
       throws IOException {
     long applied = group.leader().replica().status().appliedIndex();

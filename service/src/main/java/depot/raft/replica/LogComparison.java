@@ -22,9 +22,9 @@ import java.util.function.Predicate;
 /// Within the fault model they never differ. Raft compares only terms, and would go on beside a
 /// difference for ever, or overwrite the only copy of an acknowledged entry.
 ///
-/// The digests of the latest entries show any difference. Further back, the state machine's versions
-/// show one in what they cover, however old. The terms are all that is left for a machine without
-/// versions, and for peers that do not run.
+/// The digests of the latest entries show any difference. Further back, the state machine's
+/// versions show one in what they cover, however old. The terms are all that is left for a machine
+/// without versions, and for peers that do not run.
 ///
 /// @param version one that this replica has made
 /// @param asked the members that are worth a call
