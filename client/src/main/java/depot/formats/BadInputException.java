@@ -15,6 +15,8 @@ public final class BadInputException extends IllegalArgumentException {
     ROW,
     /// The columns of the coordinates were not found.
     COLUMNS,
+    /// It can be read, but perhaps not as it was meant. Read literally, it may be a saved load.
+    DOUBT,
     OTHER
   }
 
@@ -33,7 +35,7 @@ public final class BadInputException extends IllegalArgumentException {
     this(source, line, reason, Fault.OTHER);
   }
 
-  BadInputException(String source, long line, String reason, Fault fault) {
+  public BadInputException(String source, long line, String reason, Fault fault) {
     super(source + (line > 0 ? ":" + line : "") + ": " + reason);
     this.source = source;
     this.fault = fault;

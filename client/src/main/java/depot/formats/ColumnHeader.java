@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 /// @param slotByColumn -1 for a column that fills no slot
 /// @param partitionSlot -1 if rows name no partition
 /// @param countSlot -1 if each row is one drop
-/// @param separator of the fields, in CSV
+/// @param namedByUser whether the coordinates' columns were given, and not inferred
 public record ColumnHeader(
     String source,
     Space space,
@@ -34,52 +34,21 @@ public record ColumnHeader(
     int[] slotByColumn,
     int partitionSlot,
     int countSlot,
-    char separator) {
-  static final int MAX_BYTES = 1 << 16;
+    boolean namedByUser, CsvLayout layout) {
   private static final int MAX_PARTITION = 999_999;
   private static final int MAX_COUNT = 1_000_000_000;
-  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
-
   /// The first space whose columns are all there is the file's.
   private static final List<Space> SPACES_BY_PRIORITY =
       List.of(Space.GEO, Space.EUCLIDEAN_4, Space.EUCLIDEAN_3, Space.EUCLIDEAN_2);
 
-  /// The separator is the first of [#SEPARATORS] with which the header names the wanted columns.
-  ///
-  /// @param start a CSV file from its beginning, at least to the end of the header
+  /// The header of a file that depot wrote.
   static ColumnHeader parse(String source, byte[] start, ColumnMapping columns) {
-    String text = new String(start, 0, Math.min(start.length, MAX_BYTES), UTF_8);
-    if (text.chars().allMatch(next -> next == '\n' || next == '\r')) {
-      throw new BadInputException(source, 1, "it is empty, without even a header like 'lat,lon'");
-    }
-    var likeliest = new BadInputException(source, 1, "the quotes are broken in " + quote(text));
-    int mostFields = 0;
-    for (char separator : SEPARATORS) {
-      CsvRecord row = firstRow(text, separator).orElse(null);
-      if (row == null) {
-        // Broken quotes are a likelier fault than a header of one column.
-        mostFields = Math.max(mostFields, 1);
-        continue;
-      }
-      try {
-        return of(source, row.getFields(), columns, separator);
-      } catch (BadInputException bad) {
-        if (row.getFieldCount() > mostFields) {
-          mostFields = row.getFieldCount();
-          likeliest = bad.atLine(row.getStartingLineNumber());
-        }
-      }
-    }
-    throw likeliest;
+    return CsvHeaderReader.read(source, start, columns, RowRules.OWN_FILES);
   }
 
   public static ColumnHeader of(String source, List<String> written, ColumnMapping columns) {
-    return of(source, written, columns, ',');
-  }
 
-  private static ColumnHeader of(
-      String source, List<String> written, ColumnMapping columns, char separator) {
-    Space space =
+Space space =
         columns
             .space()
             .or(() -> inferSpace(written))
@@ -124,8 +93,20 @@ public record ColumnHeader(
         RowText.distinctNames(written),
         slotByColumn,
         partitionSlot,
-        countSlot,
-        separator);
+        countSlot, columns.space().isPresent(), CsvLayout.PLAIN);
+  }
+
+  ColumnHeader with(CsvLayout other) {
+    return new ColumnHeader(source, space, names, slotByColumn, partitionSlot, countSlot, namedByUser, other);
+  }
+
+  /// The same with only its first columns.
+  public ColumnHeader narrowedTo(int columns, boolean named) {
+    return new ColumnHeader(source, space, names.subList(0, columns), Arrays.copyOf(slotByColumn, columns), partitionSlot, countSlot, named, layout);
+  }
+
+  char separator() {
+    return layout.separator();
   }
 
   private static BadInputException headerError(
@@ -148,13 +129,13 @@ public record ColumnHeader(
   /// The names of the columns that hold the point.
   public Set<String> coordinateNames() {
     return IntStream.range(0, names.size())
-        .filter(column -> slotByColumn[column] >= 0 && slotByColumn[column] < space.axes())
+        .filter(column -> (slotByColumn[column] >= 0 && slotByColumn[column] < space.axes()) || (layout.readsGeometry() && column == layout.geometryColumn()))
         .mapToObj(names::get)
         .collect(Collectors.toSet());
   }
 
   int slots() {
-    return Arrays.stream(slotByColumn).max().orElseThrow() + 1;
+    return Math.max(space.axes(), Arrays.stream(slotByColumn).max().orElseThrow() + 1);
   }
 
   public boolean allows(int slot, double value) {
@@ -170,12 +151,12 @@ public record ColumnHeader(
   /// Whether a comma in the slot's number is a decimal mark. It could also group thousands, but not
   /// in degrees, nor where semicolons separate the fields, which is the sign of decimal commas.
   boolean allowsDecimalComma(int slot) {
-    return slot < space.axes() && (space == Space.GEO || separator == ';');
+    return slot < space.axes() && (space == Space.GEO || separator() == ';');
   }
 
   /// Whether `12.000` in the slot could mean twelve thousand, as it does beside decimal commas.
   boolean mayGroupThousands(int slot) {
-    return slot >= space.axes() && separator == ';';
+    return slot >= space.axes() && separator() == ';';
   }
 
   /// Why a slot does not take a value, which the file gave as `text`.
@@ -211,16 +192,7 @@ public record ColumnHeader(
     return marked ? Arrays.copyOfRange(start, mark.length, start.length) : start;
   }
 
-  /// Empty if its quotes are broken.
-  private static Optional<CsvRecord> firstRow(String text, char separator) {
-    try {
-      return CsvReader.builder().fieldSeparator(separator).ofCsvRecord(text).stream().findFirst();
-    } catch (CsvParseException e) {
-      return Optional.empty();
-    }
-  }
-
-  static String canonicalName(String name) {
+  public static String canonicalName(String name) {
     String bare =
         name.toLowerCase(Locale.ROOT)
             .replaceAll("[\\s_()°-]", "")

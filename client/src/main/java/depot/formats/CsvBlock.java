@@ -7,7 +7,7 @@ import java.nio.CharBuffer;
 import java.util.List;
 import java.util.Optional;
 
-/// Whole rows of a CSV file, at the start of a buffer. The block at line 1 begins with the header.
+/// Whole rows of a CSV file, at the start of a buffer. The first block begins with the header.
 public record CsvBlock(byte[] bytes, int length, long firstLine) {
   /// The least that a disk writes.
   private static final int SECTOR_BYTES = 512;

@@ -15,16 +15,23 @@ public final class CsvBlockReader implements AutoCloseable {
   private final InputStream in;
   private final ColumnHeader header;
   private byte[] unread;
-  private long nextLine = 1;
+  private long nextLine;
   private boolean finished;
 
-  public CsvBlockReader(String source, InputStream in, ColumnMapping columns) throws IOException {
-    this.in = in;
-    unread = ColumnHeader.withoutByteOrderMark(in.readNBytes(ColumnHeader.MAX_BYTES));
-    header = ColumnHeader.parse(source, unread, columns);
+  /// For a batch.
+  CsvBlockReader(String source, InputStream in, ColumnMapping columns) throws IOException {
+    this(source, in, columns, RowRules.BATCHES);
   }
 
-  public ColumnHeader header() {
+  public CsvBlockReader(String source, InputStream in, ColumnMapping columns, RowRules rules) throws IOException {
+    this.in = in;
+    byte[] start = ColumnHeader.withoutByteOrderMark(in.readNBytes(CsvHeaderReader.MAX_BYTES));
+    header = CsvHeaderReader.read(source, start, columns, rules);
+    unread = Arrays.copyOfRange(start, header.layout().headerOffset(), start.length);
+    nextLine = header.layout().headerLine();
+  }
+
+public ColumnHeader header() {
     return header;
   }
 

@@ -1,5 +1,6 @@
 package depot.formats;
 
+import depot.geometry.Space;
 import static depot.formats.BadInputException.quote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -25,7 +26,7 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   private static final int SUSPICIOUS_LINE_BREAKS = 10;
 
   private final ColumnHeader header;
-  private final CsvBlock block;
+  private final CsvBlock block; private final RowRules rules; private final PositionResolver positions; private final int geometryColumn;
   private final int extraColumn;
   private final Consumer<String> extras;
   private final AmbiguityCheck ambiguity;
@@ -36,6 +37,9 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   private long line;
   private int fields;
   private @Nullable String error;
+
+  /// This row's field in the geometry's column.
+  private String geometry = "";
 
   /// The fields of this row, if they are kept.
   private @Nullable List<String> values;
@@ -56,9 +60,7 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
 
   private CsvRowParser(
       ColumnHeader header,
-      CsvBlock block,
-      boolean keepRejects,
-      int extraColumn,
+      CsvBlock block, RowRules rules, int extraColumn,
       Consumer<String> extras,
       AmbiguityCheck ambiguity) {
     this.ambiguity = ambiguity;
@@ -66,25 +68,35 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     this.block = block;
     this.extraColumn = extraColumn;
     this.extras = extras;
-    parsed = new ParsedRows(header, block.length() / (10 * header.names().size()), keepRejects);
+    parsed = new ParsedRows(header, block.length() / (10 * header.names().size()), rules.keepRejects());
+    this.rules = rules;
+    geometryColumn = header.layout().geometryColumn();
+    positions = new PositionResolver(header, rules, parsed, geometryColumn < 0 ? "" : header.names().get(geometryColumn));
     slots = new double[header.slots()];
     coordinateNames = header.coordinateNames();
-    inHeader = block.firstLine() == 1;
+    inHeader = block.firstLine() == header.layout().headerLine();
   }
 
   /// @throws BadInputException at the first row that is not a point of the header's space, unless
-  ///   `keepRejects` is set; and always at broken quotes, which hide where rows end
+  ///   rejects are kept; and always at broken quotes, which hide where rows end
   public static ParsedRows parse(
+      ColumnHeader header, CsvBlock block, RowRules rules, AmbiguityCheck ambiguity) {
+    return parse(new CsvRowParser(header, block, rules, -1, _ -> {}, ambiguity), block);
+  }
+
+  /// For a batch.
+  static ParsedRows parse(
       ColumnHeader header, CsvBlock block, boolean keepRejects, AmbiguityCheck ambiguity) {
-    return parse(new CsvRowParser(header, block, keepRejects, -1, _ -> {}, ambiguity), block);
+    return parse(header, block, RowRules.BATCHES, ambiguity);
   }
 
   /// The same, keeping every field of the good rows.
   public static ParsedRows parseWithText(
-      ColumnHeader header, CsvBlock block, boolean keepRejects, AmbiguityCheck ambiguity) {
+      ColumnHeader header, CsvBlock block, RowRules rules, AmbiguityCheck ambiguity) {
     block.requireUtf8(header.source());
-    var parser = new CsvRowParser(header, block, keepRejects, -1, _ -> {}, ambiguity);
-    parser.values = new ArrayList<>();
+    var parser = new CsvRowParser(header, block, rules, -1, _ -> {}, ambiguity);
+
+parser.values = new ArrayList<>();
     return parse(parser, block);
   }
 
@@ -92,7 +104,7 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   ///   [NumberFormatException] to say what is wrong with it
   static Points parse(
       ColumnHeader header, CsvBlock block, int extraColumn, Consumer<String> extras) {
-    var parser = new CsvRowParser(header, block, false, extraColumn, extras, new AmbiguityCheck());
+    var parser = new CsvRowParser(header, block, RowRules.OWN_FILES, extraColumn, extras, new AmbiguityCheck());
     return parse(parser, block).drops();
   }
 
@@ -144,11 +156,17 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     }
     int slot = header.slotByColumn()[column];
     if (slot >= 0) {
-      slots[slot] = parseSlot(slot, text, offset, length, true);
+      slots[slot] = parseSlot(slot, text, offset, length);
       firstSlotLine = firstSlotLine < 0 ? lineBreaks : firstSlotLine;
       lastSlotLine = lineBreaks;
       if (!header.allows(slot, slots[slot]) && error == null) {
         error = header.describeError(slot, slots[slot], new String(text, offset, length));
+      }
+    } else if (column == geometryColumn) {
+      geometry = new String(text, offset, length);
+      if (header.layout().readsGeometry()) {
+        firstSlotLine = firstSlotLine < 0 ? lineBreaks : firstSlotLine;
+        lastSlotLine = lineBreaks;
       }
     } else if (column == extraColumn) {
       extras.accept(new String(text, offset, length));
@@ -163,17 +181,13 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     if (lineBreaks > 0 && !sawSwallowedRow) {
       checkForStrayQuote();
     }
-    if (error != null) {
-      parsed.reject(line, error, text());
-    } else if (fields != header.slotByColumn().length) {
-      String reason =
-          "expected %s columns, as in the header, but found %s in %s"
-              .formatted(header.names().size(), fields, quote(text()));
-      if (inHeader) {
-        throw errorAtLine(reason);
-      }
-      parsed.reject(line, reason, text());
-    } else if (!inHeader) {
+    if (geometryColumn >= 0 && !inHeader && error == null && fields == header.slotByColumn().length) {
+      applyGeometry();
+    }
+    if (error != null || fields != header.slotByColumn().length) {
+      rejectUnlessBlank();
+
+} else if (!inHeader) {
       parsed.add(slots);
       if (values != null) {
         parsed.addText(new RowText(header.names(), List.copyOf(values), coordinateNames));
@@ -181,6 +195,46 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     }
     inHeader = false;
     return this;
+  }
+
+  /// Spreadsheets write their empty rows as separators alone.
+  private void rejectUnlessBlank() {
+    String text = text();
+    if (!inHeader && text.chars().allMatch(this::isFiller)) {
+      return;
+    }
+    String reason = error != null ? error
+        : "expected %s columns, as in the header, but found %s in %s".formatted(header.names().size(), fields, quote(text));
+    if (inHeader) {
+      throw errorAtLine(reason);
+    }
+    parsed.reject(line, reason, text);
+  }
+
+  private boolean isFiller(int character) {
+    return character == header.separator() || character == '"' || character == '\t' || Character.isSpaceChar(character);
+  }
+
+  private void applyGeometry() {
+    List<Integer> ordinates = header.layout().ordinateByAxis();
+    GeometryValue value = GeometryText.parse(geometry, header.namedByUser());
+    if (value instanceof GeometryValue.NonPoint other && !ordinates.isEmpty()) {
+      error = other.complaint() + ": " + quote(geometry);
+    } else if (value instanceof GeometryValue.Point point && ordinates.isEmpty()) {
+      positions.disagreement(line, slots, point).ifPresent(ambiguity::noteSwallowedRow);
+    } else if (value instanceof GeometryValue.Point point) {
+      for (int axis = 0; axis < ordinates.size(); axis++) {
+        slots[axis] = point.ordinate(ordinates.get(axis));
+      }
+      positions.resolve(point.system(), slots);
+      for (int axis = 0; axis < ordinates.size() && error == null; axis++) {
+        if (!header.allows(axis, slots[axis])) {
+          error = header.describeError(axis, slots[axis], geometry)
+              + (point.system().isEmpty() && !header.namedByUser() && header.space() == Space.GEO
+                  ? " (if it is on a plane, give --columns x=NAME.x,y=NAME.y)" : "");
+        }
+      }
+    }
   }
 
   @Override
@@ -204,63 +258,23 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   /// A stray quote, closed by an inch mark further down, makes one legal field of all the rows
   /// between.
   private void checkForStrayQuote() {
-    List<String> own = linesOfRow();
+    List<String> own = linesOfRow(); var shape = new RowShape(header, !rules.literal());
     // The line that has the row's own numbers is not swallowed. If they are on two, one of them is.
     sawSwallowedRow =
         IntStream.range(0, own.size())
-            .filter(i -> i != firstSlotLine && looksLikeRow(own.get(i)))
-            .anyMatch(i -> i != lastSlotLine || looksLikeRow(own.get(firstSlotLine)));
+            .filter(i -> i != firstSlotLine && shape.matches(own.get(i)))
+            .anyMatch(i -> i != lastSlotLine || shape.matches(own.get(firstSlotLine)));
     if (sawSwallowedRow || lineBreaks >= SUSPICIOUS_LINE_BREAKS) {
       String finding =
           "a quoted field runs on to line %s, so these %s lines count as one row; if they are rows, remove the stray quote"
               .formatted(line + lineBreaks, lineBreaks + 1);
       if (sawSwallowedRow) {
         ambiguity.noteSwallowedRow(
-            errorAtLine(finding + ", and otherwise put the field on one line"));
+            new BadInputException(header.source(), line, finding + ", and otherwise put the field on one line", BadInputException.Fault.DOUBT));
       } else {
         parsed.warn("%s:%s: %s".formatted(header.source(), line, finding));
       }
     }
-  }
-
-  /// Unquoted text may hold separators, so each column of text stands for one value or more. The
-  /// line is not split, since it may have millions.
-  private boolean looksLikeRow(String text) {
-    int[] slotByColumn = header.slotByColumn();
-    char[] chars = text.toCharArray();
-    int column = 0;
-    int columnAfterText = -1;
-    int startAfterText = 0;
-    for (int start = 0; start <= chars.length; ) {
-      int end = endOfValue(text, start);
-      if (column < slotByColumn.length && slotByColumn[column] < 0) {
-        columnAfterText = ++column;
-        startAfterText = end + 1;
-      } else if (column < slotByColumn.length
-          && looksLikeNumber(slotByColumn[column], chars, start, end)) {
-        column++;
-      } else if (columnAfterText < 0) {
-        return false;
-      } else {
-        // The latest column of text takes one more value.
-        column = columnAfterText;
-        end = endOfValue(text, startAfterText);
-        startAfterText = end + 1;
-      }
-      start = end + 1;
-    }
-    return column == slotByColumn.length;
-  }
-
-  private int endOfValue(String text, int start) {
-    int separator = text.indexOf(header.separator(), start);
-    return separator < 0 ? text.length() : separator;
-  }
-
-  private boolean looksLikeNumber(int slot, char[] text, int start, int end) {
-    int quotes = end - start > 1 && text[start] == '"' && text[end - 1] == '"' ? 1 : 0;
-    return header.allows(
-        slot, parseSlot(slot, text, start + quotes, end - start - 2 * quotes, false));
   }
 
   private String text() {
@@ -285,14 +299,22 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     return breaks;
   }
 
-  /// @param noteMark whether the number's decimal mark counts as one of the document's
-  private double parseSlot(int slot, char[] text, int offset, int length, boolean noteMark) {
-    if (header.mayGroupThousands(slot) && endsWithGroup(text, offset, length)) {
+  private double parseSlot(int slot, char[] text, int offset, int length) {
+    if (slot == header.countSlot() && !rules.literal() && mayHaveGroups(text, offset, length)) {
+      String written = new String(text, offset, length);
+      double count = GroupedCount.parse(written, header.layout());
+      if (!Double.isNaN(count)) {
+        parsed.noteInterpreted();
+        return count;
+      }
+    }
+
+if (header.mayGroupThousands(slot) && endsWithGroup(text, offset, length)) {
       return Double.NaN;
     }
     double value = parseDecimal(text, offset, length);
     if (!Double.isNaN(value)) {
-      if (noteMark && !sawPoint && hasPoint(text, offset, length)) {
+      if ( !sawPoint && hasPoint(text, offset, length)) {
         sawPoint = true;
         ambiguity.notePoint(new AmbiguityCheck.Sample(line, new String(text, offset, length)));
       }
@@ -303,11 +325,21 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     }
     String written = new String(text, offset, length);
     value = parseDecimal(written.replace(',', '.').toCharArray(), 0, length);
-    if (noteMark && !sawComma && !Double.isNaN(value)) {
+    if ( !sawComma && !Double.isNaN(value)) {
       sawComma = true;
       ambiguity.noteComma(new AmbiguityCheck.Sample(line, written));
     }
     return value;
+  }
+
+  /// False for digits with at most the file's decimal point, which need no closer look.
+  private boolean mayHaveGroups(char[] text, int offset, int length) {
+    for (int i = offset; i < offset + length; i++) {
+      if ((text[i] < '0' || text[i] > '9') && (text[i] != '.' || header.layout().decimalMark() != '.')) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean endsWithGroup(char[] text, int offset, int length) {

@@ -1,5 +1,6 @@
 package depot.formats;
 
+import java.util.function.BiConsumer;
 import static depot.formats.BadInputException.quote;
 
 import depot.geometry.Points;
@@ -21,28 +22,27 @@ public final class GeoJsonPolygons {
   /// @param validator throws [IllegalArgumentException] for a polygon that it refuses
   /// @throws BadInputException naming the place in the document
   public static List<Polygon> read(String source, byte[] json, Consumer<Polygon> validator) {
-    return read(source, json, validator, _ -> {});
+    return readDeclared(source, json, (polygon, _) -> validator.accept(polygon));
   }
 
-  /// @param systems gets each reference system that is declared, as GeoJSON could before RFC 7946
-  public static List<Polygon> read(
-      String source, byte[] json, Consumer<Polygon> validator, Consumer<String> systems) {
+  /// @param validator also gets each polygon's reference system, as [SystemNames] spells it
+  public static List<Polygon> readDeclared(String source, byte[] json, BiConsumer<Polygon, String> validator) {
     try {
-      return read(JsonValue.parse(json), validator, systems);
-    } catch (IllegalArgumentException e) {
+      return readDeclared(JsonValue.parse(json), validator);
+
+} catch (IllegalArgumentException e) {
       throw new BadInputException(source, String.valueOf(e.getMessage()));
     }
   }
 
   /// @param check throws [IllegalArgumentException] for a polygon that it refuses
   static List<Polygon> read(JsonValue json, Consumer<Polygon> check) {
-    return read(json, check, _ -> {});
+    return readDeclared(json, (polygon, _) -> check.accept(polygon));
   }
 
-  private static List<Polygon> read(
-      JsonValue json, Consumer<Polygon> check, Consumer<String> systems) {
+  private static List<Polygon> readDeclared(JsonValue json, BiConsumer<Polygon, String> check) {
     var polygons = new ArrayList<Polygon>();
-    collect(json, check, systems, polygons);
+    collect(json, check, "", polygons);
     if (polygons.isEmpty()) {
       throw new IllegalArgumentException((json.path() + " holds no polygon").strip());
     }
@@ -65,21 +65,25 @@ public final class GeoJsonPolygons {
   }
 
   private static void collect(
-      JsonValue json, Consumer<Polygon> check, Consumer<String> systems, List<Polygon> polygons) {
-    JsonNode system = json.node().path("crs").path("properties").path("name");
-    if (system.isString()) {
-      systems.accept(system.asString());
-    }
-    JsonValue type = json.get("type");
+      JsonValue json, BiConsumer<Polygon, String> validator, String inherited, List<Polygon> polygons) {
+    String system = SystemNames.ofGeoJson(json.node(), inherited);
+    Consumer<Polygon> check = polygon -> validator.accept(polygon, system);
+
+JsonValue type = json.get("type");
     switch (type.text()) {
       case "Polygon" -> polygons.add(polygon(json.get("coordinates"), check));
       case "MultiPolygon" ->
           json.get("coordinates").list().forEach(one -> polygons.add(polygon(one, check)));
-      case "Feature" -> collect(json.get("geometry"), check, systems, polygons);
+      case "Feature" -> {
+        // RFC 7946 gives a feature that is nowhere a null geometry.
+        if (!json.node().path("geometry").isNull()) {
+          collect(json.get("geometry"), validator, system, polygons);
+        }
+      }
       case "FeatureCollection" ->
-          json.get("features").list().forEach(one -> collect(one, check, systems, polygons));
+          json.get("features").list().forEach(one -> collect(one, validator, system, polygons));
       case "GeometryCollection" ->
-          json.get("geometries").list().forEach(one -> collect(one, check, systems, polygons));
+          json.get("geometries").list().forEach(one -> collect(one, validator, system, polygons));
       default ->
           throw new IllegalArgumentException(
               "%s must be Polygon or MultiPolygon, or a feature or collection of them, not %s"

@@ -1,5 +1,7 @@
 package depot.formats;
 
+import static depot.formats.BadInputException.quote;
+import java.util.Optional;
 import depot.geometry.Points;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +25,10 @@ public final class ParsedRows {
   private final List<RowText> texts = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
 
+  private int goodRows;
+  private String plane = "";
+  private boolean interpreted;
+
   /// @param keepRejects whether a bad row is recorded as a reject, instead of being an error
   public ParsedRows(ColumnHeader header, int expectedRows, boolean keepRejects) {
     this.header = header;
@@ -32,7 +38,7 @@ public final class ParsedRows {
 
   /// @param slots all of which the header allows
   public void add(double[] slots) {
-    drops.add(slots, 0);
+    drops.add(slots, 0); goodRows++;
     if (header.partitionSlot() >= 0) {
       partitions.add((int) slots[header.partitionSlot()]);
     }
@@ -56,6 +62,33 @@ public final class ParsedRows {
       throw new BadInputException(header.source(), line, reason, BadInputException.Fault.ROW);
     }
     rejects.add(new RejectedRow(header.source(), line, reason, row));
+  }
+
+  /// The good rows and the rejected ones.
+  public int rowCount() {
+    return goodRows + rejects.size();
+  }
+
+  void declarePlane(String system) {
+    if (!plane.isEmpty()) {
+      SystemNames.requireSame(header.source(), system, "an earlier row", plane);
+    }
+    plane = system;
+  }
+
+
+  /// The reference system that Euclidean rows declare, if any.
+  public Optional<String> plane() {
+    return Optional.of(plane).filter(system -> !system.isEmpty());
+  }
+
+  void noteInterpreted() {
+    interpreted = true;
+  }
+
+  /// Whether [RowRules#literal] would give other drops.
+  public boolean isInterpreted() {
+    return interpreted;
   }
 
   void warn(String warning) {

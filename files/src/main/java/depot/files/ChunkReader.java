@@ -1,5 +1,7 @@
 package depot.files;
 
+import depot.formats.BadInputException;
+import depot.formats.RowRules;
 import depot.formats.ColumnHeader;
 import depot.formats.ColumnMapping;
 import depot.formats.ParsedRows;
@@ -23,24 +25,22 @@ sealed interface ChunkReader extends AutoCloseable
 
   /// How to read.
   ///
-  /// @param keepRejects whether a bad row is recorded as a reject, instead of being an error
   /// @param warnings gets a message for input that is suspect but allowed
   /// @param keepText whether all the fields of each good row are wanted
   record Options(
-      ColumnMapping columns, boolean keepRejects, Consumer<String> warnings, boolean keepText) {
-    Options withColumns(ColumnMapping other) {
-      return new Options(other, keepRejects, warnings, keepText);
-    }
-  }
+      ColumnMapping columns, RowRules rules, Consumer<String> warnings, boolean keepText) {}
 
-  /// Detects the format from the first bytes, so that it also works for a pipe.
+/// Detects the format from the first bytes, so that it also works for a pipe.
   static ChunkReader open(DropFile file, Options options) throws IOException {
     byte[] parquet = {'P', 'A', 'R', '1', 0x15};
-    var in = new PushbackInputStream(file.open(), parquet.length);
+    var in = new PushbackInputStream(file.open(), ForeignFormat.START_BYTES);
     try {
-      byte[] start = in.readNBytes(parquet.length);
-      in.unread(start);
-      if (Arrays.equals(start, parquet) || file.toString().matches(".*\\.(?i:(geo)?parquet)")) {
+      byte[] start = in.readNBytes(ForeignFormat.START_BYTES); in.unread(start);
+      Optional<BadInputException> foreign = ForeignFormat.refusal(file.toString(), start);
+      if (foreign.isPresent()) {
+        throw foreign.get();
+      }
+      if (Arrays.equals(Arrays.copyOf(start, parquet.length), parquet) || file.toString().matches(".*\\.(?i:(geo)?parquet)")) {
         in.close();
         return ParquetChunkReader.open(file, options);
       }
@@ -55,11 +55,6 @@ sealed interface ChunkReader extends AutoCloseable
   }
 
   ColumnHeader header();
-
-  /// The reference system that the file has declared so far, if any.
-  default Optional<String> referenceSystem() {
-    return Optional.empty();
-  }
 
   /// Empty once there are no more rows, or after [#close].
   ///

@@ -21,7 +21,7 @@ final class CsvChunkReader implements ChunkReader {
 
   CsvChunkReader(String source, TextInput text, Options options) throws IOException {
     this.text = text;
-    this.blocks = new CsvBlockReader(source, text.utf8(), options.columns());
+    this.blocks = new CsvBlockReader(source, text.utf8(), options.columns(), options.rules());
     this.options = options;
   }
 
@@ -49,8 +49,8 @@ final class CsvChunkReader implements ChunkReader {
     }
     ParsedRows rows =
         options.keepText()
-            ? CsvRowParser.parseWithText(header(), block, options.keepRejects(), ambiguity)
-            : CsvRowParser.parse(header(), block, options.keepRejects(), ambiguity);
+            ? CsvRowParser.parseWithText(header(), block, options.rules(), ambiguity)
+            : CsvRowParser.parse(header(), block, options.rules(), ambiguity);
     Optional<BadInputException> fault = ambiguity.fault(header().source());
     if (fault.isPresent()) {
       throw fault.get();

@@ -1,5 +1,6 @@
 package depot.files;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import depot.formats.BadInputException;
 import depot.formats.PlanFiles;
 import depot.formats.SiteFormats;
@@ -89,7 +90,9 @@ public final class DropDirectory {
         } else if (file.stem().isPresent()) {
           (file.isGeoJson() ? geoJson : tables).add(file);
         } else if (file.isPipe() || Files.size(entry) > 0) {
-          throw notRead(entry, "its name is not that of CSV, Parquet or GeoJSON");
+          throw ForeignFormat.refusal(entry.toString(), file.start().getBytes(ISO_8859_1))
+              .map(foreign -> foreign.withAdvice("or name the files that you mean"))
+              .orElseGet(() -> notRead(entry, "its name is not that of CSV, Parquet or GeoJSON"));
         }
       }
     }

@@ -1,5 +1,6 @@
 package depot.files;
 
+import depot.formats.RowRules;
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
 import depot.formats.CsvBlockReader;
@@ -43,7 +44,7 @@ public record DropFiles(
   /// @param bytes how much of the file they took
   /// @param texts a row for each drop, if text is kept; otherwise empty
   /// @param partitions the same for the drops' partitions
-  /// @param referenceSystem of the coordinates, if the file declares one
+  /// @param plane the reference system of Euclidean drops, if the file declares one
   public record Chunk(
       DropFile file,
       long number,
@@ -52,7 +53,7 @@ public record DropFiles(
       long bytes,
       List<RowText> texts,
       int[] partitions,
-      Optional<String> referenceSystem) {}
+      Optional<String> plane) {}
 
   public DropFiles(SortedMap<Integer, DropFile> byPartition, ColumnMapping columns) {
     this(byPartition, columns, false);
@@ -126,7 +127,7 @@ public record DropFiles(
       boolean inPath = wanted.partition().flatMap(file::partitionInPath).isPresent();
       var options =
           new ChunkReader.Options(
-              inPath ? wanted.withoutPartition() : wanted, true, _ -> {}, false);
+              inPath ? wanted.withoutPartition() : wanted, new RowRules(true, false, () -> false, EpsgCatalog.INSTANCE), _ -> {}, false);
       try (ChunkReader reader = ChunkReader.open(file, options)) {
         // GeoJSON has no header.
         var _ = reader.next(new byte[CsvBlockReader.BLOCK_BYTES]);
@@ -155,32 +156,32 @@ public record DropFiles(
   /// @param warnings gets a message for input that is suspect but allowed
   /// @throws BadInputException naming the file, the line and the value of a bad row
   public Space read(int threads, Consumer<Chunk> sink, Consumer<String> warnings) {
-    return new ParallelFileReader(
-            byPartition,
-            new ChunkReader.Options(columns, false, warnings, keepText),
-            inOrder,
-            sink,
-            _ -> {})
-        .run(threads);
+    return read(threads, sink, ReadOptions.strict(warnings));
   }
 
-  /// Reads as the other method does, but hands bad rows to `rejects`, from many threads. A bad
-  /// file, such as one that is cut off or whose quotes are broken, is still an error.
-  public Space read(
-      int threads,
-      Consumer<Chunk> sink,
-      Consumer<String> warnings,
-      Consumer<List<RejectedRow>> rejects) {
-    return new ParallelFileReader(
-            byPartition,
-            new ChunkReader.Options(columns, true, warnings, keepText),
-            inOrder,
-            sink,
-            rejects)
-        .run(threads);
+  /// The same, with other options. A bad file, such as one that is cut off or whose quotes are
+  /// broken, is an error even if rejects are kept.
+  public Space read(int threads, Consumer<Chunk> sink, ReadOptions options) {
+    return new ParallelFileReader(this, options, sink).run(threads);
   }
 
-  private static List<DropFile> expand(List<Path> paths) {
+  /// The space of the first file that is no pipe, by its header alone.
+  public Optional<Space> peekSpace() {
+    for (DropFile file : byPartition.values()) {
+      if (!file.isPipe()) {
+        RowRules rules = ReadOptions.strict(_ -> {}).rulesFor(file);
+        var options = new ChunkReader.Options(columns.withoutPartition(), rules, _ -> {}, false);
+        try (ChunkReader reader = ChunkReader.open(file, options)) {
+          return Optional.of(reader.header().space());
+        } catch (BadInputException | IOException _) {
+          // If the file is bad, reading it will say so.
+        }
+      }
+    }
+    return columns.space();
+  }
+
+private static List<DropFile> expand(List<Path> paths) {
     var files = new ArrayList<DropFile>();
     var seen = new HashMap<Object, DropFile>();
     for (Path path : paths) {

@@ -1,5 +1,12 @@
 package depot.files;
 
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import depot.formats.Reprojection;
+import depot.formats.SystemNames;
+import depot.formats.PositionResolver;
+import depot.formats.GeometryValue;
 import static depot.formats.BadInputException.quote;
 
 import depot.formats.BadInputException;
@@ -45,15 +52,18 @@ final class GeoJsonChunkReader implements ChunkReader {
   private final List<String> namedAxes;
 
   private final JsonParser json;
+ private final Map<String, Integer> axisByProperty = new HashMap<>();
 
   /// The members so far of the outermost object that is being read, except for its features.
   private ObjectNode outer = JSON.createObjectNode();
 
   private volatile ColumnHeader header;
-  private volatile Optional<String> referenceSystem = Optional.empty();
-  private boolean axesAreProperties;
+  
+  private @Nullable PositionResolver positions;
+ private boolean axesAreProperties;
   private boolean hasSeenFeature;
   private long outerLine;
+ private String outerSystem = "";
   private boolean hasFeatures;
   private long nextChunkNumber;
   private boolean finished;
@@ -82,11 +92,6 @@ final class GeoJsonChunkReader implements ChunkReader {
   }
 
   @Override
-  public Optional<String> referenceSystem() {
-    return referenceSystem;
-  }
-
-  @Override
   public ColumnHeader header() {
     return header;
   }
@@ -96,7 +101,7 @@ final class GeoJsonChunkReader implements ChunkReader {
     if (finished) {
       return Optional.empty();
     }
-    var rows = new ParsedRows(header, CHUNK_FEATURES, options.keepRejects());
+    var rows = new ParsedRows(header, CHUNK_FEATURES, options.rules().keepRejects()); positions = null; axisByProperty.clear();
     try {
       for (int step = 0; step < CHUNK_FEATURES && !finished; step++) {
         advance(rows);
@@ -124,18 +129,18 @@ final class GeoJsonChunkReader implements ChunkReader {
       close();
     } else if (inFeatures) {
       if (token != JsonToken.END_ARRAY) {
-        add(JSON.readTree(json), line, rows);
+        add(JSON.readTree(json), outerSystem, line, rows);
       }
     } else if (token == JsonToken.START_OBJECT) {
       outer = JSON.createObjectNode();
-      outerLine = line;
+      outerLine = line; outerSystem = "";
       hasFeatures = false;
     } else if (token == JsonToken.PROPERTY_NAME) {
-      readMember(json.currentName());
+      readMember(json.currentName(), rows);
     } else if (token != JsonToken.END_OBJECT) {
       throw refusal("line %s does not begin a GeoJSON object".formatted(line));
     } else if (!hasFeatures) {
-      add(outer, outerLine, rows);
+      add(outer, "", outerLine, rows);
     } else if (isFeatureOrGeometry(outer)) {
       throw refusal(
           "line %s is a feature or a geometry, but has 'features', which only a collection may have; rename that member"
@@ -151,52 +156,54 @@ final class GeoJsonChunkReader implements ChunkReader {
             && Stream.of("geometry", "geometries", "coordinates").anyMatch(object::hasNonNull));
   }
 
-  private void readMember(String name) {
+  private void readMember(String name, ParsedRows rows) {
     if (json.nextToken() == JsonToken.START_ARRAY && name.equals("features")) {
       hasFeatures = true;
       return;
     }
     JsonNode value = JSON.readTree(json);
     outer.set(name, value);
-    if (name.equals("crs")) {
-      checkSystem(value);
+    if (name.equals("crs")) { outerSystem = SystemNames.ofGeoJson(outer, "");
+      if (hasFeatures && !axesAreProperties) { acceptLateSystem(outerSystem, rows); } }
+  }
+
+  /// The features before it have been read as if there were none.
+  private void acceptLateSystem(String system, ParsedRows rows) {
+    if (header.space() != Space.GEO) {
+      positions(rows).resolve(system, new double[2]);
+    } else if (!system.isEmpty() && !options.rules().literal()
+        && !options.rules().systems().find(system).equals(Optional.of(Reprojection.NONE))) {
+      throw new BadInputException(source, 0,
+          "its reference system %s is declared after its features; put 'crs' before them, or convert the file, as with 'ogr2ogr -t_srs EPSG:4326'".formatted(quote(system)),
+          BadInputException.Fault.DOUBT);
     }
   }
 
-  /// GeoJSON from before RFC 7946 may declare any reference system, in any of its objects.
-  private void checkSystem(JsonNode crs) {
-    if (crs.isMissingNode() || crs.isNull()) {
-      return;
+  private PositionResolver positions(ParsedRows rows) {
+    if (positions == null) {
+      positions = new PositionResolver(header, options.rules(), rows, "");
     }
-    String system = crs.path("properties").path("name").asString("");
-    if (referenceSystem.equals(Optional.of(system))) {
-      return;
-    }
-    if (header.space() != Space.GEO && referenceSystem.isPresent()) {
-      ReferenceSystemCheck.requireSame(source, system, "an earlier object", referenceSystem.get());
-    }
-    referenceSystem = Optional.of(system);
-    if (!ReferenceSystemCheck.isInDegrees(system) && options.columns().space().isEmpty()) {
-      throw refusal(
-          "its reference system %s is not known to be in degrees; give --columns lon=x,lat=y or x=x,y=y"
-              .formatted(quote(system)));
-    }
+    return positions;
   }
 
-  private void add(JsonNode feature, long line, ParsedRows rows) {
-    JsonNode geometry = feature.has("geometry") ? feature.path("geometry") : feature;
+  /// @param inherited the reference system of its collection
+  private void add(JsonNode feature, String inherited, long line, ParsedRows rows) {
+
+JsonNode geometry = feature.has("geometry") ? feature.path("geometry") : feature;
     if (readsProperties(feature, line)) {
-      addPosition(feature.path("properties"), feature, line, rows);
+      addPosition(feature.path("properties"), feature, "", line, rows);
       return;
     }
-    checkSystem(feature.path("crs"));
-    checkSystem(geometry.path("crs"));
+    String system = SystemNames.ofGeoJson(geometry, SystemNames.ofGeoJson(feature, inherited));
     JsonNode coordinates = geometry.path("coordinates");
     String type = geometry.path("type").asString("null");
     if (type.equals("Point")) {
-      addPosition(coordinates, feature, line, rows);
+      addPosition(coordinates, feature, system, line, rows);
+      if (!header.namedByUser() && !options.rules().literal()) {
+        requireAgreement(feature.path("properties"), coordinates, system, line, rows);
+      }
     } else if (type.equals("MultiPoint") && coordinates.isArray()) {
-      coordinates.forEach(position -> addPosition(position, feature, line, rows));
+      coordinates.forEach(position -> addPosition(position, feature, system, line, rows));
     } else {
       rows.reject(
           line, "the geometry is %s, not a point".formatted(quote(type)), feature.toString());
@@ -219,38 +226,71 @@ final class GeoJsonChunkReader implements ChunkReader {
     return axesAreProperties;
   }
 
-  private void addPosition(JsonNode position, JsonNode feature, long line, ParsedRows rows) {
+  private void requireAgreement(JsonNode properties, JsonNode position, String system, long line, ParsedRows rows) {
+    double[] columns = {Double.NaN, Double.NaN};
+    properties.forEachEntry((name, value) -> {
+      int axis = axisByProperty.computeIfAbsent(name, _ -> Space.GEO.axisNames().indexOf(ColumnHeader.canonicalName(name)));
+      if (axis >= 0) {
+        columns[axis] = number(value);
+      }
+    });
+    if (header.allows(0, columns[0]) && header.allows(1, columns[1])) {
+      var point = new GeometryValue.Point(number(position.path(0)), number(position.path(1)), Double.NaN, system);
+      Optional<BadInputException> conflict = positions(rows).disagreement(line, columns, point);
+      if (conflict.isPresent()) {
+        throw conflict.get();
+      }
+    }
+  }
+
+  private void addPosition(JsonNode position, JsonNode feature, String system, long line, ParsedRows rows) {
     var slots = new double[header.names().size()];
     for (int column = 0; column < slots.length; column++) {
-      JsonNode value =
-          column < 2 && !axesAreProperties
-              ? position.path(column)
-              : feature.path("properties").path(nameOf(column));
+      slots[header.slotByColumn()[column]] = number(valueOf(column, position, feature));
+    }
+    positions(rows).resolve(system, slots);
+    for (int column = 0; column < slots.length; column++) {
       int slot = header.slotByColumn()[column];
-      String written = value.isValueNode() ? value.asString("null") : value.toString();
-      slots[slot] = CsvRowParser.parseDecimal(written.toCharArray(), 0, written.length());
       if (!header.allows(slot, slots[slot])) {
+        String written = written(valueOf(column, position, feature));
         rows.reject(line, header.describeError(slot, slots[slot], written), feature.toString());
         return;
       }
     }
     rows.add(slots);
     if (options.keepText()) {
-      rows.addText(textOf(position, feature));
+      rows.addText(textOf(position, feature, slots));
     }
   }
 
-  private String nameOf(int column) {
+  private JsonNode valueOf(int column, JsonNode position, JsonNode feature) {
+    return column < 2 && !axesAreProperties ? position.path(column) : feature.path("properties").path(nameOf(column));
+  }
+
+  private static String written(JsonNode value) {
+    return value.isValueNode() ? value.asString("null") : value.toString();
+  }
+
+  private static double number(JsonNode value) {
+    String text = written(value);
+    return CsvRowParser.parseDecimal(text.toCharArray(), 0, text.length());
+  }
+
+private String nameOf(int column) {
     int axes = header.space().axes();
     return column < axes ? namedAxes.get(column) : properties.get(column - axes);
   }
 
-  private RowText textOf(JsonNode position, JsonNode feature) {
+  private RowText textOf(JsonNode position, JsonNode feature, double[] slots) {
     var names = new ArrayList<String>();
     var values = new ArrayList<String>();
     if (!axesAreProperties) {
       names.addAll(header.names().subList(0, 2));
-      values.addAll(List.of(position.path(0).toString(), position.path(1).toString()));
+      for (int column = 0; column < 2; column++) {
+        double used = slots[header.slotByColumn()[column]];
+        JsonNode given = position.path(column);
+        values.add(used == number(given) ? given.toString() : Double.toString(used));
+      }
     }
     if (feature.has("id") && !feature.path("properties").has("id")) {
       names.add("id");

@@ -57,26 +57,20 @@ final class ParallelFileReader {
 
   private final Iterator<Map.Entry<Integer, DropFile>> unopened;
   private final Consumer<Chunk> sink;
-  private final ChunkReader.Options options;
-  private final Consumer<List<RejectedRow>> rejects;
+  private final DropFiles files;
+ private final ReadOptions options;
   private final Queue<OpenFile> open = new ConcurrentLinkedQueue<>();
   private final Queue<Failure> failures = new ConcurrentLinkedQueue<>();
   private final boolean inOrder;
   private final OpenFile first;
   private boolean firstTaken;
 
-  /// @param inOrder whether the sink gets each file's chunks one at a time, in order
-  ParallelFileReader(
-      SortedMap<Integer, DropFile> files,
-      ChunkReader.Options options,
-      boolean inOrder,
-      Consumer<Chunk> sink,
-      Consumer<List<RejectedRow>> rejects) {
-    this.inOrder = inOrder;
-    this.sink = new ReferenceSystemCheck().andThen(sink);
+  ParallelFileReader(DropFiles files, ReadOptions options, Consumer<Chunk> sink) {
+    this.files = files; this.inOrder = files.inOrder();
+
+this.sink = new ReferenceSystemCheck().andThen(sink);
     this.options = options;
-    this.rejects = rejects;
-    unopened = files.entrySet().iterator();
+    unopened = files.byPartition().entrySet().iterator();
     first = open(unopened.next());
   }
 
@@ -130,11 +124,11 @@ final class ParallelFileReader {
 
   private OpenFile open(Map.Entry<Integer, DropFile> entry) {
     try {
-      ChunkReader.Options own =
-          partitionInPath(entry.getValue()).isEmpty()
-              ? options
-              : options.withColumns(options.columns().withoutPartition());
-      var file =
+      var own = new ChunkReader.Options(
+          partitionInPath(entry.getValue()).isEmpty() ? files.columns() : files.columns().withoutPartition(),
+          options.rulesFor(entry.getValue()), options.warnings(), files.keepText());
+
+var file =
           new OpenFile(entry.getKey(), entry.getValue(), ChunkReader.open(entry.getValue(), own));
       open.add(file);
       return file;
@@ -144,7 +138,7 @@ final class ParallelFileReader {
   }
 
   private Optional<Integer> partitionInPath(DropFile file) {
-    return options.columns().partition().flatMap(file::partitionInPath);
+    return files.columns().partition().flatMap(file::partitionInPath);
   }
 
   private void drain(OpenFile file, byte[] buffer) {
@@ -176,7 +170,7 @@ final class ParallelFileReader {
       failures.add(new Failure(file.partition, chunk.number(), e));
       return;
     }
-    rejects.accept(rows.rejects());
+    options.parsed().accept(file.file, rows);
     int partition =
         partitionInPath(file.file).orElse(file.file.partitionInName().orElse(file.partition));
     var parts = new AtomicLong();
@@ -190,8 +184,8 @@ final class ParallelFileReader {
           long part = parts.getAndIncrement();
           if (failures.isEmpty()) {
             long number = chunk.number() << Integer.SIZE | part;
-            int from = options.keepText() ? (int) dropsBefore.getAndAdd(drops.size()) : 0;
-            int to = options.keepText() ? from + drops.size() : 0;
+            int from = files.keepText() ? (int) dropsBefore.getAndAdd(drops.size()) : 0;
+            int to = files.keepText() ? from + drops.size() : 0;
             int[] partitions =
                 IntStream.range(from, to).map(row -> rows.partitionOf(row, partition)).toArray();
             sink.accept(
@@ -203,7 +197,7 @@ final class ParallelFileReader {
                     part == 0 ? chunk.bytes() : 0,
                     rows.texts().subList(from, to),
                     partitions,
-                    file.reader.referenceSystem()));
+                    rows.plane()));
           }
         });
     // A chunk with no drops must not let the next one pass those before it.

@@ -1,5 +1,7 @@
 package depot.files;
 
+import depot.formats.PositionResolver;
+import depot.formats.GeometryValue;
 import static depot.formats.BadInputException.quote;
 
 import depot.formats.BadInputException;
@@ -46,7 +48,7 @@ final class ParquetChunkReader implements ChunkReader {
   private final ParquetProjection schema;
   private final List<String> textNames;
   private final Set<String> coordinateNames;
-  private final Optional<String> referenceSystem;
+  private final String referenceSystem;
   private final long totalRows;
   private @Nullable RowReader rows;
   private long rowsRead;
@@ -59,11 +61,11 @@ final class ParquetChunkReader implements ChunkReader {
     this.decoders = decoders;
     this.reader = reader;
     this.schema =
-        ParquetProjection.of(file.toString(), reader, options.columns(), options.keepText());
+        ParquetProjection.of(file.toString(), reader, options.columns(), options.rules(), options.keepText());
     this.textNames =
         RowText.distinctNames(schema.textFields().stream().map(ParquetField::name).toList());
     this.coordinateNames = schema.header().coordinateNames();
-    this.referenceSystem = GeoParquet.referenceSystem(reader, schema.fields().getFirst().column());
+    this.referenceSystem = schema.geometry().map(GeoParquet::system).orElse("");
     this.totalRows = reader.getFileMetaData().numRows();
   }
 
@@ -99,11 +101,6 @@ final class ParquetChunkReader implements ChunkReader {
   @Override
   public ColumnHeader header() {
     return schema.header();
-  }
-
-  @Override
-  public Optional<String> referenceSystem() {
-    return referenceSystem;
   }
 
   @Override
@@ -144,12 +141,13 @@ final class ParquetChunkReader implements ChunkReader {
     }
     var parsed =
         new ParsedRows(
-            header(), Math.clamp(totalRows - rowsRead, 1, CHUNK_ROWS), options.keepRejects());
+            header(), Math.clamp(totalRows - rowsRead, 1, CHUNK_ROWS), options.rules().keepRejects());
+    var positions = new PositionResolver(header(), options.rules(), parsed, schema.geometry().map(GeoParquet::name).orElse("NAME"));
     var slots = new double[schema.fields().size()];
     for (int row = 0; row < CHUNK_ROWS && rows.hasNext(); row++) {
       rows.next();
       rowsRead++;
-      add(rows, slots, parsed);
+      add(rows, slots, parsed, positions);
     }
     if (rowsRead > totalRows || !rows.hasNext()) {
       close();
@@ -162,16 +160,22 @@ final class ParquetChunkReader implements ChunkReader {
     return parsed;
   }
 
-  private void add(RowReader row, double[] slots, ParsedRows parsed) {
+  private void add(RowReader row, double[] slots, ParsedRows parsed, PositionResolver positions) {
     for (int slot = 0; slot < slots.length; slot++) {
-      Object value = schema.fields().get(slot).valueIn(row);
-      slots[slot] = ParquetField.number(value);
+      slots[slot] = ParquetField.number(schema.fields().get(slot).valueIn(row));
+    }
+    if (schema.compared().isEmpty() && !Double.isNaN(slots[0] + slots[1])) {
+      positions.resolve(systemOf(schema.fields().getFirst(), row), slots);
+    }
+    for (int slot = 0; slot < slots.length; slot++) {
       if (!header().allows(slot, slots[slot])) {
+        Object value = schema.fields().get(slot).valueIn(row);
         String reason =
-            value instanceof Wkb.NonPoint(String kind)
-                ? "the geometry is %s, not a point".formatted(kind)
+            value instanceof GeometryValue.NonPoint other
+                ? other.complaint()
                 : header().describeError(slot, slots[slot], String.valueOf(value));
-        parsed.reject(
+
+parsed.reject(
             rowsRead,
             reason,
             schema.fields().stream()
@@ -180,11 +184,33 @@ final class ParquetChunkReader implements ChunkReader {
         return;
       }
     }
+    if (schema.compared().size() == 2) {
+      requireAgreement(row, slots, positions);
+    }
     parsed.add(slots);
     if (options.keepText()) {
       List<String> values = schema.textFields().stream().map(field -> field.textIn(row)).toList();
       parsed.addText(new RowText(textNames, values, coordinateNames));
     }
+  }
+
+  private void requireAgreement(RowReader row, double[] slots, PositionResolver positions) {
+    var point = new GeometryValue.Point(
+            ParquetField.number(schema.compared().getFirst().valueIn(row)),
+            ParquetField.number(schema.compared().getLast().valueIn(row)),
+            Double.NaN,
+            systemOf(schema.compared().getFirst(), row));
+    Optional<BadInputException> conflict = positions.disagreement(rowsRead, slots, point);
+    if (conflict.isPresent()) {
+      throw conflict.get();
+    }
+  }
+
+  /// PostGIS's WKB names its own, which a tool that copies the bytes may not know of.
+  private String systemOf(ParquetField field, RowReader row) {
+    return field.geometryIn(row) instanceof GeometryValue.Point point && !point.system().isEmpty()
+        ? point.system()
+        : referenceSystem;
   }
 
   /// Hardwood may throw any kind of exception for a damaged file.

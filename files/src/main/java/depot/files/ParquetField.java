@@ -1,5 +1,7 @@
 package depot.files;
 
+import depot.formats.Wkb;
+import depot.formats.GeometryValue;
 import depot.formats.CsvRowParser;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
@@ -72,21 +74,31 @@ record ParquetField(String name, ColumnSchema column, int ordinate) {
         : Objects.toString(value, "");
   }
 
-  @Nullable Object valueIn(StructAccessor row) {
+  /// Null unless the field is an ordinate of WKB, and the row has a geometry.
+  @Nullable GeometryValue geometryIn(StructAccessor row) {
+    StructAccessor holder = ordinate == WHOLE_COLUMN ? null : holderIn(row);
+    byte[] wkb = holder == null ? null : holder.getBinary(column.fieldPath().elements().getLast());
+    return wkb == null ? null : Wkb.parse(wkb);
+  }
+
+  private @Nullable StructAccessor holderIn(StructAccessor row) {
     List<String> path = column.fieldPath().elements();
     StructAccessor holder = row;
     for (int depth = 0; holder != null && depth < path.size() - 1; depth++) {
       holder = holder.getStruct(path.get(depth));
     }
-    if (holder == null) {
-      return null;
-    }
+    return holder;
+  }
+
+  @Nullable Object valueIn(StructAccessor row) {
     if (ordinate != WHOLE_COLUMN) {
-      byte[] geometry = holder.getBinary(path.getLast());
-      return geometry == null ? null : Wkb.ordinate(geometry, ordinate);
+      GeometryValue geometry = geometryIn(row);
+      return geometry instanceof GeometryValue.Point point ? point.ordinate(ordinate) : geometry;
     }
-    Object value = holder.getValue(path.getLast());
-    return column.logicalType() instanceof LogicalType.IntType type
+    StructAccessor holder = holderIn(row);
+    Object value = holder == null ? null : holder.getValue(column.fieldPath().elements().getLast());
+
+return column.logicalType() instanceof LogicalType.IntType type
             && !type.isSigned()
             && value instanceof Number bits
         ? new BigInteger(Long.toUnsignedString(bits.longValue() & -1L >>> -type.bitWidth()))

@@ -1,5 +1,7 @@
 package depot.files;
 
+import depot.formats.RowRules;
+import java.util.stream.Stream;
 import static depot.formats.BadInputException.quote;
 
 import depot.formats.BadInputException;
@@ -20,12 +22,13 @@ import java.util.stream.IntStream;
 /// What to read of a Parquet file.
 ///
 /// @param fields one for each of the header's slots
+/// @param geometry the declared one that `fields` are of, or that `compared` are of
+/// @param compared the x and y of a geometry that must agree with the columns `lat,lon`, or none
 /// @param textFields those whose text is kept, if any: all but lists and unused geometries
 /// @param decodedColumns those that the projection makes Hardwood decode
 record ParquetProjection(
     ColumnHeader header,
-    List<ParquetField> fields,
-    List<ParquetField> textFields,
+    List<ParquetField> fields, Optional<GeoParquet> geometry, List<ParquetField> compared, List<ParquetField> textFields,
     ColumnProjection projection,
     List<ColumnSchema> decodedColumns) {
   private static final List<CompressionCodec> CODECS =
@@ -37,15 +40,18 @@ record ParquetProjection(
 
   /// Columns that were asked for come first, then `lat,lon`, then a geometry, then `x,y[,z[,w]]`.
   static ParquetProjection of(
-      String source, ParquetFileReader file, ColumnMapping asked, boolean keepText) {
+      String source, ParquetFileReader file, ColumnMapping asked, RowRules rules, boolean keepText) {
     List<ParquetField> all =
         file.getFileSchema().getColumns().stream().flatMap(ParquetField::of).toList();
     List<String> names = all.stream().map(ParquetField::name).toList();
     boolean columnsKnown =
         asked.space().isPresent() || ColumnHeader.inferSpace(names).equals(Optional.of(Space.GEO));
-    ColumnMapping columns = columnsKnown ? asked : asked.withAxes(GeoParquet.columns(source, file));
-    ColumnHeader header = ColumnHeader.of(source, names, columns);
-    List<ParquetField> fields =
+    Optional<GeoParquet> primary = asked.space().isPresent() ? Optional.empty() : GeoParquet.primary(file);
+    ColumnMapping columns = columnsKnown || primary.isEmpty() ? asked : asked.withAxes(primary.get().columns(source, rules));
+    ColumnHeader header = ColumnHeader.of(source, names, columns).narrowedTo(names.size(), asked.space().isPresent());
+    List<ParquetField> compared = primary.filter(_ -> columnsKnown && !rules.literal()).map(it -> ordinates(it, all)).orElse(List.of());
+
+List<ParquetField> fields =
         IntStream.range(0, all.size())
             .filter(field -> header.slotByColumn()[field] >= 0)
             .boxed()
@@ -61,7 +67,7 @@ record ParquetProjection(
     List<ParquetField> textFields = keepText ? textFields(file, all, fields) : List.of();
     List<ColumnSchema> every = file.getFileSchema().getColumns();
     List<ColumnSchema> wanted =
-        (keepText ? textFields : fields).stream().map(ParquetField::column).distinct().toList();
+        Stream.concat((keepText ? textFields : fields).stream(), compared.stream()).map(ParquetField::column).distinct().toList();
     var paths = new HashSet<String>();
     for (ColumnSchema column : wanted) {
       if (!paths.add(ParquetField.pathOf(column))) {
@@ -78,7 +84,15 @@ record ParquetProjection(
             ? ColumnProjection.columns(
                 wanted.stream().map(ParquetField::pathOf).toArray(String[]::new))
             : ColumnProjection.all();
-    return new ParquetProjection(header, fields, textFields, projection, decoded);
+    Optional<GeoParquet> geometry = compared.isEmpty() ? GeoParquet.of(file, fields.getFirst().column()) : primary;
+    return new ParquetProjection(header, fields, geometry, compared, textFields, projection, decoded);
+  }
+
+  /// None if its native encoding is that of lines or polygons.
+  private static List<ParquetField> ordinates(GeoParquet geometry, List<ParquetField> all) {
+    return Stream.of(".x", ".y")
+        .flatMap(axis -> all.stream().filter(it -> it.name().equals(geometry.name() + axis)).limit(1))
+        .toList();
   }
 
   private static List<ParquetField> textFields(
@@ -89,7 +103,7 @@ record ParquetProjection(
       if (field.ordinate() == ParquetField.WHOLE_COLUMN || used.contains(field)) {
         text.add(field);
       } else if (field.ordinate() == 0
-          && !GeoParquet.isDeclared(file, column)
+          && GeoParquet.of(file, column).isEmpty()
           && used.stream().noneMatch(other -> other.column().equals(column))) {
         text.add(new ParquetField(ParquetField.pathOf(column), column, ParquetField.WHOLE_COLUMN));
       }

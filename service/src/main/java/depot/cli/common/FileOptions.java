@@ -1,5 +1,17 @@
 package depot.cli.common;
 
+import java.util.function.Predicate;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import depot.formats.ParsedRows;
+import depot.formats.RowRules;
+import depot.files.ReadOptions;
+import depot.files.PolygonReader;
+import depot.client.PartitionClient;
+import depot.client.ClusterConnection;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import picocli.CommandLine.Mixin;
 import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.files.ReferenceSystemCheck;
@@ -70,14 +82,35 @@ public final class FileOptions {
           "Set bad rows aside in this CSV file, with their reasons (default: a bad row is an error).")
   private @Nullable Path rejects;
 
-  private final List<RejectedRow> rejectedSites = new ArrayList<>();
+  @Mixin private RowLimits limits = new RowLimits();
+
+private final List<RejectedRow> rejectedSites = new ArrayList<>();
   private final List<String> warningsOfSites = new ArrayList<>();
   private final ReferenceSystemCheck systems = new ReferenceSystemCheck();
-  private boolean hasReadSites;
-  private boolean hasSetRowsAside;
+  private final List<RowTally.Count> siteCounts = new ArrayList<>();
+  private final Set<DropFile> literal = ConcurrentHashMap.newKeySet();
+  private TargetSpace target = new TargetSpace(Optional::empty);
+  private boolean dropsDecideSpace = true;
+  private RowTally tally = new RowTally();
+
+  /// Says where the drops are, before sites and polygons are read into their space.
+  public void readFor(List<Path> paths, @Nullable ClusterOptions cluster) {
+    target = new TargetSpace(cluster != null ? TargetSpace.of(cluster)
+      : () -> paths.isEmpty() ? Optional.empty() : DropFiles.of(paths, columns()).peekSpace()); }
+
+/// Says which space a cluster or a plan has, so that the drops are read into it too.
+  public void readInto(TargetSpace.Lookup space) {
+    target = new TargetSpace(space);
+    dropsDecideSpace = false;
+  }
+
+  /// From now on, these files are read as [RowRules#literal] says.
+  public void readLiterally(Set<DropFile> files) {
+    literal.addAll(files);
+  }
 
   public DropFiles files(List<Path> paths) throws IOException {
-    DropFiles files = DropFiles.of(paths, columns());
+    limits.requireValid(); DropFiles files = DropFiles.of(paths, columns());
     for (DropFile file : files.byPartition().values()) {
       if (rejects != null
           && Files.exists(rejects)
@@ -93,13 +126,11 @@ public final class FileOptions {
     return files;
   }
 
-  /// Holds the reference systems of the drops and the sites, to which a question's polygons are
-  /// added.
-  public ReferenceSystemCheck referenceSystems() {
-    return systems;
+  public PolygonReader polygons() {
+    return new PolygonReader(target, systems);
   }
 
-  public ColumnMapping columns() {
+public ColumnMapping columns() {
     return ColumnMapping.parse(coordinates, Optional.ofNullable(partition))
         .withCount(Optional.ofNullable(count));
   }
@@ -107,10 +138,13 @@ public final class FileOptions {
   /// Reads a table of sites in order: by `--columns` if it has those, and otherwise by the usual
   /// names, as always for a plan's own. Its bad rows go to `--rejects` too.
   public Space readSites(Path file, Consumer<DropFiles.Chunk> sink) {
-    hasReadSites = true;
+    
     try (var spool = new PipeSpool()) {
       DropFiles given = spool.withoutPipes(DropFiles.of(List.of(file)));
-      if (!coordinates.isEmpty() && !isOfPlan(given.byPartition().firstEntry().getValue())) {
+      DropFile table = given.byPartition().firstEntry().getValue();
+      if (isOfPlan(table)) {
+        literal.add(table);
+      } else if (!coordinates.isEmpty()) {
         try {
           return readSites(given, ColumnMapping.parse(coordinates, Optional.empty()), sink);
         } catch (BadInputException bad) {
@@ -135,24 +169,33 @@ public final class FileOptions {
 
   private Space readSites(DropFiles file, ColumnMapping columns, Consumer<DropFiles.Chunk> sink) {
     DropFiles table = new DropFiles(file.byPartition(), columns).asTables();
-    return rejects == null
-        ? table.read(1, systems.andThen(sink), warningsOfSites::add)
-        : table.read(1, systems.andThen(sink), warningsOfSites::add, rejectedSites::addAll);
+    var counts = new RowTally();
+    Space space = table.read(1, systems.andThen(sink), options(target, warningsOfSites::add, (part, rows) -> {
+      counts.add(part, rows);
+      rejectedSites.addAll(rows.rejects());
+    }));
+    siteCounts.add(counts.total());
+    return space;
   }
 
-  /// For drops in a cluster, where the options can apply only to tables of sites.
+  private ReadOptions options(BooleanSupplier planar, Consumer<String> warnings, BiConsumer<DropFile, ParsedRows> parsed) {
+    return new ReadOptions(rejects != null, literal::contains, planar, warnings, parsed);
+  }
+
+  private ReadOptions optionsForDrops(Consumer<String> warnings, BiConsumer<DropFile, ParsedRows> parsed) {
+    return options(dropsDecideSpace ? () -> false : target, warnings, parsed);
+  }
+
+/// For drops in a cluster, where the options can apply only to tables of sites.
   public void finishWithoutDrops(Terminal terminal) throws IOException {
     warningsOfSites.forEach(terminal::warn);
-    if (hasReadSites && partition == null && count == null) {
+    if (!siteCounts.isEmpty() && partition == null && count == null && !limits.statesRows()) {
       if (rejects != null) {
         InputPaths.requireNotAnInput(command, "--rejects", rejects);
         try (var aside = new RejectsFile(rejects)) {
-          report(aside, terminal);
-        }
-      }
-    } else if (!columns().equals(ColumnMapping.DEFAULT) || rejects != null) {
+          aside.add(rejectedSites); } report(terminal); } } else if (!columns().equals(ColumnMapping.DEFAULT) || rejects != null || limits.statesRows()) {
       throw new IllegalArgumentException(
-          "--columns, --partition-column, --count-column and --rejects are for files, not for --url");
+          "--columns, --partition-column, --count-column, --rejects and --rows are for files, not for --url");
     }
   }
 
@@ -236,13 +279,23 @@ public final class FileOptions {
     return paths.stream().map(path -> String.valueOf(path.getFileName())).toList();
   }
 
-  /// Reads every drop, shows progress, and reports how many rows were set aside.
+  /// Reads every drop, shows progress, reports how many rows were set aside, and refuses too many.
   public Space read(
+      DropFiles files, int threads, String work, Terminal terminal, Consumer<DropFiles.Chunk> sink)
+      throws IOException {
+    Space space = scan(files, threads, work, terminal, sink);
+    report(terminal);
+    limits.requireFewRejects(tally.total());
+    return space;
+  }
+
+  /// The same, but the caller is to [#report] and to [#requireFewRejects].
+  public Space scan(
       DropFiles files, int threads, String work, Terminal terminal, Consumer<DropFiles.Chunk> sink)
       throws IOException {
     warningsOfSites.forEach(terminal::warn);
     LongConsumer meter = terminal.meter(work, files.bytes(), "bytes");
-    var degrees = new LatLonAsPlaneWarning();
+    var degrees = new DegreesOnPlaneCheck();
     Consumer<DropFiles.Chunk> metered =
         systems
             .andThen(sink)
@@ -250,52 +303,69 @@ public final class FileOptions {
               degrees.add(chunk.drops());
               meter.accept(chunk.bytes());
             });
+    var counts = new RowTally();
     Space space;
-    try {
-      if (rejects == null) {
-        space = files.read(threads, metered, terminal::warn);
-      } else {
-        try (var aside = new RejectsFile(rejects)) {
-          space = files.read(threads, metered, terminal::warn, aside::add);
-          report(aside, terminal);
-        }
+    try (RejectsFile aside = rejects == null ? null : new RejectsFile(rejects)) {
+      if (aside != null) {
+        aside.add(rejectedSites);
       }
+      space = files.read(threads, metered, optionsForDrops(terminal::warn, (file, rows) -> {
+        counts.add(file, rows);
+        if (aside != null) {
+          aside.add(rows.rejects());
+        }
+      }));
     } catch (BadInputException bad) {
       throw withAdvice(bad);
     }
-    // No warning if the user chose the columns explicitly.
-    degrees.warning().filter(_ -> coordinates.isEmpty()).ifPresent(terminal::warn);
+    tally = counts;
+    limits.requireStatedRows(tally.total());
+    // A cluster or a plan that is Euclidean says that a plane is meant, as --columns does.
+    Optional<String> suspicion = degrees.suspicion().filter(_ -> coordinates.isEmpty());
+    if (dropsDecideSpace && suspicion.isPresent() && !degrees.reachesOrigin()) {
+      throw new BadInputException(files.byPartition().firstEntry().getValue().toString(), suspicion.get());
+    } else if (dropsDecideSpace) {
+      target.requireAsAssumed(space);
+    }
+    suspicion.ifPresent(terminal::warn);
     return space;
   }
 
-  public boolean hasSetRowsAside() {
-    return hasSetRowsAside;
+  /// Of the latest reading of drops.
+  public RowTally tally() {
+    return tally;
   }
 
-  private void report(RejectsFile aside, Terminal terminal) {
-    aside.add(rejectedSites);
-    hasSetRowsAside = aside.count() > 0;
-    terminal.result(
-        "Set %s aside in %s".formatted(PlanSummaryText.count(aside.count(), "bad row"), rejects));
+  public boolean hasFewRejects() {
+    return limits.allowsRejects(tally.total());
   }
 
-  private BadInputException withAdvice(BadInputException bad) {
+  public void requireFewRejects(Predicate<DropFile> among) {
+    limits.requireFewRejects(tally.total(among));
+  }
+
+  /// Says how many rows were set aside, and refuses a table of sites that lost too many.
+  public void report(Terminal terminal) {
+    if (rejects != null) {
+      long rows = tally.total().rejected() + rejectedSites.size();
+      terminal.result("Set %s aside in %s".formatted(PlanSummaryText.count(rows, "bad row"), rejects));
+    }
+    siteCounts.forEach(limits::requireFewRejects);
+  }
+
+private BadInputException withAdvice(BadInputException bad) {
     return switch (bad.fault()) {
       case ROW -> bad.withAdvice("correct it, or set bad rows aside with --rejects FILE");
       case COLUMNS ->
           coordinates.isEmpty()
               ? bad.withAdvice("name the columns with --columns lat=NAME,lon=NAME")
               : bad;
-      case OTHER -> bad;
+      case DOUBT, OTHER -> bad;
     };
   }
 
   /// Reads the same drops again, without progress or warnings.
   public void readAgain(DropFiles files, int threads, Consumer<DropFiles.Chunk> sink) {
-    if (rejects == null) {
-      files.read(threads, sink, _ -> {});
-    } else {
-      files.read(threads, sink, _ -> {}, _ -> {});
-    }
+    files.read(threads, sink, optionsForDrops(_ -> {}, (_, _) -> {}));
   }
 }

@@ -1,5 +1,6 @@
 package depot.cli.common;
 
+import depot.files.PolygonReader;
 import depot.files.PolygonValidator;
 import depot.files.ReferenceSystemCheck;
 import depot.formats.BadInputException;
@@ -26,20 +27,19 @@ public final class PolygonFiles {
       description = "Repair polygons that are not valid, such as those that cross themselves.")
   private boolean repair;
 
-  public List<Polygon> read(List<Path> files) {
-    return read(files, new ReferenceSystemCheck());
+  public List<Polygon> read(List<Path> files, TargetSpace.Lookup space) {
+    return read(files, new PolygonReader(new TargetSpace(space), new ReferenceSystemCheck()));
   }
 
-  /// @param systems is told of the reference systems that the files declare
-  public List<Polygon> read(List<Path> files, ReferenceSystemCheck systems) {
-    return files.stream().flatMap(file -> read(file, systems).stream()).toList();
+  public List<Polygon> read(List<Path> files, PolygonReader reader) {
+    return files.stream().flatMap(file -> read(file, reader).stream()).toList();
   }
 
-  private List<Polygon> read(Path file, ReferenceSystemCheck systems) {
-    var declared = new LinkedHashSet<String>();
-    var validator = new PolygonValidator();
+  private List<Polygon> read(Path file, PolygonReader reader) {
+
+var validator = new PolygonValidator();
     var polygons = new ArrayList<Polygon>();
-    GeoJsonPolygons.read(
+    reader.read(
         file.toString(),
         bytes(file),
         polygon -> {
@@ -49,9 +49,7 @@ public final class PolygonFiles {
             validator.requireValid(polygon, "; see --repair-polygons");
             polygons.add(polygon);
           }
-        },
-        declared::add);
-    declared.forEach(system -> systems.declareArea(file.toString(), system));
+        });
     // No polygons would mean no limit on the area.
     if (polygons.isEmpty()) {
       throw new BadInputException(file.toString(), "its polygons enclose no area");

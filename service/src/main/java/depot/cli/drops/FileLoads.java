@@ -1,5 +1,10 @@
 package depot.cli.drops;
 
+import depot.cli.common.PlanSummaryText;
+import depot.formats.BadInputException;
+import depot.client.LoadClient;
+import java.util.function.Consumer;
+import java.util.HashSet;
 import depot.cli.common.FileOptions;
 import depot.cli.common.Terminal;
 import depot.client.BatchUploader;
@@ -42,31 +47,43 @@ final class FileLoads {
   private final DropFiles files;
   private final FileOptions reading;
   private final Function<DropFiles.Chunk, SortedMap<Integer, Points>> router;
-  private final Optional<String> givenId;
+  private final Consumer<DropFiles.Chunk> inspector;
+ private final Optional<String> givenId;
   private final Terminal terminal;
   private final Map<DropFile, FileScan> scans = new ConcurrentHashMap<>();
   private final Map<FilePart, LoadManifest> manifests = new HashMap<>();
   private final Map<DropFile, DropFile> copies = new HashMap<>();
   private final List<FilePart> distinct = new ArrayList<>();
 
-  /// @param files to be read in order, and more than once
-  /// @param router gives a chunk's rows by partition, or throws if the cluster cannot take them
-  FileLoads(
-      DropFiles files,
-      FileOptions reading,
-      Function<DropFiles.Chunk, SortedMap<Integer, Points>> router,
-      Optional<String> givenId,
-      Terminal terminal)
+  /// @param earlier has the files, which are read in order and more than once, and the router,
+  ///   which gives a chunk's rows by partition, or throws if the cluster cannot take them
+  /// @param inspector sees the chunks of the first reading
+  FileLoads(LiteralLoads earlier, FileOptions reading, Consumer<DropFiles.Chunk> inspector, Terminal terminal)
       throws IOException {
-    this.files = files;
+    this.files = earlier.files();
     this.reading = reading;
-    this.router = router;
-    this.givenId = givenId;
+    this.router = earlier.router();
+    this.inspector = inspector;
+    this.givenId = earlier.givenId();
     this.terminal = terminal;
-    scan();
+    scanAsSaved(earlier);
+    reading.report(terminal);
   }
 
-  Collection<DropFile> all() {
+  /// Those whose loads have been opened, by this run or by an earlier one.
+  Set<DropFile> saved(Collection<DropFile> among, LoadClient client) throws IOException {
+    var byFile = new HashMap<DropFile, Map<Integer, LoadManifest>>();
+    manifests.forEach((part, manifest) -> byFile.computeIfAbsent(part.file(), _ -> new TreeMap<>()).put(part.partition(), manifest));
+    var saved = new HashSet<DropFile>();
+    for (DropFile file : among) {
+      if (LiteralLoads.isSaved(byFile.getOrDefault(file, Map.of()), client)) {
+        saved.add(file);
+      }
+    }
+    return saved;
+  }
+
+Collection<DropFile> all() {
     return files.byPartition().values();
   }
 
@@ -151,17 +168,45 @@ final class FileLoads {
     return parts.stream().map(FilePart::file).collect(Collectors.toSet());
   }
 
+  /// A file that the cluster has as it reads literally is read that way, so that it keeps its load.
+  private void scanAsSaved(LiteralLoads earlier) throws IOException {
+    String reason;
+    Set<DropFile> literal;
+    try {
+      scan();
+      var interpreted = new HashSet<>(all());
+      interpreted.removeIf(file -> !reading.tally().of(file).interpreted());
+      interpreted.removeAll(saved(interpreted, earlier.client()));
+      literal = earlier.savedAmong(interpreted, THREADS);
+      reason = "with no count in thousands and no reference system converted";
+    } catch (BadInputException doubt) {
+      literal = doubt.fault() == BadInputException.Fault.DOUBT ? earlier.savedAmong(all(), THREADS) : Set.of();
+      if (literal.isEmpty()) {
+        throw doubt;
+      }
+      reason = "in spite of this: " + doubt.getMessage();
+    }
+    if (!literal.isEmpty()) {
+      reading.readLiterally(literal);
+      terminal.warn(
+          "the cluster has the rows of %s as depot 0.1 read them, so they are read that way again, %s. To replace such a load, retract it, and ingest the file under a new --load"
+              .formatted(literal.size() == 1 ? literal.iterator().next() : PlanSummaryText.count(literal.size(), "file"), reason));
+      scan();
+    }
+  }
+
   private void scan() throws IOException {
-    reading.read(
-        files,
-        THREADS,
-        "Checking",
-        terminal,
-        chunk ->
-            scans
-                .computeIfAbsent(chunk.file(), FileScan::new)
-                .add(chunk.number(), router.apply(chunk)));
-    var byLoad = new HashMap<LoadKey, FilePart>();
+    scans.clear();
+    manifests.clear();
+    copies.clear();
+    distinct.clear();
+    reading.scan(files, THREADS, "Checking", terminal,
+        chunk -> {
+          scans.computeIfAbsent(chunk.file(), FileScan::new).add(chunk.number(), router.apply(chunk));
+          inspector.accept(chunk);
+        });
+
+var byLoad = new HashMap<LoadKey, FilePart>();
     for (DropFile file : files.byPartition().values()) {
       Map<Integer, LoadManifest> ofFile =
           Optional.ofNullable(scans.get(file))

@@ -94,20 +94,15 @@ final class LoadOptions {
     }
     DropFiles files = spool.withoutPipes(new DropFiles(given.byPartition(), given.columns(), true));
     var strays = new ConcurrentHashMap<DropFile, BadInputException>();
-    var loads =
-        new FileLoads(
-            files,
-            reading,
-            chunk -> {
-              SortedMap<Integer, Points> byPartition = route(files, chunk, shape);
-              allowed.ifPresent(
-                  area -> strays.computeIfAbsent(chunk.file(), _ -> stray(chunk, area)));
-              return byPartition;
-            },
-            givenId(),
-            terminal);
     var client = new LoadClient(connection);
-    for (FileLoads.FilePart part : loads.distinct()) {
+    reading.readInto(() -> Optional.of(shape.space()));
+    var loads = new FileLoads(
+            new LiteralLoads(files, chunk -> route(files, chunk, shape), givenId(), shape.space() != Space.GEO, client),
+            reading,
+            chunk -> allowed.ifPresent(area -> strays.computeIfAbsent(chunk.file(), _ -> stray(chunk, area))),
+            terminal);
+
+for (FileLoads.FilePart part : loads.distinct()) {
       BadInputException refusal = strays.get(part.file());
       if (refusal != null
           && client
@@ -140,7 +135,14 @@ final class LoadOptions {
   }
 
   boolean hasSetRowsAside() {
-    return reading.hasSetRowsAside();
+    return reading.tally().total().rejected() > 0; }
+
+  /// A load that has been opened keeps its receipt, however many rows it set aside.
+  void requireFewRejects(FileLoads files, LoadClient client) throws IOException {
+    if (!reading.hasFewRejects()) {
+      Set<DropFile> saved = files.saved(files.all(), client);
+      reading.requireFewRejects(file -> !saved.contains(file));
+    }
   }
 
   private static @Nullable BadInputException stray(DropFiles.Chunk chunk, Area allowed) {

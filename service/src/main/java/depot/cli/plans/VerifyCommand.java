@@ -1,5 +1,6 @@
 package depot.cli.plans;
 
+import java.util.Optional;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
 import depot.cli.common.FileOptions;
@@ -63,7 +64,7 @@ public final class VerifyCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Terminal terminal = Terminal.of(spec)) {
       reading.restoreColumns(files, directory, terminal);
-      expected.readFiles(reading);
+      reading.readInto(() -> Optional.of(PlanFiles.read(directory).space())); expected.readFiles(reading);
       try (PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
         return verify(directory, expected, source, threads.here(), terminal);
       }

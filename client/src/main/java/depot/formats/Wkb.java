@@ -1,8 +1,10 @@
-package depot.files;
+package depot.formats;
 
+import static depot.formats.GeometryValue.NonPoint.MALFORMED;
 import static java.nio.ByteOrder.BIG_ENDIAN;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import depot.formats.GeometryValue.NonPoint;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -11,28 +13,18 @@ import java.util.List;
 /// ```
 /// point = littleEndian:1 type:4 srid:4? x:8 y:8 z:8? m:8?
 /// ```
-final class Wkb {
+public final class Wkb {
   private static final int POSTGIS_Z = 0x8000_0000;
   private static final int POSTGIS_M = 0x4000_0000;
   private static final int POSTGIS_SRID = 0x2000_0000;
   private static final int PREFIX_BYTES = 5;
-  private static final NonPoint MALFORMED = new NonPoint("malformed");
   private static final List<String> KINDS =
       List.of(
           "a line", "a polygon", "a multipoint", "a multiline", "a multipolygon", "a collection");
 
-  /// A geometry that is not a point.
-  record NonPoint(String kind) {
-    @Override
-    public String toString() {
-      return kind;
-    }
-  }
-
   private Wkb() {}
 
-  /// The x, y or z of a point, which is NaN if it has none; or an [NonPoint].
-  static Object ordinate(byte[] geometry, int ordinate) {
+  public static GeometryValue parse(byte[] geometry) {
     if (geometry.length < PREFIX_BYTES || (geometry[0] != 0 && geometry[0] != 1)) {
       return MALFORMED;
     }
@@ -47,14 +39,20 @@ final class Wkb {
     }
     boolean hasZ = (type & POSTGIS_Z) != 0 || code / 1000 % 2 == 1;
     boolean hasM = (type & POSTGIS_M) != 0 || code >= 2000;
-    int start = PREFIX_BYTES + ((type & POSTGIS_SRID) == 0 ? 0 : Integer.BYTES);
+    boolean hasSrid = (type & POSTGIS_SRID) != 0;
+    int start = PREFIX_BYTES + (hasSrid ? Integer.BYTES : 0);
     if (geometry.length != start + (2 + (hasZ ? 1 : 0) + (hasM ? 1 : 0)) * Double.BYTES) {
       return MALFORMED;
     }
-    if (Double.isNaN(bytes.getDouble(start))
-        && Double.isNaN(bytes.getDouble(start + Double.BYTES))) {
+    double x = bytes.getDouble(start);
+    double y = bytes.getDouble(start + Double.BYTES);
+    if (Double.isNaN(x) && Double.isNaN(y)) {
       return new NonPoint("empty");
     }
-    return ordinate < 2 || hasZ ? bytes.getDouble(start + ordinate * Double.BYTES) : Double.NaN;
+    return new GeometryValue.Point(
+        x,
+        y,
+        hasZ ? bytes.getDouble(start + 2 * Double.BYTES) : Double.NaN,
+        SystemNames.ofSrid(hasSrid ? bytes.getInt(PREFIX_BYTES) : 0));
   }
 }

@@ -1,0 +1,144 @@
+package depot.formats;
+
+import static depot.formats.BadInputException.quote;
+
+import depot.formats.BadInputException.Fault;
+import depot.geometry.Space;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/// Decides whether a CSV file's points are in its columns of numbers or in a column of
+/// [GeometryText], whose ordinates are named `NAME.x`, `NAME.y` and `NAME.z`.
+///
+/// As in Parquet, columns that were asked for come first, then `lat,lon`, then a geometry on the
+/// Earth, then `x,y[,z[,w]]`.
+///
+/// @param sample the first rows
+record CsvGeometryColumns(String source, List<String> names, List<List<String>> sample) {
+  /// What tools call a row's own geometry. A column such as `depot_point` may be another place.
+  private static final Pattern USUAL_NAME =
+      Pattern.compile(
+          "(the|wkb|wkt|ogr)?(e?wk[tb]|geom|geometry|geog|geography|shape)(wkt)?|\\.?geo(json)?|point|location|stas.*");
+
+  private static final Pattern NULL = Pattern.compile("(?i)\\s*(null|\\\\N|na|none)?\\s*");
+  private static final List<String> ORDINATES = List.of(".x", ".y", ".z");
+
+  /// @param column and `ordinateByAxis` are as in [CsvLayout]
+  record Choice(ColumnHeader header, int column, List<Integer> ordinateByAxis) {}
+
+  Choice ignore(ColumnMapping asked) {
+    return new Choice(ColumnHeader.of(source, names, asked), -1, List.of());
+  }
+
+  Choice choose(ColumnMapping asked, BooleanSupplier planar) {
+    if (asked.space().isPresent()) {
+      return IntStream.range(0, names.size())
+          .filter(column -> asked.byAxis().values().stream().allMatch(it -> isOf(column, it)))
+          .mapToObj(column -> read(column, asked, true))
+          .findFirst()
+          .orElseGet(() -> ignore(asked));
+    }
+    Optional<Space> ofNumbers = ColumnHeader.inferSpace(names);
+    List<Integer> usual =
+        geometries(IntStream.range(0, names.size()).filter(this::hasUsualName).toArray());
+    if (ofNumbers.isEmpty()) {
+      return withoutNumbers(usual, asked, planar);
+    } else if (usual.size() != 1) {
+      return ignore(asked);
+    }
+    int column = usual.getFirst();
+    boolean onEarth =
+        ofNumbers.get() != Space.GEO
+            && GeometryText.parse(firstValue(column), false) instanceof GeometryValue.Point point
+            && (point.fitsDegrees() || !point.system().isEmpty())
+            && !planar.getAsBoolean();
+    return onEarth
+        ? read(column, asked.withAxes(axesOf(column, false)), false)
+        : new Choice(ColumnHeader.of(source, names, asked), column, List.of());
+  }
+
+  private Choice withoutNumbers(List<Integer> usual, ColumnMapping asked, BooleanSupplier planar) {
+    List<Integer> all = geometries(IntStream.range(0, names.size()).toArray());
+    List<Integer> found = usual.size() == 1 ? usual : all;
+    if (found.size() == 1) {
+      int column = found.getFirst();
+      return read(column, asked.withAxes(axesOf(column, planar.getAsBoolean())), false);
+    } else if (!found.isEmpty()) {
+      throw refusal(
+          "%s and %s both hold geometries; choose one, as with --columns lon=NAME.x,lat=NAME.y"
+              .formatted(quote(names.get(found.get(0))), quote(names.get(found.get(1)))));
+    }
+    for (int column = 0; column < names.size() && isHeaderOfSample(); column++) {
+      if (names.size() > 1 && GeometryText.isBarePair(firstValue(column))) {
+        throw refusal(
+            "%s in the column %s does not say which is the latitude; give --columns lat=NAME.x,lon=NAME.y if it is the first, or else lon=NAME.x,lat=NAME.y"
+                .formatted(quote(firstValue(column)), quote(names.get(column))));
+      }
+    }
+    return ignore(asked);
+  }
+
+  private Choice read(int column, ColumnMapping mapping, boolean namedByUser) {
+    if (isGeometry(names.get(column))) {
+      throw refusal("its first line is a row; put a header above it, such as 'id,WKT'");
+    }
+    var extended = new ArrayList<>(names);
+    ORDINATES.forEach(ordinate -> extended.add(names.get(column) + ordinate));
+    ColumnHeader wide = ColumnHeader.of(source, extended, mapping);
+    List<Integer> slots = Arrays.stream(wide.slotByColumn()).skip(names.size()).boxed().toList();
+    return new Choice(
+        wide.narrowedTo(names.size(), namedByUser),
+        column,
+        IntStream.range(0, wide.space().axes()).mapToObj(slots::indexOf).toList());
+  }
+
+  private TreeMap<String, String> axesOf(int column, boolean planar) {
+    String name = names.get(column);
+    return new TreeMap<>(
+        Map.of(planar ? "x" : "lon", name + ".x", planar ? "y" : "lat", name + ".y"));
+  }
+
+  private boolean isOf(int column, String ordinate) {
+    return ORDINATES.stream().anyMatch(suffix -> ordinate.equals(names.get(column) + suffix))
+        && !names.contains(ordinate);
+  }
+
+  private boolean hasUsualName(int column) {
+    return USUAL_NAME.matcher(ColumnHeader.canonicalName(names.get(column))).matches();
+  }
+
+  private List<Integer> geometries(int[] among) {
+    return Arrays.stream(among)
+        .filter(column -> isHeaderOfSample() && isGeometry(firstValue(column)))
+        .boxed()
+        .toList();
+  }
+
+  /// A title has fewer fields than the rows below it.
+  private boolean isHeaderOfSample() {
+    return !sample.isEmpty() && sample.getFirst().size() <= names.size();
+  }
+
+  private static boolean isGeometry(String field) {
+    return !GeometryText.parse(field, false).equals(GeometryValue.NonPoint.MALFORMED);
+  }
+
+  private String firstValue(int column) {
+    return sample.stream()
+        .filter(row -> column < row.size() && !NULL.matcher(row.get(column)).matches())
+        .map(row -> row.get(column))
+        .findFirst()
+        .orElse("");
+  }
+
+  private BadInputException refusal(String reason) {
+    return new BadInputException(source, 0, reason, Fault.OTHER);
+  }
+}

@@ -1,0 +1,181 @@
+package depot.formats;
+
+import static depot.formats.BadInputException.quote;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import depot.formats.BadInputException.Fault;
+import depot.geometry.Space;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/// Finds the header of a CSV file: the first line that, with one of the usual separators, names the
+/// wanted columns. The lines above it are a title.
+final class CsvHeaderReader {
+  static final int MAX_BYTES = 1 << 16;
+  private static final int MAX_TITLE_LINES = 20;
+  private static final int SAMPLE_ROWS = 100;
+  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+
+  /// Excel's hint, on the first line.
+  private static final Pattern SEPARATOR_HINT =
+      Pattern.compile("\"?sep=([\t,;|:~^])\"?\\1*", Pattern.CASE_INSENSITIVE);
+
+  private final String source;
+  private final byte[] start;
+  private final ColumnMapping columns;
+  private final RowRules rules;
+
+  private @Nullable BadInputException likeliest;
+  private long mostNames = -1;
+
+  private CsvHeaderReader(String source, byte[] start, ColumnMapping columns, RowRules rules) {
+    this.source = source;
+    this.start = Arrays.copyOf(start, Math.min(start.length, MAX_BYTES));
+    this.columns = columns;
+    this.rules = rules;
+  }
+
+  /// @param start a CSV file from its beginning, at least to the end of the header
+  static ColumnHeader read(String source, byte[] start, ColumnMapping columns, RowRules rules) {
+    return new CsvHeaderReader(source, start, columns, rules).find();
+  }
+
+  private ColumnHeader find() {
+    if (textFrom(0).isBlank()) {
+      throw new BadInputException(source, 1, "it is empty, without even a header like 'lat,lon'");
+    }
+    Matcher hint = SEPARATOR_HINT.matcher(textFrom(0).lines().findFirst().orElseThrow());
+    List<Character> separators = hint.matches() ? List.of(hint.group(1).charAt(0)) : SEPARATORS;
+    int lastLine = rules.literal() ? 1 : MAX_TITLE_LINES + 1;
+    for (int line = 1, offset = 0; line <= lastLine && offset < start.length; line++) {
+      ColumnHeader header = headerAt(line, offset, separators);
+      if (header != null) {
+        requireNoRowAbove(header);
+        return header;
+      }
+      offset = endOfLine(offset);
+    }
+    throw likeliest != null ? likeliest : brokenQuotes(1, textFrom(0));
+  }
+
+  private @Nullable ColumnHeader headerAt(int line, int offset, List<Character> separators) {
+    String text = textFrom(offset);
+    // A line of two names or more is a likelier header than any row below it.
+    boolean mayBeHeader = mostNames < 2;
+    for (char separator : separators) {
+      List<CsvRecord> rows = firstRows(text, separator);
+      if (rows.isEmpty()) {
+        // Broken quotes are a likelier fault than a header of one column.
+        if (mostNames <= 1 && !text.isBlank()) {
+          likeliest = brokenQuotes(line, text);
+          mostNames = 1;
+        }
+        continue;
+      }
+      List<List<String>> fields = rows.stream().map(CsvRecord::getFields).toList();
+      try {
+        return headerOf(fields, separator, line, offset);
+      } catch (BadInputException bad) {
+        long names = fields.getFirst().stream().filter(name -> !name.isBlank()).count();
+        if (mayBeHeader && names > mostNames) {
+          mostNames = names;
+          likeliest = bad.atLine(line - 1 + rows.getFirst().getStartingLineNumber());
+        }
+      }
+    }
+    return null;
+  }
+
+  private ColumnHeader headerOf(List<List<String>> rows, char separator, int line, int offset) {
+    List<List<String>> sample = rows.subList(1, rows.size());
+    var geometry = new CsvGeometryColumns(source, rows.getFirst(), sample);
+    CsvGeometryColumns.Choice choice =
+        rules.literal() ? geometry.ignore(columns) : geometry.choose(columns, rules.planar());
+    return choice
+        .header()
+        .with(
+            new CsvLayout(
+                separator,
+                line,
+                offset,
+                decimalMark(choice.header(), sample, separator),
+                choice.column(),
+                choice.ordinateByAxis()));
+  }
+
+  private static char decimalMark(ColumnHeader header, List<List<String>> sample, char separator) {
+    int[] slotByColumn = header.slotByColumn();
+    for (List<String> row : sample) {
+      for (int column = 0; column < Math.min(row.size(), slotByColumn.length); column++) {
+        if (slotByColumn[column] >= 0 && slotByColumn[column] < header.space().axes()) {
+          if (row.get(column).contains(".")) {
+            return '.';
+          } else if (row.get(column).contains(",")
+              && (header.space() == Space.GEO || separator == ';')) {
+            return ',';
+          }
+        }
+      }
+    }
+    return separator == ',' ? '.' : CsvLayout.UNKNOWN_MARK;
+  }
+
+  /// Sorting a file, or joining two, can put rows above the header.
+  private void requireNoRowAbove(ColumnHeader header) {
+    List<String> title =
+        new String(start, 0, header.layout().headerOffset(), UTF_8).lines().toList();
+    var shape = new RowShape(header, true);
+    for (int line = 0; line < title.size(); line++) {
+      if (shape.matches(title.get(line))) {
+        throw new BadInputException(
+            source,
+            line + 1L,
+            "%s reads as a row, but the header is on line %s; put the header first"
+                .formatted(quote(title.get(line)), header.layout().headerLine()),
+            Fault.OTHER);
+      }
+    }
+  }
+
+  private BadInputException brokenQuotes(int line, String text) {
+    return new BadInputException(source, line, "the quotes are broken in " + quote(text));
+  }
+
+  private String textFrom(int offset) {
+    return new String(start, offset, start.length - offset, UTF_8);
+  }
+
+  private int endOfLine(int offset) {
+    int end = offset;
+    while (end < start.length && start[end] != '\n' && start[end] != '\r') {
+      end++;
+    }
+    return end + (end + 1 < start.length && start[end] == '\r' && start[end + 1] == '\n' ? 2 : 1);
+  }
+
+  /// Those before any broken quotes.
+  private static List<CsvRecord> firstRows(String text, char separator) {
+    var rows = new ArrayList<CsvRecord>();
+    try {
+      CsvReader.builder()
+          .fieldSeparator(separator)
+          .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+          .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+          .ofCsvRecord(text)
+          .stream()
+          .limit(1 + SAMPLE_ROWS)
+          .forEach(rows::add);
+    } catch (CsvParseException _) {
+      // Reading the rows will say where.
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,52 @@
+package depot.cli.common;
+
+import depot.files.DropFile;
+import depot.formats.ParsedRows;
+import depot.formats.RejectedRow;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+
+/// How many rows each file had in one pass. Safe for any number of threads.
+public final class RowTally {
+  /// @param rows the good ones and the rejected
+  /// @param example an early one of the rejected
+  /// @param interpreted see [ParsedRows#isInterpreted]
+  public record Count(long rows, long rejected, Optional<RejectedRow> example, boolean interpreted) {
+    static final Count NONE = new Count(0, 0, Optional.empty(), false);
+
+    Count plus(Count other) {
+      return new Count(
+          rows + other.rows,
+          rejected + other.rejected,
+          example.or(other::example),
+          interpreted || other.interpreted);
+    }
+  }
+
+  private final Map<DropFile, Count> byFile = new ConcurrentHashMap<>();
+
+  void add(DropFile file, ParsedRows rows) {
+    byFile.merge(
+        file,
+        new Count(
+            rows.rowCount(),
+            rows.rejects().size(),
+            rows.rejects().stream().findFirst(),
+            rows.isInterpreted()),
+        Count::plus);
+  }
+
+  public Count of(DropFile file) {
+    return byFile.getOrDefault(file, Count.NONE);
+  }
+
+  public Count total() {
+    return total(_ -> true);
+  }
+
+  public Count total(Predicate<DropFile> among) {
+    return byFile.keySet().stream().filter(among).map(this::of).reduce(Count.NONE, Count::plus);
+  }
+}
