@@ -6,8 +6,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /// Finds CSV that parses, but may not mean what it parses as: a quoted field or zeros swallow a
-/// row, its columns contradict its geometry, or its numbers have both decimal marks. It takes the blocks of one document, from any
-/// threads.
+/// row, its columns contradict its geometry, or its numbers have both decimal marks. It takes the
+/// blocks of one document, from any threads.
 ///
 /// The parser does not throw for these, since a batch that is already saved must keep its answer.
 public final class AmbiguityCheck {

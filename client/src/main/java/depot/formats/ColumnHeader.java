@@ -3,9 +3,6 @@ package depot.formats;
 import static depot.formats.BadInputException.quote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
 import depot.formats.BadInputException.Fault;
 import depot.geometry.Space;
 import java.util.ArrayList;
@@ -34,9 +31,11 @@ public record ColumnHeader(
     int[] slotByColumn,
     int partitionSlot,
     int countSlot,
-    boolean namedByUser, CsvLayout layout) {
+    boolean namedByUser,
+    CsvLayout layout) {
   private static final int MAX_PARTITION = 999_999;
   private static final int MAX_COUNT = 1_000_000_000;
+
   /// The first space whose columns are all there is the file's.
   private static final List<Space> SPACES_BY_PRIORITY =
       List.of(Space.GEO, Space.EUCLIDEAN_4, Space.EUCLIDEAN_3, Space.EUCLIDEAN_2);
@@ -48,7 +47,7 @@ public record ColumnHeader(
 
   public static ColumnHeader of(String source, List<String> written, ColumnMapping columns) {
 
-Space space =
+    Space space =
         columns
             .space()
             .or(() -> inferSpace(written))
@@ -93,16 +92,27 @@ Space space =
         RowText.distinctNames(written),
         slotByColumn,
         partitionSlot,
-        countSlot, columns.space().isPresent(), CsvLayout.PLAIN);
+        countSlot,
+        columns.space().isPresent(),
+        CsvLayout.PLAIN);
   }
 
   ColumnHeader with(CsvLayout other) {
-    return new ColumnHeader(source, space, names, slotByColumn, partitionSlot, countSlot, namedByUser, other);
+    return new ColumnHeader(
+        source, space, names, slotByColumn, partitionSlot, countSlot, namedByUser, other);
   }
 
   /// The same with only its first columns.
   public ColumnHeader narrowedTo(int columns, boolean named) {
-    return new ColumnHeader(source, space, names.subList(0, columns), Arrays.copyOf(slotByColumn, columns), partitionSlot, countSlot, named, layout);
+    return new ColumnHeader(
+        source,
+        space,
+        names.subList(0, columns),
+        Arrays.copyOf(slotByColumn, columns),
+        partitionSlot,
+        countSlot,
+        named,
+        layout);
   }
 
   char separator() {
@@ -129,7 +139,9 @@ Space space =
   /// The names of the columns that hold the point.
   public Set<String> coordinateNames() {
     return IntStream.range(0, names.size())
-        .filter(column -> (slotByColumn[column] >= 0 && slotByColumn[column] < space.axes()) || (layout.readsGeometry() && column == layout.geometryColumn()))
+        .filter(column ->
+            (slotByColumn[column] >= 0 && slotByColumn[column] < space.axes())
+                || (layout.readsGeometry() && column == layout.geometryColumn()))
         .mapToObj(names::get)
         .collect(Collectors.toSet());
   }

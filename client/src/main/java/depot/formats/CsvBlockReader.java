@@ -23,7 +23,8 @@ public final class CsvBlockReader implements AutoCloseable {
     this(source, in, columns, RowRules.BATCHES);
   }
 
-  public CsvBlockReader(String source, InputStream in, ColumnMapping columns, RowRules rules) throws IOException {
+  public CsvBlockReader(String source, InputStream in, ColumnMapping columns, RowRules rules)
+      throws IOException {
     this.in = in;
     byte[] start = ColumnHeader.withoutByteOrderMark(in.readNBytes(CsvHeaderReader.MAX_BYTES));
     header = CsvHeaderReader.read(source, start, columns, rules);
@@ -31,7 +32,7 @@ public final class CsvBlockReader implements AutoCloseable {
     nextLine = header.layout().headerLine();
   }
 
-public ColumnHeader header() {
+  public ColumnHeader header() {
     return header;
   }
 

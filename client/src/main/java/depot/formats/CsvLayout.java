@@ -8,8 +8,8 @@ import java.util.List;
 /// @param headerOffset the same in bytes
 /// @param decimalMark of the first coordinates, or [#UNKNOWN_MARK]
 /// @param geometryColumn -1 if no column is read as a geometry
-/// @param ordinateByAxis which of that geometry's x, y and z is each coordinate; empty if it is only
-///   compared with the coordinates' columns
+/// @param ordinateByAxis which of that geometry's x, y and z is each coordinate; empty if it is
+///   only compared with the coordinates' columns
 public record CsvLayout(
     char separator,
     long headerLine,

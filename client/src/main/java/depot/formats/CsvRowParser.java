@@ -1,6 +1,5 @@
 package depot.formats;
 
-import depot.geometry.Space;
 import static depot.formats.BadInputException.quote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,6 +9,7 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.RecordType;
 import depot.geometry.Points;
+import depot.geometry.Space;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +26,10 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   private static final int SUSPICIOUS_LINE_BREAKS = 10;
 
   private final ColumnHeader header;
-  private final CsvBlock block; private final RowRules rules; private final PositionResolver positions; private final int geometryColumn;
+  private final CsvBlock block;
+  private final RowRules rules;
+  private final PositionResolver positions;
+  private final int geometryColumn;
   private final int extraColumn;
   private final Consumer<String> extras;
   private final AmbiguityCheck ambiguity;
@@ -60,7 +63,9 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
 
   private CsvRowParser(
       ColumnHeader header,
-      CsvBlock block, RowRules rules, int extraColumn,
+      CsvBlock block,
+      RowRules rules,
+      int extraColumn,
       Consumer<String> extras,
       AmbiguityCheck ambiguity) {
     this.ambiguity = ambiguity;
@@ -68,10 +73,13 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     this.block = block;
     this.extraColumn = extraColumn;
     this.extras = extras;
-    parsed = new ParsedRows(header, block.length() / (10 * header.names().size()), rules.keepRejects());
+    parsed =
+        new ParsedRows(header, block.length() / (10 * header.names().size()), rules.keepRejects());
     this.rules = rules;
     geometryColumn = header.layout().geometryColumn();
-    positions = new PositionResolver(header, rules, parsed, geometryColumn < 0 ? "" : header.names().get(geometryColumn));
+    positions =
+        new PositionResolver(
+            header, rules, parsed, geometryColumn < 0 ? "" : header.names().get(geometryColumn));
     slots = new double[header.slots()];
     coordinateNames = header.coordinateNames();
     inHeader = block.firstLine() == header.layout().headerLine();
@@ -96,7 +104,7 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     block.requireUtf8(header.source());
     var parser = new CsvRowParser(header, block, rules, -1, _ -> {}, ambiguity);
 
-parser.values = new ArrayList<>();
+    parser.values = new ArrayList<>();
     return parse(parser, block);
   }
 
@@ -104,7 +112,9 @@ parser.values = new ArrayList<>();
   ///   [NumberFormatException] to say what is wrong with it
   static Points parse(
       ColumnHeader header, CsvBlock block, int extraColumn, Consumer<String> extras) {
-    var parser = new CsvRowParser(header, block, RowRules.OWN_FILES, extraColumn, extras, new AmbiguityCheck());
+    var parser =
+        new CsvRowParser(
+            header, block, RowRules.OWN_FILES, extraColumn, extras, new AmbiguityCheck());
     return parse(parser, block).drops();
   }
 
@@ -181,13 +191,16 @@ parser.values = new ArrayList<>();
     if (lineBreaks > 0 && !sawSwallowedRow) {
       checkForStrayQuote();
     }
-    if (geometryColumn >= 0 && !inHeader && error == null && fields == header.slotByColumn().length) {
+    if (geometryColumn >= 0
+        && !inHeader
+        && error == null
+        && fields == header.slotByColumn().length) {
       applyGeometry();
     }
     if (error != null || fields != header.slotByColumn().length) {
       rejectUnlessBlank();
 
-} else if (!inHeader) {
+    } else if (!inHeader) {
       parsed.add(slots);
       if (values != null) {
         parsed.addText(new RowText(header.names(), List.copyOf(values), coordinateNames));
@@ -203,8 +216,11 @@ parser.values = new ArrayList<>();
     if (!inHeader && text.chars().allMatch(this::isFiller)) {
       return;
     }
-    String reason = error != null ? error
-        : "expected %s columns, as in the header, but found %s in %s".formatted(header.names().size(), fields, quote(text));
+    String reason =
+        error != null
+            ? error
+            : "expected %s columns, as in the header, but found %s in %s"
+                .formatted(header.names().size(), fields, quote(text));
     if (inHeader) {
       throw errorAtLine(reason);
     }
@@ -212,7 +228,10 @@ parser.values = new ArrayList<>();
   }
 
   private boolean isFiller(int character) {
-    return character == header.separator() || character == '"' || character == '\t' || Character.isSpaceChar(character);
+    return character == header.separator()
+        || character == '"'
+        || character == '\t'
+        || Character.isSpaceChar(character);
   }
 
   private void applyGeometry() {
@@ -229,9 +248,13 @@ parser.values = new ArrayList<>();
       positions.resolve(point.system(), slots);
       for (int axis = 0; axis < ordinates.size() && error == null; axis++) {
         if (!header.allows(axis, slots[axis])) {
-          error = header.describeError(axis, slots[axis], geometry)
-              + (point.system().isEmpty() && !header.namedByUser() && header.space() == Space.GEO
-                  ? " (if it is on a plane, give --columns x=NAME.x,y=NAME.y)" : "");
+          error =
+              header.describeError(axis, slots[axis], geometry)
+                  + (point.system().isEmpty()
+                          && !header.namedByUser()
+                          && header.space() == Space.GEO
+                      ? " (if it is on a plane, give --columns x=NAME.x,y=NAME.y)"
+                      : "");
         }
       }
     }
@@ -258,7 +281,8 @@ parser.values = new ArrayList<>();
   /// A stray quote, closed by an inch mark further down, makes one legal field of all the rows
   /// between.
   private void checkForStrayQuote() {
-    List<String> own = linesOfRow(); var shape = new RowShape(header, !rules.literal());
+    List<String> own = linesOfRow();
+    var shape = new RowShape(header, !rules.literal());
     // The line that has the row's own numbers is not swallowed. If they are on two, one of them is.
     sawSwallowedRow =
         IntStream.range(0, own.size())
@@ -270,7 +294,11 @@ parser.values = new ArrayList<>();
               .formatted(line + lineBreaks, lineBreaks + 1);
       if (sawSwallowedRow) {
         ambiguity.noteSwallowedRow(
-            new BadInputException(header.source(), line, finding + ", and otherwise put the field on one line", BadInputException.Fault.DOUBT));
+            new BadInputException(
+                header.source(),
+                line,
+                finding + ", and otherwise put the field on one line",
+                BadInputException.Fault.DOUBT));
       } else {
         parsed.warn("%s:%s: %s".formatted(header.source(), line, finding));
       }
@@ -309,12 +337,12 @@ parser.values = new ArrayList<>();
       }
     }
 
-if (header.mayGroupThousands(slot) && endsWithGroup(text, offset, length)) {
+    if (header.mayGroupThousands(slot) && endsWithGroup(text, offset, length)) {
       return Double.NaN;
     }
     double value = parseDecimal(text, offset, length);
     if (!Double.isNaN(value)) {
-      if ( !sawPoint && hasPoint(text, offset, length)) {
+      if (!sawPoint && hasPoint(text, offset, length)) {
         sawPoint = true;
         ambiguity.notePoint(new AmbiguityCheck.Sample(line, new String(text, offset, length)));
       }
@@ -325,7 +353,7 @@ if (header.mayGroupThousands(slot) && endsWithGroup(text, offset, length)) {
     }
     String written = new String(text, offset, length);
     value = parseDecimal(written.replace(',', '.').toCharArray(), 0, length);
-    if ( !sawComma && !Double.isNaN(value)) {
+    if (!sawComma && !Double.isNaN(value)) {
       sawComma = true;
       ambiguity.noteComma(new AmbiguityCheck.Sample(line, written));
     }
@@ -335,7 +363,8 @@ if (header.mayGroupThousands(slot) && endsWithGroup(text, offset, length)) {
   /// False for digits with at most the file's decimal point, which need no closer look.
   private boolean mayHaveGroups(char[] text, int offset, int length) {
     for (int i = offset; i < offset + length; i++) {
-      if ((text[i] < '0' || text[i] > '9') && (text[i] != '.' || header.layout().decimalMark() != '.')) {
+      if ((text[i] < '0' || text[i] > '9')
+          && (text[i] != '.' || header.layout().decimalMark() != '.')) {
         return true;
       }
     }

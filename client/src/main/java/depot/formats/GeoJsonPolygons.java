@@ -1,6 +1,5 @@
 package depot.formats;
 
-import java.util.function.BiConsumer;
 import static depot.formats.BadInputException.quote;
 
 import depot.geometry.Points;
@@ -8,8 +7,8 @@ import depot.geometry.Polygon;
 import depot.geometry.Space;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -26,11 +25,12 @@ public final class GeoJsonPolygons {
   }
 
   /// @param validator also gets each polygon's reference system, as [SystemNames] spells it
-  public static List<Polygon> readDeclared(String source, byte[] json, BiConsumer<Polygon, String> validator) {
+  public static List<Polygon> readDeclared(
+      String source, byte[] json, BiConsumer<Polygon, String> validator) {
     try {
       return readDeclared(JsonValue.parse(json), validator);
 
-} catch (IllegalArgumentException e) {
+    } catch (IllegalArgumentException e) {
       throw new BadInputException(source, String.valueOf(e.getMessage()));
     }
   }
@@ -65,11 +65,14 @@ public final class GeoJsonPolygons {
   }
 
   private static void collect(
-      JsonValue json, BiConsumer<Polygon, String> validator, String inherited, List<Polygon> polygons) {
+      JsonValue json,
+      BiConsumer<Polygon, String> validator,
+      String inherited,
+      List<Polygon> polygons) {
     String system = SystemNames.ofGeoJson(json.node(), inherited);
     Consumer<Polygon> check = polygon -> validator.accept(polygon, system);
 
-JsonValue type = json.get("type");
+    JsonValue type = json.get("type");
     switch (type.text()) {
       case "Polygon" -> polygons.add(polygon(json.get("coordinates"), check));
       case "MultiPolygon" ->

@@ -1,12 +1,11 @@
 package depot.formats;
 
-import static depot.formats.BadInputException.quote;
-import java.util.Optional;
 import depot.geometry.Points;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -38,7 +37,8 @@ public final class ParsedRows {
 
   /// @param slots all of which the header allows
   public void add(double[] slots) {
-    drops.add(slots, 0); goodRows++;
+    drops.add(slots, 0);
+    goodRows++;
     if (header.partitionSlot() >= 0) {
       partitions.add((int) slots[header.partitionSlot()]);
     }
@@ -75,7 +75,6 @@ public final class ParsedRows {
     }
     plane = system;
   }
-
 
   /// The reference system that Euclidean rows declare, if any.
   public Optional<String> plane() {

@@ -6,8 +6,8 @@ import java.util.function.BooleanSupplier;
 ///
 /// @param keepRejects whether a bad row is recorded as a reject, instead of being an error
 /// @param literal whether numbers are taken as they stand: no reference system is converted, no
-///   geometry is compared with columns, and no count has groups. That suits depot's own files. It is
-///   also how release 0.1 read, and so gives the rows of a load that it saved
+///   geometry is compared with columns, and no count has groups. That suits depot's own files. It
+///   is also how release 0.1 read, and so gives the rows of a load that it saved
 /// @param planar whether the drops are for a Euclidean cluster or plan, which takes a projected
 ///   geometry in its own units. It is asked only if that matters
 public record RowRules(

@@ -69,7 +69,8 @@ record RowShape(ColumnHeader header, boolean evenIfShort) {
     if (slot == header.countSlot() && GroupedCount.parse(value, header.layout()) >= 0) {
       return true;
     }
-    char[] number = (header.allowsDecimalComma(slot) ? value.replace(',', '.') : value).toCharArray();
+    char[] number =
+        (header.allowsDecimalComma(slot) ? value.replace(',', '.') : value).toCharArray();
     return header.allows(slot, CsvRowParser.parseDecimal(number, 0, number.length));
   }
 }

@@ -1,8 +1,9 @@
 package depot.formats;
 
-import java.util.regex.Pattern;
 import static depot.formats.BadInputException.quote;
+
 import java.util.Locale;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /// Spells the names of reference systems in one way, such as `EPSG:32632`. The empty name stands
@@ -11,7 +12,9 @@ public final class SystemNames {
   /// Longitude and latitude on WGS 84. Geometries put x first, whatever order EPSG prescribes.
   public static final String WGS84 = "EPSG:4326";
 
-  private static final Pattern PREFIX = Pattern.compile("^(?:URN:(?:X-)?OGC:DEF:CRS:(\\w+):(?:[^:]*:)?|HTTPS?://WWW\\.OPENGIS\\.NET/DEF/CRS/(\\w+)/[^/]*/)");
+  private static final Pattern PREFIX =
+      Pattern.compile(
+          "^(?:URN:(?:X-)?OGC:DEF:CRS:(\\w+):(?:[^:]*:)?|HTTPS?://WWW\\.OPENGIS\\.NET/DEF/CRS/(\\w+)/[^/]*/)");
   private static final Pattern CODE = Pattern.compile("\\w+:\\w+");
 
   /// CRS84h and EPSG:4979 add a height.
@@ -21,8 +24,11 @@ public final class SystemNames {
 
   /// Understands OGC's URNs and URLs, and Parquet's `srid:4326`.
   public static String canonical(String name) {
-    String code = PREFIX.matcher(name.strip().toUpperCase(Locale.ROOT)).replaceFirst("$1$2:").replace("SRID:", "EPSG:");
-
+    String code =
+        PREFIX
+            .matcher(name.strip().toUpperCase(Locale.ROOT))
+            .replaceFirst("$1$2:")
+            .replace("SRID:", "EPSG:");
 
     if (OF_WGS84.matcher(code).matches()) {
       return WGS84;
@@ -54,9 +60,12 @@ public final class SystemNames {
   /// Equal numbers are different places in two systems, such as two UTM zones.
   public static void requireSame(String source, String system, String other, String expected) {
     if (!system.equals(expected)) {
-      throw new BadInputException(source, 0,
-          "its reference system is %s, but that of %s is %s; reproject them to one".formatted(quote(system), other, quote(expected)), BadInputException.Fault.DOUBT);
+      throw new BadInputException(
+          source,
+          0,
+          "its reference system is %s, but that of %s is %s; reproject them to one"
+              .formatted(quote(system), other, quote(expected)),
+          BadInputException.Fault.DOUBT);
     }
   }
-
 }

@@ -18,6 +18,7 @@ public final class TruncationCheck {
   static final int MIN_LAST_BLOCK_BYTES = 8 << 10;
 
   private static final int COMPARED_ROWS = 100;
+
   /// A length that under one in this many of the other rows have is unusual.
   private static final int UNUSUAL_ONE_IN = 20;
 
@@ -30,7 +31,9 @@ public final class TruncationCheck {
   private record Length(int whole, int fraction) {
     static Length of(String field) {
       Matcher number = NUMBER.matcher(field.replace("\"", "").strip());
-      return number.matches() ? new Length(number.group(1).length(), number.group(2).length()) : new Length(0, 0);
+      return number.matches()
+          ? new Length(number.group(1).length(), number.group(2).length())
+          : new Length(0, 0);
     }
 
     /// A number without a fraction may have lost whole digits too.
@@ -39,7 +42,7 @@ public final class TruncationCheck {
     }
   }
 
-private TruncationCheck() {}
+  private TruncationCheck() {}
 
   /// @param rejects those of the block
   public static void check(
@@ -53,7 +56,8 @@ private TruncationCheck() {}
         !rejects.isEmpty()
             && rejects.getLast().line() + rejects.getLast().row().lines().count() > line;
     boolean endsWithNumber =
-        line > header.layout().headerLine() && header.slotByColumn()[header.slotByColumn().length - 1] >= 0
+        line > header.layout().headerLine()
+            && header.slotByColumn()[header.slotByColumn().length - 1] >= 0
             && !lines.getLast().endsWith("\"");
     if (endsWithBadRow || (endsWithNumber && looksCut(lines, header))) {
       throw new BadInputException(
@@ -85,9 +89,12 @@ private TruncationCheck() {}
       return true;
     } else if (others.isEmpty()) {
       // The only row can be compared with its other coordinate.
-      String before = lines.getLast().substring(0, Math.max(0, lines.getLast().lastIndexOf(separator)));
-      return header.slots() == header.names().size() && header.slots() == header.space().axes()
-          && Length.of(lastField(before, separator)).fraction() >= last.fraction() + PRECISE_FRACTION_CHARS - 1;
+      String before =
+          lines.getLast().substring(0, Math.max(0, lines.getLast().lastIndexOf(separator)));
+      return header.slots() == header.names().size()
+          && header.slots() == header.space().axes()
+          && Length.of(lastField(before, separator)).fraction()
+              >= last.fraction() + PRECISE_FRACTION_CHARS - 1;
     }
     boolean ragged = others.stream().map(Length::fraction).distinct().count() > 1;
     long asShort = others.stream().filter(other -> other.isAsShortAs(last)).count();

@@ -1,10 +1,10 @@
 package depot.files;
 
 import depot.formats.BadInputException;
-import depot.formats.RowRules;
 import depot.formats.ColumnHeader;
 import depot.formats.ColumnMapping;
 import depot.formats.ParsedRows;
+import depot.formats.RowRules;
 import java.io.IOException;
 import java.io.PushbackInputStream;
 import java.util.Arrays;
@@ -30,17 +30,19 @@ sealed interface ChunkReader extends AutoCloseable
   record Options(
       ColumnMapping columns, RowRules rules, Consumer<String> warnings, boolean keepText) {}
 
-/// Detects the format from the first bytes, so that it also works for a pipe.
+  /// Detects the format from the first bytes, so that it also works for a pipe.
   static ChunkReader open(DropFile file, Options options) throws IOException {
     byte[] parquet = {'P', 'A', 'R', '1', 0x15};
     var in = new PushbackInputStream(file.open(), ForeignFormat.START_BYTES);
     try {
-      byte[] start = in.readNBytes(ForeignFormat.START_BYTES); in.unread(start);
+      byte[] start = in.readNBytes(ForeignFormat.START_BYTES);
+      in.unread(start);
       Optional<BadInputException> foreign = ForeignFormat.refusal(file.toString(), start);
       if (foreign.isPresent()) {
         throw foreign.get();
       }
-      if (Arrays.equals(Arrays.copyOf(start, parquet.length), parquet) || file.toString().matches(".*\\.(?i:(geo)?parquet)")) {
+      if (Arrays.equals(Arrays.copyOf(start, parquet.length), parquet)
+          || file.toString().matches(".*\\.(?i:(geo)?parquet)")) {
         in.close();
         return ParquetChunkReader.open(file, options);
       }

@@ -1,6 +1,7 @@
 package depot.files;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import depot.formats.BadInputException;
 import depot.formats.PlanFiles;
 import depot.formats.SiteFormats;

@@ -1,10 +1,9 @@
 package depot.files;
 
-import depot.formats.RowRules;
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
 import depot.formats.CsvBlockReader;
-import depot.formats.RejectedRow;
+import depot.formats.RowRules;
 import depot.formats.RowText;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -127,7 +126,10 @@ public record DropFiles(
       boolean inPath = wanted.partition().flatMap(file::partitionInPath).isPresent();
       var options =
           new ChunkReader.Options(
-              inPath ? wanted.withoutPartition() : wanted, new RowRules(true, false, () -> false, EpsgCatalog.INSTANCE), _ -> {}, false);
+              inPath ? wanted.withoutPartition() : wanted,
+              new RowRules(true, false, () -> false, EpsgCatalog.INSTANCE),
+              _ -> {},
+              false);
       try (ChunkReader reader = ChunkReader.open(file, options)) {
         // GeoJSON has no header.
         var _ = reader.next(new byte[CsvBlockReader.BLOCK_BYTES]);
@@ -181,7 +183,7 @@ public record DropFiles(
     return columns.space();
   }
 
-private static List<DropFile> expand(List<Path> paths) {
+  private static List<DropFile> expand(List<Path> paths) {
     var files = new ArrayList<DropFile>();
     var seen = new HashMap<Object, DropFile>();
     for (Path path : paths) {

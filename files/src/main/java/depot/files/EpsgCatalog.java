@@ -1,18 +1,18 @@
 package depot.files;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.io.InputStream;
-import java.util.Objects;
-import java.util.BitSet;
+
 import depot.formats.Reprojection;
 import depot.formats.SystemNames;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.locationtech.proj4j.CRSFactory;
 import org.locationtech.proj4j.CoordinateTransform;
@@ -26,8 +26,6 @@ import org.locationtech.proj4j.io.Proj4FileReader;
 /// See journal/decisions/reference-systems.md.
 final class EpsgCatalog implements Reprojection.Catalog {
   static final EpsgCatalog INSTANCE = new EpsgCatalog();
-
-  
 
   /// Positions are rounded to about a centimetre. Processors differ in the last bits of a sine, and
   /// a load's hash should not.
@@ -70,12 +68,13 @@ final class EpsgCatalog implements Reprojection.Catalog {
     return Verified.CODES.get(code);
   }
 
-  /// A datum without one is within two metres or so of WGS 84, or PROJ knows no shift for it either.
+  /// A datum without one is within two metres or so of WGS 84, or PROJ knows no shift for it
+  /// either.
   private static boolean isShift(String parameter) {
     return parameter.matches("\\+(datum=(?!WGS84|NAD83).*|towgs84=.*[1-9].*|pm=.*|nadgrids=.*)");
   }
 
-private static double[] apply(CoordinateTransform transform, double x, double y) {
+  private static double[] apply(CoordinateTransform transform, double x, double y) {
     try {
       ProjCoordinate lonLat = transform.transform(new ProjCoordinate(x, y), new ProjCoordinate());
       return new double[] {rounded(lonLat.x), rounded(lonLat.y)};
@@ -100,12 +99,14 @@ private static double[] apply(CoordinateTransform transform, double x, double y)
     if (system.matches("EPSG:900913|(EPSG|ESRI):102100")) {
       return 3857;
     }
-    return system.matches("EPSG:\\d{4,5}") ? Integer.parseInt(system.substring("EPSG:".length())) : 0;
+    return system.matches("EPSG:\\d{4,5}")
+        ? Integer.parseInt(system.substring("EPSG:".length()))
+        : 0;
   }
 
   private static List<String> lookUp(int code) {
 
-try {
+    try {
       String[] found = new Proj4FileReader().readParametersFromFile("epsg", Integer.toString(code));
       return found == null ? List.of() : Arrays.asList(found);
     } catch (IOException e) {
@@ -119,7 +120,8 @@ try {
 
     static {
       try (InputStream in = EpsgCatalog.class.getResourceAsStream("epsg-codes.txt")) {
-        new String(Objects.requireNonNull(in).readAllBytes(), US_ASCII).lines()
+        new String(Objects.requireNonNull(in).readAllBytes(), US_ASCII)
+            .lines()
             .filter(line -> !line.startsWith("#"))
             .map(line -> line.split(" ", 2))
             .forEach(run -> CODES.set(Integer.parseInt(run[0]), Integer.parseInt(run[1]) + 1));

@@ -31,7 +31,11 @@ record ForeignFormat(String kind, Pattern start, Pattern name, String advice) {
           new ForeignFormat("a GeoPackage", "SQLite format 3\0.{52}GP", "gpkg", CONVERT),
           new ForeignFormat("an SQLite database", "SQLite format 3\0", NEVER, "export it as CSV"),
           new ForeignFormat("FlatGeobuf", "fgb\3", "fgb", CONVERT),
-          new ForeignFormat("KML, GPX or other XML", "(\u00ef\u00bb\u00bf)?<(\\?xml|kml|gpx)", "km[lz]|gpx", CONVERT),
+          new ForeignFormat(
+              "KML, GPX or other XML",
+              "(\u00ef\u00bb\u00bf)?<(\\?xml|kml|gpx)",
+              "km[lz]|gpx",
+              CONVERT),
           new ForeignFormat(
               "a zip archive", "PK\3\4", "zip", "unpack it; if it holds a shapefile, " + CONVERT),
           new ForeignFormat("an Arrow file", "ARROW1", "arrow|feather", "write it as Parquet"),

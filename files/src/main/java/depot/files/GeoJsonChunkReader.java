@@ -1,28 +1,28 @@
 package depot.files;
 
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import depot.formats.Reprojection;
-import depot.formats.SystemNames;
-import depot.formats.PositionResolver;
-import depot.formats.GeometryValue;
 import static depot.formats.BadInputException.quote;
 
 import depot.formats.BadInputException;
 import depot.formats.ColumnHeader;
 import depot.formats.ColumnMapping;
 import depot.formats.CsvRowParser;
+import depot.formats.GeometryValue;
 import depot.formats.JsonValue;
 import depot.formats.ParsedRows;
+import depot.formats.PositionResolver;
+import depot.formats.Reprojection;
 import depot.formats.RowText;
+import depot.formats.SystemNames;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -52,18 +52,18 @@ final class GeoJsonChunkReader implements ChunkReader {
   private final List<String> namedAxes;
 
   private final JsonParser json;
- private final Map<String, Integer> axisByProperty = new HashMap<>();
+  private final Map<String, Integer> axisByProperty = new HashMap<>();
 
   /// The members so far of the outermost object that is being read, except for its features.
   private ObjectNode outer = JSON.createObjectNode();
 
   private volatile ColumnHeader header;
-  
+
   private @Nullable PositionResolver positions;
- private boolean axesAreProperties;
+  private boolean axesAreProperties;
   private boolean hasSeenFeature;
   private long outerLine;
- private String outerSystem = "";
+  private String outerSystem = "";
   private boolean hasFeatures;
   private long nextChunkNumber;
   private boolean finished;
@@ -101,7 +101,9 @@ final class GeoJsonChunkReader implements ChunkReader {
     if (finished) {
       return Optional.empty();
     }
-    var rows = new ParsedRows(header, CHUNK_FEATURES, options.rules().keepRejects()); positions = null; axisByProperty.clear();
+    var rows = new ParsedRows(header, CHUNK_FEATURES, options.rules().keepRejects());
+    positions = null;
+    axisByProperty.clear();
     try {
       for (int step = 0; step < CHUNK_FEATURES && !finished; step++) {
         advance(rows);
@@ -133,7 +135,8 @@ final class GeoJsonChunkReader implements ChunkReader {
       }
     } else if (token == JsonToken.START_OBJECT) {
       outer = JSON.createObjectNode();
-      outerLine = line; outerSystem = "";
+      outerLine = line;
+      outerSystem = "";
       hasFeatures = false;
     } else if (token == JsonToken.PROPERTY_NAME) {
       readMember(json.currentName(), rows);
@@ -163,18 +166,26 @@ final class GeoJsonChunkReader implements ChunkReader {
     }
     JsonNode value = JSON.readTree(json);
     outer.set(name, value);
-    if (name.equals("crs")) { outerSystem = SystemNames.ofGeoJson(outer, "");
-      if (hasFeatures && !axesAreProperties) { acceptLateSystem(outerSystem, rows); } }
+    if (name.equals("crs")) {
+      outerSystem = SystemNames.ofGeoJson(outer, "");
+      if (hasFeatures && !axesAreProperties) {
+        acceptLateSystem(outerSystem, rows);
+      }
+    }
   }
 
   /// The features before it have been read as if there were none.
   private void acceptLateSystem(String system, ParsedRows rows) {
     if (header.space() != Space.GEO) {
       positions(rows).resolve(system, new double[2]);
-    } else if (!system.isEmpty() && !options.rules().literal()
+    } else if (!system.isEmpty()
+        && !options.rules().literal()
         && !options.rules().systems().find(system).equals(Optional.of(Reprojection.NONE))) {
-      throw new BadInputException(source, 0,
-          "its reference system %s is declared after its features; put 'crs' before them, or convert the file, as with 'ogr2ogr -t_srs EPSG:4326'".formatted(quote(system)),
+      throw new BadInputException(
+          source,
+          0,
+          "its reference system %s is declared after its features; put 'crs' before them, or convert the file, as with 'ogr2ogr -t_srs EPSG:4326'"
+              .formatted(quote(system)),
           BadInputException.Fault.DOUBT);
     }
   }
@@ -189,7 +200,7 @@ final class GeoJsonChunkReader implements ChunkReader {
   /// @param inherited the reference system of its collection
   private void add(JsonNode feature, String inherited, long line, ParsedRows rows) {
 
-JsonNode geometry = feature.has("geometry") ? feature.path("geometry") : feature;
+    JsonNode geometry = feature.has("geometry") ? feature.path("geometry") : feature;
     if (readsProperties(feature, line)) {
       addPosition(feature.path("properties"), feature, "", line, rows);
       return;
@@ -226,16 +237,21 @@ JsonNode geometry = feature.has("geometry") ? feature.path("geometry") : feature
     return axesAreProperties;
   }
 
-  private void requireAgreement(JsonNode properties, JsonNode position, String system, long line, ParsedRows rows) {
+  private void requireAgreement(
+      JsonNode properties, JsonNode position, String system, long line, ParsedRows rows) {
     double[] columns = {Double.NaN, Double.NaN};
     properties.forEachEntry((name, value) -> {
-      int axis = axisByProperty.computeIfAbsent(name, _ -> Space.GEO.axisNames().indexOf(ColumnHeader.canonicalName(name)));
+      int axis =
+          axisByProperty.computeIfAbsent(
+              name, _ -> Space.GEO.axisNames().indexOf(ColumnHeader.canonicalName(name)));
       if (axis >= 0) {
         columns[axis] = number(value);
       }
     });
     if (header.allows(0, columns[0]) && header.allows(1, columns[1])) {
-      var point = new GeometryValue.Point(number(position.path(0)), number(position.path(1)), Double.NaN, system);
+      var point =
+          new GeometryValue.Point(
+              number(position.path(0)), number(position.path(1)), Double.NaN, system);
       Optional<BadInputException> conflict = positions(rows).disagreement(line, columns, point);
       if (conflict.isPresent()) {
         throw conflict.get();
@@ -243,7 +259,8 @@ JsonNode geometry = feature.has("geometry") ? feature.path("geometry") : feature
     }
   }
 
-  private void addPosition(JsonNode position, JsonNode feature, String system, long line, ParsedRows rows) {
+  private void addPosition(
+      JsonNode position, JsonNode feature, String system, long line, ParsedRows rows) {
     var slots = new double[header.names().size()];
     for (int column = 0; column < slots.length; column++) {
       slots[header.slotByColumn()[column]] = number(valueOf(column, position, feature));
@@ -264,7 +281,9 @@ JsonNode geometry = feature.has("geometry") ? feature.path("geometry") : feature
   }
 
   private JsonNode valueOf(int column, JsonNode position, JsonNode feature) {
-    return column < 2 && !axesAreProperties ? position.path(column) : feature.path("properties").path(nameOf(column));
+    return column < 2 && !axesAreProperties
+        ? position.path(column)
+        : feature.path("properties").path(nameOf(column));
   }
 
   private static String written(JsonNode value) {
@@ -276,7 +295,7 @@ JsonNode geometry = feature.has("geometry") ? feature.path("geometry") : feature
     return CsvRowParser.parseDecimal(text.toCharArray(), 0, text.length());
   }
 
-private String nameOf(int column) {
+  private String nameOf(int column) {
     int axes = header.space().axes();
     return column < axes ? namedAxes.get(column) : properties.get(column - axes);
   }

@@ -68,7 +68,8 @@ record GeoParquet(String name, String system, boolean unknown, boolean angular) 
               .formatted(quote(name)));
     }
     boolean plane = !angular && rules.planar().getAsBoolean();
-    return new TreeMap<>(Map.of(plane ? "x" : "lon", name + ".x", plane ? "y" : "lat", name + ".y"));
+    return new TreeMap<>(
+        Map.of(plane ? "x" : "lon", name + ".x", plane ? "y" : "lat", name + ".y"));
   }
 
   private static @Nullable String crsOfType(ColumnSchema column) {
@@ -104,7 +105,8 @@ record GeoParquet(String name, String system, boolean unknown, boolean angular) 
         id.has("code")
             ? SystemNames.canonical(
                 id.path("authority").asString("") + ":" + id.path("code").asString(""))
-            : "%s (no code; %08x)".formatted(crs.path("name").asString(""), crs.toString().hashCode());
+            : "%s (no code; %08x)"
+                .formatted(crs.path("name").asString(""), crs.toString().hashCode());
     boolean angular = type.equals("GeographicCRS");
     boolean lonLat = angular && EpsgCatalog.INSTANCE.find(system).isEmpty() && isModernLonLat(crs);
     return new GeoParquet(name, lonLat ? SystemNames.WGS84 : system, type.isEmpty(), angular);

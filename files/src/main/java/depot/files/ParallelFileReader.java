@@ -5,16 +5,13 @@ import depot.formats.BadInputException;
 import depot.formats.ColumnHeader;
 import depot.formats.CsvBlockReader;
 import depot.formats.ParsedRows;
-import depot.formats.RejectedRow;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -58,7 +55,7 @@ final class ParallelFileReader {
   private final Iterator<Map.Entry<Integer, DropFile>> unopened;
   private final Consumer<Chunk> sink;
   private final DropFiles files;
- private final ReadOptions options;
+  private final ReadOptions options;
   private final Queue<OpenFile> open = new ConcurrentLinkedQueue<>();
   private final Queue<Failure> failures = new ConcurrentLinkedQueue<>();
   private final boolean inOrder;
@@ -66,9 +63,10 @@ final class ParallelFileReader {
   private boolean firstTaken;
 
   ParallelFileReader(DropFiles files, ReadOptions options, Consumer<Chunk> sink) {
-    this.files = files; this.inOrder = files.inOrder();
+    this.files = files;
+    this.inOrder = files.inOrder();
 
-this.sink = new ReferenceSystemCheck().andThen(sink);
+    this.sink = new ReferenceSystemCheck().andThen(sink);
     this.options = options;
     unopened = files.byPartition().entrySet().iterator();
     first = open(unopened.next());
@@ -124,11 +122,16 @@ this.sink = new ReferenceSystemCheck().andThen(sink);
 
   private OpenFile open(Map.Entry<Integer, DropFile> entry) {
     try {
-      var own = new ChunkReader.Options(
-          partitionInPath(entry.getValue()).isEmpty() ? files.columns() : files.columns().withoutPartition(),
-          options.rulesFor(entry.getValue()), options.warnings(), files.keepText());
+      var own =
+          new ChunkReader.Options(
+              partitionInPath(entry.getValue()).isEmpty()
+                  ? files.columns()
+                  : files.columns().withoutPartition(),
+              options.rulesFor(entry.getValue()),
+              options.warnings(),
+              files.keepText());
 
-var file =
+      var file =
           new OpenFile(entry.getKey(), entry.getValue(), ChunkReader.open(entry.getValue(), own));
       open.add(file);
       return file;

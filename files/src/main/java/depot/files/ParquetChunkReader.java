@@ -1,12 +1,12 @@
 package depot.files;
 
-import depot.formats.PositionResolver;
-import depot.formats.GeometryValue;
 import static depot.formats.BadInputException.quote;
 
 import depot.formats.BadInputException;
 import depot.formats.ColumnHeader;
+import depot.formats.GeometryValue;
 import depot.formats.ParsedRows;
+import depot.formats.PositionResolver;
 import depot.formats.RowText;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
@@ -61,7 +61,8 @@ final class ParquetChunkReader implements ChunkReader {
     this.decoders = decoders;
     this.reader = reader;
     this.schema =
-        ParquetProjection.of(file.toString(), reader, options.columns(), options.rules(), options.keepText());
+        ParquetProjection.of(
+            file.toString(), reader, options.columns(), options.rules(), options.keepText());
     this.textNames =
         RowText.distinctNames(schema.textFields().stream().map(ParquetField::name).toList());
     this.coordinateNames = schema.header().coordinateNames();
@@ -141,8 +142,15 @@ final class ParquetChunkReader implements ChunkReader {
     }
     var parsed =
         new ParsedRows(
-            header(), Math.clamp(totalRows - rowsRead, 1, CHUNK_ROWS), options.rules().keepRejects());
-    var positions = new PositionResolver(header(), options.rules(), parsed, schema.geometry().map(GeoParquet::name).orElse("NAME"));
+            header(),
+            Math.clamp(totalRows - rowsRead, 1, CHUNK_ROWS),
+            options.rules().keepRejects());
+    var positions =
+        new PositionResolver(
+            header(),
+            options.rules(),
+            parsed,
+            schema.geometry().map(GeoParquet::name).orElse("NAME"));
     var slots = new double[schema.fields().size()];
     for (int row = 0; row < CHUNK_ROWS && rows.hasNext(); row++) {
       rows.next();
@@ -175,7 +183,7 @@ final class ParquetChunkReader implements ChunkReader {
                 ? other.complaint()
                 : header().describeError(slot, slots[slot], String.valueOf(value));
 
-parsed.reject(
+        parsed.reject(
             rowsRead,
             reason,
             schema.fields().stream()
@@ -195,7 +203,8 @@ parsed.reject(
   }
 
   private void requireAgreement(RowReader row, double[] slots, PositionResolver positions) {
-    var point = new GeometryValue.Point(
+    var point =
+        new GeometryValue.Point(
             ParquetField.number(schema.compared().getFirst().valueIn(row)),
             ParquetField.number(schema.compared().getLast().valueIn(row)),
             Double.NaN,

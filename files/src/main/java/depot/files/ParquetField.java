@@ -1,8 +1,8 @@
 package depot.files;
 
-import depot.formats.Wkb;
-import depot.formats.GeometryValue;
 import depot.formats.CsvRowParser;
+import depot.formats.GeometryValue;
+import depot.formats.Wkb;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.row.StructAccessor;
@@ -98,7 +98,7 @@ record ParquetField(String name, ColumnSchema column, int ordinate) {
     StructAccessor holder = holderIn(row);
     Object value = holder == null ? null : holder.getValue(column.fieldPath().elements().getLast());
 
-return column.logicalType() instanceof LogicalType.IntType type
+    return column.logicalType() instanceof LogicalType.IntType type
             && !type.isSigned()
             && value instanceof Number bits
         ? new BigInteger(Long.toUnsignedString(bits.longValue() & -1L >>> -type.bitWidth()))

@@ -1,12 +1,11 @@
 package depot.files;
 
-import depot.formats.RowRules;
-import java.util.stream.Stream;
 import static depot.formats.BadInputException.quote;
 
 import depot.formats.BadInputException;
 import depot.formats.ColumnHeader;
 import depot.formats.ColumnMapping;
+import depot.formats.RowRules;
 import depot.geometry.Space;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.reader.ParquetFileReader;
@@ -18,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// What to read of a Parquet file.
 ///
@@ -28,7 +28,10 @@ import java.util.stream.IntStream;
 /// @param decodedColumns those that the projection makes Hardwood decode
 record ParquetProjection(
     ColumnHeader header,
-    List<ParquetField> fields, Optional<GeoParquet> geometry, List<ParquetField> compared, List<ParquetField> textFields,
+    List<ParquetField> fields,
+    Optional<GeoParquet> geometry,
+    List<ParquetField> compared,
+    List<ParquetField> textFields,
     ColumnProjection projection,
     List<ColumnSchema> decodedColumns) {
   private static final List<CompressionCodec> CODECS =
@@ -40,18 +43,31 @@ record ParquetProjection(
 
   /// Columns that were asked for come first, then `lat,lon`, then a geometry, then `x,y[,z[,w]]`.
   static ParquetProjection of(
-      String source, ParquetFileReader file, ColumnMapping asked, RowRules rules, boolean keepText) {
+      String source,
+      ParquetFileReader file,
+      ColumnMapping asked,
+      RowRules rules,
+      boolean keepText) {
     List<ParquetField> all =
         file.getFileSchema().getColumns().stream().flatMap(ParquetField::of).toList();
     List<String> names = all.stream().map(ParquetField::name).toList();
     boolean columnsKnown =
         asked.space().isPresent() || ColumnHeader.inferSpace(names).equals(Optional.of(Space.GEO));
-    Optional<GeoParquet> primary = asked.space().isPresent() ? Optional.empty() : GeoParquet.primary(file);
-    ColumnMapping columns = columnsKnown || primary.isEmpty() ? asked : asked.withAxes(primary.get().columns(source, rules));
-    ColumnHeader header = ColumnHeader.of(source, names, columns).narrowedTo(names.size(), asked.space().isPresent());
-    List<ParquetField> compared = primary.filter(_ -> columnsKnown && !rules.literal()).map(it -> ordinates(it, all)).orElse(List.of());
+    Optional<GeoParquet> primary =
+        asked.space().isPresent() ? Optional.empty() : GeoParquet.primary(file);
+    ColumnMapping columns =
+        columnsKnown || primary.isEmpty()
+            ? asked
+            : asked.withAxes(primary.get().columns(source, rules));
+    ColumnHeader header =
+        ColumnHeader.of(source, names, columns).narrowedTo(names.size(), asked.space().isPresent());
+    List<ParquetField> compared =
+        primary
+            .filter(_ -> columnsKnown && !rules.literal())
+            .map(it -> ordinates(it, all))
+            .orElse(List.of());
 
-List<ParquetField> fields =
+    List<ParquetField> fields =
         IntStream.range(0, all.size())
             .filter(field -> header.slotByColumn()[field] >= 0)
             .boxed()
@@ -67,7 +83,10 @@ List<ParquetField> fields =
     List<ParquetField> textFields = keepText ? textFields(file, all, fields) : List.of();
     List<ColumnSchema> every = file.getFileSchema().getColumns();
     List<ColumnSchema> wanted =
-        Stream.concat((keepText ? textFields : fields).stream(), compared.stream()).map(ParquetField::column).distinct().toList();
+        Stream.concat((keepText ? textFields : fields).stream(), compared.stream())
+            .map(ParquetField::column)
+            .distinct()
+            .toList();
     var paths = new HashSet<String>();
     for (ColumnSchema column : wanted) {
       if (!paths.add(ParquetField.pathOf(column))) {
@@ -84,14 +103,17 @@ List<ParquetField> fields =
             ? ColumnProjection.columns(
                 wanted.stream().map(ParquetField::pathOf).toArray(String[]::new))
             : ColumnProjection.all();
-    Optional<GeoParquet> geometry = compared.isEmpty() ? GeoParquet.of(file, fields.getFirst().column()) : primary;
-    return new ParquetProjection(header, fields, geometry, compared, textFields, projection, decoded);
+    Optional<GeoParquet> geometry =
+        compared.isEmpty() ? GeoParquet.of(file, fields.getFirst().column()) : primary;
+    return new ParquetProjection(
+        header, fields, geometry, compared, textFields, projection, decoded);
   }
 
   /// None if its native encoding is that of lines or polygons.
   private static List<ParquetField> ordinates(GeoParquet geometry, List<ParquetField> all) {
     return Stream.of(".x", ".y")
-        .flatMap(axis -> all.stream().filter(it -> it.name().equals(geometry.name() + axis)).limit(1))
+        .flatMap(
+            axis -> all.stream().filter(it -> it.name().equals(geometry.name() + axis)).limit(1))
         .toList();
   }
 

@@ -1,7 +1,5 @@
 package depot.files;
 
-import java.util.LinkedHashSet;
-import java.util.Optional;
 import depot.formats.BadInputException;
 import depot.formats.GeoJsonPolygons;
 import depot.formats.PositionResolver;
@@ -9,6 +7,8 @@ import depot.formats.Reprojection;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -50,7 +50,8 @@ public record PolygonReader(BooleanSupplier planar, ReferenceSystemCheck planes)
     Reprojection reprojection =
         EpsgCatalog.INSTANCE
             .find(system)
-            .orElseThrow(() -> new IllegalArgumentException(PositionResolver.cannotConvert(system)));
+            .orElseThrow(
+                () -> new IllegalArgumentException(PositionResolver.cannotConvert(system)));
     return reprojection.equals(Reprojection.NONE)
         ? polygon
         : new Polygon(polygon.rings().stream().map(ring -> toLonLat(ring, reprojection)).toList());

@@ -14,7 +14,6 @@ public final class RejectsFile implements AutoCloseable {
   static final String HEADER = "file,line,reason,row";
 
   private final CsvWriter csv;
-  
 
   /// Replaces what is at the path, so that an earlier run's rows are not taken for this one's.
   public RejectsFile(Path path) throws IOException {
@@ -26,7 +25,6 @@ public final class RejectsFile implements AutoCloseable {
     for (RejectedRow reject : rejects) {
       csv.writeRecord(reject.source(), Long.toString(reject.line()), reject.reason(), reject.row());
     }
-    
   }
 
   @Override

@@ -1,5 +1,7 @@
 package depot.files;
 
+import depot.formats.RowRules;
+import depot.formats.Wkb;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.BadInputException;
@@ -46,7 +48,7 @@ public final class FileTargets {
         new FuzzTarget(
             "wkb",
             BadInputException.class,
-            input -> Wkb.ordinate(input, 2),
+            input -> Wkb.parse(input),
             () ->
                 List.of(
                     HexFormat.of().parseHex("01010000a0e6100000" + "000000000000f03f".repeat(3)))),
@@ -62,7 +64,7 @@ public final class FileTargets {
     try (var scratch = ScratchDirectory.open()) {
       DropFile file = DropFile.of(scratch.write("drops", bytes));
       try (ChunkReader feed =
-          ChunkReader.open(file, new ChunkReader.Options(columns, true, _ -> {}, true))) {
+          ChunkReader.open(file, new ChunkReader.Options(columns, new RowRules(true, false, () -> false, EpsgCatalog.INSTANCE), _ -> {}, true))) {
         for (var piece = feed.next(BUFFER); piece.isPresent(); piece = feed.next(BUFFER)) {
           ParsedRows table = piece.get().parse().get();
           table.forEachPart(

@@ -1,23 +1,14 @@
 package depot.cli.common;
 
-import java.util.function.Predicate;
-import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
-import depot.formats.ParsedRows;
-import depot.formats.RowRules;
-import depot.files.ReadOptions;
-import depot.files.PolygonReader;
-import depot.client.PartitionClient;
-import depot.client.ClusterConnection;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import picocli.CommandLine.Mixin;
 import depot.files.DropFile;
 import depot.files.DropFiles;
+import depot.files.PolygonReader;
+import depot.files.ReadOptions;
 import depot.files.ReferenceSystemCheck;
 import depot.files.RejectsFile;
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
+import depot.formats.ParsedRows;
 import depot.formats.PlanFiles;
 import depot.formats.RejectedRow;
 import depot.geometry.Space;
@@ -28,10 +19,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -84,7 +81,7 @@ public final class FileOptions {
 
   @Mixin private RowLimits limits = new RowLimits();
 
-private final List<RejectedRow> rejectedSites = new ArrayList<>();
+  private final List<RejectedRow> rejectedSites = new ArrayList<>();
   private final List<String> warningsOfSites = new ArrayList<>();
   private final ReferenceSystemCheck systems = new ReferenceSystemCheck();
   private final List<RowTally.Count> siteCounts = new ArrayList<>();
@@ -95,10 +92,17 @@ private final List<RejectedRow> rejectedSites = new ArrayList<>();
 
   /// Says where the drops are, before sites and polygons are read into their space.
   public void readFor(List<Path> paths, @Nullable ClusterOptions cluster) {
-    target = new TargetSpace(cluster != null ? TargetSpace.of(cluster)
-      : () -> paths.isEmpty() ? Optional.empty() : DropFiles.of(paths, columns()).peekSpace()); }
+    target =
+        new TargetSpace(
+            cluster != null
+                ? TargetSpace.of(cluster)
+                : () ->
+                    paths.isEmpty()
+                        ? Optional.empty()
+                        : DropFiles.of(paths, columns()).peekSpace());
+  }
 
-/// Says which space a cluster or a plan has, so that the drops are read into it too.
+  /// Says which space a cluster or a plan has, so that the drops are read into it too.
   public void readInto(TargetSpace.Lookup space) {
     target = new TargetSpace(space);
     dropsDecideSpace = false;
@@ -110,7 +114,8 @@ private final List<RejectedRow> rejectedSites = new ArrayList<>();
   }
 
   public DropFiles files(List<Path> paths) throws IOException {
-    limits.requireValid(); DropFiles files = DropFiles.of(paths, columns());
+    limits.requireValid();
+    DropFiles files = DropFiles.of(paths, columns());
     for (DropFile file : files.byPartition().values()) {
       if (rejects != null
           && Files.exists(rejects)
@@ -130,7 +135,7 @@ private final List<RejectedRow> rejectedSites = new ArrayList<>();
     return new PolygonReader(target, systems);
   }
 
-public ColumnMapping columns() {
+  public ColumnMapping columns() {
     return ColumnMapping.parse(coordinates, Optional.ofNullable(partition))
         .withCount(Optional.ofNullable(count));
   }
@@ -138,7 +143,7 @@ public ColumnMapping columns() {
   /// Reads a table of sites in order: by `--columns` if it has those, and otherwise by the usual
   /// names, as always for a plan's own. Its bad rows go to `--rejects` too.
   public Space readSites(Path file, Consumer<DropFiles.Chunk> sink) {
-    
+
     try (var spool = new PipeSpool()) {
       DropFiles given = spool.withoutPipes(DropFiles.of(List.of(file)));
       DropFile table = given.byPartition().firstEntry().getValue();
@@ -170,30 +175,43 @@ public ColumnMapping columns() {
   private Space readSites(DropFiles file, ColumnMapping columns, Consumer<DropFiles.Chunk> sink) {
     DropFiles table = new DropFiles(file.byPartition(), columns).asTables();
     var counts = new RowTally();
-    Space space = table.read(1, systems.andThen(sink), options(target, warningsOfSites::add, (part, rows) -> {
-      counts.add(part, rows);
-      rejectedSites.addAll(rows.rejects());
-    }));
+    Space space =
+        table.read(
+            1,
+            systems.andThen(sink),
+            options(
+                target,
+                warningsOfSites::add,
+                (part, rows) -> {
+                  counts.add(part, rows);
+                  rejectedSites.addAll(rows.rejects());
+                }));
     siteCounts.add(counts.total());
     return space;
   }
 
-  private ReadOptions options(BooleanSupplier planar, Consumer<String> warnings, BiConsumer<DropFile, ParsedRows> parsed) {
+  private ReadOptions options(
+      BooleanSupplier planar, Consumer<String> warnings, BiConsumer<DropFile, ParsedRows> parsed) {
     return new ReadOptions(rejects != null, literal::contains, planar, warnings, parsed);
   }
 
-  private ReadOptions optionsForDrops(Consumer<String> warnings, BiConsumer<DropFile, ParsedRows> parsed) {
+  private ReadOptions optionsForDrops(
+      Consumer<String> warnings, BiConsumer<DropFile, ParsedRows> parsed) {
     return options(dropsDecideSpace ? () -> false : target, warnings, parsed);
   }
 
-/// For drops in a cluster, where the options can apply only to tables of sites.
+  /// For drops in a cluster, where the options can apply only to tables of sites.
   public void finishWithoutDrops(Terminal terminal) throws IOException {
     warningsOfSites.forEach(terminal::warn);
     if (!siteCounts.isEmpty() && partition == null && count == null && !limits.statesRows()) {
       if (rejects != null) {
         InputPaths.requireNotAnInput(command, "--rejects", rejects);
         try (var aside = new RejectsFile(rejects)) {
-          aside.add(rejectedSites); } report(terminal); } } else if (!columns().equals(ColumnMapping.DEFAULT) || rejects != null || limits.statesRows()) {
+          aside.add(rejectedSites);
+        }
+        report(terminal);
+      }
+    } else if (!columns().equals(ColumnMapping.DEFAULT) || rejects != null || limits.statesRows()) {
       throw new IllegalArgumentException(
           "--columns, --partition-column, --count-column, --rejects and --rows are for files, not for --url");
     }
@@ -309,12 +327,18 @@ public ColumnMapping columns() {
       if (aside != null) {
         aside.add(rejectedSites);
       }
-      space = files.read(threads, metered, optionsForDrops(terminal::warn, (file, rows) -> {
-        counts.add(file, rows);
-        if (aside != null) {
-          aside.add(rows.rejects());
-        }
-      }));
+      space =
+          files.read(
+              threads,
+              metered,
+              optionsForDrops(
+                  terminal::warn,
+                  (file, rows) -> {
+                    counts.add(file, rows);
+                    if (aside != null) {
+                      aside.add(rows.rejects());
+                    }
+                  }));
     } catch (BadInputException bad) {
       throw withAdvice(bad);
     }
@@ -323,7 +347,8 @@ public ColumnMapping columns() {
     // A cluster or a plan that is Euclidean says that a plane is meant, as --columns does.
     Optional<String> suspicion = degrees.suspicion().filter(_ -> coordinates.isEmpty());
     if (dropsDecideSpace && suspicion.isPresent() && !degrees.reachesOrigin()) {
-      throw new BadInputException(files.byPartition().firstEntry().getValue().toString(), suspicion.get());
+      throw new BadInputException(
+          files.byPartition().firstEntry().getValue().toString(), suspicion.get());
     } else if (dropsDecideSpace) {
       target.requireAsAssumed(space);
     }
@@ -348,12 +373,13 @@ public ColumnMapping columns() {
   public void report(Terminal terminal) {
     if (rejects != null) {
       long rows = tally.total().rejected() + rejectedSites.size();
-      terminal.result("Set %s aside in %s".formatted(PlanSummaryText.count(rows, "bad row"), rejects));
+      terminal.result(
+          "Set %s aside in %s".formatted(PlanSummaryText.count(rows, "bad row"), rejects));
     }
     siteCounts.forEach(limits::requireFewRejects);
   }
 
-private BadInputException withAdvice(BadInputException bad) {
+  private BadInputException withAdvice(BadInputException bad) {
     return switch (bad.fault()) {
       case ROW -> bad.withAdvice("correct it, or set bad rows aside with --rejects FILE");
       case COLUMNS ->

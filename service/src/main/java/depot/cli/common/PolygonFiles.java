@@ -4,14 +4,12 @@ import depot.files.PolygonReader;
 import depot.files.PolygonValidator;
 import depot.files.ReferenceSystemCheck;
 import depot.formats.BadInputException;
-import depot.formats.GeoJsonPolygons;
 import depot.geometry.Polygon;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import picocli.CommandLine.Option;
 
@@ -37,7 +35,7 @@ public final class PolygonFiles {
 
   private List<Polygon> read(Path file, PolygonReader reader) {
 
-var validator = new PolygonValidator();
+    var validator = new PolygonValidator();
     var polygons = new ArrayList<Polygon>();
     reader.read(
         file.toString(),

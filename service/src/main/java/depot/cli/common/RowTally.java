@@ -13,7 +13,8 @@ public final class RowTally {
   /// @param rows the good ones and the rejected
   /// @param example an early one of the rejected
   /// @param interpreted see [ParsedRows#isInterpreted]
-  public record Count(long rows, long rejected, Optional<RejectedRow> example, boolean interpreted) {
+  public record Count(
+      long rows, long rejected, Optional<RejectedRow> example, boolean interpreted) {
     static final Count NONE = new Count(0, 0, Optional.empty(), false);
 
     Count plus(Count other) {

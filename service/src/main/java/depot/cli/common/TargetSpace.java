@@ -1,7 +1,7 @@
 package depot.cli.common;
 
-import depot.client.PartitionClient;
 import depot.client.ClusterConnection;
+import depot.client.PartitionClient;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.io.UncheckedIOException;

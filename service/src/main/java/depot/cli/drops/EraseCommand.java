@@ -5,6 +5,7 @@ import depot.cli.common.ExitCode;
 import depot.cli.common.ParallelTasks;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.common.PolygonFiles;
+import depot.cli.common.TargetSpace;
 import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
@@ -63,7 +64,7 @@ public final class EraseCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<Polygon> polygons = polygonFiles.read(within);
+    List<Polygon> polygons = polygonFiles.read(within, TargetSpace.of(cluster));
     if (id.matches("\\.{0,2}")) {
       throw new IllegalArgumentException("--id cannot be empty, '.' or '..'");
     }

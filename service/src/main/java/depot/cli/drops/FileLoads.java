@@ -1,15 +1,13 @@
 package depot.cli.drops;
 
-import depot.cli.common.PlanSummaryText;
-import depot.formats.BadInputException;
-import depot.client.LoadClient;
-import java.util.function.Consumer;
-import java.util.HashSet;
 import depot.cli.common.FileOptions;
+import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
 import depot.client.BatchUploader;
+import depot.client.LoadClient;
 import depot.files.DropFile;
 import depot.files.DropFiles;
+import depot.formats.BadInputException;
 import depot.geometry.Points;
 import depot.load.Load;
 import depot.load.LoadManifest;
@@ -18,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +25,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -48,7 +48,7 @@ final class FileLoads {
   private final FileOptions reading;
   private final Function<DropFiles.Chunk, SortedMap<Integer, Points>> router;
   private final Consumer<DropFiles.Chunk> inspector;
- private final Optional<String> givenId;
+  private final Optional<String> givenId;
   private final Terminal terminal;
   private final Map<DropFile, FileScan> scans = new ConcurrentHashMap<>();
   private final Map<FilePart, LoadManifest> manifests = new HashMap<>();
@@ -58,7 +58,11 @@ final class FileLoads {
   /// @param earlier has the files, which are read in order and more than once, and the router,
   ///   which gives a chunk's rows by partition, or throws if the cluster cannot take them
   /// @param inspector sees the chunks of the first reading
-  FileLoads(LiteralLoads earlier, FileOptions reading, Consumer<DropFiles.Chunk> inspector, Terminal terminal)
+  FileLoads(
+      LiteralLoads earlier,
+      FileOptions reading,
+      Consumer<DropFiles.Chunk> inspector,
+      Terminal terminal)
       throws IOException {
     this.files = earlier.files();
     this.reading = reading;
@@ -73,7 +77,8 @@ final class FileLoads {
   /// Those whose loads have been opened, by this run or by an earlier one.
   Set<DropFile> saved(Collection<DropFile> among, LoadClient client) throws IOException {
     var byFile = new HashMap<DropFile, Map<Integer, LoadManifest>>();
-    manifests.forEach((part, manifest) -> byFile.computeIfAbsent(part.file(), _ -> new TreeMap<>()).put(part.partition(), manifest));
+    manifests.forEach((part, manifest) ->
+        byFile.computeIfAbsent(part.file(), _ -> new TreeMap<>()).put(part.partition(), manifest));
     var saved = new HashSet<DropFile>();
     for (DropFile file : among) {
       if (LiteralLoads.isSaved(byFile.getOrDefault(file, Map.of()), client)) {
@@ -83,7 +88,7 @@ final class FileLoads {
     return saved;
   }
 
-Collection<DropFile> all() {
+  Collection<DropFile> all() {
     return files.byPartition().values();
   }
 
@@ -180,7 +185,10 @@ Collection<DropFile> all() {
       literal = earlier.savedAmong(interpreted, THREADS);
       reason = "with no count in thousands and no reference system converted";
     } catch (BadInputException doubt) {
-      literal = doubt.fault() == BadInputException.Fault.DOUBT ? earlier.savedAmong(all(), THREADS) : Set.of();
+      literal =
+          doubt.fault() == BadInputException.Fault.DOUBT
+              ? earlier.savedAmong(all(), THREADS)
+              : Set.of();
       if (literal.isEmpty()) {
         throw doubt;
       }
@@ -190,7 +198,11 @@ Collection<DropFile> all() {
       reading.readLiterally(literal);
       terminal.warn(
           "the cluster has the rows of %s as depot 0.1 read them, so they are read that way again, %s. To replace such a load, retract it, and ingest the file under a new --load"
-              .formatted(literal.size() == 1 ? literal.iterator().next() : PlanSummaryText.count(literal.size(), "file"), reason));
+              .formatted(
+                  literal.size() == 1
+                      ? literal.iterator().next()
+                      : PlanSummaryText.count(literal.size(), "file"),
+                  reason));
       scan();
     }
   }
@@ -200,13 +212,19 @@ Collection<DropFile> all() {
     manifests.clear();
     copies.clear();
     distinct.clear();
-    reading.scan(files, THREADS, "Checking", terminal,
+    reading.scan(
+        files,
+        THREADS,
+        "Checking",
+        terminal,
         chunk -> {
-          scans.computeIfAbsent(chunk.file(), FileScan::new).add(chunk.number(), router.apply(chunk));
+          scans
+              .computeIfAbsent(chunk.file(), FileScan::new)
+              .add(chunk.number(), router.apply(chunk));
           inspector.accept(chunk);
         });
 
-var byLoad = new HashMap<LoadKey, FilePart>();
+    var byLoad = new HashMap<LoadKey, FilePart>();
     for (DropFile file : files.byPartition().values()) {
       Map<Integer, LoadManifest> ofFile =
           Optional.ofNullable(scans.get(file))

@@ -43,7 +43,8 @@ public final class IngestCommand implements Callable<Integer> {
           loads.scan(
               given, new PartitionClient(connection).allowedArea(), connection, spool, terminal);
       var client = new LoadClient(connection);
-      loads.requireFewRejects(files, client); var ingestion = new Ingestion(files, client, terminal);
+      loads.requireFewRejects(files, client);
+      var ingestion = new Ingestion(files, client, terminal);
       // Otherwise an empty file is in no partition, and its id may well serve other files.
       if (!loads.hasPartitionColumn()) {
         for (DropFile file : files.empty()) {

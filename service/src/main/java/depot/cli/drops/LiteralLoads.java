@@ -5,7 +5,6 @@ import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.files.ReadOptions;
 import depot.formats.BadInputException;
-import depot.formats.RowRules;
 import depot.geometry.Points;
 import depot.load.LoadManifest;
 import java.io.IOException;
@@ -19,8 +18,8 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /// Finds the files that are saved already as [RowRules#literal] reads them, which is how release
-/// 0.1 did. Read in today's way, such a file would be refused, or have another hash and count twice,
-/// and it could not be retracted.
+/// 0.1 did. Read in today's way, such a file would be refused, or have another hash and count
+/// twice, and it could not be retracted.
 ///
 /// @param planar whether the cluster is Euclidean
 record LiteralLoads(

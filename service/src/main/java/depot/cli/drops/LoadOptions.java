@@ -96,13 +96,21 @@ final class LoadOptions {
     var strays = new ConcurrentHashMap<DropFile, BadInputException>();
     var client = new LoadClient(connection);
     reading.readInto(() -> Optional.of(shape.space()));
-    var loads = new FileLoads(
-            new LiteralLoads(files, chunk -> route(files, chunk, shape), givenId(), shape.space() != Space.GEO, client),
+    var loads =
+        new FileLoads(
+            new LiteralLoads(
+                files,
+                chunk -> route(files, chunk, shape),
+                givenId(),
+                shape.space() != Space.GEO,
+                client),
             reading,
-            chunk -> allowed.ifPresent(area -> strays.computeIfAbsent(chunk.file(), _ -> stray(chunk, area))),
+            chunk ->
+                allowed.ifPresent(
+                    area -> strays.computeIfAbsent(chunk.file(), _ -> stray(chunk, area))),
             terminal);
 
-for (FileLoads.FilePart part : loads.distinct()) {
+    for (FileLoads.FilePart part : loads.distinct()) {
       BadInputException refusal = strays.get(part.file());
       if (refusal != null
           && client
@@ -135,7 +143,8 @@ for (FileLoads.FilePart part : loads.distinct()) {
   }
 
   boolean hasSetRowsAside() {
-    return reading.tally().total().rejected() > 0; }
+    return reading.tally().total().rejected() > 0;
+  }
 
   /// A load that has been opened keeps its receipt, however many rows it set aside.
   void requireFewRejects(FileLoads files, LoadClient client) throws IOException {

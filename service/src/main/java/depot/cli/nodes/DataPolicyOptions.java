@@ -32,7 +32,9 @@ final class DataPolicyOptions {
 
   DataPolicy read(Space space) {
     List<Polygon> polygons =
-        allowedArea == null ? List.of() : new PolygonFiles().read(List.of(allowedArea));
+        allowedArea == null
+            ? List.of()
+            : new PolygonFiles().read(List.of(allowedArea), () -> Optional.of(space));
     new Scope(List.of(), polygons, List.of()).requireIn(space);
     if (retentionDays != null && !(retentionDays > 0 && retentionDays <= MAX_RETENTION_DAYS)) {
       throw new IllegalArgumentException(

@@ -2,7 +2,6 @@ package depot.cli.plans;
 
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
-import depot.files.ReferenceSystemCheck;
 import depot.geometry.Points;
 import depot.plan.Question;
 import depot.plan.Scope;
@@ -31,13 +30,13 @@ final class ExpectedQuestion {
 
   @Mixin private ScopeOptions scope = new ScopeOptions();
 
-  private ReferenceSystemCheck systems = new ReferenceSystemCheck();
+  private Scope ownScope = Scope.EVERYTHING;
   private @Nullable Siting ownSiting;
   private @Nullable Points ownFixed;
 
   /// Call it first.
   void readFiles(FileOptions reading) {
-    systems = reading.referenceSystems();
+    ownScope = scope.scope(reading.polygons());
     ownSiting =
         sites == null
             ? null
@@ -59,7 +58,7 @@ final class ExpectedQuestion {
     if (ownFixed != null) {
       compare("fixed depots", "--fixed", asked.fixedIn(ownFixed.space()), ownFixed, faults);
     }
-    Scope own = scope.scope(systems);
+    Scope own = ownScope;
     if (!own.equals(Scope.EVERYTHING)) {
       compare("partitions", "--only", asked.scope().only(), own.only(), faults);
       compare("polygons", "--within", asked.scope().within(), own.within(), faults);

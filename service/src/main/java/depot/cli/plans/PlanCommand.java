@@ -1,5 +1,7 @@
 package depot.cli.plans;
 
+import static depot.formats.BadInputException.quote;
+
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.FileOptions;
 import depot.cli.common.Terminal;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -45,11 +48,10 @@ public final class PlanCommand implements Callable<Integer> {
 
   @Option(
       names = "-k",
-      split = ",",
-      paramLabel = "K",
+      paramLabel = "K[,K...]",
       description =
           "How many sites. With up to eight values, such as 1000,2000,4000, each gets a plan of the same drops in DIR/K, and DIR/curve.csv and curve.svg compare them.")
-  private List<Integer> ks = List.of();
+  private List<String> kLists = List.of();
 
   @Option(
       names = "--radius",
@@ -147,6 +149,7 @@ public final class PlanCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    List<Integer> ks = kLists.stream().flatMap(PlanCommand::valuesOfK).toList();
     if (ks.isEmpty() == (radius == null)) {
       throw new IllegalArgumentException("give either -k=K or --radius=LENGTH");
     }
@@ -161,6 +164,7 @@ public final class PlanCommand implements Callable<Integer> {
     Optional<DistanceLiteral> reach = Optional.ofNullable(radius).map(DistanceLiteral::parse);
     Question goal =
         !ks.isEmpty() ? Question.sites(ks) : Question.fewestSites(reach.orElseThrow().value());
+    reading.readFor(files, cluster);
     Optional<SiteTable> candidates = QuestionFiles.candidates(sites, reading);
     Optional<SiteTable> depots = Optional.ofNullable(fixed).map(this::readSites);
     Optional<SiteTable> start =
@@ -181,7 +185,7 @@ public final class PlanCommand implements Callable<Integer> {
             .withColumns(
                 new SiteColumns.Given(columnsOf(depots), columnsOf(candidates), columnsOf(start)))
             .withMaxMoved(maxMoved)
-            .withScope(scope.scope(reading.referenceSystems()));
+            .withScope(scope.scope(reading.polygons()));
     List<Path> directories =
         PlanOutput.directories(out, question.forEachK().stream().map(Question::k).toList());
     PlanOutput.requireWritable(spec, out, directories);
@@ -196,6 +200,21 @@ public final class PlanCommand implements Callable<Integer> {
         reading.saveColumns(files, directory);
       }
       return exitCode;
+    }
+  }
+
+  private static Stream<Integer> valuesOfK(String list) {
+    // No k is written with a leading zero, so 10,000 is not 10 and 0.
+    if (list.matches("\\d,\\d{3}|(.*,)?\\d+,0\\d\\d(,.*)?")) {
+      throw new IllegalArgumentException(
+          "-k %s is ambiguous, as a comma separates values of k; write a number without one, such as 1500, or give each value its own -k"
+              .formatted(quote(list)));
+    }
+    try {
+      return Stream.of(list.split(",", -1)).map(k -> Integer.valueOf(k.strip())).toList().stream();
+    } catch (NumberFormatException _) {
+      throw new IllegalArgumentException(
+          "-k is a whole number or a list such as 10,20, not " + quote(list));
     }
   }
 

@@ -2,7 +2,7 @@ package depot.cli.plans;
 
 import depot.cli.common.PartitionRanges;
 import depot.cli.common.PolygonFiles;
-import depot.files.ReferenceSystemCheck;
+import depot.files.PolygonReader;
 import depot.plan.Scope;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,10 +39,10 @@ final class ScopeOptions {
     return only.isEmpty() && within.isEmpty() && exclude.isEmpty();
   }
 
-  Scope scope(ReferenceSystemCheck systems) {
+  Scope scope(PolygonReader reader) {
     return new Scope(
         PartitionRanges.parse("--only", only, MAX_PARTITIONS),
-        polygons.read(within, systems),
-        polygons.read(exclude, systems));
+        polygons.read(within, reader),
+        polygons.read(exclude, reader));
   }
 }

@@ -73,6 +73,7 @@ public final class ScoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    reading.readFor(files, cluster);
     QuestionFiles.SiteTable depots = QuestionFiles.sites(sites, Question.MAX_SITES, reading);
     var question =
         Question.score(depots.points())
@@ -82,7 +83,7 @@ public final class ScoreCommand implements Callable<Integer> {
             .withAllowPartial(allowPartial)
             .withThreads(threads.asked())
             .withName(name)
-            .withScope(scope.scope(reading.referenceSystems()));
+            .withScope(scope.scope(reading.polygons()));
     if (out != null) {
       PlanOutput.requireWritable(spec, out);
     }

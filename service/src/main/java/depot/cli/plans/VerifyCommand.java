@@ -1,6 +1,5 @@
 package depot.cli.plans;
 
-import java.util.Optional;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
 import depot.cli.common.FileOptions;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +64,8 @@ public final class VerifyCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Terminal terminal = Terminal.of(spec)) {
       reading.restoreColumns(files, directory, terminal);
-      reading.readInto(() -> Optional.of(PlanFiles.read(directory).space())); expected.readFiles(reading);
+      reading.readInto(() -> Optional.of(PlanFiles.read(directory).space()));
+      expected.readFiles(reading);
       try (PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
         return verify(directory, expected, source, threads.here(), terminal);
       }

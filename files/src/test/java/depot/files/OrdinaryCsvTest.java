@@ -1,0 +1,176 @@
+package depot.files;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import depot.formats.BadInputException;
+import depot.formats.ColumnMapping;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Files as people, spreadsheets, GIS tools and databases save them. `~` is a line break.
+class OrdinaryCsvTest {
+  private static final Points PAIR = Points.of(Space.GEO, 60, 10, 60.5, 11);
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lat,lon~60,10~60.5,11",
+        "lat,lon~60,10~   ~60.5,11~\t~",
+        "lat,lon,n~,,~60,10,a~\"\",\"\",\"\"~60.5,11,b~,,~,,",
+        "lat;lon~60;10~;~60,5;11~;;;~",
+        "Deliveries in May~lat,lon~60,10~60.5,11~",
+        "\"Report 5, north\",,~Made 2027-01-04,,~,,~~lat,lon,n~60,10,a~60.5,11,b~",
+        "# 12\" pipes~\"unclosed~lat\tlon~60\t10~60.5\t11~",
+        "sep=,~lat,lon~60,10~60.5,11~",
+        "\uFEFFsep=;\r~lat;lon\r~60;10\r~60,5;11\r~",
+        "\"sep=^\"~lat^lon~60^10~60.5^11~",
+        "stop,WKT~a,POINT (10 60)~b,point(11 60.5)~",
+        "Stops~stop,where~a,POINT (10 60)~b,POINT (11 60.5)",
+        "WKT;n~POINT Z (10 60 5);a~POINT ZM (11 60.5 5 1);b~",
+        "WKT,n~\"MULTIPOINT ((10 60))\",a~MULTIPOINT (11 60.5),b~",
+        "geom~SRID=4326;POINT(10 60)~SRID=4258;POINT(11 60.5)~",
+        "geom~0101000020E610000000000000000024400000000000004E40~\\x000000000140260000000000004"
+            + "04e400000000000~",
+        ".geo~\"{\"\"type\"\":\"\"Point\"\",\"\"coordinates\"\":[10,60]}\"~POINT (11 60.5)~",
+        "geometry~\"c(10, 60)\"~\"c(11, 60.5)\"~",
+        "X,Y,WKT~10,60,POINT (10 60)~11,60.5,POINT (11 60.5)~",
+        "lat,lon,WKT~60,10,POINT (10.0004 60.0004)~60.5,11,~",
+        "lat,lon,depot_point~60,10,POINT (1 2)~60.5,11,POINT (1 2)~"
+      })
+  void theseAreTheSameTwoDrops(String csv) throws IOException {
+    assertThat(read(csv, ColumnMapping.DEFAULT)).isEqualTo(PAIR);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          Title~~lat,lon~60,10~91,10~                       @ drops.csv:5: lat '91'
+          Title~Breite,Laenge~60,10~                        @ drops.csv:2: the header 'Breite,Laenge'
+          60,10~61,10~lat,lon~62,10~                        @ :1: '60,10' reads as a row
+          a,POINT (10 60)~b,POINT (11 60)~                  @ its first line is a row
+          a,b~POINT (10 60),POINT (11 60)~                  @ 'a' and 'b' both hold geometries
+          n,at~a,"(60.1, 10.2)"~                            @ does not say which is the latitude
+          WKT~POINT (10 60)~"LINESTRING (0 0, 1 1)"~        @ :3: the geometry is a linestring
+          WKT~POINT (10 60)~POINT EMPTY~                    @ :3: the geometry is empty
+          WKT~POINT (10 60)~POINT (11 6                     @ :3: the geometry is malformed
+          WKT~POINT (555776 6651832)~                       @ --columns x=NAME.x,y=NAME.y
+          WKT~SRID=4807;POINT (0.1 54)~                     @ 'EPSG:4807' is not one that depot can convert
+          lat,lon,WKT~60,10,POINT (10 60)~60,10,POINT (10.01 60)~ @ :3: its columns say 60.0,10.0 but its geometry says 60.0,10.01
+          x,y,WKT~500000,6000000,POINT (500900 6000000)~    @ its columns say
+          WKT,n~POINT (10 60),"Big~POINT (11 60),5"~        @ stray quote
+          lat,lon,a,b~1,1,x,"Big~2,2,x~pipe 5"~             @ stray quote
+          a,lat,lon,b~x,1,1,"Big~2,2~pipe 5"~               @ stray quote
+          lat,lon~40.7128,-74.0060~34.0522,-118.24          @ seems cut off
+          lat,lon~40.71,-74.006~40.7,-73.99~34.0522,-11     @ seems cut off
+          lat,lon~40,-74~34,-1                              @ seems cut off
+          lat,lon~40,-74~34,-118.                           @ seems cut off
+          lat,lon~40.7128,-7                                @ seems cut off
+          """)
+  void whatCouldBeMisreadIsRefusedWithItsCause(String csv, String complaint) {
+    assertThatExceptionOfType(BadInputException.class)
+        .isThrownBy(() -> read(csv, ColumnMapping.DEFAULT))
+        .withMessageContaining(complaint);
+  }
+
+  @Test
+  void oneShortNumberAmongManyDoesNotHideACut() {
+    String rows = "lat,lon~40,-74.5~" + "40,-74.123456~".repeat(50);
+
+    assertThatExceptionOfType(BadInputException.class)
+        .isThrownBy(() -> read(rows + "40,-74.1", ColumnMapping.DEFAULT))
+        .withMessageContaining("seems cut off");
+  }
+
+  @Test
+  void theUserChoosesAmongGeometriesColumnsAndOrders() throws IOException {
+    String csv = "lat,lon,WKT,at~1,2,POINT (10 60),\"(60, 10)\"~3,4,POINT (11 60.5),\"60.5, 11\"~";
+
+    assertThat(read(csv, axes("lon=WKT.x,lat=WKT.y"))).isEqualTo(PAIR);
+    assertThat(read(csv, axes("lat=at.x,lon=at.y"))).isEqualTo(PAIR);
+    assertThat(read(csv, axes("lat=lat,lon=lon"))).isEqualTo(Points.of(Space.GEO, 1, 2, 3, 4));
+    assertThat(read("g~POINT Z (1 2 3)~", axes("x=g.x,y=g.y,z=g.z")))
+        .isEqualTo(Points.of(Space.EUCLIDEAN_3, 1, 2, 3));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          lat,lon,n~60.5,10,"82,872"~        @ 82872
+          n,lat,lon~"1,082,872.00",60,10~    @ 1082872
+          lat,lon,n~60.5,10,"1,23,456"~      @ 123456
+          lat,lon,n~60.5,10,12.000~          @ 12
+          n;lat;lon~12.000;60;10~1;60,5;10~  @ 12001
+          lat;lon;n~60,5;10;12,0~            @ 12
+          lat;lon;n~60,5;10;12 345~          @ 12345
+          lat;lon;n~60.5;10;12'345~          @ 12345
+          lat|lon|n~60.5|10|1,500~           @ 1500
+          lat;lon;n~60,5;10;1,500~           @ -1
+          lat;lon;n~60.5;10;1,500~           @ -1
+          lat;lon;n~60.5;10;12.000~          @ -1
+          lat,lon,n~"60,5",10,"1,500"~       @ -1
+          lat,lon,n~60.5,10,"0,750"~         @ -1
+          lat,lon,n~60.5,10,"1,50"~          @ -1
+          lat,lon,n~60.5,10,1.500~           @ -1
+          """)
+  void aCountInThousandsIsReadWhereItsMarkCannotBeADecimalOne(String csv, int drops)
+      throws IOException {
+    ColumnMapping counted = ColumnMapping.DEFAULT.withCount(Optional.of("n"));
+
+    if (drops >= 0) {
+      assertThat(read(csv, counted).size()).isEqualTo(drops);
+    } else {
+      assertThatExceptionOfType(BadInputException.class)
+          .isThrownBy(() -> read(csv, counted))
+          .withMessageContaining("is not a whole number");
+    }
+  }
+
+  @Test
+  void filesOfOtherKindsAreNamed() throws IOException {
+    assertNamed("\0\0'\n\0\0", "a shapefile", "ogr2ogr");
+    assertNamed("SQLite format 3\0" + "\0".repeat(52) + "GPKG", "a GeoPackage", "ogr2ogr");
+    assertNamed("\u00d0\u00cf\21\u00e0", "a workbook", "as CSV");
+    assertNamed("PK\3\4" + "\0".repeat(26) + "stops.shp", "a zip archive", "unpack");
+    assertNamed("<?xml version=\"1.0\"?><kml>", "KML", "ogr2ogr");
+  }
+
+  private void assertNamed(String bytes, String... phrases) throws IOException {
+    Path file = Files.writeString(directory.resolve("places"), bytes, ISO_8859_1);
+    assertThatExceptionOfType(BadInputException.class)
+        .isThrownBy(() -> DropFiles.of(List.of(file)).read(1, _ -> {}, _ -> {}))
+        .withMessageContainingAll(phrases);
+  }
+
+  private static ColumnMapping axes(String columns) {
+    return ColumnMapping.parse(columns, Optional.empty());
+  }
+
+  private Points read(String csv, ColumnMapping columns) throws IOException {
+    Path file = Files.writeString(directory.resolve("drops.csv"), csv.replace('~', '\n'));
+    var chunks = new ArrayList<Points>();
+    Space space =
+        DropFiles.of(List.of(file), columns).read(1, chunk -> chunks.add(chunk.drops()), _ -> {});
+    return chunks.stream().reduce(Points.of(space), Points::concat);
+  }
+}
