@@ -81,8 +81,8 @@ class DropFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"40.71,-74\n34.05,-118.2437", "1,2\n3,123", "1,1.5e-10\n3,2.5e-11"})
-  void everyCutWithinARaggedLastNumberIsRefused(String rows) throws IOException {
+  @ValueSource(strings = {"1,-74.00601\n2,-74.0061\n3,-118.2437", "1,120\n3,123", "1,1.5e-10\n3,2.5e-11"})
+  void everyCutThatLeavesANumberShorterThanTheOthersIsRefused(String rows) throws IOException {
     String whole = "lat,lon\n" + rows;
 
     for (int length = whole.lastIndexOf('\n') + 2; length < whole.length(); length++) {

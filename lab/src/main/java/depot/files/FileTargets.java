@@ -1,13 +1,13 @@
 package depot.files;
 
-import depot.formats.RowRules;
-import depot.formats.Wkb;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
 import depot.formats.CsvBlockReader;
 import depot.formats.ParsedRows;
+import depot.formats.RowRules;
+import depot.formats.Wkb;
 import depot.lab.fuzz.FuzzSeeds;
 import depot.lab.fuzz.FuzzTarget;
 import depot.lab.fuzz.ScratchDirectory;
@@ -64,7 +64,13 @@ public final class FileTargets {
     try (var scratch = ScratchDirectory.open()) {
       DropFile file = DropFile.of(scratch.write("drops", bytes));
       try (ChunkReader feed =
-          ChunkReader.open(file, new ChunkReader.Options(columns, new RowRules(true, false, () -> false, EpsgCatalog.INSTANCE), _ -> {}, true))) {
+          ChunkReader.open(
+              file,
+              new ChunkReader.Options(
+                  columns,
+                  new RowRules(true, false, () -> false, EpsgCatalog.INSTANCE),
+                  _ -> {},
+                  true))) {
         for (var piece = feed.next(BUFFER); piece.isPresent(); piece = feed.next(BUFFER)) {
           ParsedRows table = piece.get().parse().get();
           table.forEachPart(

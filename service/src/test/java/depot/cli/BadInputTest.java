@@ -30,7 +30,7 @@ class BadInputTest {
           lat,lon~1,12f~                         | 2 | '12f'
           lat,lon~1,0x1p3~                       | 2 | '0x1p3'
           lat,lon~1,~                            | 2 | lon ''
-          lat,lon~1,2~ ~                         | 3 | lat ' '
+          lat,lon~1,2~ ,2~                       | 3 | lat ' '
           lat,lon~1,2~lat,lon~3,4~               | 3 | lat 'lat'
           lat,lon~1,2,3~                         | 2 | found 3 in '1,2,3'
           lat,lon,note~1,2,a~3,4~                | 3 | found 2 in '3,4'

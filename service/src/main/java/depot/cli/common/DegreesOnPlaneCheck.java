@@ -12,7 +12,7 @@ import java.util.Optional;
 /// on the Earth that is open sea.
 final class DegreesOnPlaneCheck {
   /// The nearest land is over four degrees from the origin.
-  private static final double NEAR_ORIGIN = 2;
+  private static final double NEAR_ORIGIN = 4;
 
   /// Geocoders write `0,0` or `1,1` for an address that they cannot find, but seldom this often.
   private static final int PLACEHOLDER_ONE_IN = 10;

@@ -71,8 +71,11 @@ class InputFormatsTest {
   }
 
   @Test
-  void aProjectedGeometryIsEuclideanAndALongFileIsReadToItsEnd() throws IOException {
-    plan(2, FIXTURES.resolve("geo-projected.parquet")).exits(0);
+  void aProjectedGeometryIsEuclideanOnRequestAndALongFileIsReadToItsEnd() throws IOException {
+    plan(40, FIXTURES.resolve("geo-projected.parquet")).exits(0);
+    depot("score", out(), CSV, "--out", directory.resolve("score")).exits(0);
+    assertThat(PlanFiles.read(directory.resolve("score")).radius()).isLessThan(3);
+    plan(2, FIXTURES.resolve("geo-projected.parquet"), "--columns=x=geometry.x,y=geometry.y").exits(0);
     assertThat(PlanFiles.read(out()).space()).isEqualTo(Space.EUCLIDEAN_2);
 
     var grid = new StringBuilder("x,y\n");
@@ -143,7 +146,7 @@ class InputFormatsTest {
                 .getBytes(UTF_8));
     Path parquet = Files.copy(FIXTURES.resolve("dirty.parquet"), directory.resolve("1.parquet"));
     Path shapes = Files.copy(FIXTURES.resolve("geo-dirty.parquet"), directory.resolve("2.parquet"));
-    CommandRun run = plan(2, csv, parquet, shapes, "--rejects", rejects(), "--threads", 1).exits(0);
+    CommandRun run = plan(2, csv, parquet, shapes, "--rejects", rejects(), "--max-rejects=8", "--threads", 1).exits(0);
     assertThat(run.out()).contains("Set 8 bad rows aside in " + rejects(), "for 5 drops");
     assertThat(Files.readString(rejects()).replace(directory + "/", ""))
         .isEqualTo(
@@ -161,7 +164,7 @@ class InputFormatsTest {
             """);
 
     depot("verify", out(), csv, parquet, shapes).complains("0.csv:3: ");
-    depot("verify", out(), csv, parquet, shapes, "--rejects", rejects()).exits(0);
+    depot("verify", out(), csv, parquet, shapes, "--rejects", rejects(), "--max-rejects=8").exits(0);
     plan(2, csv, "--rejects", csv).complains("among the files of drops");
     plan(2, csv, parquet, "--only", 1, "--rejects", csv).complains("among the files of drops");
     assertThat(Files.readString(csv)).endsWith("5,6,ok\r\n");
@@ -241,14 +244,14 @@ class InputFormatsTest {
       textBlock =
           """
           Ort;Breite;Laenge~a;1;2~                    @ with --columns
-          lat,lon,note~1,2,a~,,~                      @ with --rejects
+          lat,lon,note~1,2,a~,,b~                     @ with --rejects
           x,y~"1,234",5~                              @ x '1,234' is not a finite number
           x;y~1.234,5;5~                              @ x '1.234,5' is not a finite number
           lat;lon~1,25;2,25~1,25;2,25~1,25;2,2        @ seems cut off
           {"features": [{"geometry": null}]}          @ :1: the geometry is 'null', not a point
           {"type": "Point", "coordinates": [2, 91]}   @ lat '91' is outside
           {"features": [                              @ cut off or not JSON
-          {"features": [], "crs": {"properties": {"name": "EPSG:2263"}}} @ not known to be in degrees
+          {"features": [], "crs": {"properties": {"name": "EPSG:2263"}}} @ 'EPSG:2263' is declared after
           """)
   void textThatCouldBeMisreadIsRefused(String text, String complaint) throws IOException {
     plan(1, write("drops", text.replace('~', '\n').getBytes(UTF_8))).complains(complaint);
@@ -262,7 +265,7 @@ class InputFormatsTest {
 
   @Test
   void aCountWhosePointMayGroupThousandsIsRefused() throws IOException {
-    Path german = write("plz.csv", "lat;lon;n\n48,1;11,6;2.0\n52,5;13,4;12.000\n".getBytes(UTF_8));
+    Path german = write("plz.csv", "lat;lon;n\n48.1;11.6;2.0\n52.5;13.4;12.000\n".getBytes(UTF_8));
     plan(1, german, "--count-column=n").complains("plz.csv:3", "count '12.000'");
   }
 

@@ -42,9 +42,11 @@ class DoubtfulInputTest {
   }
 
   @Test
-  void columnsXAndYThatLookLikeDegreesGetAWarning() throws IOException {
+  void columnsXAndYThatLookLikeDegreesAreRefusedUnlessTheyReachTheOrigin() throws IOException {
     String degrees = "X,Y\n-74.01,40.71\n-118.24,34.05\n";
-    assertThat(warnings(degrees)).contains("look like degrees", "--columns lon=x,lat=y");
+    plan(degrees).complains("look like degrees", "--columns lon=x,lat=y");
+    plan(degrees + "-74.5,40.5\n".repeat(9) + "0,0\n").complains("look like degrees");
+    assertThat(warnings(degrees + "0.5,1.5\n")).contains("look like degrees");
     assertThat(warnings(degrees, "--columns=lon=x,lat=y")).isEmpty();
     assertThat(warnings(degrees, "--columns=x=X,y=Y")).isEmpty();
     assertThat(warnings("x,y\n583960.5,4507523.5\n1.5,2.5\n")).isEmpty();

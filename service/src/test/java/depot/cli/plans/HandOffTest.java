@@ -57,8 +57,7 @@ class HandOffTest {
             "--sites",
             airports,
             "--columns=lat=n,lon=e",
-            "--rejects",
-            rejects,
+            "--rejects", rejects, "--max-rejects=1",
             "--out",
             out())
         .exits(0);

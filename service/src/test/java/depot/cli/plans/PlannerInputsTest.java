@@ -66,7 +66,8 @@ class PlannerInputsTest {
           """)
   void whatCouldBeMisreadIsRefusedAsDropsAndAsSites(String name, String complaint) {
     plan(INPUTS.resolve(name)).complains(name, complaint);
-    depot("score", INPUTS.resolve(name), PAIR).complains(name.equals("height.csv") ? "space" : complaint);
+    depot("score", INPUTS.resolve(name), PAIR)
+        .complains(name.equals("height.csv") ? "space" : complaint);
   }
 
   @Test
@@ -74,9 +75,17 @@ class PlannerInputsTest {
     Path moved = INPUTS.resolve("moved-depot.parquet");
     Path height = INPUTS.resolve("height.csv");
 
-    depot("score", moved, INPUTS.resolve("mercator.parquet"), "--columns=lon=geometry.x,lat=geometry.y", "--out", out()).exits(0);
+    depot(
+            "score",
+            moved,
+            INPUTS.resolve("mercator.parquet"),
+            "--columns=lon=geometry.x,lat=geometry.y",
+            "--out",
+            out())
+        .exits(0);
     assertThat(planned().radius()).isCloseTo(RADIUS_METRES, within(5.0));
-    depot("plan", height, "-k=2", "--columns=lon=x,lat=y", "--factor=1.01", "--out", out()).exits(0);
+    depot("plan", height, "-k=2", "--columns=lon=x,lat=y", "--factor=1.01", "--out", out())
+        .exits(0);
     assertThat(planned().radius()).isCloseTo(2780, within(30.0));
     plan(height, "--columns=x=x,y=y,z=z").exits(0);
     assertThat(planned().space()).isEqualTo(Space.EUCLIDEAN_3);
@@ -87,7 +96,15 @@ class PlannerInputsTest {
   @ValueSource(strings = {"planted-2d", "planted-3d", "uniform-2d", "uniform-3d"})
   void generatedPlanesAreNotTakenForDegrees(String workload) {
     Path drops = directory.resolve("drops");
-    depot("generate", workload, "--points=300", "--partitions=2", "--seed=1", "-k=9", "--out", drops)
+    depot(
+            "generate",
+            workload,
+            "--points=300",
+            "--partitions=2",
+            "--seed=1",
+            "-k=9",
+            "--out",
+            drops)
         .exits(0);
 
     plan(drops).exits(0);
