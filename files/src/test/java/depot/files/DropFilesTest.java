@@ -81,7 +81,8 @@ class DropFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1,-74.00601\n2,-74.0061\n3,-118.2437", "1,120\n3,123", "1,1.5e-10\n3,2.5e-11"})
+  @ValueSource(
+      strings = {"1,-74.00601\n2,-74.0061\n3,-118.2437", "1,120\n3,123", "1,1.5e-10\n3,2.5e-11"})
   void everyCutThatLeavesANumberShorterThanTheOthersIsRefused(String rows) throws IOException {
     String whole = "lat,lon\n" + rows;
 
@@ -89,7 +90,7 @@ class DropFilesTest {
       Path cut = write("cut.csv", whole.substring(0, length));
       assertThatExceptionOfType(BadInputException.class)
           .isThrownBy(() -> read(cut))
-          .withMessageStartingWith(cut + ":3: ");
+          .withMessageStartingWith(cut + ":" + whole.lines().count() + ": ");
     }
     assertThat(read(write("whole.csv", whole + "\n")).size()).isEqualTo(2);
   }

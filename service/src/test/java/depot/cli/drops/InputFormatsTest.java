@@ -75,7 +75,8 @@ class InputFormatsTest {
     plan(40, FIXTURES.resolve("geo-projected.parquet")).exits(0);
     depot("score", out(), CSV, "--out", directory.resolve("score")).exits(0);
     assertThat(PlanFiles.read(directory.resolve("score")).radius()).isLessThan(3);
-    plan(2, FIXTURES.resolve("geo-projected.parquet"), "--columns=x=geometry.x,y=geometry.y").exits(0);
+    plan(2, FIXTURES.resolve("geo-projected.parquet"), "--columns=x=geometry.x,y=geometry.y")
+        .exits(0);
     assertThat(PlanFiles.read(out()).space()).isEqualTo(Space.EUCLIDEAN_2);
 
     var grid = new StringBuilder("x,y\n");
@@ -146,7 +147,9 @@ class InputFormatsTest {
                 .getBytes(UTF_8));
     Path parquet = Files.copy(FIXTURES.resolve("dirty.parquet"), directory.resolve("1.parquet"));
     Path shapes = Files.copy(FIXTURES.resolve("geo-dirty.parquet"), directory.resolve("2.parquet"));
-    CommandRun run = plan(2, csv, parquet, shapes, "--rejects", rejects(), "--max-rejects=8", "--threads", 1).exits(0);
+    CommandRun run =
+        plan(2, csv, parquet, shapes, "--rejects", rejects(), "--max-rejects=8", "--threads", 1)
+            .exits(0);
     assertThat(run.out()).contains("Set 8 bad rows aside in " + rejects(), "for 5 drops");
     assertThat(Files.readString(rejects()).replace(directory + "/", ""))
         .isEqualTo(
@@ -164,7 +167,8 @@ class InputFormatsTest {
             """);
 
     depot("verify", out(), csv, parquet, shapes).complains("0.csv:3: ");
-    depot("verify", out(), csv, parquet, shapes, "--rejects", rejects(), "--max-rejects=8").exits(0);
+    depot("verify", out(), csv, parquet, shapes, "--rejects", rejects(), "--max-rejects=8")
+        .exits(0);
     plan(2, csv, "--rejects", csv).complains("among the files of drops");
     plan(2, csv, parquet, "--only", 1, "--rejects", csv).complains("among the files of drops");
     assertThat(Files.readString(csv)).endsWith("5,6,ok\r\n");

@@ -57,7 +57,9 @@ class HandOffTest {
             "--sites",
             airports,
             "--columns=lat=n,lon=e",
-            "--rejects", rejects, "--max-rejects=1",
+            "--rejects",
+            rejects,
+            "--max-rejects=1",
             "--out",
             out())
         .exits(0);

@@ -125,7 +125,8 @@ class QuestionsOverFilesTest {
   @Test
   void badPolygonsGetOneLine() throws IOException {
     within(directory.resolve("absent")).complains("absent: there is no such file");
-    within(file("a.json", "<kml>")).complains("a.json: it is KML"); within(file("a.json", "<b>")).complains("a.json: not JSON");
+    within(file("a.json", "<kml>")).complains("a.json: it is KML");
+    within(file("a.json", "<b>")).complains("a.json: not JSON");
     within(file("a.json", "{\"type\": \"Point\"}")).complains("must be Polygon", "'Point'");
     within(file("a.json", "{\"type\": \"FeatureCollection\", \"features\": []}"))
         .complains("no polygon");
