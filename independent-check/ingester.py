@@ -84,5 +84,5 @@ class Ingester:
             return "all.csv", csv(["region", *names], ((self.partition, *row) for row in rows)), ["--partition-column", "region"]
         if form == "rejects":
             return (numbered, csv(names, [rows[0], ("NaN", *rows[0][1:]), rows[1], (1,), *rows[2:]]),
-                    ["--rejects", self.folder / "bad.csv"])
+                    ["--rejects", self.folder / "bad.csv", "--max-rejects", 2])
         return numbered, csv(names, rows), chosen if form == "piped" else []

@@ -92,7 +92,7 @@ class DropFilesTest {
           .isThrownBy(() -> read(cut))
           .withMessageStartingWith(cut + ":" + whole.lines().count() + ": ");
     }
-    assertThat(read(write("whole.csv", whole + "\n")).size()).isEqualTo(2);
+    assertThat(read(write("whole.csv", whole + "\n")).size()).isEqualTo(rows.lines().count());
   }
 
   @Test

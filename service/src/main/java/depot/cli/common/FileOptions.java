@@ -230,9 +230,9 @@ public final class FileOptions {
     }
   }
 
-  /// Takes the columns that a plan noted, if none were given and the files have the same names.
-  public void restoreColumns(List<Path> paths, Path planDirectory, Terminal terminal) {
-    Path note = planDirectory.resolve(PlanFiles.COLUMNS);
+  /// Reads files into a plan's space, and by the columns that it noted, if none were given and the
+/// files have the same names.
+  public void restoreColumns(List<Path> paths, Path planDirectory, Terminal terminal) { readInto(() -> Optional.of(PlanFiles.read(planDirectory).space())); Path note = planDirectory.resolve(PlanFiles.COLUMNS);
     if (!Files.exists(note) || !columns().equals(ColumnMapping.DEFAULT)) {
       return;
     }

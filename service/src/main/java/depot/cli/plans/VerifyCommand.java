@@ -64,7 +64,7 @@ public final class VerifyCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Terminal terminal = Terminal.of(spec)) {
       reading.restoreColumns(files, directory, terminal);
-      reading.readInto(() -> Optional.of(PlanFiles.read(directory).space()));
+      
       expected.readFiles(reading);
       try (PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
         return verify(directory, expected, source, threads.here(), terminal);
