@@ -55,6 +55,7 @@ record PlanDocument(
     Optional<Boolean> exact,
     long drops,
     Optional<Long> leftOut,
+    Optional<Long> rejectedRows,
     double radius,
     Optional<Double> lowerBound,
     Optional<Double> factor,
@@ -196,6 +197,7 @@ record PlanDocument(
         Optional.of(plan.statistics() != null),
         plan.coverage().drops(),
         onlyIf(scope.hasArea(), plan.dropsLeftOut()),
+        plan.rejectedRows().stream().boxed().findAny(),
         plan.radius(),
         onlyIf(asked.kind() == Question.Kind.PLAN, plan.lowerBound()),
         onlyIf(asked.kind() == Question.Kind.PLAN, plan.factor()),
@@ -262,6 +264,7 @@ record PlanDocument(
             .movement(movement.orElse(null))
             .steps(steps.orElse(List.of()))
             .leftOut(leftOutByPartition())
+            .rejectedRows(rejectedRows.stream().mapToLong(rows -> rows).findAny())
             .leastSites(
                 asked.kind() == Question.Kind.FEWEST ? required("leastSites", leastSites) : 0)
             .publishedAt(publishedAt.orElse(null))

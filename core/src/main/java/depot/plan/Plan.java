@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -46,7 +47,10 @@ public record Plan(
 
   /// The drops that a plan is about.
   public record CoveredDrops(
-      Coverage coverage, List<Integer> missing, SortedMap<Integer, Long> leftOut) {
+      Coverage coverage,
+      List<Integer> missing,
+      SortedMap<Integer, Long> leftOut,
+      OptionalLong rejectedRows) {
     /// Copies the collections.
     public CoveredDrops {
       missing = missing.stream().sorted().toList();
@@ -184,6 +188,11 @@ public record Plan(
   /// For each partition that has drops outside the question's area, how many.
   public SortedMap<Integer, Long> leftOut() {
     return covered.leftOut();
+  }
+
+  /// How many bad rows of its files were set aside. Empty unless that was allowed.
+  public OptionalLong rejectedRows() {
+    return covered.rejectedRows();
   }
 
   /// The question's fixed depots in their order, and then the new sites.

@@ -4,6 +4,7 @@ import depot.geometry.Points;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public final class PlanBuilder {
   private List<Integer> missing = List.of();
   private SortedMap<Integer, Long> leftOut = new TreeMap<>();
   private final List<ServiceRule.Details> details = new ArrayList<>();
+  private OptionalLong rejectedRows = OptionalLong.empty();
   private int leastSites;
   private @Nullable List<SiteLabel> labels;
   private long nextSiteId;
@@ -47,6 +49,7 @@ public final class PlanBuilder {
         .coverage(plan.coverage())
         .missing(plan.missing())
         .leftOut(plan.leftOut())
+        .rejectedRows(plan.rejectedRows())
         .addDetails(plan.layout().details())
         .leastSites(plan.leastSites())
         .labels(plan.labels())
@@ -60,7 +63,7 @@ public final class PlanBuilder {
     return new Plan(
         question,
         new Plan.Publication(id, issuedAt, publishedAt, steps),
-        new Plan.CoveredDrops(coverage, missing, leftOut),
+        new Plan.CoveredDrops(coverage, missing, leftOut, rejectedRows),
         new Plan.SiteLayout(sites, radius, details),
         new Plan.Proof(certificate, leastSites),
         new Plan.SiteHistory(
@@ -135,6 +138,11 @@ public final class PlanBuilder {
 
   public PlanBuilder leftOut(SortedMap<Integer, Long> value) {
     leftOut = value;
+    return this;
+  }
+
+  public PlanBuilder rejectedRows(OptionalLong value) {
+    rejectedRows = value;
     return this;
   }
 

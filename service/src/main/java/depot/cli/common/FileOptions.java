@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -231,8 +232,10 @@ public final class FileOptions {
   }
 
   /// Reads files into a plan's space, and by the columns that it noted, if none were given and the
-/// files have the same names.
-  public void restoreColumns(List<Path> paths, Path planDirectory, Terminal terminal) { readInto(() -> Optional.of(PlanFiles.read(planDirectory).space())); Path note = planDirectory.resolve(PlanFiles.COLUMNS);
+  /// files have the same names.
+  public void restoreColumns(List<Path> paths, Path planDirectory, Terminal terminal) {
+    readInto(() -> Optional.of(PlanFiles.read(planDirectory).space()));
+    Path note = planDirectory.resolve(PlanFiles.COLUMNS);
     if (!Files.exists(note) || !columns().equals(ColumnMapping.DEFAULT)) {
       return;
     }
@@ -359,6 +362,11 @@ public final class FileOptions {
   /// Of the latest reading of drops.
   public RowTally tally() {
     return tally;
+  }
+
+  /// Empty unless bad rows may be set aside.
+  public OptionalLong rejectedRows() {
+    return rejects == null ? OptionalLong.empty() : OptionalLong.of(tally.total().rejected());
   }
 
   public boolean hasFewRejects() {

@@ -57,6 +57,7 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
                 accumulators.computeIfAbsent(partition, _ -> new SegmentAccumulator()).add(drops);
               }
             });
+    reading.requireFewRejects(_ -> true);
     scope.requireAmong(accumulators.keySet());
     return plan(question, space, accumulators);
   }
@@ -95,8 +96,34 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
                       terminal.progress(PlanSummaryText.of(space, progress, progress.seconds())));
       var drops = new LocalDropSource(space, snapshots, pool);
       return new Answer(
-          outcome, MapPage.toJson(DensityQuery.forMap(drops, Deadline.after(0, System::nanoTime))));
+          outcome instanceof PlanOutcome.Issued(Plan plan)
+              ? new PlanOutcome.Issued(withRejectedRows(plan))
+              : outcome,
+          MapPage.toJson(DensityQuery.forMap(drops, Deadline.after(0, System::nanoTime))));
     }
+  }
+
+  private Plan withRejectedRows(Plan plan) {
+    return plan.toBuilder()
+        .rejectedRows(reading.rejectedRows())
+        .smallerPlans(plan.smallerPlans().stream().map(this::withRejectedRows).toList())
+        .build();
+  }
+
+  /// Call it after [#feed]. A plan that states no count is held to `--max-rejects` instead.
+  List<String> falseRejectedRows(Plan plan) {
+    long found = reading.rejectedRows().orElse(0);
+    if (plan.rejectedRows().isEmpty()) {
+      reading.requireFewRejects(_ -> true);
+    }
+    return plan.forEachK().stream()
+        .flatMapToLong(one -> one.rejectedRows().stream())
+        .distinct()
+        .filter(stated -> stated != found)
+        .mapToObj(stated ->
+            "rejectedRows is %,d, but the files have %s"
+                .formatted(stated, PlanSummaryText.count(found, "bad row")))
+        .toList();
   }
 
   @Override
@@ -143,7 +170,10 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
 
   private Space read(String work, Scope scope, BiConsumer<Integer, Points> sink)
       throws IOException {
-    return reading.read(
-        within(scope), threads, work, terminal, chunk -> chunk.byPartition().forEach(sink));
+    Space space =
+        reading.scan(
+            within(scope), threads, work, terminal, chunk -> chunk.byPartition().forEach(sink));
+    reading.report(terminal);
+    return space;
   }
 }

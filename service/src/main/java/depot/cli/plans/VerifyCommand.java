@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +63,7 @@ public final class VerifyCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Terminal terminal = Terminal.of(spec)) {
       reading.restoreColumns(files, directory, terminal);
-      
+
       expected.readFiles(reading);
       try (PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
         return verify(directory, expected, source, threads.here(), terminal);
@@ -115,6 +114,9 @@ public final class VerifyCommand implements Callable<Integer> {
     VerificationResult verdict = verifier.finish(partitions, threads);
     faults.addAll(verdict.faults());
     faults.addAll(falseFields);
+    if (source instanceof FilePlanSource read) {
+      faults.addAll(read.falseRejectedRows(plan));
+    }
     for (String file : PlanFiles.mismatchedSiteFiles(plan, directory)) {
       faults.add("%s does not agree with %s".formatted(file, PlanFiles.PLAN));
     }
@@ -139,6 +141,11 @@ public final class VerifyCommand implements Callable<Integer> {
     if (!plan.complete()) {
       terminal.result("PARTIAL: the plan says nothing of the partitions " + plan.missing());
     }
+    plan.rejectedRows().stream()
+        .filter(bad -> bad > 0)
+        .forEach(bad ->
+            terminal.result(
+                "SET ASIDE: the plan says nothing of " + PlanSummaryText.count(bad, "bad row")));
     notes.forEach(terminal::result);
     if (source instanceof FilePlanSource) {
       terminal.result(

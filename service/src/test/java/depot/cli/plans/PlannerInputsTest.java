@@ -149,6 +149,25 @@ class PlannerInputsTest {
   }
 
   @Test
+  void aPlanRecordsItsRejectedRowsAndVerifyCountsThem() throws IOException {
+    String rejects = "--rejects=" + directory.resolve("bad.csv");
+    Path drops = write("drops.csv", "lat,lon\nx,x\ny,y\n1,2\n3,4\n");
+    plan(drops, "-k=2", rejects, "--max-rejects=50%").exits(0);
+    Path plan = out().resolve("2");
+    String json = Files.readString(plan.resolve(PlanFiles.PLAN));
+    String stated = "\"rejectedRows\": 2,";
+
+    assertThat(json).contains(stated);
+    assertThat(PlanFiles.read(out().resolve("1")).rejectedRows()).hasValue(2);
+    assertThat(depot("verify", plan, drops, rejects).exits(0).out())
+        .contains("nothing of 2 bad rows");
+    Files.writeString(plan.resolve(PlanFiles.PLAN), json.replace(stated, "\"rejectedRows\": 0,"));
+    assertThat(depot("verify", plan, drops, rejects).exits(1).out()).contains("rejectedRows is 0");
+    Files.writeString(plan.resolve(PlanFiles.PLAN), json.replace(stated, ""));
+    assertThat(depot("verify", plan, drops, rejects).exits(2).err()).contains("2 of 4 rows");
+  }
+
+  @Test
   void aStatedNumberOfRowsFindsACutAndAnOverlap() throws IOException {
     Path counted = write("counted.csv", "lat,lon,n\n1,2,40\n,,\n3,4,0\n");
 
