@@ -15,13 +15,21 @@ public final class CsvBlockReader implements AutoCloseable {
   private final InputStream in;
   private final ColumnHeader header;
   private byte[] unread;
-  private long nextLine = 1;
+  private long nextLine;
   private boolean finished;
 
-  public CsvBlockReader(String source, InputStream in, ColumnMapping columns) throws IOException {
+  /// For a batch.
+  CsvBlockReader(String source, InputStream in, ColumnMapping columns) throws IOException {
+    this(source, in, columns, RowRules.BATCHES);
+  }
+
+  public CsvBlockReader(String source, InputStream in, ColumnMapping columns, RowRules rules)
+      throws IOException {
     this.in = in;
-    unread = ColumnHeader.withoutByteOrderMark(in.readNBytes(ColumnHeader.MAX_BYTES));
-    header = ColumnHeader.parse(source, unread, columns);
+    byte[] start = ColumnHeader.withoutByteOrderMark(in.readNBytes(CsvHeaderReader.MAX_BYTES));
+    header = CsvHeaderReader.read(source, start, columns, rules);
+    unread = Arrays.copyOfRange(start, header.layout().headerOffset(), start.length);
+    nextLine = header.layout().headerLine();
   }
 
   public ColumnHeader header() {
