@@ -12,6 +12,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
@@ -66,6 +67,17 @@ public final class LoadClient {
   /// Ends an open load as it stands. Its saved rows stay, and its batches are refused from now on.
   public Load close(int partition, String id) throws IOException {
     return load(ApiRequest.of("POST", path(partition, id) + "/close", JSON, new byte[0]));
+  }
+
+  /// Announces a restore, or goes on with one. Plans treat each of these partitions as missing
+  /// until its restore is [finished][#finishRestore].
+  ///
+  /// @throws ClusterException with status 409 if a restore of one of them was abandoned
+  public void beginRestore(List<Integer> restored) throws IOException {
+    byte[] body = JsonMapper.shared().writeValueAsBytes(Map.of("partitions", restored));
+    ClusterConnection.json(
+        connection.send(ApiRequest.of("POST", "/v1/admin/restore/begin", JSON, body)),
+        "partitions");
   }
 
   /// Ends a restore whose drops, receipts and loads have all been sent.

@@ -303,6 +303,10 @@ public final class Timing {
     /// commit.
     public static final Duration LEADER_CLOCK_PERIOD = Duration.ofSeconds(2);
 
+    /// How often the catalog records the partitions' versions without a plan. A loss of changes
+    /// that are newer than the last record goes unnoticed.
+    public static final Duration RECORD_PERIOD = Duration.ofMinutes(1);
+
     /// Between rounds that look for missing copies of plans.
     public static final Duration REPAIR_INTERVAL = Duration.ofSeconds(5);
 

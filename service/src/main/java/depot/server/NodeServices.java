@@ -2,6 +2,7 @@ package depot.server;
 
 import depot.cluster.archive.LossCheck;
 import depot.cluster.archive.PlanChain;
+import depot.cluster.archive.RecordAdministration;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.CatalogTable;
 import depot.cluster.catalog.DiskLevel;
@@ -9,6 +10,7 @@ import depot.cluster.catalog.FenceTable;
 import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.NightlySchedule;
 import depot.cluster.jobs.NightlyScheduler;
+import depot.cluster.membership.MissingPartitions;
 import depot.cluster.membership.PartitionLifecycle;
 import depot.cluster.membership.PlanCopies;
 import depot.cluster.partition.DropExporter;
@@ -22,6 +24,7 @@ import depot.server.api.ApiDescription;
 import depot.server.api.LoadRoutes;
 import depot.server.api.PartitionRoutes;
 import depot.server.api.ProbeRoutes;
+import depot.server.api.RecordRoutes;
 import depot.server.api.RemovalRoutes;
 import depot.server.http.Router;
 import java.io.IOException;
@@ -33,7 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /// A node's partition and plan services. Created once the node has a map, which may be before the
@@ -50,7 +53,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final LoadRoutes loadRoutes;
   private final RemovalRoutes removalRoutes;
   private final PlanningServices planning;
-  private final LossCheck lossCheck;
+  private final RecordRoutes recordRoutes;
   private final JitWarmUp warmUp;
   private final String allowedAreaDigest;
 
@@ -63,19 +66,22 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
       DataPolicy policy)
       throws IOException {
     partitions = new PartitionHost(topology, peers, directory.resolve("partitions"), steadyClock());
+    planning =
+        new PlanningServices(
+            topology, peers, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
+    recordRoutes =
+        new RecordRoutes(topology, new RecordAdministration(planning.records(), partitions));
     partitionRoutes =
         new PartitionRoutes(
             topology,
             partitions,
             new DropExporter(topology, peers, partitions),
+            planning.records()::objectionTo,
             urls,
             policy.allowedArea());
     allowedAreaDigest = policy.allowedAreaDigest();
-    loadRoutes = new LoadRoutes(topology, partitions, partitionRoutes);
-    planning =
-        new PlanningServices(
-            topology, peers, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
-    lossCheck = new LossCheck(planning.archive(), peers, partitions);
+    loadRoutes = new LoadRoutes(topology, partitions, partitionRoutes, recordRoutes);
+    var lossCheck = new LossCheck(peers, partitions);
     policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(topology, retention));
     var purge =
         new NodePurge(
@@ -102,6 +108,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   void addTo(Router router, int maxSeconds) {
     partitionRoutes.addTo(router);
     loadRoutes.addTo(router);
+    recordRoutes.addTo(router);
     removalRoutes.addTo(router);
     planning.addTo(router, maxSeconds);
     ApiDescription.addTo(router);
@@ -139,8 +146,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   }
 
   @Override
-  public List<String> lostBatches(IntFunction<Optional<String>> leaders) throws IOException {
-    return lossCheck.problems(leaders);
+  public List<MissingPartitions> missing(IntPredicate hasLeader) throws IOException {
+    return planning.records().missing(hasLeader);
   }
 
   @Override

@@ -2,8 +2,10 @@ package depot.server;
 
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
+import depot.cluster.archive.RecordCheck;
 import depot.cluster.archive.Requester;
 import depot.cluster.catalog.Catalog;
+import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
@@ -45,6 +47,8 @@ final class PlanningServices implements AutoCloseable {
   private final Peers peers;
   private final AggregationTree tree;
   private final PlanArchive archive;
+  private final RecordCheck records;
+  private final PeriodicTask recording;
   private final PeriodicTask planRepair;
   private final PeriodicTask treeKeepAlive;
   private final PeriodicTask outageProbe;
@@ -79,6 +83,7 @@ final class PlanningServices implements AutoCloseable {
             AggregationTree.FAN_IN,
             System::nanoTime);
     archive = new PlanArchive(topology, peers, catalog, directory, archiveLimitBytes);
+    records = archive.records(tree);
     jobRunner = new PlanJobRunner(tree, archive, InstantSource.system());
     requests = new PlanRequests(topology, peers, archive, System::nanoTime, InstantSource.system());
     calendar =
@@ -109,9 +114,28 @@ final class PlanningServices implements AutoCloseable {
     planRepair =
         new PeriodicTask(
             "repairing-plans", Timing.Membership.RECONCILE_PERIOD, archive::maintainIfDue);
+    recording =
+        new PeriodicTask(
+            "recording-versions", Timing.Archive.RECORD_PERIOD, () -> recordVersions(topology));
     catalogWatch =
         new PeriodicTask(
             "catalog-clock", Timing.Archive.LEADER_CLOCK_PERIOD, () -> watchCatalog(topology));
+  }
+
+  /// Every member of the catalog does it, so one does whenever the catalog can take it.
+  private void recordVersions(Topology topology) {
+    try {
+      if (topology.map().replicas(GroupAssignment.CATALOG).stream()
+          .anyMatch(member -> member.id().equals(topology.self().id()))) {
+        records.recordAll();
+      }
+    } catch (ArchiveUnavailableException e) {
+      log.debug("The partitions' versions were not recorded: {}", e.getMessage());
+    }
+  }
+
+  RecordCheck records() {
+    return records;
   }
 
   private void watchCatalog(Topology topology) {
@@ -175,6 +199,7 @@ final class PlanningServices implements AutoCloseable {
         new NightlyScheduler(
             schedule,
             request -> archive.trace(request, null).first(),
+            records::isRestoring,
             (request, question) ->
                 requests
                     .answer(
@@ -241,6 +266,7 @@ final class PlanningServices implements AutoCloseable {
     treeKeepAlive.close();
     outageProbe.close();
     planRepair.close();
+    recording.close();
     catalogWatch.close();
   }
 

@@ -1,5 +1,7 @@
 package depot.store;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.DamagedSegmentException;
@@ -25,6 +27,9 @@ import java.util.stream.Stream;
 final class PartitionContents {
   /// No UTF-8 text begins so, and neither does the id of a [LoadBatch].
   private static final byte[] RESTORE_ID_PREFIX = {(byte) 0xFE};
+
+  /// Nor does any other id begin so.
+  private static final byte[] SKIPPED_ID_PREFIX = {(byte) 0xF5};
 
   /// A backup or a verification uses its pin far more often.
   private static final Duration PIN_LIFETIME_IF_DISK_IS_SHORT = Duration.ofMinutes(1);
@@ -222,6 +227,15 @@ final class PartitionContents {
   void appendEmpty(BatchReceipt receipt) throws IOException {
     append(receipt, Points.of(space));
     pendingParts.forget(receipt.id());
+  }
+
+  /// Makes versions that change no drop, up to the one given. Backups leave their receipts out.
+  void skipTo(long version) throws IOException {
+    while (version() < version) {
+      byte[] number = Long.toString(version() + 1).getBytes(US_ASCII);
+      Digest id = Digest.of(List.of(SKIPPED_ID_PREFIX, number));
+      appendEmpty(new BatchReceipt(new BatchKey(id, id), version() + 1, 0));
+    }
   }
 
   void checkpoint(Path checkpoint) throws IOException {

@@ -440,13 +440,27 @@ public final class PartitionStore implements AutoCloseable {
     return new Coverage.Entry(partition, contents.version(), contents.drops(), digest);
   }
 
+  /// The current version and the loads that are open at it. It pins nothing.
+  public synchronized Coverage current() {
+    return Coverage.of(
+            new Coverage.Entry(partition, contents.version(), contents.drops(), contents.digest()))
+        .withOpenLoads(openLoads().stream().map(Load::asOpenLoad).toList());
+  }
+
+  /// Raises the version to the one given, if it is lower, and changes no drop.
+  public synchronized void skipTo(long version) throws IOException {
+    requireOpen();
+    notifyAll();
+    contents.skipTo(version);
+  }
+
   /// The digest of a version, however old. Empty if it has not been reached, or the store is
   /// closed.
   public Optional<Long> digestAt(long version) {
     if (version > version()) {
       return Optional.empty();
     }
-    long digest = digests.lastingDigestAt(version);
+    long digest = digests.digestAt(version);
     synchronized (this) {
       return closed ? Optional.empty() : Optional.of(digest);
     }

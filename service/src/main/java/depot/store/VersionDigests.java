@@ -2,9 +2,7 @@ package depot.store;
 
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /// The digests of a partition's versions. Recent ones are remembered; any other is the current one
@@ -15,7 +13,6 @@ final class VersionDigests {
   private final Object lock;
   private final PartitionContents contents;
   private final SequencedMap<Long, Long> recent = new LinkedHashMap<>();
-  private final Map<Long, Long> lasting = new ConcurrentHashMap<>();
 
   /// @param lock guards the contents, and is not held while runs are read
   VersionDigests(Object lock, PartitionContents contents) {
@@ -49,16 +46,6 @@ final class VersionDigests {
       younger.forEach(SortedRun::release);
     }
     return remember(version, digest);
-  }
-
-  /// The same, for one of the few versions that are asked about for years. No pin pushes it out.
-  long lastingDigestAt(long version) {
-    Long known = lasting.get(version);
-    long digest = known != null ? known : digestAt(version);
-    if (digest != 0) {
-      lasting.put(version, digest);
-    }
-    return digest;
   }
 
   /// Returns the digest.

@@ -58,18 +58,21 @@ public final class FormatSamples {
         value -> hex.formatHex(writer.apply(value)).getBytes(UTF_8));
   }
 
-  /// Every record of a sealed type needs a sample, and an array of an enum must list all its
-  /// constants in order.
+  /// Every record of a sealed type needs a sample, and the last array of an enum must list all its
+  /// constants in order. Earlier ones list those that their releases had.
   public static <T> void check(
       String section, Class<T> type, Reader<T> reader, Function<T, byte[]> writer)
       throws IOException {
     var sampled = new ArrayList<Class<?>>();
-    for (String sample : samples(section)) {
+    List<String> samples = samples(section);
+    for (String sample : samples) {
       T value = reader.read(sample.getBytes(UTF_8));
       assertThat(new String(writer.apply(value), UTF_8)).as(section).isEqualTo(sample);
       sampled.add(value.getClass());
       if (value instanceof Enum<?>[] constants) {
-        assertThat(constants).as(section).isEqualTo(type.getComponentType().getEnumConstants());
+        Object[] all = type.getComponentType().getEnumConstants();
+        int listed = sample.equals(samples.getLast()) ? all.length : constants.length;
+        assertThat(constants).as(section).isEqualTo(Arrays.copyOf(all, listed));
       }
     }
     assertThat(sampled).as("types with a sample in [%s]", section).containsAll(leaves(type));

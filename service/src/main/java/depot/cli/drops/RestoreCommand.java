@@ -7,7 +7,6 @@ import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.membership.ClusterStatus;
 import depot.formats.LoadJson;
 import depot.geometry.Points;
@@ -45,6 +44,7 @@ import tools.jackson.databind.json.JsonMapper;
     name = "restore",
     description = {
       "Brings a backup's drops, loads and batch ids into a new cluster. It needs an administrator's token.",
+      "Until it has finished a partition, plans treat that one as missing, and the schedule waits.",
       "Whatever is sent again afterwards counts once. Versions and plans are not carried over."
     },
     mixinStandardHelpOptions = true)
@@ -81,42 +81,27 @@ public final class RestoreCommand implements Callable<Integer> {
           ClusterStatus.fetch(connection).partitions(),
           PARTITIONS_AT_ONCE,
           group -> requireNoOtherDrops(client, group, backup));
-      // All are opened first: from then on a partition holds other batches back until it is
-      // restored.
       List<BackupManifest.Part> parts =
           backup.partitions().stream().filter(BackupManifest.Part::hasHistory).toList();
+      client.beginRestore(parts.stream().map(BackupManifest.Part::partition).toList());
+      // All are opened first: from then on a partition holds other batches back until it is
+      // restored.
       var loads = new ConcurrentHashMap<BackupManifest.Part, Load>();
       ParallelTasks.forEach(
           parts,
           PARTITIONS_AT_ONCE,
           part -> loads.put(part, client.open(part.partition(), part.load())));
-      boolean withErasures =
-          parts.stream().anyMatch(part -> part.erasuresSha256() != null)
-              && keepsErasures(connection, terminal);
       LongConsumer meter = terminal.meter("Restoring", backup.drops(), "drops");
       ParallelTasks.forEach(
           parts,
           PARTITIONS_AT_ONCE,
           part -> {
             Load load = Objects.requireNonNull(loads.get(part));
-            restore(client, shape.space(), part, load, withErasures, meter);
+            restore(client, shape.space(), part, load, meter);
           });
       terminal.result("Restored %,d drops from %s".formatted(backup.drops(), directory));
     }
     return ExitCode.DONE;
-  }
-
-  /// The nodes of earlier versions would list those records among the batch ids of their backups,
-  /// which then could not be restored.
-  private static boolean keepsErasures(ClusterConnection connection, Terminal terminal)
-      throws IOException {
-    if (ClusterStatus.fetch(connection).formatLevel() >= FormatLevels.STRICT_ENTRIES) {
-      return true;
-    }
-    terminal.warn(
-        "this cluster is below format level %s and cannot keep the backup's erased polygons, so what is restored to their partitions cannot be retracted"
-            .formatted(FormatLevels.STRICT_ENTRIES));
-    return false;
   }
 
   private static void requireCompatible(PartitionClient.Shape shape, BackupManifest backup) {
@@ -184,12 +169,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /// Every step is safe to repeat.
   private void restore(
-      LoadClient client,
-      Space space,
-      BackupManifest.Part part,
-      Load load,
-      boolean withErasures,
-      LongConsumer meter)
+      LoadClient client, Space space, BackupManifest.Part part, Load load, LongConsumer meter)
       throws IOException {
     if (load.hasAllRows()) {
       meter.accept(load.savedRows());
@@ -200,7 +180,7 @@ public final class RestoreCommand implements Callable<Integer> {
       sendReceipts(client, load, BackupManifest.receiptsOf(directory, load.partition()));
       sendLoads(client, load);
     }
-    if (withErasures && part.erasuresSha256() != null) {
+    if (part.erasuresSha256() != null) {
       sendReceipts(client, load, BackupManifest.erasuresOf(directory, load.partition()));
     }
     client.finishRestore(load.partition(), load.id());

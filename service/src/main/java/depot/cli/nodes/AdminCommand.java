@@ -2,15 +2,20 @@ package depot.cli.nodes;
 
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
+import depot.cli.common.PartitionRanges;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.cluster.membership.ClusterStatus;
+import depot.cluster.membership.MissingPartitions;
 import depot.cluster.membership.NodeAdministration;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -19,12 +24,13 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
 
 /// `depot admin`.
 @Command(
     name = "admin",
     description =
-        "Drains, removes or reactivates a node, or declares it lost. Adding one needs no command.",
+        "Drains, removes or reactivates a node, or declares it lost; adding one needs no command. Also lets plans go on after a loss or an unfinished restore.",
     mixinStandardHelpOptions = true,
     sortOptions = false)
 public final class AdminCommand implements Callable<Integer> {
@@ -39,12 +45,21 @@ public final class AdminCommand implements Callable<Integer> {
         "drain: moves its replicas and plans to other nodes, and waits.",
         "remove: drains it, then ends its membership.",
         "activate: undoes any of the others.",
-        "lost: restarted replicas stop waiting for it. Risky."
+        "lost: restarted replicas stop waiting for it. Risky.",
+        "accept-loss: takes the partitions that have lost saved changes as they stand. Risky.",
+        "abandon-restore: takes those that a restore has not finished as they stand. Risky."
       })
   private String action;
 
-  @Parameters(index = "1", paramLabel = "NODE", description = "Its id, as 'depot status' shows it.")
-  private String node;
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "NODE",
+      description = {
+        "Its id, as 'depot status' shows it.",
+        "For accept-loss, optionally the only partitions to accept instead, such as 3,10-19."
+      })
+  private String subject = "";
 
   @Mixin private ClusterOptions cluster;
 
@@ -53,16 +68,23 @@ public final class AdminCommand implements Callable<Integer> {
   // reading the list of partitions at risk. See journal/decisions/declared-losses.md.
   @Option(
       names = "--accept-risk",
-      description = "For 'lost'. Without this, it only lists the partitions at risk.")
+      description = "For the risky actions. Without this, they only list the partitions at risk.")
   private boolean acceptRisk;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (subject.isEmpty() && List.of("drain", "remove", "activate", "lost").contains(action)) {
+      throw new IllegalArgumentException(
+          "'%s' needs a node's id, as 'depot status' shows it".formatted(action));
+    } else if (!subject.isEmpty() && action.equals("abandon-restore")) {
+      throw new IllegalArgumentException(
+          "a restore is abandoned as a whole, so leave out '%s'".formatted(subject));
+    }
     try (ClusterConnection connection = cluster.connect(Duration.ofSeconds(30))) {
       switch (action) {
         case "drain" -> drain(connection);
         case "remove" -> {
-          if (!ClusterStatus.fetch(connection).removed().contains(node)) {
+          if (!ClusterStatus.fetch(connection).removed().contains(subject)) {
             drain(connection);
           }
           post(connection, "remove");
@@ -70,17 +92,89 @@ public final class AdminCommand implements Callable<Integer> {
         case "activate" -> post(connection, "activate");
         case "lost" -> {
           if (!acceptRisk) {
-            note(NodeAdministration.riskOfLosing(node, ClusterStatus.fetch(connection)));
-            note("Nothing was done. To go on, add --accept-risk.");
-            return ExitCode.FAILED;
+            return onlyWarn(
+                NodeAdministration.riskOfLosing(subject, ClusterStatus.fetch(connection)));
           }
           post(connection, "lost?acceptRisk=true");
         }
+        case "accept-loss" -> {
+          return acceptLoss(connection);
+        }
+        case "abandon-restore" -> {
+          return abandonRestore(connection);
+        }
         default ->
             throw new IllegalArgumentException(
-                "unknown action '%s'; expected drain, remove, activate or lost".formatted(action));
+                "unknown action '%s'; expected drain, remove, activate, lost, accept-loss or abandon-restore"
+                    .formatted(action));
       }
     }
+    return ExitCode.DONE;
+  }
+
+  private int acceptLoss(ClusterConnection connection) throws IOException {
+    ClusterStatus status = ClusterStatus.fetch(connection);
+    var lost = new ArrayList<>(status.missingFor(MissingPartitions.Cause.LOSS));
+    if (!subject.isEmpty()) {
+      lost.retainAll(
+          PartitionRanges.parse(action, List.of(subject.split(",", -1)), status.partitionCount()));
+    }
+    if (lost.isEmpty()) {
+      return nothingToDo("no loss to accept", status);
+    } else if (!acceptRisk) {
+      return onlyWarn(
+          ("Partitions %s have lost saved changes. Plans and backups will take them as they stand,"
+                  + " and count as complete. Drops of lost batches stay out, and drops of lost"
+                  + " removals stay in, until you send those again.")
+              .formatted(lost));
+    }
+    byte[] body = JsonMapper.shared().writeValueAsBytes(Map.of("partitions", lost));
+    postForPartitions(connection, "losses/accept", body);
+    return done("Accepted the loss in partitions " + lost);
+  }
+
+  private int abandonRestore(ClusterConnection connection) throws IOException {
+    ClusterStatus status = ClusterStatus.fetch(connection);
+    List<Integer> unfinished = status.missingFor(MissingPartitions.Cause.RESTORE);
+    if (unfinished.isEmpty()) {
+      return nothingToDo("no unfinished restore", status);
+    } else if (!acceptRisk) {
+      return onlyWarn(
+          ("A restore has not finished partitions %s. Plans and backups will take them as they"
+                  + " stand, and count as complete. A batch of the backup that is sent to them again"
+                  + " may count twice, and no restore can go on in this cluster. If you have the"
+                  + " backup, run 'depot restore --resume' instead.")
+              .formatted(unfinished));
+    }
+    postForPartitions(connection, "restore/abandon", new byte[0]);
+    return done("Abandoned the restore of partitions " + unfinished);
+  }
+
+  /// Only a healthy cluster has certainly compared every partition with its record.
+  private int nothingToDo(String finding, ClusterStatus status) {
+    return done(
+        "The status shows %s%s"
+            .formatted(
+                finding,
+                status.problems().isEmpty() ? "" : ", but " + status.problems().getFirst()));
+  }
+
+  private static void postForPartitions(ClusterConnection connection, String path, byte[] body)
+      throws IOException {
+    var request =
+        ApiRequest.of(
+            "POST", "/v1/admin/%s?acceptRisk=true".formatted(path), "application/json", body);
+    ClusterConnection.json(connection.send(request), "partitions");
+  }
+
+  private int onlyWarn(String risk) {
+    note(risk);
+    note("Nothing was done. To go on, add --accept-risk.");
+    return ExitCode.FAILED;
+  }
+
+  private int done(String result) {
+    spec.commandLine().getOut().printf("%s%n", result).flush();
     return ExitCode.DONE;
   }
 
@@ -97,16 +191,16 @@ public final class AdminCommand implements Callable<Integer> {
   }
 
   private Optional<String> obstacle(ClusterConnection connection) throws IOException {
-    return NodeAdministration.obstacleToRemoving(node, ClusterStatus.fetch(connection));
+    return NodeAdministration.obstacleToRemoving(subject, ClusterStatus.fetch(connection));
   }
 
   private void post(ClusterConnection connection, String pathSuffix) throws IOException {
     String path =
         "/v1/admin/nodes/%s/%s"
-            .formatted(URLEncoder.encode(node, StandardCharsets.UTF_8), pathSuffix);
+            .formatted(URLEncoder.encode(subject, StandardCharsets.UTF_8), pathSuffix);
     var reply = connection.send(ApiRequest.of("POST", path, "application/json", new byte[0]));
     String standing = ClusterConnection.json(reply, "standing").path("standing").asString();
-    spec.commandLine().getOut().printf("%s is %s%n", node, standing).flush();
+    spec.commandLine().getOut().printf("%s is %s%n", subject, standing).flush();
   }
 
   private void note(String text) {

@@ -2,6 +2,7 @@ package depot.cluster.archive;
 
 import depot.cluster.archive.PlanChainReply.TicketState;
 import depot.cluster.catalog.LeaderTime;
+import depot.cluster.membership.MissingPartitions;
 import depot.cluster.rpc.RpcTransport;
 import depot.plan.Coverage;
 import depot.plan.Plan;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,8 +27,8 @@ import org.slf4j.LoggerFactory;
 /// The header goes with the time that the catalog's leader gave before the cut was pinned. However
 /// long this node stalls after that, the chain refuses the plan once five seconds have passed.
 ///
-/// A plan costs the catalog one commit, and its reservation another. There are more only while it
-/// waits in the [PublicationQueue].
+/// A plan waits for one commit of the catalog, and its reservation for another. There are more only
+/// while it waits in the [PublicationQueue].
 public final class ArchivePublisher implements PlanPublisher {
   private static final Logger log = LoggerFactory.getLogger(ArchivePublisher.class);
 
@@ -73,6 +75,7 @@ public final class ArchivePublisher implements PlanPublisher {
   /// The ticket for which the chain may hold a reservation. The thread that renews it reads this.
   private volatile @Nullable PublicationTicket reserved;
 
+  private @Nullable CheckedDrops drops;
   private int lostReservations;
   private int savedBodies;
   private volatile boolean closed;
@@ -99,6 +102,12 @@ public final class ArchivePublisher implements PlanPublisher {
     this.awaited = awaited;
     this.planner = planner;
     this.unnamedLimitBytes = unnamedLimitBytes;
+  }
+
+  /// From now on, a plan is published only if its cut of these drops passes their check, and the
+  /// catalog then records that cut.
+  public void publishOnlyCutsOf(CheckedDrops checked) {
+    drops = checked;
   }
 
   @Override
@@ -156,7 +165,11 @@ public final class ArchivePublisher implements PlanPublisher {
       if (renewing) {
         Thread.startVirtualThread(() -> renewWhileReserved(current));
       }
-      return Optional.of(pinned.raisedTo(reply.raised()));
+      Coverage cut = pinned.raisedTo(reply.raised());
+      if (drops != null) {
+        drops.expect(cut);
+      }
+      return Optional.of(cut);
     } catch (ArchiveUnavailableException _) {
       return fail(NO_CATALOG);
     } catch (InterruptedException _) {
@@ -173,6 +186,35 @@ public final class ArchivePublisher implements PlanPublisher {
           "a plan issued at %s, but the last cut began at %s"
               .formatted(plan.issuedAt(), current.cutBegan()));
     }
+    if (drops == null) {
+      return publish(plan, current, null);
+    }
+    Comparison found = drops.comparisonOf(plan.coverage(), commitTimeout()).orElse(null);
+    if (found == null) {
+      return fail(
+          "its cut could not be compared with the catalog's records in time. See 'depot status',"
+              + " and ask again");
+    }
+    SortedSet<Integer> failed = plan.coverage().partitions();
+    failed.removeAll(found.sound().partitions());
+    if (requester == Requester.SCHEDULE) {
+      failed.addAll(found.restoring());
+    }
+    if (failed.isEmpty()) {
+      boolean belowLevel5 = found.records().equals(PartitionRecords.Snapshot.NONE);
+      return publish(plan, current, belowLevel5 ? null : found.advance());
+    }
+    return fail(
+        found.causesAmong(failed).stream()
+            .map(MissingPartitions::detail)
+            .findFirst()
+            .orElse(
+                "partitions %s were not compared with the catalog's records. See 'depot status', and ask again"
+                    .formatted(failed)));
+  }
+
+  private Optional<Plan> publish(
+      Plan plan, PublicationTicket current, RecordCommand.@Nullable Advance compared) {
     try {
       PlanBody body = PlanBody.of(plan);
       if (body.bytes().length > MAX_BODY_BYTES) {
@@ -209,7 +251,8 @@ public final class ArchivePublisher implements PlanPublisher {
               holders,
               newestSeen,
               unnamedLimitBytes,
-              (long) (1e9 * awaited.secondsElapsed())));
+              (long) (1e9 * awaited.secondsElapsed()),
+              compared));
     } catch (ArchiveUnavailableException e) {
       log.warn("The plan for request {} may not be published: {}", request, e.getMessage());
       return fail(NO_CATALOG);

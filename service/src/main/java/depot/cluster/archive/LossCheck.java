@@ -9,34 +9,25 @@ import depot.plan.Coverage;
 import depot.runtime.Timing;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 
-/// Compares the last plans from before each declared loss with the partitions as they are now. A
-/// version with another digest has been used again, for other batches than those that were lost.
+/// Compares a plan's cut with the partitions as they are now. A version with another digest has
+/// been used again, for other batches than those that were lost.
 public final class LossCheck {
-  private static final int MAX_PLANS = 2 * PlanChain.PLANS_MARKED_PER_LOSS;
   private static final RpcMethod<Coverage.Entry[], Finding[]> COMPARE =
       RpcMethod.of("archive.compare-versions", Coverage.Entry[].class, Finding[].class);
 
   /// @param reused whether the partition has that version again. Otherwise it is still below it
   record Finding(int partition, long version, boolean reused) {}
 
-  private final PlanArchive archive;
   private final Peers peers;
   private final PartitionHost partitions;
 
-  /// By the key of the body, for the plans of the last check.
-  private volatile Map<String, Coverage> cuts = Map.of();
-
-  public LossCheck(PlanArchive archive, Peers peers, PartitionHost partitions) {
-    this.archive = archive;
+  public LossCheck(Peers peers, PartitionHost partitions) {
     this.peers = peers;
     this.partitions = partitions;
     peers.serve(COMPARE, (entries, _) -> compare(entries));
@@ -66,32 +57,6 @@ public final class LossCheck {
       throw new ArchiveUnavailableException(
           "partition %s is behind".formatted(covered.partition()));
     }
-  }
-
-  /// A sentence for each plan that covers lost batches, or that could not be compared.
-  ///
-  /// @param leaders by partition. One that has none is passed over
-  public List<String> problems(IntFunction<Optional<String>> leaders)
-      throws ArchiveUnavailableException {
-    var problems = new ArrayList<String>();
-    var read = new HashMap<String, Coverage>();
-    for (PlanListing plan : archive.lastBeforeLosses(MAX_PLANS)) {
-      try {
-        Coverage cut = cuts.get(plan.header().body());
-        if (cut == null) {
-          cut = archive.readWithoutRows(plan, Timing.Archive.COUNT_TIMEOUT).coverage();
-        }
-        read.put(plan.header().body(), cut);
-        describe(plan.id(), ask(cut, leaders)).ifPresent(problems::add);
-      } catch (ArchiveUnavailableException e) {
-        problems.add(
-            "it is not known whether a declared loss took batches of plan %s: %s"
-                .formatted(plan.id(), e.getMessage()));
-        break;
-      }
-    }
-    cuts = read;
-    return problems;
   }
 
   /// False only if it is certain that no declared loss has taken a batch of this cut.
@@ -129,21 +94,5 @@ public final class LossCheck {
       throw new ArchiveUnavailableException("a partition's leader did not answer. Ask again");
     }
     return findings;
-  }
-
-  private static Optional<String> describe(long plan, List<Finding> findings) {
-    return findings.stream()
-        .min(Comparator.comparingInt(Finding::partition))
-        .map(first ->
-            ("plan %s covers batches that were lost, in %s partitions: version %s of partition %s"
-                    + " %s. Send the batches again. If this remains, accept it by deleting that plan")
-                .formatted(
-                    plan,
-                    findings.size(),
-                    first.version(),
-                    first.partition(),
-                    first.reused()
-                        ? "has been used again, for other batches"
-                        : "is gone, and plans are refused until it is reached again"));
   }
 }

@@ -11,6 +11,7 @@ import depot.cluster.membership.PlanCopies;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.tree.AggregationTree;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.runtime.Threads;
@@ -447,13 +448,9 @@ public final class PlanArchive {
     return bodies.locate(holders).summarize(plans);
   }
 
-  /// The newest of the plans that were the last before a declared loss. None below format level 4.
-  List<PlanListing> lastBeforeLosses(int limit) throws ArchiveUnavailableException {
-    return topology.map().formatLevel() < FormatLevels.FULLER_RECORDS
-        ? List.of()
-        : chain
-            .submit(new PlanChainCommand.BeforeLosses(limit), Timing.Archive.COUNT_TIMEOUT)
-            .listings();
+  /// The catalog's records of the partitions, which are compared with them through a tree.
+  public RecordCheck records(AggregationTree tree) {
+    return new RecordCheck(topology, chain, tree);
   }
 
   /// Why this node is not ready, if it is not. It is ready once it has a sound copy of each plan

@@ -3,8 +3,8 @@ package depot.cluster.archive;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.archive.PlanChainReply.TicketState;
 import depot.cluster.catalog.CatalogTable;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.LeaderTime;
+import depot.cluster.partition.Marks;
 import depot.plan.Coverage;
 import depot.store.UnknownFormatException;
 import java.time.Duration;
@@ -44,8 +44,6 @@ public final class PlanChain implements CatalogTable {
   /// A plan is refused if its cut began longer ago than this, by the clock of the catalog's leader.
   static final Duration MAX_CUT_AGE = Duration.ofSeconds(5);
 
-  static final int PLANS_MARKED_PER_LOSS = 8;
-
   /// The key for the latest plan of any name. No real name is empty.
   private static final String ANY_NAME = "";
 
@@ -64,7 +62,8 @@ public final class PlanChain implements CatalogTable {
       long[] floors,
       RequestNotes.Stored notes,
       List<PublicationQueue.Reservation> queue,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Long, Long> listedAtNanos) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Long, Long> listedAtNanos,
+      @JsonInclude(JsonInclude.Include.NON_NULL) PartitionRecords.@Nullable Stored records) {
     Saved {
       Objects.requireNonNull(time, "time");
       latestIds = new TreeMap<>(Map.copyOf(latestIds));
@@ -104,6 +103,7 @@ public final class PlanChain implements CatalogTable {
   /// Each partition's greatest version in any plan so far, whether partial or expired.
   private long[] floors = {};
 
+  private PartitionRecords records = new PartitionRecords(null);
   private RequestNotes notes = new RequestNotes();
 
   private PublicationQueue queue = new PublicationQueue(List.of());
@@ -139,6 +139,7 @@ public final class PlanChain implements CatalogTable {
         advanceQueue();
         yield stateOf(ticket);
       }
+      case PlanChainCommand.OnRecords(RecordCommand onRecords) -> onRecords(onRecords);
       case PlanChainCommand.Latest(String name) -> latest(name);
       case PlanChainCommand.ReadClock() -> found(Stream.empty());
       case PlanChainCommand.ReserveName reservation -> {
@@ -179,6 +180,14 @@ public final class PlanChain implements CatalogTable {
     };
   }
 
+  private PlanChainReply onRecords(RecordCommand command) {
+    if (command instanceof RecordCommand.FinishRestore(Marks restored)) {
+      // A cut may have been pinned before the restore ended, and compared after.
+      restored.list().forEach(mark -> raiseFloor(mark.partition(), mark.version()));
+    }
+    return found(Stream.empty()).withRecords(records.apply(command, floors));
+  }
+
   private void beginLevel3() {
     if (listedAtNanos == null) {
       listedAtNanos = new TreeMap<>();
@@ -202,22 +211,8 @@ public final class PlanChain implements CatalogTable {
 
   /// A reserved version may be among the batches that were lost.
   @Override
-  public void nodeDeclaredLost(int formatLevel) {
+  public void nodeDeclaredLost() {
     queue.clear();
-    if (formatLevel >= FormatLevels.FULLER_RECORDS) {
-      markLastPlans();
-    }
-  }
-
-  /// Marks the newest plan that covers every partition, and the last few after it.
-  private void markLastPlans() {
-    Optional<PlanListing> whole = newest(header -> header.complete() && !header.scoped());
-    Stream<PlanListing> later =
-        listings.tailMap(whole.map(PlanListing::id).orElse(0L), false).reversed().values().stream();
-    Stream.concat(whole.stream(), later)
-        .limit(PLANS_MARKED_PER_LOSS)
-        .toList()
-        .forEach(listing -> put(listing.asLastBeforeLoss()));
   }
 
   private PlanChainReply page(long before, int limit, Predicate<PlanListing> wanted) {
@@ -281,6 +276,7 @@ public final class PlanChain implements CatalogTable {
         && !notes.mayBeClosed(header.request(), askedAtNanos)
         && !(publish.requester() == Requester.USER && isReserved(header.name()))
         && !lowersAVersion(publish.versions())
+        && records.admits(publish.compared(), publish.versions())
         && !mayBeSwept(publish.newestSeen(), newestId);
   }
 
@@ -294,6 +290,7 @@ public final class PlanChain implements CatalogTable {
     // Not the leader's time of day, which may have jumped since the cut began.
     Instant publishedAt = header.issuedAt().plus(ageOfCut(publish));
     raiseFloors(publish.versions());
+    Optional.ofNullable(publish.compared()).ifPresent(records::advance);
     newest(other -> Objects.equals(other.name(), header.name()))
         .ifPresent(old -> put(old.asSuperseded()));
     LeaderTime cutBegan = listedAtNanos == null ? null : publish.ticket().cutBegan();
@@ -348,10 +345,16 @@ public final class PlanChain implements CatalogTable {
   }
 
   private void raiseFloors(long[] versions) {
-    floors = Arrays.copyOf(floors, Math.max(floors.length, versions.length));
-    for (int partition = 0; partition < versions.length; partition++) {
-      floors[partition] = Math.max(floors[partition], versions[partition]);
+    for (int partition = versions.length - 1; partition >= 0; partition--) {
+      raiseFloor(partition, versions[partition]);
     }
+  }
+
+  private void raiseFloor(int partition, long version) {
+    if (partition >= floors.length) {
+      floors = Arrays.copyOf(floors, partition + 1);
+    }
+    floors[partition] = Math.max(floors[partition], version);
   }
 
   /// Keeps the newest unnamed plans that fit the limit, and whatever `latest` returns.
@@ -454,7 +457,8 @@ public final class PlanChain implements CatalogTable {
       Coverage raised,
       @Nullable String note) {
     List<String> names = scheduleNames.values().stream().distinct().sorted().toList();
-    return new PlanChainReply(newestId, now, names, latestId, found, ticket, raised, note, null);
+    return new PlanChainReply(
+        newestId, now, names, latestId, found, ticket, raised, note, null, null);
   }
 
   @Override
@@ -473,7 +477,8 @@ public final class PlanChain implements CatalogTable {
                 floors,
                 notes.stored(),
                 queue.reservations(),
-                listedAtNanos));
+                listedAtNanos,
+                records.stored()));
   }
 
   @Override
@@ -492,6 +497,7 @@ public final class PlanChain implements CatalogTable {
     listings = new TreeMap<>();
     saved.listings().forEach(this::put);
     floors = saved.floors();
+    records = new PartitionRecords(saved.records());
     notes = new RequestNotes(saved.notes());
     listedAtNanos = saved.listedAtNanos() == null ? null : new TreeMap<>(saved.listedAtNanos());
     if (listedAtNanos != null) {

@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import depot.cluster.catalog.FormatLevels;
@@ -28,6 +29,7 @@ sealed interface PlanChainCommand {
   /// @param newestSeen the newest plan from before the body was saved; see [PlanChain#MAX_LAG]
   /// @param unnamedLimitBytes comes with the command so that every replica expires the same plans
   /// @param requestAgeNanos how long ago the request was asked; see [RequestNotes]
+  /// @param compared moves the [PartitionRecords] to its cut. Absent before format level 5
   @JsonTypeName("publish")
   record Publish(
       PlanHeader header,
@@ -37,7 +39,8 @@ sealed interface PlanChainCommand {
       List<String> holders,
       long newestSeen,
       long unnamedLimitBytes,
-      long requestAgeNanos)
+      long requestAgeNanos,
+      @JsonInclude(JsonInclude.Include.NON_NULL) RecordCommand.@Nullable Advance compared)
       implements PlanChainCommand {
     public Publish {
       Objects.requireNonNull(header, "header");
@@ -45,6 +48,45 @@ sealed interface PlanChainCommand {
       Objects.requireNonNull(ticket, "ticket");
       Objects.requireNonNull(versions, "versions");
       holders = List.copyOf(holders);
+    }
+
+    Publish(
+        PlanHeader header,
+        Requester requester,
+        PublicationTicket ticket,
+        long[] versions,
+        List<String> holders,
+        long newestSeen,
+        long unnamedLimitBytes,
+        long requestAgeNanos) {
+      this(
+          header,
+          requester,
+          ticket,
+          versions,
+          holders,
+          newestSeen,
+          unnamedLimitBytes,
+          requestAgeNanos,
+          null);
+    }
+
+    @Override
+    public int formatLevel() {
+      return compared == null ? FormatLevels.FIRST : FormatLevels.RELEASE_0_2;
+    }
+  }
+
+  /// Reads or changes the [PartitionRecords].
+  @JsonTypeName("records")
+  record OnRecords(RecordCommand records) implements PlanChainCommand {
+    public OnRecords {
+      Objects.requireNonNull(records, "records");
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_2;
     }
   }
 
@@ -89,7 +131,8 @@ sealed interface PlanChainCommand {
     }
   }
 
-  /// Finds up to `limit` of the plans that were the last before a declared loss, the newest first.
+  /// Finds up to `limit` of the plans that release 0.1.0 marked as the last before a declared loss,
+  /// the newest first. Only that release asks.
   @JsonTypeName("list-before-losses")
   record BeforeLosses(int limit) implements PlanChainCommand {
     @Override

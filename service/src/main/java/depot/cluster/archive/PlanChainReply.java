@@ -20,6 +20,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
 /// @param raised for a reservation, the partitions that it has at newer versions than were pinned
 /// @param closed for a command about a request, whether that is closed to plans. Absent in the
 ///   reply of an earlier release
+/// @param records for a command on the records, what they are afterwards
 public record PlanChainReply(
     long newestId,
     LeaderTime time,
@@ -31,7 +32,8 @@ public record PlanChainReply(
         @JsonDeserialize(converter = PackedCut.Unpacker.class)
         Coverage raised,
     @Nullable String note,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean closed) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean closed,
+    @JsonInclude(JsonInclude.Include.NON_NULL) PartitionRecords.@Nullable Snapshot records) {
   /// Whether a ticket has a place in the publication queue.
   public enum TicketState {
     /// It never had one, or has been published, refused, released or evicted.
@@ -46,7 +48,12 @@ public record PlanChainReply(
 
   PlanChainReply withClosed(boolean isClosed) {
     return new PlanChainReply(
-        newestId, time, scheduleNames, latestId, listings, ticket, raised, note, isClosed);
+        newestId, time, scheduleNames, latestId, listings, ticket, raised, note, isClosed, records);
+  }
+
+  PlanChainReply withRecords(PartitionRecords.Snapshot snapshot) {
+    return new PlanChainReply(
+        newestId, time, scheduleNames, latestId, listings, ticket, raised, note, closed, snapshot);
   }
 
   public Optional<PlanListing> first() {

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /// @param superseded whether a newer plan has the same name; plans without one share a name
 /// @param revision how often its holders have changed
 /// @param cutBegan on the clock of the catalog's leader. Absent before format level 3
-/// @param lastBeforeLoss present if it was among the last when a node was declared lost: see
-///   [LossCheck]. Absent before format level 4
+/// @param lastBeforeLoss present if release 0.1.0 found it among the last when a node was declared
+///   lost. Only that release reads it
 public record PlanListing(
     long id,
     Instant publishedAt,
@@ -44,9 +44,5 @@ public record PlanListing(
   PlanListing asSuperseded() {
     return new PlanListing(
         id, publishedAt, header, holders, true, revision, cutBegan, lastBeforeLoss);
-  }
-
-  PlanListing asLastBeforeLoss() {
-    return new PlanListing(id, publishedAt, header, holders, superseded, revision, cutBegan, true);
   }
 }

@@ -109,8 +109,7 @@ public final class CatalogState implements StateMachine {
     }
     adopt(change.applyTo(mapOf(command.identity())));
     if (change instanceof MapChange.SetNodeState set && set.standing() == NodeState.LOST) {
-      int level = mapOf(command.identity()).formatLevel();
-      tables.values().forEach(table -> table.nodeDeclaredLost(level));
+      tables.values().forEach(CatalogTable::nodeDeclaredLost);
     }
     return new byte[0];
   }

@@ -19,9 +19,7 @@ public interface CatalogTable {
   byte[] apply(byte[] command, LeaderTime time);
 
   /// Called when a command has declared a node lost, after which saved batches may be gone.
-  ///
-  /// @param formatLevel the cluster's at that command
-  default void nodeDeclaredLost(int formatLevel) {}
+  default void nodeDeclaredLost() {}
 
   /// The whole state, for a checkpoint.
   byte[] save();

@@ -29,10 +29,17 @@ public final class NightlyScheduler {
   private static final Logger log = LoggerFactory.getLogger(NightlyScheduler.class);
 
   /// A missed plan is still made up to this long after its time. Any later, it would compete with
-  /// daytime work.
+  /// daytime work. After a restore for which it has waited, the time counts from that one's end.
   private static final Duration MAX_CATCH_UP_DELAY = Duration.ofHours(6);
 
   private static final long MAX_PAUSE_SECONDS = 300;
+
+  private static final Duration RESTORE_CHECK_PERIOD = Duration.ofSeconds(5);
+
+  /// Says whether a restore has begun and not ended.
+  public interface RestoreLookup {
+    boolean isRestoring() throws ArchiveUnavailableException;
+  }
 
   /// Finds the plan that answered a request.
   public interface PlanLookup {
@@ -47,6 +54,7 @@ public final class NightlyScheduler {
 
   private final NightlySchedule schedule;
   private final PlanLookup plans;
+  private final RestoreLookup restores;
   private final Submitter submitter;
   private final InstantSource calendar;
 
@@ -54,11 +62,29 @@ public final class NightlyScheduler {
   private boolean answered;
   private int attempts;
   private Instant nextAttempt = Instant.MIN;
+
+  /// The last time at which the day's plan is still made.
+  private Instant lastChance = Instant.MIN;
+
+  /// When the catalog last said whether a restore is under way; null until it has on this day.
+  private @Nullable Instant restoreCheckedAt;
+
+  private boolean restoring;
   private volatile @Nullable Instant awaitedSince;
   private volatile @Nullable String awaitedRequest;
 
   public NightlyScheduler(
       NightlySchedule schedule, PlanLookup plans, Submitter submitter, InstantSource calendar) {
+    this(schedule, plans, () -> false, submitter, calendar);
+  }
+
+  public NightlyScheduler(
+      NightlySchedule schedule,
+      PlanLookup plans,
+      RestoreLookup restores,
+      Submitter submitter,
+      InstantSource calendar) {
+    this.restores = restores;
     this.schedule = schedule;
     this.plans = plans;
     this.submitter = submitter;
@@ -90,8 +116,13 @@ public final class NightlyScheduler {
       answered = false;
       attempts = 0;
       nextAttempt = Instant.MIN;
+      lastChance = schedule.dueOn(day).plus(MAX_CATCH_UP_DELAY);
+      restoreCheckedAt = null;
     }
-    if (answered || now.isAfter(schedule.dueOn(day).plus(MAX_CATCH_UP_DELAY))) {
+    if (!answered) {
+      checkForRestore(now);
+    }
+    if (answered || now.isAfter(lastChance)) {
       awaitedRequest = null;
       return;
     }
@@ -103,6 +134,9 @@ public final class NightlyScheduler {
     }
     String request = Requester.SCHEDULED_ID_PREFIX + day;
     awaitedRequest = request;
+    if (restoring) {
+      return;
+    }
     RequestState end = attempt(request);
     if (end instanceof RequestState.Published(PlanListing plan, _)) {
       log.info("{} is plan {}", request, plan.id());
@@ -119,6 +153,29 @@ public final class NightlyScheduler {
           pauseSeconds,
           RequestState.Unanswerable.withoutDrop(end.toString()));
       nextAttempt = calendar.instant().plusSeconds(pauseSeconds);
+    }
+  }
+
+  /// A node that starts after the last chance checks once, since it may have been waiting before.
+  private void checkForRestore(Instant now) {
+    if (restoreCheckedAt != null
+        && (now.isAfter(lastChance) || now.isBefore(restoreCheckedAt.plus(RESTORE_CHECK_PERIOD)))) {
+      return;
+    }
+    try {
+      boolean wasRestoring = restoring;
+      restoring = restores.isRestoring();
+      restoreCheckedAt = now;
+      if (restoring && !wasRestoring) {
+        log.info("The plan for {} waits for the end of a restore", day);
+      }
+    } catch (ArchiveUnavailableException e) {
+      log.debug("It is not known whether a restore is under way: {}", e.getMessage());
+    }
+    if (restoring) {
+      lastChance = now.plus(MAX_CATCH_UP_DELAY);
+      attempts = 0;
+      nextAttempt = Instant.MIN;
     }
   }
 

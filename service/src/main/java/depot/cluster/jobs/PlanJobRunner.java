@@ -1,6 +1,7 @@
 package depot.cluster.jobs;
 
 import depot.cluster.archive.ArchivePublisher;
+import depot.cluster.archive.CheckedDrops;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanHeader;
 import depot.cluster.archive.Requester;
@@ -16,7 +17,6 @@ import depot.planner.DraftHandover;
 import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
 import depot.planner.Planner;
-import depot.query.DropSource;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
@@ -109,11 +109,14 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     Deadline open =
         deadline.orWhen(() -> publication.isClosed() || publication.neverPublishable().isPresent());
     var start = new WarmStart(archive, question, publication);
-    DropSource drops =
-        tree.drops(
-            requester == Requester.USER
-                ? AggregationTree.Priority.NORMAL
-                : AggregationTree.Priority.SCHEDULED);
+    var drops =
+        new CheckedDrops(
+            archive.records(tree),
+            tree.drops(
+                requester == Requester.USER
+                    ? AggregationTree.Priority.NORMAL
+                    : AggregationTree.Priority.SCHEDULED));
+    publication.publishOnlyCutsOf(drops);
     var planner = new Planner(drops, start, nets, heapBytes, calendar, request.hashCode());
     PlanOutcome outcome;
     planning.incrementAndGet();
@@ -126,9 +129,14 @@ public final class PlanJobRunner implements PlanJobServer.Work {
         outcome =
             start.find(waitForEarlierPlan(question, open)) || !limitsMoves(question)
                 ? planner.answer(
-                    question, open.orWhen(start::mustRestart), start.earlier(), progress, handover)
+                    question,
+                    open.orWhen(start::mustRestart).orWhen(drops::mustRestart),
+                    start.earlier(),
+                    progress,
+                    handover)
                 : new PlanOutcome.Unavailable(start.failure(), List.of());
-      } while (start.mustRestart());
+      } while (drops.restartsAfter(outcome) || start.mustRestart());
+      outcome = drops.withTrueReason(outcome);
     } finally {
       planning.decrementAndGet();
     }

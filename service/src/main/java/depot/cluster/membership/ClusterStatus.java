@@ -36,6 +36,8 @@ import tools.jackson.databind.json.JsonMapper;
 ///
 /// @param state `forming`, `healthy`, `degraded` or, if any group has no leader, `unavailable`
 /// @param problems the first few reasons why it is not `healthy`
+/// @param missing the partitions that plans leave out although they answer; absent if there are
+///   none
 /// @param identity drawn at random when the cluster was founded
 /// @param formatLevel the one that nodes write
 /// @param removed the nodes that were removed or declared lost
@@ -44,6 +46,7 @@ import tools.jackson.databind.json.JsonMapper;
 public record ClusterStatus(
     String state,
     List<String> problems,
+    Optional<List<MissingPartitions>> missing,
     String identity,
     int formatLevel,
     long epoch,
@@ -133,12 +136,26 @@ public record ClusterStatus(
       Optional<Long> version,
       Optional<String> move) {}
 
+  /// What the comparison of the partitions with the catalog's records found.
+  ///
+  /// @param failure why it could not be made
+  record Records(List<MissingPartitions> missing, Optional<String> failure) {
+    static final Records NOTHING_FOUND = new Records(List.of(), Optional.empty());
+  }
+
   public static ClusterStatus fetch(ClusterConnection cluster) throws IOException {
     return JsonMapper.shared().treeToValue(fetchJson(cluster), ClusterStatus.class);
   }
 
   public static JsonNode fetchJson(ClusterConnection cluster) throws IOException {
     return ClusterConnection.json(cluster.send(ApiRequest.get("/v1/status")), "partitions");
+  }
+
+  public List<Integer> missingFor(MissingPartitions.Cause cause) {
+    return missing.orElse(List.of()).stream()
+        .filter(it -> it.cause() == cause)
+        .flatMap(it -> it.partitions().stream())
+        .toList();
   }
 
   /// All groups, starting with the catalog.
@@ -178,7 +195,7 @@ public record ClusterStatus(
       CatalogMap map,
       ReplicaCopies copies,
       Optional<PlanCopies> plans,
-      List<String> lostBatches,
+      Records records,
       Function<RpcEndpoint, String> urls) {
     List<Group> groups = map.assignments().stream().map(it -> group(it, copies)).toList();
     List<Node> nodes =
@@ -188,7 +205,8 @@ public record ClusterStatus(
             .toList();
     List<String> problems =
         Stream.of(
-                lostBatches.stream(),
+                records.missing().stream().map(MissingPartitions::detail),
+                records.failure().stream(),
                 differingAreas(nodes, copies),
                 problems(map, copies, nodes, groups, plans).stream())
             .flatMap(Function.identity())
@@ -196,6 +214,7 @@ public record ClusterStatus(
     return new ClusterStatus(
         state(map, groups, problems),
         problems,
+        Optional.of(records.missing()).filter(causes -> !causes.isEmpty()),
         map.identity(),
         map.formatLevel(),
         map.epoch(),

@@ -199,15 +199,18 @@ public final class NodeReporter {
       copies.update(collector.of(copies.behind()));
     }
     Optional<PlanCopies> plans = planCopies(copies);
-    List<String> lostBatches = plans.isPresent() ? lostBatches(copies) : List.of();
-    return ClusterStatus.of(map, copies, plans, lostBatches, transport::url);
+    ClusterStatus.Records records =
+        plans.isPresent() ? records(copies) : ClusterStatus.Records.NOTHING_FOUND;
+    return ClusterStatus.of(map, copies, plans, records, transport::url);
   }
 
-  private List<String> lostBatches(ReplicaCopies copies) {
+  private ClusterStatus.Records records(ReplicaCopies copies) {
     try {
-      return partitions.lostBatches(copies::leader);
-    } catch (IOException catalogSilent) {
-      return List.of("lost batches cannot be looked for, because the catalog does not answer");
+      return new ClusterStatus.Records(
+          partitions.missing(partition -> copies.leader(partition).isPresent()), Optional.empty());
+    } catch (IOException silent) {
+      return new ClusterStatus.Records(
+          List.of(), Optional.of("losses cannot be looked for: " + silent.getMessage()));
     }
   }
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /// What this node stores: the partitions that [ReplicaReconciler] gives it, and its copies of
 /// plans.
@@ -40,8 +40,8 @@ public interface PartitionLifecycle {
   /// Counts the copies of all the cluster's plans, on the disks of these nodes.
   PlanCopies countPlanCopies(Set<String> nodes) throws IOException;
 
-  /// A sentence for each plan that covers batches which a declared loss has taken.
+  /// Compares the partitions with the catalog's records of them.
   ///
-  /// @param leaders by partition
-  List<String> lostBatches(IntFunction<Optional<String>> leaders) throws IOException;
+  /// @param hasLeader a partition without one is passed over
+  List<MissingPartitions> missing(IntPredicate hasLeader) throws IOException;
 }

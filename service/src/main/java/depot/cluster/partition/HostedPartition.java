@@ -2,6 +2,7 @@ package depot.cluster.partition;
 
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.load.LoadManifest;
+import depot.plan.Coverage;
 import depot.query.PartitionSnapshot;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
@@ -78,7 +79,9 @@ record HostedPartition(
   private PartitionReply submitValid(PartitionCommand command, byte[] encoded, Duration timeout)
       throws InterruptedException {
     PartitionCommand entry = command.unwrapped();
-    if (entry instanceof PartitionCommand.Save || entry instanceof PartitionCommand.Restore) {
+    if (entry instanceof PartitionCommand.Save
+        || entry instanceof PartitionCommand.Restore
+        || entry instanceof PartitionCommand.Skip) {
       return write(encoded, 0, MAX_RUNS, timeout);
     }
     if (isDryRun(entry)) {
@@ -239,6 +242,12 @@ record HostedPartition(
   /// Empty if this replica has not reached the version.
   Optional<List<BackupReceipt>> receipts(long version, Optional<Digest> after) {
     return use(version, store -> store.receipts(version, after));
+  }
+
+  /// What this replica holds; empty if it has not reached the version after a short wait.
+  Optional<Coverage> currentOnceAt(long version) {
+    return use(version, store -> Optional.of(store.current()))
+        .filter(current -> current.entries().getFirst().version() >= version);
   }
 
   /// It does not wait: a version that was lost never comes, and one call may ask for hundreds.

@@ -1,6 +1,7 @@
 package depot.cluster.partition;
 
 import depot.plan.Coverage;
+import depot.query.CoveredResult;
 import depot.query.PartitionSnapshot;
 import java.time.Duration;
 import java.util.Optional;
@@ -30,6 +31,17 @@ public interface PartitionAccess {
   default <R> Optional<R> read(
       int partition, long version, Runnable yieldPoint, Function<PartitionSnapshot, R> reader) {
     return read(partition, version, reader);
+  }
+
+  /// Finds those of a partition's marks from which its history does not descend. The coverage is
+  /// what this node's replica now holds. It leaves no pin, unless that replica is behind a mark.
+  ///
+  /// Empty if this node cannot tell, and then another replica may.
+  ///
+  /// @param pinned a version that the replica must have. Without one, it must be the leader
+  default Optional<CoveredResult<Marks>> compare(
+      int partition, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
+    return Optional.empty();
   }
 
   /// After a read has failed: whether this node's replica is past the version, rather than behind

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 ///
 /// ```
 /// command = format:1 partition:4 (pin | retain | save | open | close | list | restore
-///                                 | retract | erase | purge | strict | finish)
+///                                 | retract | erase | purge | strict | finish | skip)
 /// pin     = 'P'
 /// retain  = 'K' version:8
 /// save    = 'S' part request:8 (0 | 1 load:text sender:text index:4 rows:4) block
@@ -36,6 +36,7 @@ import java.util.stream.Stream;
 /// purge   = 'U' length:4 padding
 /// strict  = 'X' (open | close | restore | retract | erase | purge)
 /// finish  = 'F' load:text version:8
+/// skip    = 'V' version:8
 /// ```
 ///
 /// See `DropBinary` for a block, [BackupReceipt] for a receipt, [PolygonCodec] for polygons, and
@@ -315,6 +316,22 @@ sealed interface PartitionCommand {
     }
   }
 
+  /// Makes empty versions, up to the one given and at most [#MAX_VERSIONS] of them. Its answer is
+  /// the version that is reached.
+  record Skip(int partition, long version) implements PartitionCommand {
+    static final int MAX_VERSIONS = 4_096;
+
+    @Override
+    public byte[] encode() {
+      return header(partition, 'V', Long.BYTES).putLong(version).array();
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_2;
+    }
+  }
+
   /// Reads a command without copying its drops.
   ///
   /// @throws IllegalArgumentException if the bytes are not one
@@ -344,6 +361,7 @@ sealed interface PartitionCommand {
     return switch (kind) {
       case 'P' -> new Pin(partition);
       case 'K' -> new Retain(partition, bytes.getLong());
+      case 'V' -> new Skip(partition, bytes.getLong());
       case 'S' -> Save.read(partition, bytes);
       case 'T' -> new Retract(readFlag(bytes), Save.read(partition, bytes));
       case 'E' ->

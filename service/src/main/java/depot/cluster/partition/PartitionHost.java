@@ -12,6 +12,7 @@ import depot.geometry.Polygon;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
+import depot.query.CoveredResult;
 import depot.query.PartitionSnapshot;
 import depot.query.QueryWarmUp;
 import depot.raft.Replica;
@@ -385,6 +386,32 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
             new PartitionCommand.FinishRestore(partition, restoreId, pinned.version()),
             Timeouts.after(timeout))
         : pinned;
+  }
+
+  /// Ends a restore as it stands, which the strict rules would refuse. The answer holds the load.
+  public PartitionReply abandonRestore(int partition, String restoreId, Duration timeout)
+      throws InterruptedException {
+    return submitDespiteBusy(
+        new PartitionCommand.CloseLoad(partition, restoreId), Timeouts.after(timeout));
+  }
+
+  /// Raises a partition to a version without changing a drop. Returns whether it is there or above.
+  ///
+  /// @param timeout for each step
+  public boolean skipTo(int partition, long version, Duration timeout) throws InterruptedException {
+    PartitionReply reached;
+    do {
+      reached =
+          submitDespiteBusy(new PartitionCommand.Skip(partition, version), Timeouts.after(timeout));
+    } while (reached.kind() == Kind.DONE && reached.version() < version);
+    return reached.kind() == Kind.DONE;
+  }
+
+  @Override
+  public Optional<CoveredResult<Marks>> compare(
+      int partition, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
+    return find(partition)
+        .flatMap(here -> new HistoryCheck(here, () -> pin(partition, timeout)).run(pinned, marks));
   }
 
   @Override

@@ -256,6 +256,12 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
             current.read(version).ifPresent(SnapshotHandle::close);
             return Optional.of(PartitionReply.of(List.of()));
           };
+      case PartitionCommand.Skip(int _, long version) ->
+          current -> {
+            current.skipTo(
+                Math.min(version, current.version() + PartitionCommand.Skip.MAX_VERSIONS));
+            return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
+          };
       case PartitionCommand.Save save -> {
         Points drops = dropsOf(save);
         yield current -> Optional.of(save(current, save, drops));
@@ -296,7 +302,10 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
 
   private static PartitionReply pin(PartitionStore current) {
     Coverage.Entry pinned = current.pin();
-    List<Load> begun = current.openLoads().stream().filter(load -> load.savedRows() > 0).toList();
+    List<Load> begun =
+        current.openLoads().stream()
+            .filter(load -> load.savedRows() > 0 || load.manifest().restore())
+            .toList();
     return new PartitionReply(
         Kind.DONE, pinned.version(), pinned.drops(), pinned.digest(), "", false, begun);
   }

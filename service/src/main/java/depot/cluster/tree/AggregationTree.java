@@ -3,6 +3,7 @@ package depot.cluster.tree;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
+import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionAccess;
 import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.Peers;
@@ -124,6 +125,25 @@ public final class AggregationTree {
 
   public DropSource drops() {
     return drops(Priority.NORMAL);
+  }
+
+  /// Finds the marks that the partitions of a pinned cut lack, on replicas that have that cut. The
+  /// coverage is what those replicas now hold.
+  public CoveredResult<Marks> comparePinned(Coverage cut, Marks marks, Deadline deadline) {
+    return compare(TreeOperation.Kind.COMPARE_PINNED, cut.entries(), marks, deadline);
+  }
+
+  /// The same with no pin, on the partitions' leaders.
+  public CoveredResult<Marks> compareLeaders(
+      SortedSet<Integer> partitions, Marks marks, Deadline deadline) {
+    return compare(TreeOperation.Kind.COMPARE_LEADERS, unpinned(partitions), marks, deadline);
+  }
+
+  private CoveredResult<Marks> compare(
+      TreeOperation.Kind kind, List<Coverage.Entry> entries, Marks marks, Deadline deadline) {
+    var root = new Root(Priority.NORMAL);
+    return root.run(
+        new TreeOperation.Compare(kind, marks), root.tasksFor(entries, false), deadline, deadline);
   }
 
   /// Keeps the connections of the tree below this node open, and the failure detectors up to date,

@@ -1,6 +1,7 @@
 package depot.cluster.tree;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionAccess;
 import depot.cluster.rpc.Timeouts;
 import depot.plan.Coverage;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /// What each partition is asked to do. Pins and queries travel the same tree in the same way.
 sealed interface TreeOperation<R> {
@@ -23,7 +25,11 @@ sealed interface TreeOperation<R> {
     @JsonProperty("keep-alive")
     KEEP_ALIVE,
     @JsonProperty("query")
-    QUERY
+    QUERY,
+    @JsonProperty("compare-pinned")
+    COMPARE_PINNED,
+    @JsonProperty("compare-leaders")
+    COMPARE_LEADERS
   }
 
   /// What an operation may use on the node that runs it.
@@ -36,6 +42,7 @@ sealed interface TreeOperation<R> {
     return switch (kind) {
       case PIN -> new Pin();
       case KEEP_ALIVE -> new KeepAlive();
+      case COMPARE_PINNED, COMPARE_LEADERS -> new Compare(kind, Marks.decode(encodedQuery));
       case QUERY -> new Query<>(PartitionQuery.decode(ByteBuffer.wrap(encodedQuery)), encodedQuery);
     };
   }
@@ -123,6 +130,64 @@ sealed interface TreeOperation<R> {
     @Override
     public Optional<CoveredResult<CoverageOnly>> run(Coverage.Entry entry, Context context) {
       return Optional.of(new CoveredResult<>(Coverage.of(entry), this));
+    }
+  }
+
+  /// Asks which marks a partition's history lacks: see [PartitionAccess#compare]. It needs format
+  /// level 5.
+  ///
+  /// @param kind says whether each task's entry is a pinned version
+  record Compare(Kind kind, Marks marks) implements TreeOperation<Marks> {
+    @Override
+    public byte[] encodedQuery() {
+      return marks.encode();
+    }
+
+    @Override
+    public Optional<CoveredResult<Marks>> run(Coverage.Entry entry, Context context) {
+      return context
+          .partitions()
+          .compare(
+              entry.partition(),
+              Optional.of(Marks.Mark.of(entry)).filter(_ -> kind == Kind.COMPARE_PINNED),
+              marks.restrictedTo(Set.of(entry.partition())),
+              Timeouts.within(context.deadline(), Timeouts.CALL));
+    }
+
+    @Override
+    public TreeOperation<Marks> restrictedTo(Set<Integer> partitions) {
+      return new Compare(kind, marks.restrictedTo(partitions));
+    }
+
+    @Override
+    public boolean accepts(Coverage.Entry asked, Coverage.Entry answered) {
+      return asked.partition() == answered.partition();
+    }
+
+    @Override
+    public CoveredResult<Marks> none() {
+      return new CoveredResult<>(Coverage.NONE, Marks.NONE);
+    }
+
+    @Override
+    public CoveredResult<Marks> merge(CoveredResult<Marks> left, CoveredResult<Marks> right) {
+      return new CoveredResult<>(
+          left.coverage().disjointUnion(right.coverage()),
+          new Marks(
+              Stream.concat(left.result().list().stream(), right.result().list().stream())
+                  .toList()));
+    }
+
+    @Override
+    public byte[] encodeResult(Marks lacking) {
+      return lacking.encode();
+    }
+
+    @Override
+    public Marks decodeResult(ByteBuffer bytes) {
+      var encoded = new byte[bytes.remaining()];
+      bytes.get(encoded);
+      return Marks.decode(encoded);
     }
   }
 

@@ -57,8 +57,11 @@ public final class LoadRoutes {
   private final Topology topology;
   private final PartitionHost host;
   private final PartitionRoutes batches;
+  private final RecordRoutes records;
 
-  public LoadRoutes(Topology topology, PartitionHost host, PartitionRoutes batches) {
+  public LoadRoutes(
+      Topology topology, PartitionHost host, PartitionRoutes batches, RecordRoutes records) {
+    this.records = records;
     this.topology = topology;
     this.host = host;
     this.batches = batches;
@@ -135,6 +138,14 @@ public final class LoadRoutes {
           "the retraction of this load is unfinished. Closing that needs every node at format level %s"
               .formatted(FormatLevels.STRICT_ENTRIES));
     }
+    return closed(load);
+  }
+
+  /// The catalog may not have heard when a restore was first closed, so each repeat tells it.
+  private HttpReply closed(Load load) {
+    if (load.manifest().restore()) {
+      records.finishRestore(load.partition());
+    }
     return HttpReply.json(200, LoadJson.write(load));
   }
 
@@ -147,7 +158,7 @@ public final class LoadRoutes {
     requireAdministrator(call);
     requireFormatLevel();
     PartitionReply answer = host.finishRestore(partition, id(call), Timing.CLIENT_COMMIT);
-    return HttpReply.json(200, LoadJson.write(loads(partition, answer).getFirst()));
+    return closed(loads(partition, answer).getFirst());
   }
 
   private static void requireAdministrator(HttpCall call) {

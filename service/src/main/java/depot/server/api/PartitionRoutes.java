@@ -2,6 +2,7 @@ package depot.server.api;
 
 import depot.client.BatchAcknowledgment;
 import depot.client.PartitionClient;
+import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Batch;
 import depot.cluster.partition.DropExporter;
@@ -13,6 +14,7 @@ import depot.formats.RequestIntegrity;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.plan.Coverage;
 import depot.runtime.Timing;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
@@ -42,10 +44,16 @@ public final class PartitionRoutes {
   /// A page is up to 7 MB, and is held until its client has read it, however slowly.
   private static final int MAX_PAGES_IN_FLIGHT = 16;
 
+  /// Says why plans treat a pinned partition as missing, if they do.
+  public interface ExportCheck {
+    Optional<String> objectionTo(Coverage pinned) throws ArchiveUnavailableException;
+  }
+
   private final Semaphore pagesInFlight = new Semaphore(MAX_PAGES_IN_FLIGHT, true);
   private final Topology topology;
   private final PartitionHost host;
   private final DropExporter exporter;
+  private final ExportCheck exportCheck;
   private final Function<RpcEndpoint, String> urls;
   private final Optional<Area> allowedArea;
 
@@ -53,6 +61,7 @@ public final class PartitionRoutes {
       Topology topology,
       PartitionHost host,
       DropExporter exporter,
+      ExportCheck exportCheck,
       Function<RpcEndpoint, String> urls,
       List<Polygon> allowedArea) {
     this.allowedArea =
@@ -63,6 +72,7 @@ public final class PartitionRoutes {
     this.topology = topology;
     this.host = host;
     this.exporter = exporter;
+    this.exportCheck = exportCheck;
   }
 
   public void addTo(Router router) {
@@ -278,7 +288,7 @@ public final class PartitionRoutes {
             .map(text -> DropPages.cursor(topology.map().space(), text))
             .orElse(new double[0]);
     long version =
-        call.query("version").map(PartitionRoutes::version).orElseGet(() -> pin(partition));
+        call.query("version").map(PartitionRoutes::version).orElseGet(() -> pinWhole(partition));
     return switch (exporter.page(partition, version, after)) {
       case DropExporter.Outcome.Page(Segment page) ->
           DropPages.reply(partition, version, page, call.header("Accept").orElse(""));
@@ -300,10 +310,28 @@ public final class PartitionRoutes {
     };
   }
 
+  /// An export that names no version promises every batch that was acknowledged before it.
+  private long pinWhole(int partition) {
+    Coverage pinned = cutOf(partition);
+    Optional<String> reason;
+    try {
+      reason = exportCheck.objectionTo(pinned);
+    } catch (ArchiveUnavailableException e) {
+      throw new ProblemException(503, String.valueOf(e.getMessage()));
+    }
+    if (reason.isPresent()) {
+      throw new ProblemException(409, reason.get()).with("version", pinned.versionOf(partition));
+    }
+    return pinned.versionOf(partition);
+  }
+
   private long pin(int partition) {
+    return cutOf(partition).versionOf(partition);
+  }
+
+  private Coverage cutOf(int partition) {
     return host.pin(partition, Timing.CLIENT_READ)
-        .orElseThrow(() -> new ProblemException(503, "partition " + partition + " is unavailable"))
-        .versionOf(partition);
+        .orElseThrow(() -> new ProblemException(503, "partition " + partition + " is unavailable"));
   }
 
   int partition(HttpCall call) {

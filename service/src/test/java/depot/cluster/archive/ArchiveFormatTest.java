@@ -9,6 +9,7 @@ class ArchiveFormatTest {
   @Test
   void everySampleIsReadAndWrittenBackUnchanged() throws IOException {
     FormatSamples.checkJson("archive entry", PlanChainCommand.class);
+    FormatSamples.checkJson("records entry", RecordCommand.class);
     FormatSamples.checkJson("archive reply", PlanChainReply.class);
     FormatSamples.checkCodec("stored plans", PlanBodyClient.Stored.class);
     FormatSamples.checkCodec("body request", PlanBodyClient.BodyRequest.class);

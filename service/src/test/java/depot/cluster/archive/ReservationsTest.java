@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.cluster.archive.PlanChainReply.TicketState;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.LeaderTime;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
@@ -280,7 +279,7 @@ class ReservationsTest {
     /// audited before the loss may still be published after it.
     private void declareLoss() {
       if (mistake != Mistake.DECLARED_LOSS_KEEPS_RESERVATIONS) {
-        chain.nodeDeclaredLost(FormatLevels.FULLER_RECORDS);
+        chain.nodeDeclaredLost();
       }
       era++;
       for (Attempt attempt : running) {

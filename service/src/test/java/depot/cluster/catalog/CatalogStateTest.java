@@ -36,7 +36,7 @@ class CatalogStateTest {
     }
 
     @Override
-    public void nodeDeclaredLost(int formatLevel) {
+    public void nodeDeclaredLost() {
       count = 0;
     }
 

@@ -19,6 +19,7 @@ import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.CatalogOnNetwork;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
+import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionAccess;
 import depot.cluster.rpc.Peers;
 import depot.cluster.tree.AggregationTree;
@@ -29,6 +30,7 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.planner.DraftHandover;
+import depot.query.CoveredResult;
 import depot.query.LocalDropSource;
 import depot.query.PartitionSnapshot;
 import depot.search.Deadline;
@@ -560,6 +562,12 @@ class PlanJobRunnerTest {
     @Override
     public Optional<Coverage> pin(int partition, Duration timeout) {
       return read(partition, batches.size(), snapshot -> Coverage.of(snapshot.entry()));
+    }
+
+    @Override
+    public Optional<CoveredResult<Marks>> compare(
+        int partition, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
+      return pin(partition, timeout).map(current -> new CoveredResult<>(current, Marks.NONE));
     }
 
     @Override

@@ -24,6 +24,8 @@ class NoPlannerTest {
     CatalogMap map =
         new MapChange.Found("identity", new ClusterConfig(Space.GEO, 1, 3, 3), members).firstMap();
     var copies = new ReplicaCopies(map, Map.of());
-    return ClusterStatus.of(map, copies, Optional.empty(), List.of(), _ -> "url").problems();
+    return ClusterStatus.of(
+            map, copies, Optional.empty(), ClusterStatus.Records.NOTHING_FOUND, _ -> "url")
+        .problems();
   }
 }

@@ -170,6 +170,8 @@ class StuckNewcomersTest {
   private List<String> problems() {
     CatalogMap map = n0.cache.map();
     var copies = new ReplicaCopies(map, Map.of("n0", n0.reports.own()));
-    return ClusterStatus.of(map, copies, Optional.empty(), List.of(), n0.transport::url).problems();
+    return ClusterStatus.of(
+            map, copies, Optional.empty(), ClusterStatus.Records.NOTHING_FOUND, n0.transport::url)
+        .problems();
   }
 }

@@ -386,7 +386,12 @@ class PartitionHostTest {
         .isEqualTo(Kind.UNKNOWN);
     var routes =
         new PartitionRoutes(
-            network.topologyOf("n3"), outsider(), exporters.get(3), _ -> "", List.of());
+            network.topologyOf("n3"),
+            outsider(),
+            exporters.get(3),
+            _ -> Optional.empty(),
+            _ -> "",
+            List.of());
     try (var node = new RouteFixture(routes::addTo)) {
       var refused = node.putCsv("/v1/partitions/0/batches/b", "?".repeat(1 << 20)).join();
       assertThat(refused.statusCode()).isEqualTo(503);

@@ -1,0 +1,228 @@
+package depot.cluster.archive;
+
+import depot.cluster.archive.PartitionRecords.Snapshot;
+import depot.cluster.membership.MissingPartitions;
+import depot.cluster.partition.Marks;
+import depot.cluster.rpc.Timeouts;
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.planner.PlanOutcome;
+import depot.query.CoveredResult;
+import depot.query.DropSource;
+import depot.query.PartitionQuery;
+import depot.search.Deadline;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/// One request's view of the drops, in which a partition is missing if a [Comparison] says so.
+///
+/// Nearly always none is, so a pin does not wait to find out. The records are read beside the pin,
+/// and compared with its cut beside the audit; only the [ArchivePublisher] needs the result. If the
+/// cut proves to hold a missing partition, the planner [starts again][#mustRestart], and its pins
+/// then wait, and leave such partitions out.
+public final class CheckedDrops implements DropSource {
+  /// @param comparison empty if the catalog did not answer
+  private record Check(Coverage cut, CompletableFuture<Optional<Comparison>> comparison) {}
+
+  private final RecordCheck records;
+  private final DropSource drops;
+  private volatile boolean pinsWait;
+  private volatile boolean mustRestart;
+  private volatile @Nullable Check last;
+
+  /// The last for which a pin has waited.
+  private volatile Comparison known = new Comparison(Snapshot.NONE, Coverage.NONE, Marks.NONE);
+
+  public CheckedDrops(RecordCheck records, DropSource drops) {
+    this.records = records;
+    this.drops = drops;
+  }
+
+  @Override
+  public Coverage pin(Deadline deadline) {
+    return pin(partitions(), deadline);
+  }
+
+  @Override
+  public Coverage pin(SortedSet<Integer> wanted, Deadline deadline) {
+    boolean waits = pinsWait;
+    CompletableFuture<Optional<Snapshot>> read = read();
+    Coverage pinned = drops.pin(wanted, deadline);
+    Check check = compare(pinned, read);
+    last = check;
+    if (!waits) {
+      var _ = check.comparison().thenAccept(found -> found.ifPresent(this::restartIfMissing));
+      return pinned;
+    }
+    await(check, Timeouts.CALL).ifPresent(found -> known = found);
+    SortedSet<Integer> kept = pinned.partitions();
+    kept.removeAll(known.missing());
+    Coverage cut = pinned.restrictedTo(kept);
+    last = new Check(cut, check.comparison());
+    return cut;
+  }
+
+  private synchronized void restartIfMissing(Comparison found) {
+    if (!Collections.disjoint(found.missing(), found.compared().partitions()) && !pinsWait) {
+      pinsWait = true;
+      known = found;
+      mustRestart = true;
+    }
+  }
+
+  private CompletableFuture<Optional<Snapshot>> read() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return Optional.of(records.read(PlanChain.MAX_CUT_AGE));
+          } catch (ArchiveUnavailableException _) {
+            return Optional.empty();
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  private Check compare(Coverage cut, CompletableFuture<Optional<Snapshot>> read) {
+    Deadline useful = Timeouts.after(PlanChain.MAX_CUT_AGE);
+    return new Check(
+        cut,
+        read.thenApplyAsync(
+            snapshot -> snapshot.map(it -> records.compare(cut, it, useful)),
+            Thread::startVirtualThread));
+  }
+
+  /// Begins to compare a cut that was pinned just now, unless that has begun.
+  void expect(Coverage cut) {
+    var _ = checkOf(cut);
+  }
+
+  private Check checkOf(Coverage cut) {
+    Check check = last;
+    if (check == null || !Marks.of(check.cut()).equals(Marks.of(cut))) {
+      check = compare(cut, read());
+      last = check;
+    }
+    return check;
+  }
+
+  /// Empty if the catalog does not answer in time.
+  Optional<Comparison> comparisonOf(Coverage cut, Duration timeout) {
+    Optional<Comparison> found = await(checkOf(cut), timeout);
+    found.ifPresent(this::restartIfMissing);
+    return found;
+  }
+
+  private static Optional<Comparison> await(Check check, Duration timeout) {
+    try {
+      return check.comparison().get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException _) {
+      return Optional.empty();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return Optional.empty();
+    } catch (ExecutionException bug) {
+      throw new IllegalStateException(bug.getCause());
+    }
+  }
+
+  /// Whether the planner is working on a cut that holds a missing partition.
+  public boolean mustRestart() {
+    return mustRestart;
+  }
+
+  /// Whether to ask the planner again. It may have found no answer, such as no drop at all, before
+  /// its cut had been compared.
+  public boolean restartsAfter(PlanOutcome outcome) {
+    Check check = last;
+    if (outcome instanceof PlanOutcome.Unanswerable && check != null) {
+      await(check, Timeouts.CALL).ifPresent(this::restartIfMissing);
+    }
+    return takeRestart() && !(outcome instanceof PlanOutcome.Issued);
+  }
+
+  private synchronized boolean takeRestart() {
+    boolean due = mustRestart;
+    mustRestart = false;
+    return due;
+  }
+
+  /// The planner takes every partition that a pin lacks for one that is down.
+  public PlanOutcome withTrueReason(PlanOutcome outcome) {
+    if (!(outcome instanceof PlanOutcome.Unavailable(String _, List<Integer> missing))) {
+      return outcome;
+    }
+    var silent = new TreeSet<>(missing);
+    var reasons = new ArrayList<String>();
+    for (MissingPartitions cause : known.causesAmong(Set.copyOf(missing))) {
+      reasons.add(cause.detail());
+      cause.partitions().forEach(silent::remove);
+    }
+    if (reasons.isEmpty()) {
+      return outcome;
+    } else if (!silent.isEmpty()) {
+      reasons.add("partitions %s are unavailable: see 'depot status'".formatted(silent));
+    }
+    return new PlanOutcome.Unavailable(String.join(". Also, ", reasons), missing);
+  }
+
+  @Override
+  public Set<Integer> absentFor(double seconds) {
+    var absent = new HashSet<>(drops.absentFor(seconds));
+    absent.addAll(known.missing());
+    return absent;
+  }
+
+  @Override
+  public Space space() {
+    return drops.space();
+  }
+
+  @Override
+  public SortedSet<Integer> partitions() {
+    return drops.partitions();
+  }
+
+  @Override
+  public boolean acceptsWrites() {
+    return drops.acceptsWrites();
+  }
+
+  @Override
+  public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
+    return drops.ask(cut, query, deadline);
+  }
+
+  @Override
+  public <R> CoveredResult<R> ask(
+      Coverage cut, PartitionQuery<R> query, Deadline retryUntil, Deadline deadline) {
+    return drops.ask(cut, query, retryUntil, deadline);
+  }
+
+  @Override
+  public long bytesMoved() {
+    return drops.bytesMoved();
+  }
+
+  @Override
+  public long summaryBytesMoved() {
+    return drops.summaryBytesMoved();
+  }
+
+  @Override
+  public Optional<Plan.NodeTime> takeSlowestNode() {
+    return drops.takeSlowestNode();
+  }
+}

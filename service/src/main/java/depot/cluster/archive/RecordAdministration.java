@@ -1,0 +1,120 @@
+package depot.cluster.archive;
+
+import depot.cluster.membership.BoundedFanOut;
+import depot.cluster.partition.Marks;
+import depot.cluster.partition.Marks.Mark;
+import depot.cluster.partition.PartitionHost;
+import depot.cluster.partition.PartitionReply;
+import depot.plan.Coverage;
+import depot.plan.OpenLoad;
+import depot.runtime.Timing;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// An operator's changes to the [PartitionRecords]: accepting losses, and beginning and ending
+/// restores. Each is safe to repeat, and needs format level 5.
+public record RecordAdministration(RecordCheck records, PartitionHost partitions) {
+  private static final Logger log = LoggerFactory.getLogger(RecordAdministration.class);
+
+  /// Takes some partitions as they stand, and returns those of them that had lost changes.
+  ///
+  /// Each first skips past its newest mark, since no partition's version falls from plan to plan.
+  public SortedSet<Integer> acceptLosses(Set<Integer> accepted) throws ArchiveUnavailableException {
+    Comparison found = records.survey(new TreeSet<>(accepted), Timing.CLIENT_COMMIT);
+    requireAnswers(found, accepted);
+    SortedSet<Integer> lost = found.lacking().partitions();
+    if (lost.isEmpty()) {
+      return lost;
+    }
+    Marks recorded = found.records().marks();
+    List<Optional<Coverage>> skipped =
+        BoundedFanOut.map(
+            List.copyOf(lost),
+            partition -> skipPast(recorded.restrictedTo(Set.of(partition)).list().getLast()));
+    var marks = new ArrayList<Mark>();
+    for (Optional<Coverage> pinned : skipped) {
+      marks.addAll(Marks.of(pinned.orElseThrow(() -> unavailable("a partition"))).list());
+    }
+    var accept = new RecordCommand.AcceptLoss(found.records().serial(), new Marks(marks));
+    var _ = records.submit(accept, Timing.CLIENT_COMMIT);
+    log.warn("An operator has accepted the loss of changes in partitions {}", lost);
+    return lost;
+  }
+
+  private Optional<Coverage> skipPast(Mark mark) {
+    try {
+      return partitions.skipTo(mark.partition(), mark.version() + 1, Timing.CLIENT_COMMIT)
+          ? partitions.pin(mark.partition(), Timing.CLIENT_COMMIT)
+          : Optional.empty();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return Optional.empty();
+    }
+  }
+
+  /// From now on these partitions are missing, each until its restore [ends][#finishRestore].
+  ///
+  /// @return false, and nothing is done, if a restore of one of them was abandoned
+  public boolean beginRestore(List<Integer> restored) throws ArchiveUnavailableException {
+    return Collections.disjoint(
+        records.submit(new RecordCommand.BeginRestore(restored), Timing.CLIENT_COMMIT).abandoned(),
+        Set.copyOf(restored));
+  }
+
+  /// Call it once the partition has closed its restore.
+  ///
+  /// @return false if that was abandoned
+  public boolean finishRestore(int partition) throws ArchiveUnavailableException {
+    Coverage pinned =
+        partitions
+            .pin(partition, Timing.CLIENT_COMMIT)
+            .orElseThrow(() -> unavailable("partition " + partition));
+    var finish = new RecordCommand.FinishRestore(Marks.of(pinned));
+    return !records.submit(finish, Timing.CLIENT_COMMIT).abandoned().contains(partition);
+  }
+
+  /// Takes the partitions that a restore has not finished as they stand, and returns them.
+  ///
+  /// The catalog hears first, so that the closed loads are never taken for finished ones.
+  public SortedSet<Integer> abandonRestore()
+      throws ArchiveUnavailableException, InterruptedException {
+    Comparison found = records.survey(records.partitions(_ -> true), Timing.CLIENT_COMMIT);
+    SortedSet<Integer> unfinished = found.restoring();
+    requireAnswers(found, unfinished);
+    if (unfinished.isEmpty()) {
+      return unfinished;
+    }
+    var _ =
+        records.submit(
+            new RecordCommand.AbandonRestore(List.copyOf(unfinished)), Timing.CLIENT_COMMIT);
+    for (OpenLoad load : found.openRestores()) {
+      if (partitions.abandonRestore(load.partition(), load.id(), Timing.CLIENT_COMMIT).kind()
+          != PartitionReply.Kind.DONE) {
+        throw unavailable("partition " + load.partition());
+      }
+    }
+    log.warn("An operator has abandoned the restore of partitions {}", unfinished);
+    return unfinished;
+  }
+
+  private static void requireAnswers(Comparison found, Set<Integer> asked)
+      throws ArchiveUnavailableException {
+    var silent = new TreeSet<>(asked);
+    silent.removeAll(found.compared().partitions());
+    if (!silent.isEmpty()) {
+      throw unavailable("partition " + silent.first());
+    }
+  }
+
+  private static ArchiveUnavailableException unavailable(String partition) {
+    return new ArchiveUnavailableException(
+        "%s is unavailable. See 'depot status'; it is safe to ask again".formatted(partition));
+  }
+}

@@ -1,0 +1,146 @@
+package depot.cluster.archive;
+
+import depot.cluster.archive.PartitionRecords.Snapshot;
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.Topology;
+import depot.cluster.membership.MissingPartitions;
+import depot.cluster.partition.Marks;
+import depot.cluster.partition.Marks.Mark;
+import depot.cluster.rpc.Timeouts;
+import depot.cluster.tree.AggregationTree;
+import depot.plan.Coverage;
+import depot.query.CoveredResult;
+import depot.runtime.Timing;
+import depot.search.Deadline;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Compares partitions with the catalog's [PartitionRecords], from any node. Below format level 5
+/// there are none, and every partition passes.
+public final class RecordCheck {
+  private static final Logger log = LoggerFactory.getLogger(RecordCheck.class);
+
+  private final Topology topology;
+  private final PlanChainClient chain;
+  private final AggregationTree tree;
+
+  RecordCheck(Topology topology, PlanChainClient chain, AggregationTree tree) {
+    this.topology = topology;
+    this.chain = chain;
+    this.tree = tree;
+  }
+
+  /// Whether the cluster keeps records.
+  public boolean isActive() {
+    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_2;
+  }
+
+  Snapshot submit(RecordCommand command, Duration timeout) throws ArchiveUnavailableException {
+    return Objects.requireNonNull(
+        chain.submit(new PlanChainCommand.OnRecords(command), timeout).records());
+  }
+
+  Snapshot read(Duration timeout) throws ArchiveUnavailableException {
+    return isActive() ? submit(new RecordCommand.Read(null), timeout) : Snapshot.NONE;
+  }
+
+  /// Whether the catalog lists a partition that a restore has yet to finish.
+  public boolean isRestoring() throws ArchiveUnavailableException {
+    return !read(Timing.CLIENT_READ).restoring().isEmpty();
+  }
+
+  /// Compares pinned versions. Only the partitions that have changed since their marks are asked.
+  Comparison compare(Coverage cut, Snapshot records, Deadline deadline) {
+    Set<Mark> pinned = Set.copyOf(Marks.of(cut).list());
+    var others =
+        new Marks(records.marks().list().stream().filter(it -> !pinned.contains(it)).toList());
+    Coverage changed = cut.restrictedTo(others.partitions());
+    CoveredResult<Marks> answer = tree.comparePinned(changed, others, deadline);
+    SortedSet<Integer> compared = cut.partitions();
+    compared.removeAll(changed.partitions());
+    compared.addAll(answer.coverage().partitions());
+    return new Comparison(records, cut.restrictedTo(compared), answer.result());
+  }
+
+  /// Compares the versions that the partitions' leaders have. It pins none, since each pin would
+  /// push out that of an old plan, and keep its runs on the disks.
+  Comparison survey(SortedSet<Integer> partitions, Duration timeout)
+      throws ArchiveUnavailableException {
+    Snapshot records = read(timeout);
+    CoveredResult<Marks> answer =
+        tree.compareLeaders(partitions, records.marks(), Timeouts.after(timeout));
+    return new Comparison(records, answer.coverage(), answer.result());
+  }
+
+  SortedSet<Integer> partitions(IntPredicate wanted) {
+    return IntStream.range(0, topology.map().partitions())
+        .filter(wanted)
+        .boxed()
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /// Records each sound partition's version, as a plan does.
+  public void recordAll() throws ArchiveUnavailableException {
+    if (!isActive()) {
+      return;
+    }
+    Comparison found = survey(partitions(_ -> true), Timing.CLIENT_COMMIT);
+    found.causesAmong(found.lacking().partitions()).forEach(it -> log.warn("{}", it.detail()));
+    RecordCommand.Advance advance = found.advance();
+    if (!advance.marks().list().isEmpty()) {
+      var _ = submit(advance, Timing.CLIENT_COMMIT);
+    }
+  }
+
+  /// For the status.
+  ///
+  /// @param hasLeader a partition without one is not waited for
+  /// @throws ArchiveUnavailableException unless it is known whether any is missing
+  public List<MissingPartitions> missing(IntPredicate hasLeader)
+      throws ArchiveUnavailableException {
+    if (!isActive()) {
+      return List.of();
+    }
+    SortedSet<Integer> asked = partitions(hasLeader);
+    Comparison found = survey(asked, Timing.Archive.COUNT_TIMEOUT);
+    asked.removeAll(found.compared().partitions());
+    if (found.missing().isEmpty()
+        && !Collections.disjoint(asked, found.records().marks().partitions())) {
+      throw new ArchiveUnavailableException(
+          "the leader of partition %s does not answer".formatted(asked.first()));
+    }
+    return found.causesAmong(found.missing());
+  }
+
+  /// Why a pinned partition must not be exported as whole, if it must not. Without a catalog there
+  /// is no objection: that is when drops must be rescued.
+  public Optional<String> objectionTo(Coverage pinned) throws ArchiveUnavailableException {
+    Snapshot records = Snapshot.NONE;
+    try {
+      if (isActive()) {
+        records = submit(new RecordCommand.Read(pinned.partitions().first()), Timing.CLIENT_READ);
+      }
+    } catch (ArchiveUnavailableException e) {
+      log.warn("An export was not compared with the catalog's record: {}", e.getMessage());
+    }
+    Comparison found = compare(pinned, records, Timeouts.after(Timing.CLIENT_READ));
+    if (found.compared().entries().isEmpty()) {
+      throw new ArchiveUnavailableException(
+          "no replica of partition %s answers".formatted(pinned.partitions().first()));
+    }
+    return found.causesAmong(pinned.partitions()).stream()
+        .map(MissingPartitions::detail)
+        .findFirst();
+  }
+}

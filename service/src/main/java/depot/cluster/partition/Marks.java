@@ -1,0 +1,75 @@
+package depot.cluster.partition;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import depot.plan.Coverage;
+import depot.store.UnknownFormatException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/// Versions that partitions are known to have had, in order of partition and version.
+///
+/// Each is encoded as `partition:4 version:8 digest:8`, big-endian, and JSON has those bytes in
+/// base 64. So those of the most partitions fit an entry of the catalog's log.
+public record Marks(List<Mark> list) {
+  public static final Marks NONE = new Marks(List.of());
+
+  private static final int MARK_BYTES = Integer.BYTES + 2 * Long.BYTES;
+
+  /// A point in a partition's history. A replica *descends* from it if it has reached the version,
+  /// and has that digest there.
+  ///
+  /// @param digest [#ANY_DIGEST] if only the version is known
+  public record Mark(int partition, long version, long digest) {
+    public static final long ANY_DIGEST = 0;
+
+    public static Mark of(Coverage.Entry entry) {
+      return new Mark(entry.partition(), entry.version(), entry.digest());
+    }
+  }
+
+  public Marks {
+    list =
+        list.stream()
+            .sorted(Comparator.comparingInt(Mark::partition).thenComparingLong(Mark::version))
+            .toList();
+  }
+
+  public static Marks of(Coverage cut) {
+    return new Marks(cut.entries().stream().map(Mark::of).toList());
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  public static Marks decode(byte[] encoded) {
+    if (encoded.length % MARK_BYTES != 0) {
+      throw new UnknownFormatException("%s bytes are no list of marks".formatted(encoded.length));
+    }
+    var marks = new ArrayList<Mark>();
+    for (var bytes = ByteBuffer.wrap(encoded); bytes.hasRemaining(); ) {
+      marks.add(new Mark(bytes.getInt(), bytes.getLong(), bytes.getLong()));
+    }
+    return new Marks(marks);
+  }
+
+  @JsonValue
+  public byte[] encode() {
+    var encoded = new byte[list.size() * MARK_BYTES];
+    var bytes = ByteBuffer.wrap(encoded);
+    list.forEach(it -> bytes.putInt(it.partition()).putLong(it.version()).putLong(it.digest()));
+    return encoded;
+  }
+
+  public SortedSet<Integer> partitions() {
+    return list.stream().map(Mark::partition).collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  public Marks restrictedTo(Set<Integer> partitions) {
+    return new Marks(list.stream().filter(it -> partitions.contains(it.partition())).toList());
+  }
+}

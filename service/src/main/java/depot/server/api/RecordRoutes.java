@@ -1,0 +1,110 @@
+package depot.server.api;
+
+import static depot.server.api.PlanRoutes.orUnavailable;
+
+import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cluster.archive.RecordAdministration;
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.Topology;
+import depot.server.http.HttpCall;
+import depot.server.http.HttpReply;
+import depot.server.http.ProblemException;
+import depot.server.http.Router;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/// The routes that make partitions missing, or end that: restores, and accepted losses.
+public record RecordRoutes(Topology topology, RecordAdministration administration) {
+  private static final int MAX_BODY_BYTES = 256 << 10;
+  private static final String ABANDONED =
+      "a restore into this cluster was abandoned, so none can go on; restore into a new cluster";
+
+  public void addTo(Router router) {
+    router
+        .post("/v1/admin/restore/begin", orUnavailable(this::beginRestore))
+        .post("/v1/admin/restore/abandon", orUnavailable(this::abandonRestore))
+        .post("/v1/admin/losses/accept", orUnavailable(this::acceptLosses));
+  }
+
+  private HttpReply beginRestore(HttpCall call) throws ArchiveUnavailableException {
+    call.requireOnlyParameters();
+    List<Integer> partitions = partitionsIn(call);
+    requireFormatLevel();
+    if (!administration.beginRestore(partitions)) {
+      throw new ProblemException(409, ABANDONED);
+    }
+    return listing(partitions);
+  }
+
+  /// Tells the catalog that a partition has closed its restore.
+  void finishRestore(int partition) {
+    try {
+      if (administration.records().isActive() && !administration.finishRestore(partition)) {
+        throw new ProblemException(409, ABANDONED);
+      }
+    } catch (ArchiveUnavailableException e) {
+      throw new ProblemException(503, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private HttpReply abandonRestore(HttpCall call)
+      throws ArchiveUnavailableException, InterruptedException {
+    requireAcceptedRisk(call, "the partitions that the restore has not finished");
+    return listing(administration.abandonRestore());
+  }
+
+  private HttpReply acceptLosses(HttpCall call) throws ArchiveUnavailableException {
+    Set<Integer> partitions = Set.copyOf(partitionsIn(call));
+    requireAcceptedRisk(call, "these partitions");
+    return listing(administration.acceptLosses(partitions));
+  }
+
+  // acceptRisk gains complete plans again; there is no figure for that. Off, because those plans
+  // lack drops. Turn it on after reading the status. See journal/decisions/partition-records.md.
+  private void requireAcceptedRisk(HttpCall call, String partitions) {
+    call.requireOnlyParameters("acceptRisk");
+    if (!call.query("acceptRisk").equals(Optional.of("true"))) {
+      throw new ProblemException(
+          400,
+          "plans and backups would take %s as they stand, and count as complete without what those lack. To go on, add ?acceptRisk=true"
+              .formatted(partitions));
+    }
+    requireFormatLevel();
+  }
+
+  private void requireFormatLevel() {
+    if (!administration.records().isActive()) {
+      topology.doubt();
+      throw new ProblemException(
+          409, FormatLevels.notReached(FormatLevels.RELEASE_0_2, topology.map().formatLevel()));
+    }
+  }
+
+  private List<Integer> partitionsIn(HttpCall call) {
+    int count = topology.map().partitions();
+    var refusal =
+        new ProblemException(
+            400, "the body must be {\"partitions\": [...]}, with numbers from 0 to " + (count - 1));
+    try {
+      JsonNode list = JsonMapper.shared().readTree(call.body(MAX_BODY_BYTES)).path("partitions");
+      if (!list.isArray()
+          || !list.valueStream()
+              .allMatch(it -> it.isInt() && it.asInt() >= 0 && it.asInt() < count)) {
+        throw refusal;
+      }
+      return list.valueStream().map(JsonNode::asInt).distinct().sorted().toList();
+    } catch (JacksonException _) {
+      throw refusal;
+    }
+  }
+
+  private static HttpReply listing(Collection<Integer> partitions) {
+    return HttpReply.json(200, Map.of("partitions", partitions));
+  }
+}
