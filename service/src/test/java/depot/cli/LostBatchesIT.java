@@ -2,6 +2,8 @@ package depot.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.cluster.membership.MissingPartitions;
+import java.net.http.HttpResponse;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
 import depot.cluster.TestCluster;
@@ -26,27 +28,40 @@ class LostBatchesIT {
 
   /// The first replica that dies must not be replaced, however long the plan takes.
   @Test
-  void aPlanIgnoresALostBatchWhoseVersionWasReused() throws IOException {
+  void aPartitionThatLostAPlannedBatchIsMissingUntilThatIsAccepted() throws IOException {
     try (var cluster =
         TestCluster.up(root.resolve("cluster"), 5, 1, "--", "--repair-after", "3600")) {
       List<String> replicas = loseTheSecondBatchOfAPlan(cluster);
 
       assertThat(save(cluster, "other", 1)).isEqualTo(2);
-      Consumer<ClusterStatus> namesTheReusedVersion =
-          status ->
-              assertThat(status.problems())
-                  .anyMatch(it -> it.contains("version 2 of partition 0 has been used again"));
-      cluster.awaitStatus(namesTheReusedVersion);
-      CommandRun.depot("verify", plan(cluster), "--url", cluster.url()).exits(0);
-
-      // Neither a later plan nor the repair of the copies hides it.
+      // The repair of the copies does not hide it.
       cluster.awaitStatus(status -> {
-        assertThat(status.problems()).singleElement().asString().startsWith("plan 1 ");
+        assertThat(status.problems())
+            .singleElement()
+            .asString()
+            .contains("version 2 of partition 0 has been used again");
         assertThat(status.state()).isEqualTo("degraded");
-        namesTheReusedVersion.accept(status);
       });
-      assertThat(cluster.send(replicas.get(0), "DELETE", "/v1/plans/1", "").statusCode())
-          .isEqualTo(204);
+      HttpResponse<String> refusal =
+          cluster.send(replicas.get(0), "POST", "/v1/plans", "{\"k\": 4, \"seconds\": 0}", "Content-Type", "application/json");
+      assertThat(refusal.statusCode()).isEqualTo(503);
+      assertThat(refusal.body()).contains("\"missing\":[0]", "has been used again");
+      assertThat(
+              CommandRun.depot("backup", "--url", cluster.url(), "--out", root.resolve("backup"))
+                  .exits(1)
+                  .err())
+          .contains("accept-loss");
+      assertThat(
+              CommandRun.depot("verify", root.resolve("plan"), "--url", cluster.url())
+                  .exits(1)
+                  .out())
+          .contains("version 2 of partition 0 has the digest");
+      assertThat(CommandRun.depot("admin", "accept-loss", "--url", cluster.url()).exits(1).err())
+          .contains("Partitions [0]", "Nothing was done");
+      assertThat(cluster.status().missingFor(MissingPartitions.Cause.LOSS)).containsExactly(0);
+
+      CommandRun.depot("admin", "accept-loss", "--accept-risk", "--url", cluster.url()).exits(0);
+      CommandRun.depot("verify", plan(cluster), "--url", cluster.url()).exits(0);
       cluster.awaitHealthy();
     }
   }

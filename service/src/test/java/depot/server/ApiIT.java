@@ -242,6 +242,13 @@ class ApiIT {
     call(409, "POST", node + "/drain", "");
     call(400, "POST", node + "/lost", "");
     call(404, "POST", "/v1/admin/nodes/nobody/remove", "");
+    call(400, "POST", "/v1/admin/losses/accept", "{\"partitions\": [0]}");
+    call(400, "POST", "/v1/admin/losses/accept?acceptRisk=true", "{\"partitions\": [99999]}");
+    call(200, "POST", "/v1/admin/losses/accept?acceptRisk=true", "{\"partitions\": [0]}");
+    call(400, "POST", "/v1/admin/restore/begin", "[");
+    call(200, "POST", "/v1/admin/restore/begin", "{\"partitions\": []}");
+    call(400, "POST", "/v1/admin/restore/abandon", "");
+    call(200, "POST", "/v1/admin/restore/abandon?acceptRisk=true", "");
   }
 
   private String leaveToRun(String question) throws IOException {

@@ -190,6 +190,51 @@ class BackupRestoreIT {
   }
 
   @Test
+  void anInterruptedRestoreLeavesItsPartitionsMissingUntilItIsResumedOrAbandoned()
+      throws IOException {
+    Path backup = directory.resolve("backup");
+    try (var old = TestCluster.up(directory.resolve("old"), 1, 3, "--single-copy");
+        ClusterConnection connection = old.connect()) {
+      new PartitionClient(connection).save(0, "batch", REPEATED);
+      new PartitionClient(connection).save(1, "batch", REPEATED);
+      CommandRun.depot("backup", "--url", old.url(), "--out", backup).exits(0);
+    }
+    for (boolean resumed : List.of(true, false)) {
+      try (var fresh = TestCluster.up(directory.resolve("new-" + resumed), 1, 3, "--single-copy");
+          ClusterConnection connection = fresh.connect()) {
+        var loads = new LoadClient(connection);
+        loads.beginRestore(List.of(0, 1));
+        LoadManifest first = BackupManifest.read(backup).partitions().getFirst().load();
+        loads.open(0, first);
+        loads.save(0, first.id(), 0, REPEATED);
+        new PartitionClient(connection).save(2, "later", REPEATED);
+        assertThat(fresh.status().state()).isEqualTo("degraded");
+        assertThat(
+                CommandRun.depot(
+                        "plan", "--url", fresh.url(), "-k=3", "--out", directory.resolve("none"))
+                    .exits(1)
+                    .err())
+            .contains("a restore has not finished partitions [0, 1]");
+
+        if (resumed) {
+          CommandRun.depot("restore", backup, "--url", fresh.url(), "--resume").exits(0);
+        } else {
+          CommandRun.depot("admin", "abandon-restore", "--url", fresh.url()).exits(1);
+          CommandRun.depot("admin", "abandon-restore", "--accept-risk", "--url", fresh.url())
+              .exits(0);
+          assertThat(
+                  CommandRun.depot("restore", backup, "--url", fresh.url(), "--resume")
+                      .exits(1)
+                      .err())
+              .contains("was abandoned");
+        }
+        fresh.awaitHealthy();
+        assertThat(plan(fresh).drops()).isEqualTo((resumed ? 3 : 2) * REPEATED.size());
+      }
+    }
+  }
+
+  @Test
   void aBackupFromBeforeFormatLevelsIsRestoredWithAWarning() throws IOException {
     Path backup = Files.createDirectory(directory.resolve("backup"));
     Path drops = Files.writeString(BackupManifest.fileOf(backup, 0), "lat,lon\n1.0,2.0\n3.0,4.0\n");

@@ -25,6 +25,7 @@ class NightlySchedulerTest {
   private Instant now = Instant.parse("2027-01-04T00:00:00Z");
   private boolean refusing;
   private boolean cancelled;
+  private boolean restoring;
 
   @Test
   void eachDayIsAskedOnceAtItsTimeByWhicheverNodeComesFirst() throws InterruptedException {
@@ -78,10 +79,26 @@ class NightlySchedulerTest {
     assertThat(chain).containsOnlyKeys("nightly-2027-01-03");
   }
 
+  @Test
+  void theDayOfARestoreGetsItsPlanWhenThatEndsHoweverLate() throws InterruptedException {
+    restoring = true;
+    NightlyScheduler node = node("00:00 UTC");
+    run(Duration.ofHours(9), node);
+    NightlyScheduler restarted = node("00:00 UTC");
+    run(Duration.ofHours(1), restarted);
+    assertThat(asked).isEmpty();
+    assertThat(restarted.overdueSeconds()).isEqualTo(Duration.ofHours(10).toSeconds());
+
+    restoring = false;
+    run(Duration.ofMinutes(1), restarted);
+    assertThat(chain).containsOnlyKeys("nightly-2027-01-04");
+  }
+
   private NightlyScheduler node(String when) {
     return new NightlyScheduler(
         NightlySchedule.of(when, QUESTION),
         request -> Optional.ofNullable(chain.get(request)),
+        () -> restoring,
         (request, _) -> answer(request),
         () -> now);
   }

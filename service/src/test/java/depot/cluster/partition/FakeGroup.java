@@ -34,6 +34,9 @@ final class FakeGroup {
   final Set<String> damaged = ConcurrentHashMap.newKeySet();
   volatile String leader = "n0";
 
+  /// Replicas that go on running, and apply nothing more.
+  final Set<String> frozen = ConcurrentHashMap.newKeySet();
+
   /// Committed just after the next command, as if by other senders.
   final Queue<byte[]> interleaved = new ConcurrentLinkedQueue<>();
 
@@ -59,6 +62,13 @@ final class FakeGroup {
     Objects.requireNonNull(machines.get(node)).checkpoint(Files.createDirectory(directory));
   }
 
+  /// Every replica loses what came after a checkpoint.
+  synchronized void putBack(Path checkpoint) throws IOException {
+    for (StateMachine machine : machines.values()) {
+      machine.restore(checkpoint);
+    }
+  }
+
   private synchronized RaftReply commit(byte[] command) {
     byte[] value = apply(command);
     while (!interleaved.isEmpty()) {
@@ -69,9 +79,9 @@ final class FakeGroup {
 
   private byte[] apply(byte[] command) {
     var value = new byte[0];
-    for (StateMachine machine : machines.values()) {
+    for (var machine : machines.entrySet()) {
       try {
-        value = machine.apply(command);
+        value = frozen.contains(machine.getKey()) ? value : machine.getValue().apply(command);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -1,0 +1,379 @@
+package depot.cluster.partition;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import depot.cluster.FakeNetwork;
+import depot.cluster.archive.FakeCatalog;
+import depot.cluster.archive.PlanArchive;
+import depot.cluster.archive.RecordAdministration;
+import depot.cluster.archive.RecordCheck;
+import depot.cluster.archive.Requester;
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.Member;
+import depot.cluster.jobs.PlanJobRunner;
+import depot.cluster.jobs.RequestState;
+import depot.cluster.membership.MissingPartitions;
+import depot.cluster.tree.AggregationTree;
+import depot.geometry.Points;
+import depot.geometry.Polygon;
+import depot.geometry.Space;
+import depot.load.LoadManifest;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.planner.DraftHandover;
+import depot.search.Deadline;
+import depot.store.RestoreId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Real stores, planners and a plan chain, over groups whose disks the test puts back.
+@Timeout(120)
+class RecordedCutsTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Question UNSEARCHED = Question.of(3, 0).withFresh(true);
+
+  /// The first draft answers it, on a cut that it reserves.
+  private static final Question SEARCHED = Question.of(3, 600).withFactor(2.05).withFresh(true);
+
+  private static final String HASH = "ab".repeat(32);
+  private static final LoadManifest RESTORE =
+      new LoadManifest(RestoreId.of(HASH, HASH), 10, 5, HASH, true);
+
+  @TempDir Path root;
+  private final FakeNetwork network = new FakeNetwork(3, 2);
+  private final FakeCatalog catalog = new FakeCatalog();
+  private final List<FakeGroup> groups = List.of(new FakeGroup(), new FakeGroup());
+  private final List<PartitionHost> hosts = new ArrayList<>();
+  private final List<PlanJobRunner> runners = new ArrayList<>();
+  private final List<PlanArchive> archives = new ArrayList<>();
+  private final List<RecordCheck> checks = new ArrayList<>();
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private volatile Consumer<String> beforeCommit = _ -> {};
+
+  @BeforeEach
+  void start() throws IOException {
+    Path empty = Files.createDirectory(root.resolve("empty"));
+    for (Member member : network.members()) {
+      String node = member.id();
+      var topology = network.topologyOf(node);
+      var peers = network.peersOf(node);
+      var host =
+          new PartitionHost(
+              topology,
+              peers,
+              root.resolve(node),
+              InstantSource.system(),
+              new DiskSpaceGuard(() -> Long.MAX_VALUE, 0));
+      hosts.add(host);
+      for (int partition = 0; partition < groups.size(); partition++) {
+        FakeGroup group = groups.get(partition);
+        host.host(partition, machine -> group.join(node, machine, empty));
+      }
+      var watched =
+          catalog.withLog((table, command, timeout) -> {
+            beforeCommit.accept(new String(command, UTF_8));
+            return catalog.submit(table, command, timeout);
+          });
+      var archive = new PlanArchive(topology, peers, watched, root.resolve(node + "p"), 1 << 30);
+      var tree = new AggregationTree(topology, peers, host, threads, 1, 2, System::nanoTime);
+      archives.add(archive);
+      checks.add(archive.records(tree));
+      runners.add(new PlanJobRunner(tree, archive, InstantSource.system()));
+    }
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    network.members().forEach(member -> network.dead.add(member.id()));
+    await().until(() -> network.underWay.get() == 0);
+    threads.shutdown();
+    for (PartitionHost host : hosts) {
+      host.close();
+      host.release(0);
+      host.release(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLossOfPlannedBatchesIsMissingUntilItIsAccepted(boolean searches) throws Exception {
+    Question question = searches ? SEARCHED : UNSEARCHED;
+    Path old = saveFirstBatches();
+    save(0, 3);
+    save(0, 4);
+    assertThat(plan(question).coverage().drops()).isEqualTo(1 + 2 + 3 + 4);
+    groups.getFirst().putBack(old);
+
+    assertRefused(question, "version 3 of partition 0 is gone", 0);
+    for (int drops = 5; drops <= 7; drops++) {
+      save(0, drops);
+    }
+    records().recordAll();
+    assertRefused(question, "version 3 of partition 0 has been used again", 0);
+    Plan partial = plan(question.withAllowPartial(true));
+    assertThat(partial.missing()).containsExactly(0);
+    assertThat(partial.coverage().drops()).isEqualTo(2);
+    assertThat(missing()).singleElement().returns(List.of(0), MissingPartitions::partitions);
+    assertThat(records().objectionTo(pin(0))).get().asString().contains("accept-loss");
+    assertThat(records().objectionTo(pin(1))).isEmpty();
+
+    assertThat(administration().acceptLosses(Set.of(0, 1))).containsExactly(0);
+    assertThat(missing()).isEmpty();
+    assertThat(plan(question).coverage().drops()).isEqualTo(1 + 2 + 5 + 6 + 7);
+  }
+
+  @Test
+  void aLossThatOnlyThePeriodicRecordCoversIsFoundAndNoVersionFallsAfterIt() throws Exception {
+    Path old = saveFirstBatches();
+    save(0, 3);
+    save(0, 4);
+    records().recordAll();
+    assertThat(groups.getFirst().applied).noneMatch(PartitionCommand.Pin.class::isInstance);
+    groups.getFirst().putBack(old);
+    assertRefused(UNSEARCHED, "version 3 of partition 0 is gone", 0);
+
+    administration().acceptLosses(Set.of(0));
+    assertThat(plan(UNSEARCHED).coverage().entryOf(0).orElseThrow())
+        .returns(4L, Coverage.Entry::version)
+        .returns(1L, Coverage.Entry::drops);
+    assertThat(hosts.getFirst().receipts(0, 4, Optional.empty()).orElseThrow()).hasSize(1);
+
+    // An accepted loss excuses no later one.
+    groups.getFirst().putBack(old);
+    assertRefused(UNSEARCHED, "version 4 of partition 0 is gone", 0);
+  }
+
+  @Test
+  void theSameBatchesSentAgainMendALoss() throws Exception {
+    Path old = saveFirstBatches();
+    save(0, 3);
+    save(0, 4);
+    records().recordAll();
+    groups.getFirst().putBack(old);
+    save(0, 4);
+    save(0, 3);
+
+    assertThat(plan(UNSEARCHED).coverage().drops()).isEqualTo(1 + 2 + 3 + 4);
+  }
+
+  @Test
+  void aClusterThatHasLostAllItsDropsSaysSo() throws Exception {
+    save(0, 1);
+    records().recordAll();
+    groups.getFirst().putBack(root.resolve("empty"));
+
+    assertRefused(UNSEARCHED, "version 1 of partition 0 is gone", 0);
+  }
+
+  @Test
+  void removalsPurgesAndALaggingReplicaRaiseNoAlarm() throws Exception {
+    saveFirstBatches();
+    plan(UNSEARCHED);
+    groups.getFirst().leader = "n1";
+    groups.getFirst().frozen.add("n0");
+    save(0, 30);
+    records().recordAll();
+    hosts.getFirst().retract(0, batch(1), Optional.empty(), false, TIMEOUT);
+    records().recordAll();
+    var west = new Polygon(List.of(new double[] {-1, -1, 0.5, -1, 0.5, 2, -1, 2, -1, -1}));
+    assertThat(hosts.getFirst().erase(0, "e", List.of(west), false, TIMEOUT).drops()).isPositive();
+    PurgePoint point = hosts.getFirst().beginPurge(0, TIMEOUT).orElseThrow();
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> hosts.get(1).purge(point), Optional.of("its checkpoint")::equals);
+
+    assertThat(missing()).isEmpty();
+    assertThat(plan(UNSEARCHED).coverage().versionOf(0)).isEqualTo(4);
+    // As a leader would that has been deposed, or has yet to apply its log.
+    var check =
+        hosts
+            .getFirst()
+            .compare(0, Optional.of(new Marks.Mark(0, 0, 0)), Marks.of(pin(0)), TIMEOUT);
+    assertThat(check).isEmpty();
+  }
+
+  @Test
+  void concurrentPlansRecordsAndBatchesRaiseNoAlarm() throws Exception {
+    saveFirstBatches();
+    var work = new ArrayList<Future<?>>();
+    for (int node = 0; node < 3; node++) {
+      int own = node;
+      work.add(
+          threads.submit(() -> {
+            for (int round = 0; round < 4; round++) {
+              save(round % 2, 10 + 4 * own + round);
+              checks.get(own).recordAll();
+              assertThat(checks.get(own).missing(_ -> true)).isEmpty();
+              assertThat(answer(own, Requester.USER, round < 2 ? SEARCHED : UNSEARCHED))
+                  .isInstanceOf(RequestState.Published.class);
+            }
+            return null;
+          }));
+    }
+    for (Future<?> each : work) {
+      each.get();
+    }
+  }
+
+  /// The plan gets as far as its reservation while the catalog holds back every read of records.
+  @Test
+  void noPinWaitsForTheRecords() throws Exception {
+    saveFirstBatches();
+    records().recordAll();
+    save(0, 3);
+    var reserved = new CountDownLatch(1);
+    beforeCommit =
+        command -> {
+          if (command.contains("\"reserve\"")) {
+            reserved.countDown();
+          } else if (command.contains("\"records\"")) {
+            await().atMost(TIMEOUT).until(() -> reserved.getCount() == 0);
+          }
+        };
+
+    assertThat(plan(SEARCHED).complete()).isTrue();
+  }
+
+  @Test
+  void plansOfLevel4NeedNoRecordsAndTheirVersionsCountAfterTheUpgrade() throws Exception {
+    network.setFormatLevel(FormatLevels.FULLER_RECORDS);
+    beforeCommit = command -> assertThat(command).doesNotContain("records", "compared");
+    Path old = saveFirstBatches();
+    save(0, 3);
+    records().recordAll();
+    plan(SEARCHED);
+    assertThat(missing()).isEmpty();
+
+    beforeCommit = _ -> {};
+    network.setFormatLevel(FormatLevels.RELEASE_0_2);
+    assertThat(missing()).isEmpty();
+    groups.getFirst().putBack(old);
+    assertRefused(UNSEARCHED, "version 2 of partition 0 is gone", 0);
+  }
+
+  @Test
+  void aRestoresPartitionsAreMissingBeforeTheyAreOpenedAndTheScheduleGetsNoPartialPlan()
+      throws Exception {
+    assertThat(administration().beginRestore(List.of(0, 1))).isTrue();
+    assertRefused(UNSEARCHED, "a restore has not finished partitions [0, 1]", 0, 1);
+
+    save(1, 2);
+    assertThat(administration().finishRestore(1)).isTrue();
+    assertThat(administration().beginRestore(List.of(0, 1))).isTrue();
+    assertRefused(SEARCHED, "a restore has not finished partitions [0]", 0);
+    Question partial = UNSEARCHED.withAllowPartial(true);
+    assertThat(plan(partial).missing()).containsExactly(0);
+    assertThat(answer(0, Requester.SCHEDULE, partial).toString()).contains("a restore has not");
+    assertThat(records().isRestoring()).isTrue();
+
+    administration().finishRestore(0);
+    assertThat(records().isRestoring()).isFalse();
+    assertThat(plan(UNSEARCHED).complete()).isTrue();
+  }
+
+  @Test
+  void anOpenRestoreIsMissingThoughTheCatalogWasNotToldAndCanBeAbandoned() throws Exception {
+    save(1, 2);
+    hosts.getFirst().openLoad(0, RESTORE, TIMEOUT);
+    assertRefused(UNSEARCHED, "a restore has not finished partitions [0]", 0);
+    assertThat(missing())
+        .singleElement()
+        .returns(MissingPartitions.Cause.RESTORE, MissingPartitions::cause);
+
+    assertThat(administration().abandonRestore()).containsExactly(0);
+    save(0, 1);
+    assertThat(plan(UNSEARCHED).coverage().drops()).isEqualTo(3);
+    assertThat(administration().beginRestore(List.of(0, 1))).isFalse();
+    assertThat(administration().finishRestore(0)).isFalse();
+    assertThat(missing()).isEmpty();
+  }
+
+  /// Returns a copy of partition 0 at version 1.
+  private Path saveFirstBatches() throws Exception {
+    save(0, 1);
+    save(1, 2);
+    groups.getFirst().checkpoint("n0", root.resolve("old"));
+    return root.resolve("old");
+  }
+
+  private void assertRefused(Question question, String reason, Integer... missing) {
+    assertThat(answer(0, Requester.USER, question))
+        .isInstanceOfSatisfying(
+            RequestState.Unavailable.class,
+            refusal -> {
+              assertThat(refusal.reason()).contains(reason);
+              assertThat(refusal.missing()).containsExactly(missing);
+            });
+  }
+
+  private Plan plan(Question question) throws IOException {
+    RequestState state = answer(0, Requester.USER, question);
+    assertThat(state).isInstanceOf(RequestState.Published.class);
+    return archives.getFirst().read(((RequestState.Published) state).plan(), TIMEOUT);
+  }
+
+  private RequestState answer(int node, Requester requester, Question question) {
+    return runners
+        .get(node)
+        .answer(
+            UUID.randomUUID().toString(),
+            requester,
+            question.withThreads(1),
+            Deadline.after(question.seconds(), System::nanoTime),
+            128 << 20,
+            _ -> {},
+            DraftHandover.NONE);
+  }
+
+  private RecordCheck records() {
+    return checks.getFirst();
+  }
+
+  private List<MissingPartitions> missing() throws IOException {
+    return records().missing(_ -> true);
+  }
+
+  private RecordAdministration administration() {
+    return new RecordAdministration(records(), hosts.getFirst());
+  }
+
+  private Coverage pin(int partition) {
+    return hosts.getFirst().pin(partition, TIMEOUT).orElseThrow();
+  }
+
+  private void save(int partition, int drops) throws InterruptedException {
+    assertThat(hosts.getFirst().save(partition, batch(drops), TIMEOUT).kind())
+        .isEqualTo(PartitionReply.Kind.DONE);
+  }
+
+  private static Batch batch(int drops) {
+    var batch = new Batch.Builder(Space.EUCLIDEAN_2);
+    batch.add(
+        new Points(Space.EUCLIDEAN_2, new SplittableRandom(drops).doubles(2L * drops).toArray()));
+    return batch.build("of " + drops);
+  }
+}
