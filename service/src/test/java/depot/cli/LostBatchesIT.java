@@ -2,20 +2,19 @@ package depot.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.cluster.membership.MissingPartitions;
-import java.net.http.HttpResponse;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
 import depot.cluster.TestCluster;
 import depot.cluster.membership.ClusterStatus;
+import depot.cluster.membership.MissingPartitions;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -43,7 +42,13 @@ class LostBatchesIT {
         assertThat(status.state()).isEqualTo("degraded");
       });
       HttpResponse<String> refusal =
-          cluster.send(replicas.get(0), "POST", "/v1/plans", "{\"k\": 4, \"seconds\": 0}", "Content-Type", "application/json");
+          cluster.send(
+              replicas.get(0),
+              "POST",
+              "/v1/plans",
+              "{\"k\": 4, \"seconds\": 0}",
+              "Content-Type",
+              "application/json");
       assertThat(refusal.statusCode()).isEqualTo(503);
       assertThat(refusal.body()).contains("\"missing\":[0]", "has been used again");
       assertThat(

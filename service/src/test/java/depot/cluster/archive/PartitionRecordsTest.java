@@ -2,12 +2,12 @@ package depot.cluster.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Instant;
-import depot.plan.Question;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.LeaderTime;
 import depot.cluster.partition.Marks;
 import depot.cluster.partition.Marks.Mark;
+import depot.plan.Question;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -72,13 +72,35 @@ class PartitionRecordsTest {
                 .toList());
     var header =
         new PlanHeader(
-            "r", null, "", Question.Kind.PLAN, true, false, Instant.EPOCH, 1, 1, 1, 1, 0, 0, "0".repeat(64), 1, 1);
+            "r",
+            null,
+            "",
+            Question.Kind.PLAN,
+            true,
+            false,
+            Instant.EPOCH,
+            1,
+            1,
+            1,
+            1,
+            0,
+            0,
+            "0".repeat(64),
+            1,
+            1);
     var ticket = new PublicationTicket("r", "n0", LeaderTime.NONE, 0);
 
     assertThat(
             PlanChainClient.fits(
                 new PlanChainCommand.Publish(
-                    header, Requester.USER, ticket, versions, List.of(), 0, 0, 0,
+                    header,
+                    Requester.USER,
+                    ticket,
+                    versions,
+                    List.of(),
+                    0,
+                    0,
+                    0,
                     new RecordCommand.Advance(0, all))))
         .isTrue();
   }

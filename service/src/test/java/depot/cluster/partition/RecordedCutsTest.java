@@ -199,7 +199,8 @@ class RecordedCutsTest {
     records().recordAll();
     hosts.getFirst().retract(0, batch(1), Optional.empty(), false, TIMEOUT);
     records().recordAll();
-    var west = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, -1, -1, 0.5, -1, 0.5, 2, -1, 2, -1, -1)));
+    var west =
+        new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, -1, -1, 0.5, -1, 0.5, 2, -1, 2, -1, -1)));
     assertThat(hosts.getFirst().erase(0, "e", List.of(west), false, TIMEOUT).drops()).isPositive();
     PurgePoint point = hosts.getFirst().beginPurge(0, TIMEOUT).orElseThrow();
     await()
