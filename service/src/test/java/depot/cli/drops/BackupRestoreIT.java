@@ -229,7 +229,7 @@ class BackupRestoreIT {
               .contains("was abandoned");
         }
         fresh.awaitHealthy();
-        assertThat(plan(fresh).drops()).isEqualTo((resumed ? 3 : 2) * REPEATED.size());
+        assertThat(plan(fresh).drops()).isEqualTo((resumed ? 3L : 2L) * REPEATED.size());
       }
     }
   }
