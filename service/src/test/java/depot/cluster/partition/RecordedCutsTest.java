@@ -13,6 +13,7 @@ import depot.cluster.archive.Requester;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.jobs.PlanJobRunner;
+import depot.cluster.jobs.PlanJobServer;
 import depot.cluster.jobs.RequestState;
 import depot.cluster.membership.MissingPartitions;
 import depot.cluster.tree.AggregationTree;
@@ -42,6 +43,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -338,16 +340,19 @@ class RecordedCutsTest {
   }
 
   private RequestState answer(int node, Requester requester, Question question) {
-    return runners
-        .get(node)
-        .answer(
-            UUID.randomUUID().toString(),
-            requester,
-            question.withThreads(1),
-            Deadline.after(question.seconds(), System::nanoTime),
-            128 << 20,
-            _ -> {},
-            DraftHandover.NONE);
+    try (PlanJobServer.Attempts attempts =
+        runners
+            .get(node)
+            .begin(
+                UUID.randomUUID().toString(),
+                requester,
+                question.withThreads(1),
+                Deadline.after(question.seconds(), System::nanoTime),
+                128 << 20,
+                _ -> {},
+                DraftHandover.NONE)) {
+      return Stream.generate(attempts::next).flatMap(Optional::stream).findFirst().orElseThrow();
+    }
   }
 
   private RecordCheck records() {
