@@ -87,7 +87,7 @@ class NightlySchedulerTest {
     NightlyScheduler restarted = node("00:00 UTC");
     run(Duration.ofHours(1), restarted);
     assertThat(asked).isEmpty();
-    assertThat(restarted.overdueSeconds()).isEqualTo(Duration.ofHours(10).toSeconds());
+    assertThat(restarted.overdueSeconds()).isEqualTo(10 * 3600);
 
     restoring = false;
     run(Duration.ofMinutes(1), restarted);
