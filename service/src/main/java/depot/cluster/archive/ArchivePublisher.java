@@ -6,6 +6,7 @@ import depot.cluster.membership.MissingPartitions;
 import depot.cluster.rpc.RpcTransport;
 import depot.plan.Coverage;
 import depot.plan.Plan;
+import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
 import depot.runtime.Timing;
 import depot.search.Deadline;
@@ -79,7 +80,7 @@ public final class ArchivePublisher implements PlanPublisher {
   private int lostReservations;
   private int savedBodies;
   private volatile boolean closed;
-  private volatile @Nullable String neverPublishable;
+  private volatile @Nullable PlanOutcome finalRefusal;
   private String lastFailure = NO_CATALOG;
   private boolean duplicate;
   private Optional<PlanListing> listing = Optional.empty();
@@ -195,11 +196,14 @@ public final class ArchivePublisher implements PlanPublisher {
           "its cut could not be compared with the catalog's records in time. See 'depot status',"
               + " and ask again");
     }
+    if (requester == Requester.SCHEDULE && !found.restoring().isEmpty()) {
+      // Not even as a partial plan: a date has only one.
+      String reason = found.causesAmong(found.restoring()).getLast().detail();
+      finalRefusal = new PlanOutcome.Unavailable(reason, List.copyOf(found.restoring()));
+      return fail(reason);
+    }
     SortedSet<Integer> failed = plan.coverage().partitions();
     failed.removeAll(found.sound().partitions());
-    if (requester == Requester.SCHEDULE) {
-      failed.addAll(found.restoring());
-    }
     if (failed.isEmpty()) {
       boolean belowLevel5 = found.records().equals(PartitionRecords.Snapshot.NONE);
       return publish(plan, current, belowLevel5 ? null : found.advance());
@@ -282,9 +286,9 @@ public final class ArchivePublisher implements PlanPublisher {
     return closed;
   }
 
-  /// Why no plan for this question could be published, if that has turned out.
-  public Optional<String> neverPublishable() {
-    return Optional.ofNullable(neverPublishable);
+  /// How the request ends, if it has turned out that no further attempt could be published.
+  public Optional<PlanOutcome> finalRefusal() {
+    return Optional.ofNullable(finalRefusal);
   }
 
   /// Asks the catalog whether the request is closed. Any thread may call it.
@@ -384,7 +388,7 @@ public final class ArchivePublisher implements PlanPublisher {
   }
 
   private <T> Optional<T> failForGood(String reason) {
-    neverPublishable = reason;
+    finalRefusal = new PlanOutcome.Unanswerable(reason);
     return fail(reason);
   }
 

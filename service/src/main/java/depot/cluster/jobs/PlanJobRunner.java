@@ -115,7 +115,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
         archive.publisherFor(
             request, requester, RefusalDeadline.of(deadline, question.seconds()).deadline());
     Deadline open =
-        deadline.orWhen(() -> publication.isClosed() || publication.neverPublishable().isPresent());
+        deadline.orWhen(() -> publication.isClosed() || publication.finalRefusal().isPresent());
     var start = new WarmStart(archive, question, publication);
     var drops =
         new CheckedDrops(
@@ -178,8 +178,8 @@ public final class PlanJobRunner implements PlanJobServer.Work {
       Question question,
       Deadline deadline,
       ArchivePublisher publication) {
-    if (publication.neverPublishable().isPresent()) {
-      outcome = new PlanOutcome.Unanswerable(publication.neverPublishable().get());
+    if (publication.finalRefusal().isPresent()) {
+      outcome = publication.finalRefusal().get();
     } else if (publication.isClosed() && !(outcome instanceof PlanOutcome.Issued)) {
       log.info("Stopped work on request {}, which the catalog has closed", request);
       // The reason in any other note may be that of an earlier attempt.
