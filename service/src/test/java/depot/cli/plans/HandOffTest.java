@@ -59,6 +59,7 @@ class HandOffTest {
             "--columns=lat=n,lon=e",
             "--rejects",
             rejects,
+            "--max-rejects=1",
             "--out",
             out())
         .exits(0);
