@@ -119,6 +119,7 @@ public final class Node implements AutoCloseable {
                 parts.peers(),
                 transport::url,
                 parts.catalog(),
+                () -> parts.replicas().get(GroupAssignment.CATALOG),
                 settings.directory(),
                 settings.policy()));
     if (self.has(NodeRole.PLANNER)) {

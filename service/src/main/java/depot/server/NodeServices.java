@@ -62,6 +62,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
       Peers peers,
       Function<RpcEndpoint, String> urls,
       Catalog catalog,
+      Supplier<Optional<Replica>> catalogReplica,
       Path directory,
       DataPolicy policy)
       throws IOException {
@@ -81,17 +82,10 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             policy.allowedArea());
     allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes = new LoadRoutes(topology, partitions, partitionRoutes, recordRoutes);
-    var lossCheck = new LossCheck(peers, partitions);
+    LossCheck.serve(peers, partitions);
     policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(topology, retention));
     var purge =
-        new NodePurge(
-            peers,
-            partitions,
-            planning.archive(),
-            planning::drops,
-            cut ->
-                lossCheck.mayCoverLostBatches(
-                    cut, partition -> topology.map().replicas(partition).getFirst().id()),
+        new NodePurge(topology, peers, partitions, planning, catalogReplica,
             directory.resolve(NodeDirectory.GROUPS),
             directory.resolve(NodeDirectory.FOREIGN));
     removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes, purge);

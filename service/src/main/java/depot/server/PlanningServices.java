@@ -1,5 +1,7 @@
 package depot.server;
 
+import depot.cluster.purge.NodePurge;
+import depot.cluster.jobs.OpenRequest;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.RecordCheck;
@@ -42,7 +44,7 @@ import org.slf4j.LoggerFactory;
 
 /// Assembles a node's planning services: the aggregation tree, the archive, the job server if the
 /// node is a planner, and their routes.
-final class PlanningServices implements AutoCloseable {
+final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(PlanningServices.class);
 
   private final String node;
@@ -172,7 +174,20 @@ final class PlanningServices implements AutoCloseable {
         .or(() -> Optional.of(tree.reach()).filter(Reach::isCutOff).map(it -> it.complaint(node)));
   }
 
-  DropSource drops() {
+  @Override
+  public OpenRequest[] openRequests() {
+    return jobServer == null ? new OpenRequest[0] : jobServer.openRequests();
+  }
+
+  @Override
+  public void discardDrafts() {
+    if (jobServer != null) {
+      jobServer.discardDrafts();
+    }
+  }
+
+  @Override
+  public DropSource drops() {
     return tree.drops();
   }
 
@@ -274,7 +289,8 @@ final class PlanningServices implements AutoCloseable {
         && topology.map().members().stream().map(Member::id).anyMatch(topology.self().id()::equals);
   }
 
-  PlanArchive archive() {
+  @Override
+  public PlanArchive archive() {
     return archive;
   }
 

@@ -39,6 +39,9 @@ final class PartitionContents {
   final LoadTable loads;
   final RemovalTable removals;
 
+  /// Empty until an entry of format level 5 has begun to record them.
+  Optional<UnpurgedPlaces> unpurged;
+
   private final PendingBatchParts pendingParts = new PendingBatchParts();
   private final int partition;
   private final Space space;
@@ -66,6 +69,7 @@ final class PartitionContents {
     this.pins = new PinnedVersions(settings.maxPins(), manifest.pins(), nowMillis);
     this.loads = new LoadTable(partition, manifest.loads());
     this.removals = new RemovalTable(manifest.removals());
+    this.unpurged = manifest.unpurged();
     this.memtable = new Memtable(space, manifest.version());
     this.digest = manifest.digest();
     try {
@@ -254,7 +258,7 @@ final class PartitionContents {
             pendingParts.parts(),
             pins.usedAtMillis(),
             List.copyOf(loads.all()),
-            removals.pruned(runs.all()));
+            removals.pruned(runs.all()), unpurged);
     Files.write(checkpoint.resolve(StoreManifest.FILE_NAME), manifest.encode());
   }
 

@@ -266,14 +266,45 @@ public final class PartitionStore implements AutoCloseable {
   public synchronized long beginPurge(EntryRules rules) throws IOException {
     requireOpen();
     long removal = contents.removals.latestUpTo(contents.version());
-    // A retraction carries its rows even if none was saved. After a restore, so does a batch that
-    // is
-    // sent again, though its drops were removed before the backup.
-    boolean inLog = contents.loads.anyRetracted() || contents.loads.anyRestore();
+    // A log can have a removed drop that its partition never saved, or has lost. Earlier entries
+    // allowed for that only after a retraction or a restore.
+    boolean inLog =
+        contents.unpurged.isPresent()
+            || contents.loads.anyRetracted()
+            || contents.loads.anyRestore();
     if (removal > 0 || (inLog && rules == EntryRules.STRICT)) {
       contents.forgetPendingParts();
     }
     return removal == 0 && inLog ? REMOVED_IN_LOG_ONLY : removal;
+  }
+
+  /// From now on, it keeps for the next purge what [#removedPlaces] would otherwise lack.
+  public synchronized void recordRemovedPlaces() {
+    remover.beginRecording();
+  }
+
+  /// Sets the places recorded so far apart, and returns the version under which to forget them.
+  public synchronized long sealRemovedPlaces() {
+    remover.beginRecording();
+    remover.record(places -> places.sealedAt(contents.version()));
+    return contents.version();
+  }
+
+  /// Every erased polygon, and the retracted rows that no purge has forgotten. Empty if the version
+  /// has not been reached.
+  public synchronized Optional<RemovedPlaces> removedPlaces(long version) {
+    return closed || version > contents.version()
+        ? Optional.empty()
+        : Optional.of(remover.removedPlaces());
+  }
+
+  /// Forgets the places that were sealed up to a version. The polygons that took drops stay.
+  public synchronized void forgetRemovedPlaces(long seal) {
+    remover.record(places -> places.forgetting(seal));
+  }
+
+  public synchronized boolean hasForgottenRemovedPlaces(long seal) {
+    return contents.unpurged.filter(places -> places.forgottenUpTo() >= seal).isPresent();
   }
 
   /// Gives up every version before a removal, and says whether its drops are now in no working

@@ -15,7 +15,8 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 
-/// Compares a plan's cut with the partitions as they are now. A version with another digest has
+/// Compares a plan's cut with the partitions as they are now, for the status of a node of format
+/// level 4 during an upgrade. A version with another digest has
 /// been used again, for other batches than those that were lost.
 public final class LossCheck {
   private static final RpcMethod<Coverage.Entry[], Finding[]> COMPARE =
@@ -24,13 +25,15 @@ public final class LossCheck {
   /// @param reused whether the partition has that version again. Otherwise it is still below it
   record Finding(int partition, long version, boolean reused) {}
 
-  private final Peers peers;
   private final PartitionHost partitions;
 
-  public LossCheck(Peers peers, PartitionHost partitions) {
-    this.peers = peers;
+  private LossCheck(PartitionHost partitions) {
     this.partitions = partitions;
-    peers.serve(COMPARE, (entries, _) -> compare(entries));
+  }
+
+  public static void serve(Peers peers, PartitionHost partitions) {
+    var check = new LossCheck(partitions);
+    peers.serve(COMPARE, (entries, _) -> check.compare(entries));
   }
 
   private Finding[] compare(Coverage.Entry[] entries) throws ArchiveUnavailableException {
@@ -57,42 +60,5 @@ public final class LossCheck {
       throw new ArchiveUnavailableException(
           "partition %s is behind".formatted(covered.partition()));
     }
-  }
-
-  /// False only if it is certain that no declared loss has taken a batch of this cut.
-  ///
-  /// @param replicas a node that holds each partition
-  public boolean mayCoverLostBatches(Coverage cut, IntFunction<String> replicas) {
-    try {
-      return !ask(cut, partition -> Optional.of(replicas.apply(partition))).isEmpty();
-    } catch (ArchiveUnavailableException _) {
-      return true;
-    }
-  }
-
-  private List<Finding> ask(Coverage cut, IntFunction<Optional<String>> leaders)
-      throws ArchiveUnavailableException {
-    var byLeader = new TreeMap<String, List<Coverage.Entry>>();
-    for (Coverage.Entry entry : cut.entries()) {
-      leaders
-          .apply(entry.partition())
-          .filter(_ -> entry.version() > 0)
-          .ifPresent(node -> byLeader.computeIfAbsent(node, _ -> new ArrayList<>()).add(entry));
-    }
-    List<Optional<Finding[]>> answers =
-        BoundedFanOut.map(
-            List.copyOf(byLeader.entrySet()),
-            asked ->
-                peers.tryCall(
-                    asked.getKey(),
-                    COMPARE,
-                    asked.getValue().toArray(Coverage.Entry[]::new),
-                    Timing.Archive.COUNT_TIMEOUT));
-    List<Finding> findings =
-        answers.stream().flatMap(Optional::stream).flatMap(Arrays::stream).toList();
-    if (findings.isEmpty() && answers.contains(Optional.empty())) {
-      throw new ArchiveUnavailableException("a partition's leader did not answer. Ask again");
-    }
-    return findings;
   }
 }

@@ -56,10 +56,6 @@ public final class PlanArchive {
 
   private record CachedFront(String key, PlanBody front) {}
 
-  interface Sleeper {
-    void sleep(Duration time) throws InterruptedException;
-  }
-
   private final Topology topology;
   private final Peers peers;
   private final PlanChainClient chain;
@@ -162,64 +158,6 @@ public final class PlanArchive {
     return deleted.newestPlan() > earlierId ? deleted.nextSiteId() : 0;
   }
 
-  /// What [#withdraw] did.
-  ///
-  /// @param plans the ids of those that it removed from the chain
-  /// @param bodies how many files it deleted here
-  public record Withdrawal(List<Long> plans, int bodies) {}
-
-  /// Deletes the unwanted bodies on this node, listed or not, and removes their plans from the
-  /// chain. A damaged body may be one of them, so it goes too unless it is listed.
-  ///
-  /// @param test is asked for once the bodies here have been listed, if there are any
-  /// @param passed the keys of the bodies that have passed the test in earlier rounds. They are not
-  ///   examined again, and this round's are added
-  public Withdrawal withdraw(Supplier<Predicate<Plan>> test, Set<String> passed)
-      throws IOException, InterruptedException {
-    return withdraw(test, passed, Thread::sleep);
-  }
-
-  Withdrawal withdraw(Supplier<Predicate<Plan>> test, Set<String> passed, Sleeper sleeper)
-      throws IOException, InterruptedException {
-    Duration untilPublished = PlanChain.MAX_CUT_AGE.plusSeconds(1);
-    // A plan whose final cut began just before the removal may not have been stored yet.
-    sleeper.sleep(untilPublished);
-    var keys = new HashSet<>(store.files());
-    keys.removeAll(passed);
-    Deadline publishable = Timeouts.after(untilPublished);
-    Predicate<Plan> isUnwanted = keys.isEmpty() ? _ -> false : test.get();
-    var unwanted = new HashSet<String>();
-    var damaged = new HashSet<String>();
-    for (String key : keys) {
-      Optional<PlanBody> body = store.get(key, PlanBody.Extent.WHOLE);
-      if (body.isEmpty()) {
-        damaged.add(key);
-      } else if (isUnwanted.test(body.get().plan())) {
-        unwanted.add(key);
-      } else {
-        passed.add(key);
-      }
-    }
-    if (unwanted.isEmpty() && damaged.isEmpty()) {
-      return new Withdrawal(List.of(), 0);
-    }
-    // After this, a body that is not listed is too old to be published.
-    sleeper.sleep(publishable.timeLeft());
-    var plans = new ArrayList<Long>();
-    for (PlanListing listing : listAll(Timing.CLIENT_COMMIT)) {
-      damaged.remove(listing.header().body());
-      if (unwanted.contains(listing.header().body())) {
-        delete(listing.id());
-        plans.add(listing.id());
-      }
-    }
-    unwanted.addAll(damaged);
-    for (String key : unwanted) {
-      store.delete(key);
-    }
-    return new Withdrawal(plans, unwanted.size());
-  }
-
   /// Deletes the named plans that were listed longer ago than the retention period, and returns
   /// their ids. Only the chain's own clock counts, which cannot jump, and stands still while the
   /// catalog is down. Below format level 3 the chain has no such record, and nothing is deleted.
@@ -254,15 +192,8 @@ public final class PlanArchive {
     return level3Begun;
   }
 
-  /// Takes the drops out of the notes that an earlier release stored. Then it writes enough to the
-  /// catalog's log for every replica to take a checkpoint, and to begin a new file before that.
-  public void removeDropsFromNotes() throws ArchiveUnavailableException {
-    if (!isAtLevel3()) {
-      throw new ArchiveUnavailableException(
-          "the catalog has a refusal that names a drop, which only format level 3 can remove."
-              + " Upgrade every node, and purge again");
-    }
-    chain.submit(new PlanChainCommand.BeginLevel3(), Timing.CLIENT_COMMIT);
+  /// Writes enough to the catalog's log for every replica to begin a new file of it.
+  public void padLog() throws ArchiveUnavailableException {
     // Large entries are compressed.
     var noise = new byte[PADDING_COMMAND_BYTES];
     new SplittableRandom(0).nextBytes(noise);

@@ -43,7 +43,7 @@ public final class PlanChain implements CatalogTable {
   static final int MAX_LAG = 16;
 
   /// A plan is refused if its cut began longer ago than this, by the clock of the catalog's leader.
-  static final Duration MAX_CUT_AGE = Duration.ofSeconds(5);
+  public static final Duration MAX_CUT_AGE = Duration.ofSeconds(5);
 
   /// The key for the latest plan of any name. No real name is empty.
   private static final String ANY_NAME = "";

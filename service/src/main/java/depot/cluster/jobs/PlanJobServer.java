@@ -318,6 +318,14 @@ public final class PlanJobServer {
     }
   }
 
+  /// For a purge: forgets the drafts of other planners, and the spare questions whose time is over.
+  public void discardDrafts() {
+    standby.clear();
+    synchronized (jobs) {
+      trimSpares();
+    }
+  }
+
   public OpenRequest[] openRequests() {
     synchronized (jobs) {
       return jobs.values().stream()

@@ -82,6 +82,11 @@ final class Standby {
         });
   }
 
+  /// The planners that are still at work send theirs again.
+  synchronized void clear() {
+    drafts.clear();
+  }
+
   synchronized boolean holds(String request) {
     evict();
     return drafts.keySet().stream().anyMatch(key -> key.request().equals(request));

@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import depot.store.RemovedPlaces;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
@@ -257,6 +258,10 @@ record HostedPartition(
 
   Optional<List<BackupReceipt>> erasures(long version, Optional<Digest> after) {
     return use(version, store -> store.erasures(version, after));
+  }
+
+  Optional<RemovedPlaces> removedPlaces(long version) {
+    return use(version, store -> store.removedPlaces(version));
   }
 
   private static <R> R readAndClose(SnapshotHandle handle, Function<PartitionSnapshot, R> reader) {

@@ -23,7 +23,8 @@ import java.util.stream.Stream;
 ///
 /// ```
 /// command = format:1 partition:4 (pin | retain | save | open | close | list | restore
-///                                 | retract | erase | purge | strict | finish | skip)
+///                                 | retract | erase | purge | strict | record | seal | forget
+///                                 | finish | skip)
 /// pin     = 'P'
 /// retain  = 'K' version:8
 /// save    = 'S' part request:8 (0 | 1 load:text sender:text index:4 rows:4) block
@@ -35,6 +36,9 @@ import java.util.stream.Stream;
 /// erase   = 'E' dryRun:1 id:16 polygons
 /// purge   = 'U' length:4 padding
 /// strict  = 'X' (open | close | restore | retract | erase | purge)
+/// record  = 'Y' (retract | erase | purge)
+/// seal    = 'Z'
+/// forget  = 'G' version:8
 /// finish  = 'F' load:text version:8
 /// skip    = 'V' version:8
 /// ```
@@ -55,7 +59,7 @@ sealed interface PartitionCommand {
     return FormatLevels.FIRST;
   }
 
-  /// The entry itself, or the one that a [Strict] holds.
+  /// The entry itself, or the one that a [Strict] or a [Recorded] holds.
   default PartitionCommand unwrapped() {
     return this;
   }
@@ -270,8 +274,7 @@ sealed interface PartitionCommand {
 
     @Override
     public byte[] encode() {
-      byte[] inner = entry.encode();
-      return command(partition(), 'X', Arrays.copyOfRange(inner, HEADER_BYTES - 1, inner.length));
+      return wrapped('X', entry);
     }
 
     @Override
@@ -288,13 +291,59 @@ sealed interface PartitionCommand {
     public EntryRules rules() {
       return EntryRules.STRICT;
     }
+  }
 
-    private static Strict read(int partition, ByteBuffer bytes) {
-      byte kind = bytes.get();
-      if ("OCRTEU".indexOf(kind) < 0) {
-        throw new IllegalArgumentException("a strict command of kind " + kind);
-      }
-      return new Strict(decodeBody(partition, kind, bytes));
+  /// The same as [Strict], after [PartitionStore#recordRemovedPlaces].
+  record Recorded(PartitionCommand entry) implements PartitionCommand {
+    @Override
+    public int partition() {
+      return entry.partition();
+    }
+
+    @Override
+    public byte[] encode() {
+      return wrapped('Y', entry);
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_2;
+    }
+
+    @Override
+    public PartitionCommand unwrapped() {
+      return entry;
+    }
+
+    @Override
+    public EntryRules rules() {
+      return EntryRules.STRICT;
+    }
+  }
+
+  /// See [PartitionStore#sealRemovedPlaces], whose result is the version in its answer.
+  record SealPlaces(int partition) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return command(partition, 'Z');
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_2;
+    }
+  }
+
+  /// See [PartitionStore#forgetRemovedPlaces].
+  record ForgetPlaces(int partition, long seal) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return header(partition, 'G', Long.BYTES).putLong(seal).array();
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_2;
     }
   }
 
@@ -367,7 +416,10 @@ sealed interface PartitionCommand {
       case 'E' ->
           new Erase(partition, readFlag(bytes), Digest.read(bytes), PolygonCodec.read(bytes));
       case 'U' -> Purge.read(partition, bytes);
-      case 'X' -> Strict.read(partition, bytes);
+      case 'X' -> new Strict(readWrapped(partition, "OCRTEU", bytes));
+      case 'Y' -> new Recorded(readWrapped(partition, "TEU", bytes));
+      case 'Z' -> new SealPlaces(partition);
+      case 'G' -> new ForgetPlaces(partition, bytes.getLong());
       case 'F' -> new FinishRestore(partition, LoadFormat.readText(bytes), bytes.getLong());
       case 'O' -> new OpenLoad(partition, LoadFormat.readManifest(bytes));
       case 'C' -> new CloseLoad(partition, LoadFormat.readText(bytes));
@@ -389,6 +441,19 @@ sealed interface PartitionCommand {
           throw new IllegalArgumentException(
               "a command of format %s and kind %s".formatted(FORMAT, kind));
     };
+  }
+
+  private static byte[] wrapped(char kind, PartitionCommand entry) {
+    byte[] inner = entry.encode();
+    return command(entry.partition(), kind, Arrays.copyOfRange(inner, HEADER_BYTES - 1, inner.length));
+  }
+
+  private static PartitionCommand readWrapped(int partition, String kinds, ByteBuffer bytes) {
+    byte kind = bytes.get();
+    if (kinds.indexOf(kind) < 0) {
+      throw new IllegalArgumentException("a strict command of kind " + kind);
+    }
+    return decodeBody(partition, kind, bytes);
   }
 
   private static byte flag(boolean set) {

@@ -2,6 +2,7 @@ package depot.cluster.partition;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.store.RemovedPlaces;
 import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
@@ -139,6 +140,13 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
         : command;
   }
 
+  /// A removal, with a record of its places once every member can keep one.
+  private PartitionCommand recorded(PartitionCommand removal) {
+    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_2
+        ? new PartitionCommand.Recorded(removal)
+        : strictest(removal);
+  }
+
   /// Frees what a replica held, once its group has been discarded.
   public void release(int partition) throws IOException {
     HostedPartition gone = hosted.remove(partition);
@@ -233,7 +241,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       throws InterruptedException {
     List<PartitionCommand> parts =
         parts(partition, inLoad.map(batch::in).orElse(batch), inLoad).stream()
-            .map(part -> strictest(new PartitionCommand.Retract(dryRun, part)))
+            .map(part -> recorded(new PartitionCommand.Retract(dryRun, part)))
             .toList();
     return dryRun ? sumOf(parts, timeout) : submitParts(parts, timeout);
   }
@@ -244,7 +252,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       throws InterruptedException {
     Digest digest = Digest.of(List.of(id.getBytes(UTF_8)));
     return forwarder.submit(
-        strictest(new PartitionCommand.Erase(partition, dryRun, digest, polygons)),
+        recorded(new PartitionCommand.Erase(partition, dryRun, digest, polygons)),
         Timeouts.after(timeout));
   }
 
@@ -254,21 +262,55 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       throws InterruptedException {
     PartitionReply begun =
         submitDespiteBusy(
-            new PartitionCommand.Strict(new PartitionCommand.Purge(partition, 0)),
+            new PartitionCommand.Recorded(new PartitionCommand.Purge(partition, 0)),
             Timeouts.after(timeout));
     PartitionReply last = begun;
     for (long padded = 0;
-        begun.version() > 0 && last.kind() == Kind.DONE && padded <= Replica.MAX_LOG_FILE_BYTES;
+        last.kind() == Kind.DONE && padded <= Replica.MAX_LOG_FILE_BYTES;
         padded += PURGE_PADDING_BYTES) {
       last =
           submitDespiteBusy(
-              new PartitionCommand.Strict(
+              new PartitionCommand.Recorded(
                   new PartitionCommand.Purge(partition, PURGE_PADDING_BYTES)),
               Timeouts.after(timeout));
     }
     return last.kind() == Kind.DONE
         ? Optional.of(new PurgePoint(partition, begun.version(), begun.drops()))
         : Optional.empty();
+  }
+
+  /// See [PartitionStore#sealRemovedPlaces]. From any node; empty if the partition does not answer.
+  public Optional<Long> sealRemovedPlaces(int partition, Duration timeout) {
+    return versionAfter(new PartitionCommand.SealPlaces(partition), timeout);
+  }
+
+  /// The same for [PartitionStore#forgetRemovedPlaces]. Returns the seal.
+  public Optional<Long> forgetRemovedPlaces(int partition, long seal, Duration timeout) {
+    return versionAfter(new PartitionCommand.ForgetPlaces(partition, seal), timeout);
+  }
+
+  private Optional<Long> versionAfter(PartitionCommand command, Duration timeout) {
+    try {
+      return Optional.of(submitDespiteBusy(command, Timeouts.after(timeout)))
+          .filter(reply -> reply.kind() == Kind.DONE)
+          .map(PartitionReply::version);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return Optional.empty();
+    }
+  }
+
+  /// From this node's own replica, if it has reached the version.
+  public Optional<RemovedPlaces> removedPlaces(int partition, long version) {
+    return find(partition).flatMap(here -> here.removedPlaces(version));
+  }
+
+  /// Whether this node has a replica that is yet to forget the places of a seal.
+  public boolean remembersRemovedPlaces(int partition, long seal) {
+    return find(partition)
+        .filter(here ->
+            here.machine().store().filter(it -> it.hasForgottenRemovedPlaces(seal)).isEmpty())
+        .isPresent();
   }
 
   /// Takes the next step of a purge in this node's own replica, if it has one, and says what still

@@ -270,6 +270,22 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       case PartitionCommand.Strict(var entry) -> step(entry, EntryRules.STRICT);
       case PartitionCommand.FinishRestore(int _, String id, long version) ->
           current -> Optional.of(PartitionReply.of(List.of(current.finishRestore(id, version))));
+      case PartitionCommand.Recorded(var entry) -> {
+        StoreAction<PartitionReply> strict = step(entry, EntryRules.STRICT);
+        yield current -> {
+          current.recordRemovedPlaces();
+          return strict.run(current);
+        };
+      }
+      case PartitionCommand.SealPlaces _ ->
+          current ->
+              Optional.of(new PartitionReply(Kind.DONE, current.sealRemovedPlaces(), 0, 0, ""));
+      case PartitionCommand.ForgetPlaces(int _, long seal) ->
+          current -> {
+            forgetPurgedCheckpoints();
+            current.forgetRemovedPlaces(seal);
+            return Optional.of(new PartitionReply(Kind.DONE, seal, 0, 0, ""));
+          };
       case PartitionCommand.Pin _ -> current -> Optional.of(pin(current));
       case PartitionCommand.Retain(int _, long version) ->
           current -> {

@@ -2,7 +2,6 @@ package depot.cluster.partition;
 
 /// How far a purge reaches in one partition.
 ///
-/// @param removal the version of its latest removal; 0 if there is nothing to purge, and 1 if only
-///   its log can hold removed drops
+/// @param removal the version of its latest removal; 1 if it has had none
 /// @param logIndex no later entry of its log holds a drop that was removed by then
 public record PurgePoint(int partition, long removal, long logIndex) {}

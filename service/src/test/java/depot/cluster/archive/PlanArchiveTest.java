@@ -152,29 +152,6 @@ class PlanArchiveTest {
     assertThat(publisher.publish(fresh)).isPresent();
   }
 
-  /// A plan whose final cut began just before an erasure is published up to five seconds after it.
-  @Test
-  void aPurgeExaminesAPlanThatIsPublishedAfterItBegan() throws Exception {
-    PlanPublisher publisher = publisher(0, "slow", Requester.USER);
-    Plan pinned = reservedBy(publisher, at("named", 1, 1));
-    var examined = new ConcurrentLinkedQueue<Plan>();
-    Duration latest = PlanChain.MAX_CUT_AGE.minusMillis(1);
-    PlanArchive.Sleeper whileItIsPublished =
-        time -> {
-          assertThat(time).isGreaterThan(latest);
-          catalog.advance(latest);
-          assertThat(publisher.publish(pinned)).isPresent();
-          // This node's own copy may be the third, which is made in the background.
-          await().until(() -> copies(latest()).contains("n0") && network.underWay.get() == 0);
-        };
-
-    archives
-        .getFirst()
-        .withdraw(() -> plan -> !examined.add(plan), new HashSet<>(), whileItIsPublished);
-
-    assertThat(examined).hasSize(1);
-  }
-
   @Test
   void aPlannerThatFreezesAfterItsPinGetsNoReservation() {
     PlanPublisher publisher = publisher(0, "frozen", Requester.USER);
@@ -389,22 +366,6 @@ class PlanArchiveTest {
     archive.reopen("a", "refused");
 
     assertThat(publish(0, "a", at(null, 1, 1))).isEmpty();
-  }
-
-  /// Between the rounds, a drop of the first plan is removed, and a repair brings another plan.
-  @Test
-  void aPurgesLaterRoundExaminesOnlyThePlansThatAreNewToIt() throws Exception {
-    PlanArchive archive = archives.getFirst();
-    var passed = new HashSet<String>();
-    publish(at("a", 1, 1));
-    await().until(() -> copies(latest()).size() == 3);
-    assertThat(archive.withdraw(() -> _ -> false, passed, _ -> {}).plans()).isEmpty();
-    long copied = publish(at("b", 2, 2)).orElseThrow().id();
-    await().until(() -> copies(latest()).size() == 3);
-    await().until(() -> network.underWay.get() == 0);
-
-    assertThat(archive.withdraw(() -> _ -> true, passed, _ -> {}).plans()).containsExactly(copied);
-    assertThat(archive.withdraw(() -> _ -> true, passed, _ -> {}).bodies()).isZero();
   }
 
   @Test

@@ -554,9 +554,9 @@ class PartitionHostTest {
 
   @Test
   void noPurgeBeginsWhileAMemberMayPassOverRemovedDrops() throws Exception {
-    network.setFormatLevel(FormatLevels.REMOVALS);
+    network.setFormatLevel(FormatLevels.FULLER_RECORDS);
     assertThat(outsider().beginPurge(0, TIMEOUT)).isEmpty();
-    network.setFormatLevel(FormatLevels.STRICT_ENTRIES);
+    network.setFormatLevel(FormatLevels.RELEASE_0_2);
     assertThat(outsider().beginPurge(0, TIMEOUT)).isPresent();
   }
 
