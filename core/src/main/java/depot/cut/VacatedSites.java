@@ -1,6 +1,5 @@
 package depot.cut;
 
-import java.util.function.IntToDoubleFunction;
 import depot.audit.AuditResult;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -14,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 

@@ -85,7 +85,12 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     LossCheck.serve(peers, partitions);
     policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(topology, retention));
     var purge =
-        new NodePurge(topology, peers, partitions, planning, catalogReplica,
+        new NodePurge(
+            topology,
+            peers,
+            partitions,
+            planning,
+            catalogReplica,
             directory.resolve(NodeDirectory.GROUPS),
             directory.resolve(NodeDirectory.FOREIGN));
     removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes, purge);

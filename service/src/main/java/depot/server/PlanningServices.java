@@ -1,7 +1,5 @@
 package depot.server;
 
-import depot.cluster.purge.NodePurge;
-import depot.cluster.jobs.OpenRequest;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.RecordCheck;
@@ -15,11 +13,13 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.ClusterCalendar;
 import depot.cluster.jobs.NightlySchedule;
 import depot.cluster.jobs.NightlyScheduler;
+import depot.cluster.jobs.OpenRequest;
 import depot.cluster.jobs.PlanJobRunner;
 import depot.cluster.jobs.PlanJobServer;
 import depot.cluster.jobs.PlanRequests;
 import depot.cluster.jobs.PlannerCapacity;
 import depot.cluster.partition.PartitionAccess;
+import depot.cluster.purge.NodePurge;
 import depot.cluster.rpc.Peers;
 import depot.cluster.tree.AggregationTree;
 import depot.cluster.tree.Reach;

@@ -1,6 +1,5 @@
 package depot.store;
 
-import java.util.Set;
 import depot.geometry.Polygon;
 import depot.index.Segment;
 import java.nio.BufferUnderflowException;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /// What a backup keeps of a partition's erasures, so that a restored batch can be retracted: the

@@ -258,7 +258,8 @@ final class PartitionContents {
             pendingParts.parts(),
             pins.usedAtMillis(),
             List.copyOf(loads.all()),
-            removals.pruned(runs.all()), unpurged);
+            removals.pruned(runs.all()),
+            unpurged);
     Files.write(checkpoint.resolve(StoreManifest.FILE_NAME), manifest.encode());
   }
 

@@ -44,7 +44,8 @@ public final class PlaceFilter {
   }
 
   public PlaceFilter with(Points places) {
-    return merged(IntStream.range(0, places.size()).mapToLong(i -> hash(places, i, 0)), EMPTY.words);
+    return merged(
+        IntStream.range(0, places.size()).mapToLong(i -> hash(places, i, 0)), EMPTY.words);
   }
 
   public PlaceFilter union(PlaceFilter other) {

@@ -1,7 +1,5 @@
 package depot.store;
 
-import java.util.LinkedHashMap;
-import java.util.function.UnaryOperator;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -11,8 +9,10 @@ import depot.query.PolygonCodec;
 import depot.spatial.Area;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /// Applies retractions and erasures to a partition. Each costs about what saving a batch does: the

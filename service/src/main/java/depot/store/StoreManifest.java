@@ -1,6 +1,5 @@
 package depot.store;
 
-import java.util.Optional;
 import depot.index.DamagedSegmentException;
 import depot.load.Load;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -63,7 +63,16 @@ record StoreManifest(
     try (var files = Files.list(checkpoint)) {
       if (files.findAny().isEmpty()) {
         return new StoreManifest(
-            partition, 0, 0, 0, List.of(), List.of(), new TreeMap<>(), List.of(), List.of(), Optional.empty());
+            partition,
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(),
+            new TreeMap<>(),
+            List.of(),
+            List.of(),
+            Optional.empty());
       }
     }
     StoreManifest manifest = decode(Files.readAllBytes(checkpoint.resolve(FILE_NAME)));
@@ -117,13 +126,15 @@ record StoreManifest(
     }
     Optional<UnpurgedPlaces> unpurged =
         format == FORMAT_WITH_UNPURGED ? Optional.of(UnpurgedPlaces.read(bytes)) : Optional.empty();
-    return new StoreManifest(partition, version, drops, digest, runs, parts, pins, loads, removals, unpurged);
+    return new StoreManifest(
+        partition, version, drops, digest, runs, parts, pins, loads, removals, unpurged);
   }
 
   byte[] encode() {
     byte[] encodedLoads = LoadFormat.encode(loads);
     byte[] encodedPlaces = unpurged.map(UnpurgedPlaces::encode).orElse(new byte[0]);
-    boolean withRemovals = unpurged.isPresent() || !removals.isEmpty() || loads.stream().anyMatch(Load::isRetracted);
+    boolean withRemovals =
+        unpurged.isPresent() || !removals.isEmpty() || loads.stream().anyMatch(Load::isRetracted);
     int removalsBytes =
         withRemovals ? Integer.BYTES + removals.stream().mapToInt(Removal::bytes).sum() : 0;
     int runsBytes = runs.stream().mapToInt(name -> 1 + name.length()).sum();
@@ -134,7 +145,8 @@ record StoreManifest(
                 + parts.size() * BatchPart.BYTES
                 + pins.size() * 2 * Long.BYTES
                 + encodedLoads.length
-                + removalsBytes + encodedPlaces.length);
+                + removalsBytes
+                + encodedPlaces.length);
     byte older = withRemovals ? FORMAT_WITH_REMOVALS : FORMAT;
     bytes.putInt(MAGIC).put(unpurged.isPresent() ? FORMAT_WITH_UNPURGED : older);
     bytes.putInt(partition).putLong(version).putLong(drops);

@@ -101,7 +101,8 @@ class RemovedPlacesTest {
     Points rows = random(1, count);
     PlaceFilter built = PlaceFilter.EMPTY.with(HOME).union(PlaceFilter.EMPTY.with(rows));
     PlaceFilter filter =
-        RemovedPlaces.read(ByteBuffer.wrap(new RemovedPlaces(built, Map.of()).encode())).retracted();
+        RemovedPlaces.read(ByteBuffer.wrap(new RemovedPlaces(built, Map.of()).encode()))
+            .retracted();
 
     assertThat(hits(filter, rows.concat(HOME))).isEqualTo(count + 1);
     assertThat(hits(filter, random(2, 200_000))).isZero();

@@ -142,7 +142,8 @@ class RestoresInStoreTest {
             now.parts(),
             now.pins(),
             now.loads(),
-            List.of(new Removal(4, 0, 3, List.of()), new Removal(5, 2, 1, List.of(corner))), Optional.empty());
+            List.of(new Removal(4, 0, 3, List.of()), new Removal(5, 2, 1, List.of(corner))),
+            Optional.empty());
     Files.write(checkpoint.resolve(StoreManifest.FILE_NAME), before.encode());
 
     fresh.restore(checkpoint);

@@ -81,7 +81,8 @@ public final class PurgeCommand implements Callable<Integer> {
       List<PurgePoint> points = begin(connection);
       Deadline deadline = Timeouts.after(Duration.ofSeconds(waitSeconds));
       var withdrawn = new TreeSet<Long>();
-      SortedMap<String, NodePurge.Report> reports = round(connection, points, deadline, terminal, withdrawn);
+      SortedMap<String, NodePurge.Report> reports =
+          round(connection, points, deadline, terminal, withdrawn);
       if (!withdrawn.isEmpty()) {
         terminal.result("Withdrew the plans " + withdrawn);
       }
@@ -118,7 +119,11 @@ public final class PurgeCommand implements Callable<Integer> {
   ///
   /// @param withdrawn gains the plans that any node reports
   private SortedMap<String, NodePurge.Report> round(
-      ClusterConnection connection, List<PurgePoint> points, Deadline deadline, Terminal terminal, Set<Long> withdrawn)
+      ClusterConnection connection,
+      List<PurgePoint> points,
+      Deadline deadline,
+      Terminal terminal,
+      Set<Long> withdrawn)
       throws IOException, InterruptedException {
     byte[] request =
         JsonMapper.shared()

@@ -1,23 +1,16 @@
 package depot.cluster.archive;
 
-import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
 import depot.plan.Coverage;
-import depot.runtime.Timing;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
-import java.util.function.IntFunction;
 
 /// Compares a plan's cut with the partitions as they are now, for the status of a node of format
-/// level 4 during an upgrade. A version with another digest has
-/// been used again, for other batches than those that were lost.
+/// level 4 during an upgrade. A version with another digest has been used again, for other batches
+/// than those that were lost.
 public final class LossCheck {
   private static final RpcMethod<Coverage.Entry[], Finding[]> COMPARE =
       RpcMethod.of("archive.compare-versions", Coverage.Entry[].class, Finding[].class);

@@ -1,6 +1,5 @@
 package depot.cluster.partition;
 
-import depot.store.RemovedPlaces;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
@@ -14,6 +13,7 @@ import depot.store.BackupReceipt;
 import depot.store.Digest;
 import depot.store.LoadQuery;
 import depot.store.PartitionStore;
+import depot.store.RemovedPlaces;
 import depot.store.SnapshotHandle;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -445,7 +445,8 @@ sealed interface PartitionCommand {
 
   private static byte[] wrapped(char kind, PartitionCommand entry) {
     byte[] inner = entry.encode();
-    return command(entry.partition(), kind, Arrays.copyOfRange(inner, HEADER_BYTES - 1, inner.length));
+    return command(
+        entry.partition(), kind, Arrays.copyOfRange(inner, HEADER_BYTES - 1, inner.length));
   }
 
   private static PartitionCommand readWrapped(int partition, String kinds, ByteBuffer bytes) {

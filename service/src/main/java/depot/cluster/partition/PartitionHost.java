@@ -2,7 +2,6 @@ package depot.cluster.partition;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.store.RemovedPlaces;
 import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
@@ -27,6 +26,7 @@ import depot.store.DurableFiles;
 import depot.store.LoadBatch;
 import depot.store.LoadQuery;
 import depot.store.PartitionStore;
+import depot.store.RemovedPlaces;
 import depot.store.SnapshotHandle;
 import depot.store.StoreSettings;
 import java.io.IOException;

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/// Rids the catalog's files of the questions and the plans that it has forgotten. Its log is trimmed
-/// by whole files, and only behind a checkpoint, which replaces the earlier ones.
+/// Rids the catalog's files of the questions and the plans that it has forgotten. Its log is
+/// trimmed by whole files, and only behind a checkpoint, which replaces the earlier ones.
 final class CatalogPurge implements PlanPurge.CatalogLog {
   private static final RpcMethod<RpcMethod.Empty, Long> APPLIED_INDEX =
       RpcMethod.of("purge.catalog-index", Long.class);
@@ -31,7 +31,8 @@ final class CatalogPurge implements PlanPurge.CatalogLog {
     this.peers = peers;
     this.archive = archive;
     this.own = own;
-    peers.serve(APPLIED_INDEX, (_, _) -> own.get().map(it -> it.status().appliedIndex()).orElse(0L));
+    peers.serve(
+        APPLIED_INDEX, (_, _) -> own.get().map(it -> it.status().appliedIndex()).orElse(0L));
   }
 
   /// Every member is asked, so the one that applied the last command is among them.

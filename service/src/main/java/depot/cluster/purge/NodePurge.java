@@ -137,7 +137,9 @@ public final class NodePurge {
         remaining.addFirst(awaitPlans(key, round));
       } else {
 
-        catalog.step(outcome.catalogIndex()).ifPresent(what -> remaining.add("the catalog: " + what));
+        catalog
+            .step(outcome.catalogIndex())
+            .ifPresent(what -> remaining.add("the catalog: " + what));
         if (!catalog.runsHere()) {
           idleReplica(GroupAssignment.CATALOG).ifPresent(it -> remaining.add("the catalog: " + it));
         }

@@ -64,7 +64,8 @@ final class PartitionRemovals implements PlanPurge.Removals {
 
   private RemovedPlaces read(Request request) throws IOException {
     return peers
-        .select(() -> topology.map().replicas(request.partition()).stream().map(Member::id).toList())
+        .select(
+            () -> topology.map().replicas(request.partition()).stream().map(Member::id).toList())
         .firstAnswer(node -> peers.tryCall(node, READ, request, READ_TIMEOUT).flatMap(it -> it))
         .orElseThrow(() -> unavailable(request.partition()));
   }

@@ -72,7 +72,8 @@ final class PlanInspector {
     for (Plan one : plan.forEachK()) {
       sites = sites.concat(removedSites(one, known));
       if (mayLackDrops) {
-        sites = sites.concat(one.sites().select(VacatedSites.of(one, cuts.get()).stream().toArray()));
+        sites =
+            sites.concat(one.sites().select(VacatedSites.of(one, cuts.get()).stream().toArray()));
         shows = shows || lacksADrop(one);
       }
       shows = shows || showsOther(plan, one.certificate().discs().centres());

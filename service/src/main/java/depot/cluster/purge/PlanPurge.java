@@ -201,7 +201,9 @@ final class PlanPurge {
   /// for as long as plans and removals do.
   private Optional<Points> inherited(Plan plan) {
     Plan.Movement movement = plan.movement();
-    if (movement == null || movement.fromPlan() == 0 || !PlannerWatch.hasSiteIn(plan, removedSites)) {
+    if (movement == null
+        || movement.fromPlan() == 0
+        || !PlannerWatch.hasSiteIn(plan, removedSites)) {
       return Optional.empty();
     }
     var sites = new Points.Builder(plan.space());
@@ -231,7 +233,8 @@ final class PlanPurge {
           older
               .map(request ->
                   "request %s, whose plan must be examined too. Wait up to %.0f s for it, or cancel it"
-                      .formatted(request.id(), Math.max(1, request.seconds() - request.secondsElapsed())))
+                      .formatted(
+                          request.id(), Math.max(1, request.seconds() - request.secondsElapsed())))
               .orElse("plans that may yet be published");
     }
   }

@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import java.util.Base64;
-import java.util.regex.Pattern;
-import depot.geometry.Polygon;
 import depot.cli.CommandRun;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
@@ -21,6 +18,7 @@ import depot.cluster.rpc.Timeouts;
 import depot.formats.DropCsv;
 import depot.formats.PlanFiles;
 import depot.geometry.Points;
+import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
@@ -35,10 +33,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -457,8 +457,8 @@ class RemovalsIT {
     }
   }
 
-  /// The files that hold a number as text, or as a double in either byte order, perhaps in
-  /// several layers of base64.
+  /// The files that hold a number as text, or as a double in either byte order, perhaps in several
+  /// layers of base64.
   private static List<String> filesWith(double number, Path root) throws IOException {
     long bits = Double.doubleToLongBits(number);
     List<String> forms =

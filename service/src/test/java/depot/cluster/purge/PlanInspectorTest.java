@@ -3,28 +3,25 @@ package depot.cluster.purge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cut.Cut;
-import depot.geometry.Polygon;
-import depot.plan.Scope;
-import depot.search.Deadline;
-import depot.store.PlaceFilter;
-import depot.store.RemovedPlaces;
-import java.util.Map;
-import java.util.Optional;
-import depot.KnownBug;
-import depot.cluster.partition.PurgePoint;
 import depot.geometry.Points;
+import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.Scope;
 import depot.plan.Siting;
 import depot.query.LocalDropSource;
 import depot.query.PartitionSnapshot;
+import depot.search.Deadline;
+import depot.store.PlaceFilter;
+import depot.store.RemovedPlaces;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ForkJoinPool;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /// Which plans a purge withdraws. Each is of version 3, and the latest removal is version 5.

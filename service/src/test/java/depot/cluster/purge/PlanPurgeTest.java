@@ -142,7 +142,11 @@ class PlanPurgeTest {
           publish(QUESTION, start[0] > 0 ? HOME : ELSEWHERE, start[0]);
           try {
             start[0] =
-                archive.earlier(QUESTION).filter(it -> it.sites().equals(HOME)).map(Plan::id).orElse(0L);
+                archive
+                    .earlier(QUESTION)
+                    .filter(it -> it.sites().equals(HOME))
+                    .map(Plan::id)
+                    .orElse(0L);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -168,7 +172,9 @@ class PlanPurgeTest {
 
     assertThat(archive.trace("orphan", null).note()).isEqualTo(note.formatted(""));
     assertThat(archive.trace("running", null).note()).isEqualTo(note.formatted("eyJrIjoyfQ=="));
-    assertThat(archive.trace("refused", null).note()).contains("5 m").doesNotContain("61.2", "2702");
+    assertThat(archive.trace("refused", null).note())
+        .contains("5 m")
+        .doesNotContain("61.2", "2702");
   }
 
   @Test
