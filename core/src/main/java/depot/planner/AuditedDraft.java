@@ -1,9 +1,14 @@
 package depot.planner;
 
+import depot.cut.Cut;
 import depot.audit.AuditResult;
 
 /// A draft, and the tally of its sites on the final cut.
 record AuditedDraft(DraftPlan draft, AuditResult tally) {
+  static AuditedDraft of(DraftPlan draft, Cut cut) {
+    return new AuditedDraft(draft, cut.tally(draft.allSites()));
+  }
+
   double radius() {
     return tally.radius();
   }

@@ -1,0 +1,242 @@
+package depot.planner;
+
+import static java.util.Objects.requireNonNullElse;
+
+import depot.audit.AuditResult;
+import depot.cut.Cut;
+import depot.cut.HoleFetcher;
+import depot.cut.NetCache;
+import depot.cut.NetFetcher;
+import depot.cut.VacatedSites;
+import depot.geometry.Points;
+import depot.plan.Certificate;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.PlanProgress;
+import depot.plan.Question;
+import depot.plan.Siting;
+import depot.query.DropLookupQuery;
+import depot.search.Auditor.AuditFindings;
+import depot.search.Deadline;
+import depot.search.HoleSource;
+import depot.search.NetSource;
+import depot.search.Problem;
+import depot.search.schedule.Scheduler;
+import depot.search.workingset.NetSizes;
+import depot.spatial.Rounding;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// Keeps a strategy's draft of k sites, and makes it valid on each cut that it is wanted for.
+///
+/// The first draft is a lost planner's, an earlier plan's, the question's own sites, or else a
+/// greedy solution. A draft outlives any one cut, so that a silent partition or a failed publication
+/// costs only the step that it interrupted. After a removal it loses the sites and rows that showed
+/// a removed drop, and its bound is proved again.
+final class DraftSource {
+  /// The time for a new certificate after a removal or a loss.
+  private static final double MAX_REPROOF_SECONDS = 2;
+
+  private final StrategyContext context;
+  private final Problem problem;
+  private final @Nullable Plan earlier;
+  private final SiteExchange exchange;
+  private final MoveLimit limit;
+
+  private @Nullable DraftPlan draft;
+
+  /// A lost planner's draft, until a search has tried to take it up.
+  private @Nullable SearchDraft inherited;
+
+  /// The search's best certificate among those that no new drop can weaken.
+  private Certificate forAnyCentre;
+
+  private Coverage forAnyCentreSource = Coverage.NONE;
+
+  DraftSource(StrategyContext context, Problem problem) {
+    this.context = context;
+    this.problem = problem;
+    this.earlier = context.earlier();
+    this.forAnyCentre = Certificate.none(problem.space());
+    this.exchange = new SiteExchange(problem, context.deadline().cancelled());
+    Points origin =
+        earlier != null
+            ? earlier.newSites()
+            : requireNonNullElse(context.question().from(), Points.of(problem.space()));
+    this.limit = new MoveLimit(origin, context.question().maxMoved(), exchange);
+    this.inherited = context.handover().inherited().orElse(null);
+    if (inherited != null) {
+      this.draft =
+          new DraftPlan(
+              problem,
+              inherited.sites(),
+              inherited.certificate(),
+              inherited.cut(),
+              !origin.isEmpty());
+    }
+  }
+
+  SiteExchange exchange() {
+    return exchange;
+  }
+
+  MoveLimit limit() {
+    return limit;
+  }
+
+  /// A lost planner's draft, if a search can go on from it, on its cut. It is given only once. If
+  /// batches were lost meanwhile, or other partitions are missing, that draft is only a start that
+  /// [#on] checks like any other.
+  Optional<SearchDraft> takeOver(Cut newest) {
+    Optional<SearchDraft> taken = Optional.ofNullable(inherited);
+    inherited = null;
+    return taken.filter(lost ->
+        lost.cut().partitions().equals(newest.coverage().partitions())
+            && newest.descendsFrom(lost.cut()));
+  }
+
+  /// Replaces the draft. Call it before the next query, which may fail.
+  void keep(DraftPlan better) {
+    draft = better;
+  }
+
+  /// Replaces the draft, and then tallies its sites.
+  AuditedDraft keepAndTally(DraftPlan better, Cut cut) {
+    keep(better);
+    return AuditedDraft.of(better, cut);
+  }
+
+  /// Sets aside a certificate that no new drop can weaken, in case one weakens the draft's own.
+  ///
+  /// @param source the cut on which it holds
+  void keepForAnyCentre(Certificate certificate, Coverage source) {
+    forAnyCentre = certificate;
+    forAnyCentreSource = source;
+  }
+
+  /// The draft, with only what holds on this cut.
+  DraftPlan on(Cut cut) {
+    boolean lostPartition =
+        draft != null && !cut.coverage().partitions().containsAll(draft.source().partitions());
+    // Only a missing partition could tell which sites stand on its drops, so the draft then gives
+    // up all of them, and keeps its certificate.
+    DraftPlan withoutSites = null;
+    if (draft != null && maySiteBeVacated(draft.source(), cut)) {
+      if (lostPartition) {
+        withoutSites = draft;
+        draft = null;
+      } else {
+        draft = withoutVacatedSites(draft, cut).orElse(null);
+      }
+    }
+    if (draft == null) {
+      draft = firstDraft(cut);
+    }
+    if (withoutSites != null) {
+      draft =
+          new DraftPlan(
+              problem,
+              draft.sites(),
+              withoutSites.certificate(),
+              withoutSites.source(),
+              draft.searched());
+    }
+    // The wait for a lost partition leaves too little time for a whole proof and then a repair.
+    double seconds = MAX_REPROOF_SECONDS - (lostPartition ? LateDropRepair.MAX_REPAIR_SECONDS : 0);
+    draft = draft.movedTo(cut, context.scheduler(seconds / context.valuesOfK()));
+    if (forAnyCentre.lowerBound() > draft.certificate().lowerBound()
+        && cut.descendsFrom(forAnyCentreSource)) {
+      draft = draft.with(forAnyCentre);
+    }
+    return draft;
+  }
+
+  private DraftPlan firstDraft(Cut cut) {
+    // A partial plan keeps what it can of the earlier certificate, like any other draft.
+    if (earlier != null && (!cut.missing().isEmpty() || cut.descendsFrom(earlier.coverage()))) {
+      return new DraftPlan(
+          problem, usableOrigin(cut), earlier.certificate(), earlier.coverage(), true);
+    }
+    boolean hasOrigin = earlier != null || context.question().from() != null;
+    boolean unsearched = !hasOrigin && context.question().seconds() == 0;
+    NetSource nets = unsearched ? context.cachedNets(cut) : context.nets(cut);
+    NetSource.Coreset net = nets.fetch(0, NetSizes.coarse(problem.k()));
+    context.timer().charge("summarise");
+    DraftPlan first =
+        hasOrigin
+            ? fromOrigin(net.points(), cut)
+            : unsearched
+                ? DraftPlan.solveUnsearched(problem, net, cut)
+                : DraftPlan.solve(problem, net.points(), cut);
+    context.timer().charge("solve");
+    return first;
+  }
+
+  /// The sites to start from, filled up as far as the limit on moves allows, with a greedy bound.
+  private DraftPlan fromOrigin(Points net, Cut cut) {
+    Certificate witnesses = GreedySolution.on(net, problem, cut::isCancelled).certificate();
+    Points sites = startingSites(net, cut);
+    if (earlier != null && !limit.binds()) {
+      sites = serving(sites, cut.tally(problem.withFixed(sites)));
+    }
+    int lacking =
+        Math.clamp(limit.movesLeft(sites, witnesses.lowerBound()), 0, problem.k() - sites.size());
+    return new DraftPlan(
+        problem, exchange.extended(sites, net, lacking, 0), witnesses, cut.coverage(), true);
+  }
+
+  /// Without the sites whose drops have all been removed, which no search would bring back from
+  /// afar. One stays in any case.
+  Points serving(Points sites, AuditResult tally) {
+    int[] serving =
+        tally.findings().stream()
+            .mapToInt(finding -> finding.site() - problem.fixed().size())
+            .filter(site -> site >= 0)
+            .toArray();
+    return serving.length == 0 ? DraftPlan.firstOf(sites, 1) : sites.select(serving);
+  }
+
+  /// The sites to start from, each moved to where a site may stand on this cut.
+  Points startingSites(Points net, Cut cut) {
+    boolean atDrops = problem.siting() instanceof Siting.AtDrops;
+    BitSet areDrops = atDrops ? cut.ask(new DropLookupQuery(limit.origin())) : new BitSet();
+    return exchange.admitted(usableOrigin(cut), areDrops, net);
+  }
+
+  /// The sites to start from, less those of an earlier plan that show a removed drop. No purge
+  /// could tell that from a plan that kept one.
+  private Points usableOrigin(Cut cut) {
+    if (earlier == null || !maySiteBeVacated(earlier.coverage(), cut)) {
+      return limit.origin();
+    }
+    BitSet vacated = VacatedSites.of(earlier, cut);
+    Points left =
+        without(limit.origin(), vacated.get(earlier.fixedSites(), earlier.sites().size()));
+    return problem.withFixed(left).isEmpty()
+        ? DraftPlan.firstOf(DraftPlan.coarseNet(problem, context.nets(cut)), 1)
+        : left;
+  }
+
+  /// Empty if no site is left, or if nothing tells any more which of them stood on drops.
+  private static Optional<DraftPlan> withoutVacatedSites(DraftPlan last, Cut cut) {
+    return VacatedSites.since(last.source(), last.sites(), cut)
+        .map(vacated -> last.withSites(without(last.sites(), vacated)))
+        .filter(left -> !left.sites().isEmpty());
+  }
+
+  /// Sites at drops are looked up anyway, and candidates were given. A drop of a missing partition
+  /// counts as removed: it may have been, or may be later, and a partial plan hides it from a
+  /// purge.
+  private boolean maySiteBeVacated(Coverage since, Cut cut) {
+    return problem.siting() instanceof Siting.Anywhere && !cut.descendsFrom(since);
+  }
+
+  private static Points without(Points sites, BitSet unwanted) {
+    return sites.select(
+        IntStream.range(0, sites.size()).filter(site -> !unwanted.get(site)).toArray());
+  }
+}

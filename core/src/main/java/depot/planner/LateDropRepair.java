@@ -1,0 +1,322 @@
+package depot.planner;
+
+import static java.util.Objects.requireNonNullElse;
+
+import depot.audit.AuditResult;
+import depot.cut.Cut;
+import depot.cut.HoleFetcher;
+import depot.cut.NetCache;
+import depot.cut.NetFetcher;
+import depot.cut.VacatedSites;
+import depot.geometry.Points;
+import depot.plan.Certificate;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.PlanProgress;
+import depot.plan.Question;
+import depot.plan.Siting;
+import depot.query.DropLookupQuery;
+import depot.search.Auditor.AuditFindings;
+import depot.search.Deadline;
+import depot.search.HoleSource;
+import depot.search.NetSource;
+import depot.search.Problem;
+import depot.search.schedule.Scheduler;
+import depot.search.workingset.NetSizes;
+import depot.spatial.Rounding;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// Fits a searched draft to the drops that arrive during its search.
+///
+/// Before the search it sets a few sites aside. On the final cut those go to the new places, and if
+/// they are too few, so do the sites that are missed least. A short search then closes the gaps.
+final class LateDropRepair {
+  /// The strategy's own search, for a short time on the final cut.
+  interface ShortSearch {
+    /// The best draft that it found, and its audited radius.
+    record Result(DraftPlan best, double radius) {}
+
+    /// @param radius the audited radius of the start
+    /// @param targetRadius it may stop once this is reached
+    Result run(DraftPlan start, double radius, double targetRadius, Cut cut, double seconds);
+  }
+
+  static final double MAX_REPAIR_SECONDS = 1;
+
+  /// Searched sites have no slack, so drops that arrived during the search can cost them several
+  /// per cent. A little more search on the final cut wins that back.
+  private static final double MIN_GROWTH_TO_REPAIR = 1.003;
+
+  private static final double REPAIR_SHARE = 0.05;
+
+  /// A repair ends once the radius is again within this multiple of the search's.
+  private static final double REPAIRED_GROWTH = 1.001;
+
+  /// Half of a repair's time is kept free, and in a long plan all.
+  private static final double SLACK_SHARE = 0.025;
+
+  private static final double MAX_SLACK_SECONDS = 1;
+
+  /// Where drops may arrive during the search, it leaves a few sites spare for those that fall in
+  /// new places. One site in n costs about 0.7/n of the radius on a map: see
+  /// journal/decisions/new-places.md.
+  private static final int USUAL_SPARE_SITES = 4;
+
+  private static final int MIN_SITES_PER_SPARE = 300;
+
+  private static final int MAX_SITES_PER_SPARE = 1_000;
+
+  /// A site is not spared if that leaves a drop this far from the others. Where each site has a
+  /// cluster to itself, no search could close such a gap.
+  private static final double MAX_GAP_OF_SPARE_RADII = 1.5;
+
+  /// The error of the net of the drops that arrived during the search.
+  private static final double ARRIVAL_ERROR_RADII = 0.125;
+
+  /// How often the sites are changed again for drops that the final audit finds.
+  private static final int MAX_ABSORBING_ROUNDS = 3;
+
+  private final StrategyContext context;
+  private final DraftSource drafts;
+  private final ShortSearch search;
+  private final Problem problem;
+  private final @Nullable Plan earlier;
+  private final SiteExchange exchange;
+  private final MoveLimit limit;
+
+  /// The search did without this many sites. After it, they are the last of the draft's.
+  private int spareSites;
+
+  /// The sites that have been taken from the search's layout for new places, and have left gaps.
+  private int displacedSites;
+
+  /// A warm plan's sites before any change, once a search has started from them.
+  private Points unchangedSites;
+
+  private Coverage searchedCoverage = Coverage.NONE;
+
+  /// What the latest search reached on its own cut.
+  private double searchedRadius = Double.POSITIVE_INFINITY;
+
+  /// The draft's sites have had a final audit.
+  private boolean evaluated;
+
+  LateDropRepair(StrategyContext context, DraftSource drafts, ShortSearch search) {
+    this.context = context;
+    this.drafts = drafts;
+    this.search = search;
+    this.earlier = context.earlier();
+    this.exchange = drafts.exchange();
+    this.limit = drafts.limit();
+    this.problem = exchange.problem();
+    this.unchangedSites = Points.of(problem.space());
+  }
+
+  int spareSites() {
+    return spareSites;
+  }
+
+  /// For a draft whose sites this has not chosen.
+  void setSpareSites(int count) {
+    spareSites = count;
+  }
+
+  /// Whether over this share of the sites have left the search's layout for new places.
+  boolean hasDisplacedOver(double share) {
+    return displacedSites > share * problem.k();
+  }
+
+  Points unchangedSites() {
+    return unchangedSites;
+  }
+
+  boolean hasSearchEnded() {
+    return searchedRadius < Double.POSITIVE_INFINITY;
+  }
+
+  /// Gives sites to the places that are new since an earlier plan, and sets spare sites aside.
+  DraftPlan withRoomForNewPlaces(DraftPlan start, Cut cut, NetSource nets) {
+    unchangedSites = limit.origin().isEmpty() ? limit.origin() : start.sites();
+    int k = problem.k();
+    int wanted =
+        cut.drops().acceptsWrites() && !limit.binds()
+            ? Math.min(
+                k / MIN_SITES_PER_SPARE, Math.max(USUAL_SPARE_SITES, k / MAX_SITES_PER_SPARE))
+            : 0;
+    if (wanted == 0 && limit.origin().isEmpty()) {
+      return start;
+    }
+    Points net = DraftPlan.coarseNet(problem, nets);
+    Points sites = start.sites();
+    if (!limit.origin().isEmpty()) {
+      // Given sites come with a greedy bound, and farthest-first reaches twice that.
+      double radius = earlier != null ? earlier.radius() : 2 * start.certificate().lowerBound();
+      sites = exchange.covering(sites, net, net, radius, limit.movesLeft(sites, radius / 2));
+    }
+    displacedSites = exchange.countMoved(start.sites(), sites);
+    sites = exchange.reduced(sites, net, k - wanted, MAX_GAP_OF_SPARE_RADII);
+    spareSites = Math.min(wanted, k - sites.size());
+    context.timer().charge("solve");
+    return start.withSites(sites);
+  }
+
+  /// Time for the repair that late drops may need. See journal/decisions/ending-on-time.md.
+  double slackSeconds(Cut cut) {
+    return cut.drops().acceptsWrites()
+        ? Math.min(MAX_SLACK_SECONDS, SLACK_SHARE * context.question().seconds())
+        : 0;
+  }
+
+  /// Keeps a search's result as the draft.
+  ///
+  /// @param places where the spare sites may stand
+  void endSearch(DraftPlan best, double radius, Points places, Cut cut) {
+    DraftPlan filled = filled(best, places);
+    drafts.keep(filled);
+    spareSites = filled.sites().size() - best.sites().size();
+    displacedSites = 0;
+    searchedCoverage = cut.coverage();
+    // An interrupted search may have left one, of drops that this cut lacks.
+    drafts.keepForAnyCentre(Certificate.none(problem.space()), searchedCoverage);
+    searchedRadius = radius;
+  }
+
+  /// Puts the sites that a search did without at badly served drops. Besides the spare ones,
+  /// annealing may end with a few unused. Under a limit on moves, they stay unused.
+  DraftPlan filled(DraftPlan searched, Points places) {
+    int lacking = limit.binds() ? 0 : problem.k() - searched.sites().size();
+    return searched.withSites(exchange.extended(searched.sites(), places, lacking, 0));
+  }
+
+  /// The draft, changed for the drops that the final cut has gained, and its tally.
+  ///
+  /// @param inHaste as for [PlanStrategy#evaluateInHaste]
+  AuditedDraft auditedOn(Cut cut, boolean inHaste) {
+    DraftPlan last = drafts.on(cut);
+    AuditedDraft audited;
+    if (!hasSearchEnded() || (inHaste && evaluated)) {
+      audited = AuditedDraft.of(last, cut);
+    } else if (inHaste) {
+      audited = drafts.keepAndTally(absorbing(lateDrops(cut), last, cut), cut);
+    } else {
+      audited = orUnchanged(withLateDrops(last, cut), cut);
+      drafts.keep(audited.draft());
+    }
+    evaluated = true;
+    return audited;
+  }
+
+  private Points lateDrops(Cut cut) {
+    return cut.arrivedSince(searchedCoverage, ARRIVAL_ERROR_RADII * searchedRadius);
+  }
+
+  /// Absorbs the drops that arrived during the search, by local changes to its sites.
+  private AuditedDraft withLateDrops(DraftPlan searched, Cut cut) {
+    Points late = lateDrops(cut);
+    DraftPlan last = absorbing(late, searched, cut);
+    Deadline repairWindow = context.deadline().fromNow(MAX_REPAIR_SECONDS / context.valuesOfK() / 2);
+    var best = AuditedDraft.of(last, cut);
+    context.planner().cache().rememberTally(last.allSites().size(), repairWindow.secondsElapsed());
+    // After a slow tally no audit would end in time, and the next tally would queue behind it.
+    boolean quickAudits = !repairWindow.passed();
+    for (int round = 0; round < MAX_ABSORBING_ROUNDS && hasGrown(best); round++) {
+      late = late.concat(best.tally().drops(problem.space()));
+      last = absorbing(late, best.draft(), cut);
+      if (!mayBeat(last, best.radius(), late, cut)) {
+        break;
+      }
+      var latest = AuditedDraft.of(last, cut);
+      if (latest.radius() >= best.radius()) {
+        break;
+      }
+      best = latest;
+    }
+    return hasGrown(best) && quickAudits ? searchedAgain(best, cut) : best;
+  }
+
+  /// Whether changed sites are worth an audit. A displaced site leaves a gap that only a net shows.
+  private boolean mayBeat(DraftPlan changed, double radius, Points late, Cut cut) {
+    Points drops = displacedSites == 0 ? late : late.concat(cachedCoarseNet(cut));
+    return MIN_GROWTH_TO_REPAIR * exchange.radius(changed.sites(), drops) < radius;
+  }
+
+  private Points cachedCoarseNet(Cut cut) {
+    return DraftPlan.coarseNet(problem, context.cachedNets(cut));
+  }
+
+  /// Goes back to the sites that the plan started from if they are better. Setting spare sites
+  /// aside leaves gaps, which a short search may not close. The cheapest tests come first.
+  private AuditedDraft orUnchanged(AuditedDraft changed, Cut cut) {
+    double radius = changed.radius();
+    DraftPlan unchanged = changed.draft().withSites(unchangedSites);
+    if (unchangedSites.isEmpty()
+        || !cut.descendsFrom(searchedCoverage)
+        || (earlier != null
+            && cut.descendsFrom(earlier.coverage())
+            && earlier.radius() >= Rounding.radiusUp(radius))
+        || exchange.radius(unchangedSites, changed.tally().drops(problem.space())) >= radius
+        || cut.audit(unchanged.allSites(), radius).radius() > radius) {
+      return changed;
+    }
+    AuditResult tally = cut.tally(unchanged.allSites());
+    spareSites = 0;
+    searchedRadius = tally.radius();
+    return new AuditedDraft(unchanged, tally);
+  }
+
+  private boolean hasGrown(AuditedDraft audited) {
+    return audited.radius() > MIN_GROWTH_TO_REPAIR * searchedRadius;
+  }
+
+  /// Moves the spare sites to those of some drops that the search has not covered. If they are too
+  /// few, the sites that are missed least go too.
+  private DraftPlan absorbing(Points drops, DraftPlan last, Cut cut) {
+    Points uncovered = exchange.beyond(last.sites(), drops, searchedRadius);
+    if (uncovered.isEmpty()) {
+      return last;
+    }
+    Points sites = exchange.withLastMoved(last.sites(), spareSites, drops, searchedRadius);
+    if (exchange.isAnyRemote(sites, uncovered, searchedRadius)) {
+      Points net = cachedCoarseNet(cut);
+      Points covering =
+          exchange.covering(
+              sites,
+              uncovered,
+              net.concat(drops),
+              searchedRadius,
+              limit.movesLeft(sites, searchedRadius));
+      displacedSites += exchange.countMoved(sites, covering);
+      spareSites = 0;
+      sites = covering;
+    }
+    DraftPlan changed = last.withSites(sites);
+    return problem.siting() instanceof Siting.Among among
+        ? changed.with(GreedySolution.farthestFromCandidates(uncovered, among, problem.fixed()))
+        : changed;
+  }
+
+  /// A short search on the final cut, from the sites as they stand. The gap that a displaced site
+  /// leaves closes best if all may move, which only an earlier plan's sites should not.
+  private AuditedDraft searchedAgain(AuditedDraft start, Cut cut) {
+    DraftPlan from =
+        displacedSites > 0 && limit.origin().isEmpty() ? start.draft().unsearched() : start.draft();
+    double seconds =
+        Math.min(MAX_REPAIR_SECONDS / context.valuesOfK(), REPAIR_SHARE * context.question().seconds());
+    ShortSearch.Result found =
+        search.run(from, start.radius(), REPAIRED_GROWTH * searchedRadius, cut, seconds);
+    var best = new AuditedDraft(found.best(), start.tally());
+    if (found.radius() < start.radius()) {
+      DraftPlan filled = filled(found.best(), start.tally().drops(problem.space()));
+      spareSites = 0;
+      best = drafts.keepAndTally(filled, cut);
+    }
+    displacedSites = 0;
+    searchedRadius = best.radius();
+    return best;
+  }
+}
