@@ -32,12 +32,12 @@ public final class AreaWorkLimit {
   ///
   /// @param seconds the question's
   public static Optional<String> objection(Cut cut, double seconds) {
-    if (!(cut.drops() instanceof ScopedDrops scoped) || scoped.area() == null) {
+    if (!(cut.drops() instanceof ScopedDrops scoped) || scoped.area().isEmpty()) {
       return Optional.empty();
     }
-    Area area = scoped.area();
+    Area area = scoped.area().orElseThrow();
     return area.aroundEdgesSlowerThan(MAX_ORDINARY_STEPS, SAMPLES)
-        .map(slow -> new ScopedDrops(scoped.all(), scoped.partitions(), slow))
+        .map(scoped::withArea)
         .map(slow -> new Cut(slow, cut.coverage(), cut.clock(), cut.timeoutSeconds()))
         .flatMap(slow -> objection(area, slow, seconds));
   }

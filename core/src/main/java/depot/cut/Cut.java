@@ -154,10 +154,10 @@ public record Cut(
     return at(coverage.restrictedTo(partitions));
   }
 
-  /// The coverage, counting only the drops in the question's area.
+  /// The coverage, counting only the drops that pass the question's filters.
   public Coverage inArea() {
-    boolean clipped = drops instanceof ScopedDrops scoped && scoped.area() != null;
-    Coverage counted = clipped ? countedInArea.get() : coverage;
+    boolean filtered = drops instanceof ScopedDrops scoped && !scoped.filters().isEmpty();
+    Coverage counted = filtered ? countedInArea.get() : coverage;
     if (counted == null) {
       counted = ask(new CountQuery(drops.space()));
       countedInArea.set(counted);

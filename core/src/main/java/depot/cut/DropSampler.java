@@ -53,8 +53,7 @@ final class DropSampler {
       if (wanted.isEmpty()) {
         break;
       }
-      var inWanted =
-          new ScopedDrops(scoped.all(), scoped.partitions(), new Area(space, wanted, List.of()));
+      var inWanted = scoped.withArea(new Area(space, wanted, List.of()));
       DensityGrid finer =
           new Cut(inWanted, cut.coverage(), cut.clock(), cut.timeoutSeconds())
               .ask(new DensityQuery(space, side / ZOOM, 2 * count * ZOOM * ZOOM));

@@ -4,27 +4,51 @@ import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Scope;
-import depot.query.AreaQuery;
+import depot.query.AreaFilter;
 import depot.query.CoveredResult;
+import depot.query.DropFilter;
 import depot.query.DropSource;
 import depot.query.PartitionQuery;
 import depot.search.Deadline;
 import depot.spatial.Area;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /// The drops of a [Scope]. The planner sees no others, so none can become a site or a row of a
 /// certificate. Coverages still count all of a partition, which is how lost drops would show.
-public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, @Nullable Area area)
+///
+/// @param filters every query is asked through these, the first innermost
+public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, List<DropFilter> filters)
     implements DropSource {
+  public ScopedDrops {
+    filters = List.copyOf(filters);
+  }
+
   public static ScopedDrops of(DropSource all, Scope scope) {
     return new ScopedDrops(
         all,
         scope.hasAllPartitions() ? all.partitions() : new TreeSet<>(scope.only()),
-        scope.hasArea() ? new Area(all.space(), scope.within(), scope.exclude()) : null);
+        scope.hasArea()
+            ? List.of(new AreaFilter(new Area(all.space(), scope.within(), scope.exclude())))
+            : List.of());
+  }
+
+  Optional<Area> area() {
+    return filters.stream()
+        .filter(AreaFilter.class::isInstance)
+        .map(filter -> ((AreaFilter) filter).area())
+        .findAny();
+  }
+
+  /// With another area in place of its own, and the same other filters.
+  ScopedDrops withArea(Area area) {
+    Stream<DropFilter> others = filters.stream().filter(filter -> !(filter instanceof AreaFilter));
+    return new ScopedDrops(
+        all, partitions, Stream.concat(Stream.of(new AreaFilter(area)), others).toList());
   }
 
   @Override
@@ -57,7 +81,11 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, @Nullab
   @Override
   public <R> CoveredResult<R> ask(
       Coverage cut, PartitionQuery<R> query, Deadline retryUntil, Deadline deadline) {
-    return all.ask(cut, area == null ? query : new AreaQuery<>(area, query), retryUntil, deadline);
+    PartitionQuery<R> filtered = query;
+    for (DropFilter filter : filters) {
+      filtered = filter.around(filtered);
+    }
+    return all.ask(cut, filtered, retryUntil, deadline);
   }
 
   @Override

@@ -1,7 +1,7 @@
 package depot.planner;
 
-import depot.cut.Cut;
 import depot.audit.AuditResult;
+import depot.cut.Cut;
 
 /// A draft, and the tally of its sites on the final cut.
 record AuditedDraft(DraftPlan draft, AuditResult tally) {

@@ -4,39 +4,27 @@ import static java.util.Objects.requireNonNullElse;
 
 import depot.audit.AuditResult;
 import depot.cut.Cut;
-import depot.cut.HoleFetcher;
-import depot.cut.NetCache;
-import depot.cut.NetFetcher;
 import depot.cut.VacatedSites;
 import depot.geometry.Points;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
-import depot.plan.PlanProgress;
-import depot.plan.Question;
 import depot.plan.Siting;
 import depot.query.DropLookupQuery;
-import depot.search.Auditor.AuditFindings;
-import depot.search.Deadline;
-import depot.search.HoleSource;
 import depot.search.NetSource;
 import depot.search.Problem;
-import depot.search.schedule.Scheduler;
 import depot.search.workingset.NetSizes;
-import depot.spatial.Rounding;
 import java.util.BitSet;
 import java.util.Optional;
-import java.util.OptionalDouble;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Keeps a strategy's draft of k sites, and makes it valid on each cut that it is wanted for.
 ///
 /// The first draft is a lost planner's, an earlier plan's, the question's own sites, or else a
-/// greedy solution. A draft outlives any one cut, so that a silent partition or a failed publication
-/// costs only the step that it interrupted. After a removal it loses the sites and rows that showed
-/// a removed drop, and its bound is proved again.
+/// greedy solution. A draft outlives any one cut, so that a silent partition or a failed
+/// publication costs only the step that it interrupted. After a removal it loses the sites and rows
+/// that showed a removed drop, and its bound is proved again.
 final class DraftSource {
   /// The time for a new certificate after a removal or a loss.
   private static final double MAX_REPROOF_SECONDS = 2;

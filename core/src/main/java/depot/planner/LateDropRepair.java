@@ -1,34 +1,16 @@
 package depot.planner;
 
-import static java.util.Objects.requireNonNullElse;
-
 import depot.audit.AuditResult;
 import depot.cut.Cut;
-import depot.cut.HoleFetcher;
-import depot.cut.NetCache;
-import depot.cut.NetFetcher;
-import depot.cut.VacatedSites;
 import depot.geometry.Points;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
-import depot.plan.PlanProgress;
-import depot.plan.Question;
 import depot.plan.Siting;
-import depot.query.DropLookupQuery;
-import depot.search.Auditor.AuditFindings;
 import depot.search.Deadline;
-import depot.search.HoleSource;
 import depot.search.NetSource;
 import depot.search.Problem;
-import depot.search.schedule.Scheduler;
-import depot.search.workingset.NetSizes;
 import depot.spatial.Rounding;
-import java.util.BitSet;
-import java.util.Optional;
-import java.util.OptionalDouble;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Fits a searched draft to the drops that arrive during its search.
@@ -219,7 +201,8 @@ final class LateDropRepair {
   private AuditedDraft withLateDrops(DraftPlan searched, Cut cut) {
     Points late = lateDrops(cut);
     DraftPlan last = absorbing(late, searched, cut);
-    Deadline repairWindow = context.deadline().fromNow(MAX_REPAIR_SECONDS / context.valuesOfK() / 2);
+    Deadline repairWindow =
+        context.deadline().fromNow(MAX_REPAIR_SECONDS / context.valuesOfK() / 2);
     var best = AuditedDraft.of(last, cut);
     context.planner().cache().rememberTally(last.allSites().size(), repairWindow.secondsElapsed());
     // After a slow tally no audit would end in time, and the next tally would queue behind it.
@@ -306,7 +289,8 @@ final class LateDropRepair {
     DraftPlan from =
         displacedSites > 0 && limit.origin().isEmpty() ? start.draft().unsearched() : start.draft();
     double seconds =
-        Math.min(MAX_REPAIR_SECONDS / context.valuesOfK(), REPAIR_SHARE * context.question().seconds());
+        Math.min(
+            MAX_REPAIR_SECONDS / context.valuesOfK(), REPAIR_SHARE * context.question().seconds());
     ShortSearch.Result found =
         search.run(from, start.radius(), REPAIRED_GROWTH * searchedRadius, cut, seconds);
     var best = new AuditedDraft(found.best(), start.tally());

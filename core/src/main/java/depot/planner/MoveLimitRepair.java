@@ -1,38 +1,10 @@
 package depot.planner;
 
-import static java.util.Objects.requireNonNullElse;
-
-import depot.audit.AuditResult;
 import depot.cut.Cut;
-import depot.cut.HoleFetcher;
-import depot.cut.NetCache;
-import depot.cut.NetFetcher;
-import depot.cut.VacatedSites;
 import depot.geometry.Points;
-import depot.plan.Certificate;
-import depot.plan.Coverage;
-import depot.plan.Plan;
-import depot.plan.PlanProgress;
-import depot.plan.Question;
-import depot.plan.Siting;
-import depot.query.DropLookupQuery;
-import depot.search.Auditor.AuditFindings;
-import depot.search.Deadline;
-import depot.search.HoleSource;
-import depot.search.NetSource;
-import depot.search.Problem;
-import depot.search.schedule.Scheduler;
-import depot.search.workingset.NetSizes;
-import depot.spatial.Rounding;
-import java.util.BitSet;
-import java.util.Optional;
-import java.util.OptionalDouble;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/// Brings a final draft within the question's [MoveLimit], which counts both the sites that move and
-/// the starting sites that close.
+/// Brings a final draft within the question's [MoveLimit], which counts both the sites that move
+/// and the starting sites that close.
 record MoveLimitRepair(StrategyContext context, DraftSource drafts) {
   /// @throws PlanStrategy.UnanswerableException if no plan is found that keeps both the limit and
   ///   the guaranteed factor
@@ -49,7 +21,8 @@ record MoveLimitRepair(StrategyContext context, DraftSource drafts) {
     if (!drafts.limit().closesTooMany(last.sites(), audited.radius())) {
       return audited;
     }
-    Points start = drafts.startingSites(DraftPlan.coarseNet(last.problem(), context.nets(cut)), cut);
+    Points start =
+        drafts.startingSites(DraftPlan.coarseNet(last.problem(), context.nets(cut)), cut);
     Points serving = drafts.serving(last.sites(), audited.tally());
     return drafts.keepAndTally(
         last.withSites(drafts.limit().reopened(serving, start, audited.radius())), cut);
@@ -63,14 +36,14 @@ record MoveLimitRepair(StrategyContext context, DraftSource drafts) {
     Points sites = drafts.startingSites(net, cut);
     double bound = last.certificate().lowerBound();
     double reach = factor * bound;
-      if (!limit.allows(sites, Math.min(drafts.exchange().radius(sites, net), reach))) {
-        // Those at removed drops have gone to other drops, which may be more moves than are needed.
-        // Given sites that cannot stay are left out only if they are hardly missed.
-        Points unmoved = limit.unmoved(sites, bound);
-        if (context.earlier() != null || limit.hardlyMisses(unmoved, sites, net, reach)) {
-          sites = unmoved;
-        }
+    if (!limit.allows(sites, Math.min(drafts.exchange().radius(sites, net), reach))) {
+      // Those at removed drops have gone to other drops, which may be more moves than are needed.
+      // Given sites that cannot stay are left out only if they are hardly missed.
+      Points unmoved = limit.unmoved(sites, bound);
+      if (context.earlier() != null || limit.hardlyMisses(unmoved, sites, net, reach)) {
+        sites = unmoved;
       }
+    }
     AuditedDraft allowed = limit.leastChanged(last.withSites(sites), factor, net, cut);
     drafts.keep(allowed.draft());
     return allowed;

@@ -2,6 +2,8 @@ package depot.query;
 
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +13,7 @@ import java.util.Set;
 /// other batches.
 ///
 /// @param earlier none is ahead of the cut that is asked
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 public record AncestryQuery(Space space, List<Coverage> earlier) implements BooleanQuery {
   public AncestryQuery {
     earlier = List.copyOf(earlier);
@@ -49,7 +52,27 @@ public record AncestryQuery(Space space, List<Coverage> earlier) implements Bool
   }
 
   @Override
+  public QueryType type() {
+    return QueryType.ANCESTRY;
+  }
+
+  /// `(count:4 entry*)*`
+  @Override
   public byte[] encode() {
-    return QueryCodec.encode(this);
+    int length =
+        earlier.stream()
+            .mapToInt(cut -> Integer.BYTES + QueryFields.ENTRY_BYTES * cut.entries().size())
+            .sum();
+    ByteBuffer bytes = type().header(space, length);
+    earlier.forEach(cut -> bytes.putInt(cut.entries().size()).put(QueryFields.encodeCoverage(cut)));
+    return bytes.array();
+  }
+
+  static AncestryQuery decode(ByteBuffer bytes, Space space) {
+    var earlier = new ArrayList<Coverage>();
+    while (bytes.hasRemaining()) {
+      earlier.add(QueryFields.coverage(bytes, bytes.getInt()));
+    }
+    return new AncestryQuery(space, earlier);
   }
 }

@@ -3,6 +3,8 @@ package depot.query;
 import depot.audit.AuditRequest;
 import depot.audit.AuditResult;
 import depot.geometry.Points;
+import depot.geometry.Space;
+import java.nio.ByteBuffer;
 
 /// Asks for the drops that some sites serve worst.
 public record AuditQuery(AuditRequest audit) implements PerSiteQuery {
@@ -28,7 +30,23 @@ public record AuditQuery(AuditRequest audit) implements PerSiteQuery {
   }
 
   @Override
+  public QueryType type() {
+    return QueryType.AUDIT;
+  }
+
+  /// `beyond:8 stride:8 points`
+  @Override
   public byte[] encode() {
-    return QueryCodec.encode(audit);
+    ByteBuffer bytes =
+        type().header(sites().space(), Double.BYTES + Long.BYTES + QueryFields.size(sites()));
+    return QueryFields.endWith(
+        bytes.putDouble(audit.beyond()).putLong(audit.sampleStride()), sites());
+  }
+
+  static AuditQuery decode(ByteBuffer bytes, Space space) {
+    double beyond = bytes.getDouble();
+    long stride = bytes.getLong();
+    return new AuditQuery(
+        new AuditRequest(QueryFields.points(bytes, space, bytes.remaining()), beyond, stride));
   }
 }

@@ -7,7 +7,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/// Asks each partition for its count of drops. Inside an [AreaQuery], those of the area.
+/// Asks each partition for its count of drops. Inside a [FilteredQuery], those that pass.
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 public record CountQuery(Space space) implements PartitionQuery<Coverage> {
   @Override
   public Coverage answer(PartitionSnapshot snapshot) {
@@ -42,10 +43,17 @@ public record CountQuery(Space space) implements PartitionQuery<Coverage> {
   }
 
   @Override
-  public byte[] encode() {
-    return QueryCodec.encode(this);
+  public QueryType type() {
+    return QueryType.COUNT;
   }
 
+  /// It has no fields.
+  @Override
+  public byte[] encode() {
+    return type().header(space, 0).array();
+  }
+
+  /// `entry*`
   @Override
   public byte[] encodeResult(Coverage result) {
     return QueryFields.encodeCoverage(result);

@@ -11,6 +11,7 @@ import java.util.Map;
 
 /// Asks for the density in the smallest squares, down to `side`, of which at most `budget` are
 /// occupied.
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 public record DensityQuery(Space space, double side, int budget)
     implements PartitionQuery<DensityGrid> {
   private static final int SKETCH_SQUARES = 256;
@@ -77,11 +78,25 @@ public record DensityQuery(Space space, double side, int budget)
   }
 
   @Override
-  public byte[] encode() {
-    return QueryCodec.encode(this);
+  public QueryType type() {
+    return QueryType.DENSITY;
   }
 
-  /// `side:8 (first:8 second:8 drops:8)*`
+  /// `side:8 budget:4`
+  @Override
+  public byte[] encode() {
+    return type()
+        .header(space, Double.BYTES + Integer.BYTES)
+        .putDouble(side)
+        .putInt(budget)
+        .array();
+  }
+
+  static DensityQuery decode(ByteBuffer bytes, Space space) {
+    return new DensityQuery(space, bytes.getDouble(), bytes.getInt());
+  }
+
+  /// `side:8 (first:8 second:8 drops:8)*`, big-endian
   @Override
   public byte[] encodeResult(DensityGrid result) {
     var encoded = new byte[Double.BYTES + SQUARE_BYTES * result.drops().size()];

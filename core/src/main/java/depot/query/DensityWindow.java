@@ -46,7 +46,7 @@ public record DensityWindow(double side, Square low, Square high) {
     return DensityQuery.ask(
         drops,
         DensityQuery.pin(drops, deadline),
-        new AreaQuery<>(area, new DensityQuery(space, side, DensityQuery.MAX_SQUARES)),
+        new AreaFilter(area).around(new DensityQuery(space, side, DensityQuery.MAX_SQUARES)),
         deadline);
   }
 }

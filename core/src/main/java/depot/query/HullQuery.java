@@ -88,9 +88,15 @@ public record HullQuery(Space space, int exponent, long slices, Coverage known)
   }
 
   @Override
+  public QueryType type() {
+    return QueryType.HULLS;
+  }
+
+  @Override
   public byte[] encode() {
     byte[] entries = QueryFields.encodeCoverage(known);
-    return QueryCodec.header(QueryCodec.HULLS, space, Integer.BYTES + Long.BYTES + entries.length)
+    return type()
+        .header(space, Integer.BYTES + Long.BYTES + entries.length)
         .putInt(exponent)
         .putLong(slices)
         .put(entries)

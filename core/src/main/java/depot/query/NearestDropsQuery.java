@@ -3,6 +3,8 @@ package depot.query;
 import depot.audit.AuditResult;
 import depot.audit.NearestDrops;
 import depot.geometry.Points;
+import depot.geometry.Space;
+import java.nio.ByteBuffer;
 
 /// Asks for the [NearestDrops] around the places where sites would like to stand, within a
 /// distance.
@@ -19,7 +21,19 @@ public record NearestDropsQuery(Points sites, double within) implements PerSiteQ
   }
 
   @Override
+  public QueryType type() {
+    return QueryType.NEAREST_DROPS;
+  }
+
+  /// `within:8 points`
+  @Override
   public byte[] encode() {
-    return QueryCodec.encode(this);
+    ByteBuffer bytes = type().header(sites.space(), Double.BYTES + QueryFields.size(sites));
+    return QueryFields.endWith(bytes.putDouble(within), sites);
+  }
+
+  static NearestDropsQuery decode(ByteBuffer bytes, Space space) {
+    double within = bytes.getDouble();
+    return new NearestDropsQuery(QueryFields.points(bytes, space, bytes.remaining()), within);
   }
 }

@@ -1,13 +1,20 @@
 package depot.query;
 
+import static depot.query.QueryFields.require;
+
 import depot.coreset.Net;
 import depot.coreset.NetExtractor;
 import depot.coreset.ZOrderRange;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.index.PlaceCursor;
+import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.spatial.NestedGrid;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -15,6 +22,7 @@ import java.util.function.Predicate;
 ///
 /// @param known versions whose net, at this level or a finer one, the asker has already. Partitions
 ///   then leave out most of the cells that they can tell it has.
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 public record NetQuery(Space space, int level, int budget, Coverage known, ZOrderRange slice)
     implements PartitionQuery<Net> {
   /// The hard limit on any net, which only a planner holds whole: 128 MB in four dimensions.
@@ -85,17 +93,82 @@ public record NetQuery(Space space, int level, int budget, Coverage known, ZOrde
   }
 
   @Override
+  public QueryType type() {
+    return QueryType.NET;
+  }
+
+  /// `level:4 budget:4 from to entry*`, where each end of the slice is `count:1 point?`
+  @Override
   public byte[] encode() {
-    return QueryCodec.encode(this);
+    byte[] entries = QueryFields.encodeCoverage(known);
+    int ends = 2 + QueryFields.size(slice.from()) + QueryFields.size(slice.to());
+    ByteBuffer bytes =
+        type()
+            .header(space, 2 * Integer.BYTES + ends + entries.length)
+            .putInt(level)
+            .putInt(budget);
+    for (Points end : List.of(slice.from(), slice.to())) {
+      bytes.put((byte) end.size());
+      Arrays.stream(end.coordinates()).forEach(bytes::putDouble);
+    }
+    return bytes.put(entries).array();
+  }
+
+  static NetQuery decode(ByteBuffer bytes, Space space) {
+    int level = bytes.getInt();
+    int budget = bytes.getInt();
+    int pointBytes = space.axes() * Double.BYTES;
+    Points from = QueryFields.points(bytes, space, Byte.toUnsignedInt(bytes.get()) * pointBytes);
+    Points to = QueryFields.points(bytes, space, Byte.toUnsignedInt(bytes.get()) * pointBytes);
+    return new NetQuery(
+        space, level, budget, QueryFields.coverage(bytes), new ZOrderRange(from, to));
+  }
+
+  /// `level:4 exhaustive:1 segment`. A segment packs a drop on a map into about six bytes, and
+  /// brings its own checksums.
+  @Override
+  public byte[] encodeResult(Net net) {
+    ByteBuffer segment = Segment.of(net.points()).bytes().asByteBuffer();
+    return QueryFields.allocate(5 + segment.remaining())
+        .putInt(net.level())
+        .put((byte) (net.exhaustive() ? 1 : 0))
+        .put(segment)
+        .array();
   }
 
   @Override
-  public byte[] encodeResult(Net result) {
-    return QueryResultCodec.encode(result);
+  public Net decodeResult(ByteBuffer source) {
+    return QueryFields.read(
+        source,
+        bytes -> {
+          int found = bytes.getInt();
+          boolean exhaustive = bytes.get() == 1;
+          Segment segment = Segment.open(MemorySegment.ofBuffer(bytes));
+          bytes.position(bytes.limit());
+          boolean asked = segment.space() == space && segment.drops() <= budget;
+          require(asked, "a net of %s points in %s", segment.drops(), segment.space());
+          return new Net(found, placesInOrder(segment), exhaustive);
+        });
   }
 
-  @Override
-  public Net decodeResult(ByteBuffer bytes) {
-    return QueryResultCodec.decodeNet(bytes, this);
+  /// The count that a segment claims gets no more room than its bytes could fill.
+  private static Points placesInOrder(Segment segment) {
+    int axes = segment.space().axes();
+    var points =
+        new Points.Builder(
+            segment.space(), (int) Math.min(segment.drops(), segment.bytes().byteSize()));
+    for (PlaceCursor places = segment.places(); places.next(); ) {
+      points.add(places.coordinates(), places.offset());
+    }
+    Points all = points.build();
+    require(all.size() == segment.drops(), "%s points in a net of %s", all.size(), segment.drops());
+    double[] coordinates = all.coordinates();
+    for (int at = axes; at < coordinates.length; at += axes) {
+      if (NestedGrid.compare(coordinates, at - axes, coordinates, at, axes) >= 0) {
+        throw new IllegalArgumentException(
+            "point %s of a net is out of order".formatted(at / axes));
+      }
+    }
+    return all;
   }
 }

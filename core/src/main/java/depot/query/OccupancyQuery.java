@@ -12,6 +12,7 @@ import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.spatial.NestedGrid;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +33,7 @@ import java.util.TreeMap;
 ///
 /// @param known versions whose bits in these pages the asker has. Partitions skip the segments that
 ///   hold no newer drops.
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 public record OccupancyQuery(Space space, int level, List<Long> pageKeys, Coverage known)
     implements PartitionQuery<OccupancyBitmap> {
   /// This keeps a result to about 4 MB, like a slice of a net.
@@ -93,12 +95,30 @@ public record OccupancyQuery(Space space, int level, List<Long> pageKeys, Covera
   }
 
   @Override
+  public QueryType type() {
+    return QueryType.OCCUPANCY;
+  }
+
+  /// `level:4 count:4 (pageKey:8)* entry*`
+  @Override
   public byte[] encode() {
-    return QueryCodec.encode(this);
+    byte[] entries = QueryFields.encodeCoverage(known);
+    int length = 2 * Integer.BYTES + Long.BYTES * pageKeys.size() + entries.length;
+    ByteBuffer bytes = type().header(space, length).putInt(level).putInt(pageKeys.size());
+    pageKeys.forEach(bytes::putLong);
+    return bytes.put(entries).array();
+  }
+
+  static OccupancyQuery decode(ByteBuffer bytes, Space space) {
+    int level = bytes.getInt();
+    var pageKeys = new ArrayList<Long>();
+    for (int pages = bytes.getInt(); pageKeys.size() < pages; ) {
+      pageKeys.add(bytes.getLong());
+    }
+    return new OccupancyQuery(space, level, pageKeys, QueryFields.coverage(bytes));
   }
 
   @Override
-  @SuppressWarnings("ByteBufferBackingArray") // The buffer is allocated here.
   public byte[] encodeResult(OccupancyBitmap result) {
     int maxPageBytes = 2 * Long.BYTES + PAGE_BLOCKS + OccupancyBitmap.PAGE_BYTES;
     ByteBuffer bytes = QueryFields.allocate(result.pages().size() * maxPageBytes);

@@ -5,12 +5,15 @@ import depot.audit.OutermostDrops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.spatial.NestedGrid;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /// Asks for the [OutermostDrops] of some cells.
 ///
 /// @param sites the middles of the cells, in Z-order
 /// @param directions for each cell and axis, the sign of the outward direction
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 public record OutermostDropsQuery(Points sites, int level, byte[] directions)
     implements PerSiteQuery {
   /// Keeps the query and its result to a few megabytes.
@@ -81,7 +84,24 @@ public record OutermostDropsQuery(Points sites, int level, byte[] directions)
   }
 
   @Override
+  public QueryType type() {
+    return QueryType.OUTERMOST_DROPS;
+  }
+
+  /// `level:4 points direction:1*`
+  @Override
   public byte[] encode() {
-    return QueryCodec.encode(this);
+    int length = Integer.BYTES + QueryFields.size(sites) + directions.length;
+    ByteBuffer bytes = type().header(sites.space(), length).putInt(level);
+    Arrays.stream(sites.coordinates()).forEach(bytes::putDouble);
+    return bytes.put(directions).array();
+  }
+
+  static OutermostDropsQuery decode(ByteBuffer bytes, Space space) {
+    int level = bytes.getInt();
+    var directions = new byte[bytes.remaining() / (Double.BYTES + 1)];
+    Points middles = QueryFields.points(bytes, space, directions.length * Double.BYTES);
+    bytes.get(directions);
+    return new OutermostDropsQuery(middles, level, directions);
   }
 }

@@ -17,6 +17,14 @@ public interface PartitionQuery<R> {
 
   R combine(R left, R right);
 
+  QueryType type();
+
+  /// The least format level at which every node of a cluster can read it.
+  default int formatLevel() {
+    return type().formatLevel();
+  }
+
+  /// The header of its [#type()], and then its own fields.
   byte[] encode();
 
   byte[] encodeResult(R result);
@@ -30,7 +38,7 @@ public interface PartitionQuery<R> {
   ///
   /// @throws IllegalArgumentException if the bytes are not a query
   static PartitionQuery<?> decode(ByteBuffer bytes) {
-    return QueryCodec.decode(bytes);
+    return QueryType.decode(bytes);
   }
 
   /// A query that these partitions answer as they would this one, without what it says of others.

@@ -29,11 +29,11 @@ public sealed interface PerSiteQuery extends PartitionQuery<AuditResult>
 
   @Override
   default byte[] encodeResult(AuditResult result) {
-    return QueryResultCodec.encode(result, sites().space());
+    return AuditResultCodec.encode(result, sites().space());
   }
 
   @Override
   default AuditResult decodeResult(ByteBuffer bytes) {
-    return QueryResultCodec.decodeAuditResult(bytes, sites());
+    return AuditResultCodec.decode(bytes, sites());
   }
 }

@@ -1,21 +1,15 @@
 package depot.verify;
 
 import depot.geometry.Points;
-import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.Question;
-import depot.plan.Scope;
 import depot.plan.Siting;
 import depot.plan.SuspectSite;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
@@ -25,32 +19,24 @@ import java.util.stream.IntStream;
 ///
 /// Give it all the drops, in any order and from any number of threads, and then call [#finish].
 public final class Verifier {
-  /// A planner chooses the nearest site by chords of its own, so sites tie when their chords are
-  /// within the errors of both programs: on the Earth, a tenth of a micrometre.
-  private static final int TIE_TOLERANCE_CHORD_ERRORS = 5;
-
   /// A closed ball lies in any larger open one. This factor is far above the rounding error.
   private static final double OPEN_BALL_FACTOR = 1 + 1e-9;
 
   private final Plan plan;
   private final boolean checksDiscs;
   private final ReferenceGeometry geometry;
-  private final VantagePointTree sites;
-  private final ReferencePointInPolygon within;
-  private final ReferencePointInPolygon exclude;
+  private final ReferenceScope scope;
   private final ClaimedDrops certificateRows;
   private final ClaimedDrops sitesAtDrops;
-  private final ClaimedDrops farthestDrop;
   private final CoverageCheck coverage;
   private final CertificateCheck certificate;
-  private final DistancesCheck distances;
+
+  /// One for each of the question's rules, in their order.
+  private final List<RuleCheck> rules;
 
   /// One for each of the plan's smaller values of k. They see only the drops that are given as
   /// such, and no [PartialVerification].
   private final List<Verifier> smaller;
-
-  /// A pool of counters, which grows to one for each concurrent caller.
-  private final Queue<NearestSiteCounts> idleCounters = new ConcurrentLinkedQueue<>();
 
   private boolean inFirstPass = true;
 
@@ -87,24 +73,15 @@ public final class Verifier {
             .map(one -> new Verifier(one, checksDiscs, maxDiscBytes))
             .toList();
     geometry = new ReferenceGeometry(plan.space());
-    sites =
-        new VantagePointTree(
-            geometry.vectors(plan.sites()), TIE_TOLERANCE_CHORD_ERRORS * geometry.chordError());
     coverage = new CoverageCheck(plan);
     certificate = certificateCheck(plan, maxDiscBytes);
-    distances = new DistancesCheck(plan);
-    Scope scope = plan.question().scope();
-    within = new ReferencePointInPolygon(scope.within());
-    exclude = new ReferencePointInPolygon(scope.exclude());
+    scope = new ReferenceScope(plan.question().scope());
+    rules = plan.question().rules().all().stream().map(rule -> RuleCheck.of(rule, plan)).toList();
     Points none = Points.of(plan.space());
-    Plan.SiteStatistics statistics = plan.statistics();
     certificateRows = new ClaimedDrops(plan.certificate().rows());
     sitesAtDrops =
         new ClaimedDrops(
             plan.question().siting() instanceof Siting.AtDrops ? plan.newSites() : none);
-    farthestDrop =
-        new ClaimedDrops(
-            statistics == null ? none : Points.of(plan.space(), statistics.farthestDrop()));
   }
 
   /// Takes some drops of a partition, one at each point.
@@ -124,16 +101,12 @@ public final class Verifier {
   /// Takes the drops that another verifier of the same plan has seen. They do not count towards
   /// filling solid discs: for those, see [#acceptForDiscs].
   public void accept(PartialVerification other) {
-    var counter = new NearestSiteCounts(plan.sites().size());
-    other.served().forEach(counter::add);
-    idleCounters.add(counter);
+    rules.forEach(rule -> rule.acceptShare(other));
     other.drops().forEach(coverage::addDrops);
     other.leftOut().forEach(coverage::addLeftOut);
     certificateRows.markSeen(other.rowsSeen());
     sitesAtDrops.markSeen(other.sitesSeen());
-    farthestDrop.markSeen(other.farthestSeen());
     certificate.acceptOverweightBall(other.heavyBall());
-    distances.add(other.distances());
   }
 
   /// Takes drops only to fill the certificate's solid discs, which one verifier must see for
@@ -141,7 +114,7 @@ public final class Verifier {
   public void acceptForDiscs(int partition, Points drops) {
     // Counted drops of a partition that the plan does not list would show in the counts.
     if (includes(partition, drops) && plan.coverage().partitions().contains(partition)) {
-      certificate.acceptForDiscs(geometry.vectors(drops.select(inArea(drops))));
+      certificate.acceptForDiscs(geometry.vectors(drops.select(scope.select(drops))));
     }
   }
 
@@ -159,48 +132,27 @@ public final class Verifier {
 
   /// What has been seen so far, for another verifier to finish with.
   public PartialVerification evidence() {
+    if (!(rules.getFirst() instanceof NearestSiteCheck nearest)) {
+      throw new IllegalArgumentException(RuleCheck.NO_SHARES);
+    }
     return new PartialVerification(
-        groups().entrySet().stream()
-            .map(it ->
-                new PartialVerification.NearestSiteGroup(
-                    it.getKey(),
-                    it.getValue().drops(),
-                    it.getValue().radius(),
-                    it.getValue().nearest()))
-            .toList(),
+        nearest.served(),
         coverage.dropCounts(),
         coverage.leftOutCounts(),
         certificateRows.matched(),
         sitesAtDrops.matched(),
-        farthestDrop.matched(),
+        nearest.farthestDrop().matched(),
         certificate.overweightBallAtDrop(),
-        distances.counts());
+        nearest.distances().counts());
   }
 
   /// @param partitions all that exist, empty or not; the plan must cover each in its scope, or say
   ///   it is missing
   /// @param threads for the check of the certificate
   public VerificationResult finish(Set<Integer> partitions, int threads) {
-    Map<List<Integer>, NearestSiteCounts.Group> groups = groups();
-    double radius =
-        groups.values().stream().mapToDouble(NearestSiteCounts.Group::radius).max().orElse(0);
     var errors = new VerificationErrors();
     coverage.report(partitions, errors);
-    checkRadius(radius, errors);
-    Plan.SiteStatistics statistics = plan.statistics();
-    if (statistics != null && !plan.sites().isEmpty()) {
-      errors.require(
-          statistics.drops().length == plan.sites().size()
-              && statistics.radii().length == plan.sites().size()
-              && (statistics.nearest() == null
-                  || statistics.nearest().length == plan.sites().size()),
-          "there are figures for more or fewer than the %s sites",
-          plan.sites().size());
-      checkFarthestDrop(statistics, errors);
-      new SiteStatisticsCheck(statistics, groups).report(errors);
-      distances.report(
-          groups.values().stream().mapToLong(NearestSiteCounts.Group::drops).sum(), errors);
-    }
+    rules.forEach(rule -> rule.report(errors));
     sitesAtDrops
         .unmatched()
         .forEach(site ->
@@ -216,7 +168,9 @@ public final class Verifier {
           .forEach(fault -> faults.add("for k = %s, %s".formatted(one.plan.k(), fault)));
     }
     return new VerificationResult(
-        coverage.dropCounts().values().stream().mapToLong(drops -> drops).sum(), radius, faults);
+        coverage.dropCounts().values().stream().mapToLong(drops -> drops).sum(),
+        rules.getFirst().radius(),
+        faults);
   }
 
   /// The errors in the suspects that a plan's document lists. They follow from the plan, so it does
@@ -258,15 +212,28 @@ public final class Verifier {
     }
     if (!inFirstPass) {
       if (discsNeedPass) {
-        certificate.acceptForDiscs(geometry.vectors(places.select(inArea(places))));
+        certificate.acceptForDiscs(geometry.vectors(places.select(scope.select(places))));
       }
       return;
     }
-    int[] inArea = inArea(places);
-    long kept = IntStream.of(inArea).mapToLong(counts).sum();
+    int[] inScope = scope.select(places);
+    long[] kept = IntStream.of(inScope).mapToLong(counts).toArray();
+    long drops = Arrays.stream(kept).sum();
     coverage.addLeftOut(
-        partition, IntStream.range(0, places.size()).mapToLong(counts).sum() - kept);
-    assignToSites(partition, places.select(inArea), place -> counts.applyAsLong(inArea[place]));
+        partition, IntStream.range(0, places.size()).mapToLong(counts).sum() - drops);
+    coverage.addDrops(partition, drops);
+    Points selected = places.select(inScope);
+    accept(new RuleCheck.DropsInScope(partition, selected, geometry.vectors(selected), kept));
+  }
+
+  private void accept(RuleCheck.DropsInScope drops) {
+    certificate.acceptAsCentres(drops.places());
+    if (checksDiscs) {
+      certificate.acceptForDiscs(drops.vectors());
+    }
+    rules.forEach(rule -> rule.accept(drops));
+    certificateRows.markSeen(drops.places());
+    sitesAtDrops.markSeen(drops.places());
   }
 
   /// Whether the plan covers the partition that these places are from.
@@ -277,86 +244,6 @@ public final class Verifier {
               .formatted(partition, places.space(), plan.space()));
     }
     return coverage.includes(partition);
-  }
-
-  private int[] inArea(Points places) {
-    return IntStream.range(0, places.size()).filter(place -> isInArea(places, place)).toArray();
-  }
-
-  private Map<List<Integer>, NearestSiteCounts.Group> groups() {
-    var groups = new HashMap<List<Integer>, NearestSiteCounts.Group>();
-    idleCounters.forEach(counter -> counter.addTo(groups));
-    return groups;
-  }
-
-  private boolean isInArea(Points places, int place) {
-    int xAxis = plan.space() == Space.GEO ? 1 : 0;
-    double x = places.coordinate(place, xAxis);
-    double y = places.coordinate(place, 1 - xAxis);
-    return (within.isEmpty() || within.contains(x, y)) && !exclude.contains(x, y);
-  }
-
-  private void assignToSites(int partition, Points places, IntToLongFunction counts) {
-    NearestSiteCounts idle = idleCounters.poll();
-    NearestSiteCounts counter = idle == null ? new NearestSiteCounts(plan.sites().size()) : idle;
-    double[] vectors = geometry.vectors(places);
-    certificate.acceptAsCentres(places);
-    if (checksDiscs) {
-      certificate.acceptForDiscs(vectors);
-    }
-    VantagePointTree.Search search = sites.new Search(vectors);
-    var toSite = new double[places.size()];
-    long[] drops = IntStream.range(0, places.size()).mapToLong(counts).toArray();
-    for (int place = 0; place < places.size(); place++) {
-      int[] nearest = search.nearest(place, -1);
-      toSite[place] = minDistance(places, place, nearest);
-      counter.add(nearest, toSite[place], drops[place]);
-    }
-    distances.add(toSite, drops);
-    idleCounters.add(counter);
-    coverage.addDrops(partition, Arrays.stream(drops).sum());
-    certificateRows.markSeen(places);
-    sitesAtDrops.markSeen(places);
-    Plan.SiteStatistics statistics = plan.statistics();
-    if (statistics != null && statistics.farthestPartition() == partition) {
-      farthestDrop.markSeen(places);
-    }
-  }
-
-  private double minDistance(Points places, int place, int[] candidates) {
-    double least = Double.POSITIVE_INFINITY;
-    for (int site : candidates) {
-      least = Math.min(least, geometry.distance(places, place, plan.sites(), site));
-    }
-    return least;
-  }
-
-  private void checkRadius(double radius, VerificationErrors errors) {
-    errors.require(
-        VerificationErrors.isAtLeast(plan.radius(), radius),
-        "the radius is %s, but a drop is %s from its nearest site",
-        plan.radius(),
-        radius);
-    errors.require(
-        plan.statistics() == null || VerificationErrors.isAtMostRoundedUp(plan.radius(), radius),
-        "the radius is %s, but no drop is over %s from its nearest site",
-        plan.radius(),
-        radius);
-  }
-
-  private void checkFarthestDrop(Plan.SiteStatistics statistics, VerificationErrors errors) {
-    Points drop = Points.of(plan.space(), statistics.farthestDrop());
-    errors.require(
-        farthestDrop.unmatched().findAny().isEmpty(),
-        "the farthest drop %s is not a covered drop of partition %s",
-        text(drop, 0),
-        statistics.farthestPartition());
-    double distance = minDistance(drop, 0, sites.new Search(geometry.vectors(drop)).nearest(0, -1));
-    errors.require(
-        VerificationErrors.isAtMostRoundedUp(plan.radius(), distance),
-        "the farthest drop %s is only %s from its nearest site",
-        text(drop, 0),
-        distance);
   }
 
   private void checkRows(VerificationErrors errors) {

@@ -39,7 +39,7 @@ class DropSamplerTest {
                 List.of(PartitionSnapshot.of(0, 1, List.of(drops))),
                 ForkJoinPool.commonPool()));
     Deadline deadline = Deadline.after(0, new WorkClock());
-    var scoped = new ScopedDrops(source, source.partitions(), null);
+    var scoped = new ScopedDrops(source, source.partitions(), List.of());
 
     assertThat(DropSampler.of(new Cut(scoped, source.pin(deadline), deadline, 5), 128))
         .hasSize(128)

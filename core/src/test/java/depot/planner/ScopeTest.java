@@ -19,7 +19,7 @@ import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.Siting;
-import depot.query.AreaQuery;
+import depot.query.AreaFilter;
 import depot.query.CountQuery;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
@@ -128,7 +128,7 @@ class ScopeTest {
   void anAreaQuerySurvivesEncoding() {
     var area =
         new Area(Space.EUCLIDEAN_2, List.of(FRAME), List.of(new Polygon(List.of(square(0, 0, 1)))));
-    var query = new AreaQuery<>(area, new CountQuery(area.space()));
+    var query = new AreaFilter(area).around(new CountQuery(area.space()));
     var snapshot =
         PartitionSnapshot.of(
             3, 7, List.of(Segment.of(Points.of(area.space(), 1, 1, 2, 2, 2, 2, 5, 5))));

@@ -75,7 +75,7 @@ class OccupancyQueryTest {
             .filter(drop -> area.contains(all.coordinates(), all.offset(drop)))
             .toArray();
 
-    assertThat(cells(new AreaQuery<>(area, query).answer(snapshot)))
+    assertThat(cells(new AreaFilter(area).around(query).answer(snapshot)))
         .isEqualTo(cells(all.select(inside)));
   }
 

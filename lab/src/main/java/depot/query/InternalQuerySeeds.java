@@ -13,8 +13,9 @@ public final class InternalQuerySeeds {
 
   public static List<PartitionQuery<?>> of(Space space, Area area) {
     return List.of(
-        new AreaQuery<>(area, new CountQuery(space)),
-        new AreaQuery<>(area, new NetQuery(space, NestedGrid.FINEST, 9)),
-        new AreaQuery<>(area, new AuditQuery(AuditRequest.counting(FuzzSeeds.drops(space, 2)))));
+        new AreaFilter(area).around(new CountQuery(space)),
+        new AreaFilter(area).around(new NetQuery(space, NestedGrid.FINEST, 9)),
+        new AreaFilter(area)
+            .around(new AuditQuery(AuditRequest.counting(FuzzSeeds.drops(space, 2)))));
   }
 }

@@ -9,7 +9,7 @@ import depot.geometry.Space;
 import depot.index.SegmentTargets;
 import depot.plan.Coverage;
 import depot.query.AncestryQuery;
-import depot.query.AreaQuery;
+import depot.query.AreaFilter;
 import depot.query.AuditQuery;
 import depot.query.CountQuery;
 import depot.query.DensityQuery;
@@ -84,8 +84,8 @@ public final class QueryTargets {
       queries.add(new DropLookupQuery(points.concat(FuzzSeeds.extremes(space))));
       var triangle = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 0, 0, 9, 0, 9, 9, 0, 0)));
       var area = new Area(space, List.of(), List.of(triangle));
-      queries.add(new AreaQuery<>(area, new CountQuery(space)));
-      queries.add(new AreaQuery<>(area, new AuditQuery(AuditRequest.counting(points))));
+      queries.add(new AreaFilter(area).around(new CountQuery(space)));
+      queries.add(new AreaFilter(area).around(new AuditQuery(AuditRequest.counting(points))));
     }
     for (Space space : Space.values()) {
       queries.add(new DensityQuery(space, 0.25, 16));

@@ -11,7 +11,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
-import depot.query.AreaQuery;
+import depot.query.AreaFilter;
 import depot.query.CountQuery;
 import depot.query.PartitionSnapshot;
 import depot.search.Deadline;
@@ -52,8 +52,8 @@ class HeavyQueryTest {
   @BeforeEach
   void occupyEveryNode() {
     var heavy =
-        new AreaQuery<>(
-            new Area(Space.EUCLIDEAN_2, List.of(Spiral.of(VERTICES)), List.of()), COUNT);
+        new AreaFilter(new Area(Space.EUCLIDEAN_2, List.of(Spiral.of(VERTICES)), List.of()))
+            .around(COUNT);
     Deadline deadline = Deadline.after(600, System::nanoTime).orWhen(withdrawn::get);
     Thread.startVirtualThread(() -> root.drops().ask(CUT, heavy, deadline));
     await().atMost(Duration.ofSeconds(30)).until(() -> reading.get() >= NODES);
@@ -87,8 +87,8 @@ class HeavyQueryTest {
   @Test
   void aSecondOneEndsAtItsCallersDeadline() {
     var heavy =
-        new AreaQuery<>(
-            new Area(Space.EUCLIDEAN_2, List.of(Spiral.of(VERTICES)), List.of()), COUNT);
+        new AreaFilter(new Area(Space.EUCLIDEAN_2, List.of(Spiral.of(VERTICES)), List.of()))
+            .around(COUNT);
     assertThat(root.drops().ask(CUT, heavy, Deadline.after(1, System::nanoTime)).coverage())
         .isEqualTo(Coverage.NONE);
   }

@@ -11,7 +11,7 @@ import depot.geometry.Space;
 import depot.index.DamagedSegmentException;
 import depot.index.Segment;
 import depot.plan.Coverage;
-import depot.query.AreaQuery;
+import depot.query.AreaFilter;
 import depot.query.AuditQuery;
 import depot.query.CountQuery;
 import depot.query.CoveredResult;
@@ -87,9 +87,8 @@ class QueryResultCacheTest {
   void aCountOfAnAreaIsNotRepeatedAndNamesTheVersionThatWasAskedFor() {
     var triangle = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 0, 0, 1, 0, 0, 1, 0, 0)));
     var census =
-        new AreaQuery<>(
-            new Area(Space.EUCLIDEAN_2, List.of(triangle), List.of()),
-            new CountQuery(Space.EUCLIDEAN_2));
+        new AreaFilter(new Area(Space.EUCLIDEAN_2, List.of(triangle), List.of()))
+            .around(new CountQuery(Space.EUCLIDEAN_2));
     var large = new PartitionSnapshot.Layer(segment(3_000), 1);
     var small = new PartitionSnapshot.Layer(segment(9), 3);
     List<PartitionSnapshot> versions =

@@ -6,78 +6,22 @@ import static depot.query.QueryFields.read;
 import static depot.query.QueryFields.require;
 
 import depot.audit.AuditResult;
-import depot.coreset.Net;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.index.PlaceCursor;
-import depot.index.Segment;
-import depot.spatial.NestedGrid;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 
-/// The bytes of what queries find, little-endian, with the fields of [QueryFields].
+/// The bytes of what a [PerSiteQuery] finds, little-endian.
 ///
 /// ```
-/// net      = level:4 exhaustive:1 segment
-/// audit    = count:4 (sampledDistance:8)* (site:4 sector:1 partition:4 distance:8 drops:8
-///            nearest:8? point)*, with nearest only if there are drops
-/// count    = entry*
-/// lookup   = one bit for each point
-/// ancestry = one bit for each list
+/// result = count:4 (sampledDistance:8)* (site:4 sector:1 partition:4 distance:8 drops:8
+///          nearest:8? point)*, with nearest only if there are drops
 /// ```
-///
-/// The result of an area is that of the query inside it.
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
-final class QueryResultCodec {
+final class AuditResultCodec {
   private static final int FINDING_BYTES = 25;
 
-  private QueryResultCodec() {}
-
-  /// A segment packs a drop on a map into about six bytes, and brings its own checksums.
-  static byte[] encode(Net net) {
-    ByteBuffer segment = Segment.of(net.points()).bytes().asByteBuffer();
-    return allocate(5 + segment.remaining())
-        .putInt(net.level())
-        .put((byte) (net.exhaustive() ? 1 : 0))
-        .put(segment)
-        .array();
-  }
-
-  static Net decodeNet(ByteBuffer source, NetQuery query) {
-    return read(
-        source,
-        bytes -> {
-          int level = bytes.getInt();
-          boolean exhaustive = bytes.get() == 1;
-          Segment segment = Segment.open(MemorySegment.ofBuffer(bytes));
-          bytes.position(bytes.limit());
-          boolean asked = segment.space() == query.space() && segment.drops() <= query.budget();
-          require(asked, "a net of %s points in %s", segment.drops(), segment.space());
-          return new Net(level, placesInOrder(segment), exhaustive);
-        });
-  }
-
-  /// The count that a segment claims gets no more room than its bytes could fill.
-  private static Points placesInOrder(Segment segment) {
-    int axes = segment.space().axes();
-    var points =
-        new Points.Builder(
-            segment.space(), (int) Math.min(segment.drops(), segment.bytes().byteSize()));
-    for (PlaceCursor places = segment.places(); places.next(); ) {
-      points.add(places.coordinates(), places.offset());
-    }
-    Points all = points.build();
-    require(all.size() == segment.drops(), "%s points in a net of %s", all.size(), segment.drops());
-    double[] coordinates = all.coordinates();
-    for (int at = axes; at < coordinates.length; at += axes) {
-      if (NestedGrid.compare(coordinates, at - axes, coordinates, at, axes) >= 0) {
-        throw new IllegalArgumentException(
-            "point %s of a net is out of order".formatted(at / axes));
-      }
-    }
-    return all;
-  }
+  private AuditResultCodec() {}
 
   static byte[] encode(AuditResult result, Space space) {
     int counting = (int) result.findings().stream().filter(it -> it.drops() > 0).count();
@@ -103,7 +47,7 @@ final class QueryResultCodec {
     return bytes.array();
   }
 
-  static AuditResult decodeAuditResult(ByteBuffer source, Points sites) {
+  static AuditResult decode(ByteBuffer source, Points sites) {
     return read(
         source,
         bytes -> {

@@ -1,0 +1,42 @@
+package depot.verify;
+
+import depot.geometry.Points;
+import depot.plan.NearestSite;
+import depot.plan.Plan;
+import depot.plan.ServiceRule;
+
+/// Checks what a plan says under one of its question's [ServiceRule]s, with none of the planner's
+/// code.
+interface RuleCheck {
+  String NO_SHARES =
+      "a plan under these rules cannot be verified in shares; give one verifier all the drops";
+
+  /// Some of the drops in a plan's scope, all of one partition.
+  ///
+  /// @param vectors of the places, as [ReferenceGeometry#vectors] gives them
+  /// @param counts how many drops are at each place
+  record DropsInScope(int partition, Points places, double[] vectors, long[] counts) {}
+
+  static RuleCheck of(ServiceRule rule, Plan plan) {
+    return switch (rule) {
+      case NearestSite _ -> new NearestSiteCheck(plan);
+    };
+  }
+
+  /// Gets every drop once, in any order and from several threads at once.
+  void accept(DropsInScope drops);
+
+  /// Takes what another verifier has seen. A check that has no part in a [PartialVerification]
+  /// refuses, since it would pass without having seen those drops.
+  default void acceptShare(PartialVerification share) {
+    throw new IllegalArgumentException(NO_SHARES);
+  }
+
+  /// Called after the last drop. Details that the plan should have, and lacks, are an error too.
+  void report(VerificationErrors errors);
+
+  /// The radius that it measured, if its rule defines one; otherwise 0.
+  default double radius() {
+    return 0;
+  }
+}
