@@ -7,6 +7,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyO
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
@@ -16,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -27,9 +29,12 @@ import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.DiscKernel;
 import depot.plan.Distances;
+import depot.plan.Goal;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.ServiceRule;
+import depot.plan.ServiceRules;
 import depot.plan.Siting;
 import depot.plan.SolidDiscs;
 import depot.plan.SuspectSite;
@@ -78,6 +83,9 @@ class LayersTest {
           "geometry");
 
   private static final String RAFT_IMPLEMENTATION = "depot.raft.*..";
+
+  private static final DescribedPredicate<JavaClass> RULES =
+      assignableTo(ServiceRule.class).or(assignableTo(ServiceRule.Details.class));
 
   private static final JavaClasses SHIPPED =
       new ClassFileImporter()
@@ -261,19 +269,22 @@ class LayersTest {
   void theVerifierSharesOnlyTheRecordsThatItChecks() {
     var records =
         belongToAnyOf(
-            Plan.class,
-            SuspectSite.class,
-            Coverage.class,
-            Question.class,
-            Scope.class,
-            Polygon.class,
-            Siting.class,
-            Certificate.class,
-            SolidDiscs.class,
-            DiscKernel.class,
-            Distances.class,
-            Points.class,
-            Space.class);
+                Plan.class,
+                SuspectSite.class,
+                Coverage.class,
+                Question.class,
+                Scope.class,
+                Polygon.class,
+                Siting.class,
+                Certificate.class,
+                SolidDiscs.class,
+                DiscKernel.class,
+                Distances.class,
+                Points.class,
+                ServiceRules.class,
+                Goal.class,
+                Space.class)
+            .or(RULES);
     noClasses()
         .that()
         .resideInAPackage("depot.verify..")
@@ -286,6 +297,20 @@ class LayersTest {
         .callMethod(Points.class, "distance", int.class, Points.class, int.class)
         .orShould()
         .callMethod(Space.class, "distance", double[].class, int.class, double[].class, int.class)
+        .check(SHIPPED);
+  }
+
+  /// The verifier may share any rule, so none may bring the planner's geometry with it.
+  @Test
+  void aServiceRuleComputesNoDistance() {
+    noClasses()
+        .that(RULES)
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("depot..")
+                .and(not(resideInAnyPackage("depot.plan", "depot.geometry"))))
+        .orShould()
+        .callMethodWhere(target(name("distance")))
         .check(SHIPPED);
   }
 

@@ -80,7 +80,9 @@ public final class PlanJson {
       Function<CertificateHeader, Certificate> certificate,
       UnaryOperator<Points> candidates) {
     try {
-      return parse(planJson).toPlan(certificate, candidates);
+      JsonValue document = JsonValue.parse(planJson);
+      return RuleJson.withDetails(
+          document.bind(PlanDocument.class).toPlan(certificate, candidates), document);
     } catch (BadInputException e) {
       throw e;
     } catch (IllegalArgumentException | ArithmeticException e) {
@@ -90,7 +92,9 @@ public final class PlanJson {
 
   /// The document, for a caller that adds to it.
   public static ObjectNode toTree(Plan plan) {
-    return JsonValue.JSON.valueToTree(PlanDocument.of(plan));
+    ObjectNode tree = JsonValue.JSON.valueToTree(PlanDocument.of(plan));
+    RuleJson.writeDetails(plan, tree);
+    return tree;
   }
 
   /// The suspects as the document of a plan lists them; empty if it has no such list.

@@ -10,7 +10,6 @@ import depot.plan.Goal;
 import depot.plan.Naming;
 import depot.plan.Question;
 import depot.plan.Scope;
-import depot.plan.ServiceRules;
 import depot.plan.SiteColumns;
 import depot.plan.SiteConstraints;
 import depot.plan.Siting;
@@ -29,27 +28,30 @@ import tools.jackson.databind.node.ObjectNode;
 /// A question as the body of `POST /v1/plans`. It needs one of `k`, `radius` and `score`.
 public final class QuestionJson {
   private static final List<String> FIELDS =
-      List.of(
-          "k",
-          "radius",
-          "score",
-          "fixed",
-          "sites",
-          "only",
-          "within",
-          "exclude",
-          "space",
-          "seconds",
-          "factor",
-          "epsilon",
-          "allowPartial",
-          "fresh",
-          "from",
-          "maxMoved",
-          "oneRound",
-          "threads",
-          "name",
-          "columns");
+      Stream.concat(
+              Stream.of(
+                  "k",
+                  "radius",
+                  "score",
+                  "fixed",
+                  "sites",
+                  "only",
+                  "within",
+                  "exclude",
+                  "space",
+                  "seconds",
+                  "factor",
+                  "epsilon",
+                  "allowPartial",
+                  "fresh",
+                  "from",
+                  "maxMoved",
+                  "oneRound",
+                  "threads",
+                  "name",
+                  "columns"),
+              RuleJson.fields().stream())
+          .toList();
 
   private QuestionJson() {}
 
@@ -135,6 +137,7 @@ public final class QuestionJson {
     }
     putPlaces(tree, question);
     putScope(tree, question.scope());
+    RuleJson.write(question.rules(), tree);
     return tree;
   }
 
@@ -161,7 +164,7 @@ public final class QuestionJson {
     Optional<GivenSitesJson> from = givenSites(json, "from", space);
     return new Question(
         goal,
-        ServiceRules.DEFAULT,
+        RuleJson.read(json, space),
         new Scope(only(json), polygons(json, "within", check), polygons(json, "exclude", check)),
         new SiteConstraints(
             siting(json, () -> candidates.apply(space.get())),

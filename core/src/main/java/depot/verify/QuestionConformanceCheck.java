@@ -94,6 +94,7 @@ record QuestionConformanceCheck(Plan plan) {
           asked.siting().equals(question.siting())
               && Objects.equals(asked.fixed(), question.fixed())
               && asked.scope().equals(question.scope())
+              && asked.rules().equals(question.rules())
               && one.id() == plan.id()
               && one.issuedAt().equals(plan.issuedAt())
               && one.coverage().equals(plan.coverage())

@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import depot.formats.RuleJson;
 import depot.plan.Plan;
 import depot.plan.Question;
 import java.time.Instant;
@@ -65,6 +66,6 @@ public record PlanHeader(
   }
 
   static String subjectOf(Question question) {
-    return Level4Subject.of(question);
+    return Level4Subject.of(question) + RuleJson.text(question.rules());
   }
 }
