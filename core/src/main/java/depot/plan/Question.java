@@ -328,13 +328,19 @@ public record Question(
         && smallerKs().isEmpty();
   }
 
-  /// Whether both have the same k, siting, fixed depots and scope, so that the sites and
-  /// certificate that answer one also hold for the other.
-  public boolean hasSameConstraints(Question other) {
+  /// Whether the sites of a plan for one, and their ids, carry over to a plan for the other: both
+  /// have the same k, rules, siting, fixed depots, partitions and polygons.
+  public boolean isOfSameSeries(Question other) {
     return k() == other.k()
         && rules.equals(other.rules)
         && constraints.equals(other.constraints)
-        && scope.equals(other.scope);
+        && scope.isOfSameSeries(other.scope);
+  }
+
+  /// Whether both select the same drops of any one cut. Within a [series][#isOfSameSeries], only
+  /// then does a certificate carry over too.
+  public boolean hasSameDrops(Question other) {
+    return scope.equals(other.scope);
   }
 
   /// Checks that the question can be asked of drops of this space in these partitions.

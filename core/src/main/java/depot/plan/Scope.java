@@ -51,6 +51,12 @@ public record Scope(List<Integer> only, List<Polygon> within, List<Polygon> excl
     return !within.isEmpty() || !exclude.isEmpty();
   }
 
+  /// Whether one plan's sites, and their ids, can follow from another's over these two scopes. A
+  /// part of a scope that moves from night to night is not compared.
+  boolean isOfSameSeries(Scope other) {
+    return only.equals(other.only) && within.equals(other.within) && exclude.equals(other.exclude);
+  }
+
   /// Checks the partitions of the scope against those that exist.
   ///
   /// @throws IllegalArgumentException if it names a partition that does not exist

@@ -2,6 +2,8 @@ package depot.planner;
 
 import depot.cut.NetCache;
 import depot.cut.ScopedDrops;
+import depot.plan.Certificate;
+import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
@@ -10,6 +12,7 @@ import depot.query.DropSource;
 import depot.query.NetQuery;
 import depot.search.Deadline;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -72,19 +75,35 @@ public record Planner(
       Consumer<PlanProgress> progress,
       DraftHandover handover) {
     question.requireCompatible(drops.space(), drops.partitions());
-    boolean warm =
-        earlier != null
-            && question.startsWarm()
-            && earlier.space() == drops.space()
-            && earlier.question().hasSameConstraints(question);
-    if (question.maxMoved() < question.k() && !warm && question.from() == null) {
+    Plan start = earlier == null ? null : usablePart(earlier, question);
+    if (question.maxMoved() < question.k() && start == null && question.from() == null) {
       return () ->
           Optional.of(
               new PlanOutcome.Unanswerable(
                   "moves are limited, but no earlier plan for the same question was found; give the sites to start from"));
     }
     return new PlanExecution(
-        within(question.scope()), question, deadline, warm ? earlier : null, progress, handover);
+        within(question.scope()), question, deadline, start, progress, handover);
+  }
+
+  /// What carries over from an earlier plan: all of it, its sites and their ids, or nothing.
+  private @Nullable Plan usablePart(Plan earlier, Question question) {
+    if (!question.startsWarm()
+        || earlier.space() != drops.space()
+        || !earlier.question().isOfSameSeries(question)) {
+      return null;
+    }
+    return earlier.question().hasSameDrops(question) ? earlier : ofOtherDrops(earlier);
+  }
+
+  /// A plan with a coverage from which no cut descends, so that only its sites and their ids are
+  /// used.
+  static Plan ofOtherDrops(Plan earlier) {
+    return earlier.toBuilder()
+        .coverage(Coverage.of(new Coverage.Entry(0, Long.MAX_VALUE, 0)))
+        .certificate(Certificate.none(earlier.space()))
+        .smallerPlans(List.of())
+        .build();
   }
 
   /// The cached nets are of all the drops, so a narrower scope neither reads nor adds to them.

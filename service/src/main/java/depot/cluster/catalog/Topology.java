@@ -2,6 +2,7 @@ package depot.cluster.catalog;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /// This node, and its cached map of the cluster. Needs neither the catalog nor the network.
 public interface Topology {
@@ -13,6 +14,17 @@ public interface Topology {
   /// Reports that the map looks out of date, as when no replica that it names holds the partition.
   /// Returns at once; a newer map is fetched in the background, at a bounded rate.
   void doubt();
+
+  /// Why something that needs this format level is refused, if the cluster has not reached it. The
+  /// map may only be old, so a newer one is then asked for.
+  default Optional<String> objectionToFormatLevel(int needed) {
+    int level = map().formatLevel();
+    if (level >= needed) {
+      return Optional.empty();
+    }
+    doubt();
+    return Optional.of(FormatLevels.notReached(needed, level));
+  }
 
   /// The zone of a node, or this node's own if the map does not know it.
   default String zoneOf(String node) {

@@ -102,7 +102,7 @@ public final class PlanRequests {
     this.nanoClock = nanoClock;
     this.calendar = calendar;
     this.notes = new RequestNotes(archive, calendar);
-    this.admissions = new RequestAdmission(planners, archive);
+    this.admissions = new RequestAdmission(topology, planners, archive);
     this.follower = new RequestFollower(planners, archive, notes, admissions, nanoClock, calendar);
   }
 
@@ -119,6 +119,10 @@ public final class PlanRequests {
   /// @throws NotPermittedException if the caller may not use the question's name
   public SubmissionResult answer(Submission submission, BooleanSupplier clientDisconnected)
       throws InterruptedException, ArchiveUnavailableException {
+    Optional<SubmissionResult> tooNew = admissions.refusalByFormatLevel(submission);
+    if (tooNew.isPresent()) {
+      return tooNew.get();
+    }
     Deadline deadline = deadlineOf(submission);
     var status = new JobStatus(new RequestState.Working("", null));
     var left = new AtomicBoolean();
@@ -272,6 +276,10 @@ public final class PlanRequests {
   /// @throws NotPermittedException if the caller may not use the question's name
   public SubmissionResult start(Submission submission)
       throws InterruptedException, ArchiveUnavailableException {
+    Optional<SubmissionResult> tooNew = admissions.refusalByFormatLevel(submission);
+    if (tooNew.isPresent()) {
+      return tooNew.get();
+    }
     Deadline deadline = deadlineOf(submission);
     // Not a final refusal, since the request is not closed.
     return inTime(deadline, submission, () -> start(submission, deadline))

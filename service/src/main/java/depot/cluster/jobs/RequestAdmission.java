@@ -3,6 +3,7 @@ package depot.cluster.jobs;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanChainReply;
 import depot.cluster.archive.Requester;
+import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.PlanRequests.Submission;
 import depot.cluster.jobs.PlanRequests.SubmissionResult;
 import depot.runtime.Timing;
@@ -61,15 +62,25 @@ final class RequestAdmission {
     }
   }
 
+  private final Topology topology;
   private final PlannerClient planners;
   private final PlanArchive archive;
   private final Semaphore capacityBytes = new Semaphore(PlanRequests.MAX_LARGE_QUESTIONS_BYTES);
   private final Semaphore reserveBytes = new Semaphore(ADMINISTRATORS_RESERVE_BYTES);
   private final Map<Requester, Semaphore> lookups = new ConcurrentHashMap<>();
 
-  RequestAdmission(PlannerClient planners, PlanArchive archive) {
+  RequestAdmission(Topology topology, PlannerClient planners, PlanArchive archive) {
+    this.topology = topology;
     this.planners = planners;
     this.archive = archive;
+  }
+
+  /// The refusal of a question that some node might not be able to read. It is made before the
+  /// question is sent or noted anywhere, so the same id can be asked again after the upgrade.
+  Optional<SubmissionResult> refusalByFormatLevel(Submission submission) {
+    return topology
+        .objectionToFormatLevel(submission.question().formatLevel())
+        .map(reason -> new SubmissionResult(new RequestState.Unanswerable(reason), false));
   }
 
   /// Empty if its turn to ask the catalog does not come.
