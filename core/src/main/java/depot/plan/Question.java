@@ -167,9 +167,9 @@ public record Question(
     return with(copy -> copy.scope = drops);
   }
 
-  /// Adds a rule for what it means to serve the drops, as [ServiceRules#with] does.
-  public Question withRule(ServiceRule rule) {
-    return with(copy -> copy.rules = rules.with(rule));
+  /// Says what it means to serve the drops, which by default is [NearestSite].
+  public Question withRules(ServiceRules service) {
+    return with(copy -> copy.rules = service);
   }
 
   /// Sets the number of threads. The default of 0 leaves it to the planner.

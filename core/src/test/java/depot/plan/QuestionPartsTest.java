@@ -49,7 +49,7 @@ class QuestionPartsTest {
   void aQuestionHasEachRuleOnceAndOneThatDefinesTheRadius() {
     var nearest = new NearestSite();
 
-    assertThat(PLAIN.withRule(nearest)).isEqualTo(PLAIN);
+    assertThat(PLAIN.withRules(ServiceRules.DEFAULT.with(nearest))).isEqualTo(PLAIN);
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new ServiceRules(List.of(nearest, nearest)))
         .withMessage("nearestSite cannot be combined with nearestSite");

@@ -1,0 +1,58 @@
+package depot.cli.plans;
+
+import depot.files.ReferenceSystemCheck;
+import depot.formats.DistanceLiteral;
+import depot.geometry.Space;
+import depot.plan.NearestSite;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.plan.ServiceRule;
+import depot.plan.ServiceRules;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+
+/// The options that say which drops are to be served and under which [ServiceRules], for every
+/// command that asks or checks a question, and what those commands print of each rule.
+final class ServiceOptions {
+  @Mixin private ScopeOptions scope = new ScopeOptions();
+
+  private final List<DistanceLiteral> lengths = new ArrayList<>();
+
+  /// The lines that a plan's summary and its verification have for its rules.
+  static List<String> describe(Plan plan) {
+    var lines = new ArrayList<String>();
+    for (ServiceRule rule : plan.question().rules().all()) {
+      lines.addAll(
+          switch (rule) {
+            case NearestSite _ -> List.<String>of();
+          });
+    }
+    return lines;
+  }
+
+  ServiceRules rules() {
+    ServiceRules rules = ServiceRules.DEFAULT;
+    return rules;
+  }
+
+  ScopeOptions scope() {
+    return scope;
+  }
+
+  /// Call it last, since a rule may refuse the question's other options.
+  Question applyTo(Question question, ReferenceSystemCheck systems) {
+    return question.withScope(scope.scope(systems)).withRules(rules());
+  }
+
+  /// Reads an option such as `30km`, whose unit [#requireIn] checks once the space is known.
+  double length(String name, String text) {
+    lengths.add(DistanceLiteral.parse(name, text));
+    return lengths.getLast().value();
+  }
+
+  /// @throws IllegalArgumentException if a length has a unit and the space has none, or the reverse
+  void requireIn(Space space) {
+    lengths.forEach(length -> length.in(space));
+  }
+}
