@@ -15,7 +15,8 @@ from urllib.parse import quote, urlencode
 import numpy as np
 
 from depot import _points
-from depot._http import Connection, DepotError
+from depot._errors import DepotError
+from depot._http import Connection
 from depot._plan import Plan, Progress
 
 _BATCH_ROWS = 65_536
@@ -36,14 +37,18 @@ class Cluster:
 
     `urls` is one node's URL or a list of them. A request that fails goes to the next, for up to
     `retry_seconds`. `token` and `ca_file` default to $DEPOT_TOKEN and $DEPOT_CA_FILE.
+
+    The object belongs to one cluster for life: that of `identity` or $DEPOT_IDENTITY, or else the
+    one that most of the URLs lead to. After a restore into a new cluster, make a new one.
     """
 
-    def __init__(self, urls, token=None, ca_file=None, retry_seconds=120.0):
+    def __init__(self, urls, token=None, ca_file=None, retry_seconds=120.0, identity=None):
         self._connection = Connection(
             urls.split(",") if isinstance(urls, str) else urls,
             token or os.environ.get("DEPOT_TOKEN"),
             ca_file or os.environ.get("DEPOT_CA_FILE"),
             retry_seconds,
+            identity or os.environ.get("DEPOT_IDENTITY"),
         )
         self._newest_seen = 0
         self._lock = threading.Lock()
@@ -68,6 +73,12 @@ class Cluster:
         load = sha256[:_LOAD_ID_HEX_DIGITS] if load is None else load
         path = f"/v1/partitions/{partition:d}/loads/{quote(load, safe='')}"
         manifest = {"rows": len(array), "batchRows": _BATCH_ROWS, "sha256": sha256}
+        count = _points.count_column(drops, columns)
+        if count is not None and not self._has_load(partition, load, sha256):
+            raise ValueError(
+                f"the column {count!r} would be ignored, since each row is one drop. Repeat the rows,"
+                f" as by frame.loc[frame.index.repeat(frame[{count!r}])], and leave that column out"
+            )
         own = {"partition": partition, "id": load, "rows": len(array), "savedRows": int}
         opened = self._connection.json("PUT", path, manifest, expect=own)
         if opened["savedRows"] == len(array):
@@ -102,6 +113,12 @@ class Cluster:
             )
             raise DepotError(detail, 409, {"detail": detail})
         return saved["rowsBySender"].get(sender, 0)
+
+    def _has_load(self, partition: int, load: str, sha256: str) -> bool:
+        """A load that the cluster has taken keeps its answer, whatever is refused of new ones."""
+        query = urlencode({"partition": partition, "id": load, "sha256": sha256})
+        listed = self._connection.json("GET", "/v1/loads?" + query, expect={"loads": list})
+        return bool(listed["loads"])
 
     def plan(self, k=None, progress=None, **question):
         """Asks for a plan, and waits for it. Retries make no second plan.

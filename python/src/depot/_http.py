@@ -5,34 +5,19 @@ import hashlib
 import http.client
 import json
 import random
+import socket
 import ssl
+import threading
 import time
 import urllib.error
 import urllib.request
+from email.message import Message
 
-_TRANSIENT_STATUSES = {408, 429, 500, 502, 503, 504}
+from depot import _identity
+from depot._errors import TRANSIENT_STATUSES, DepotError, NoReply
+
 _FIRST_PAUSE_SECONDS = 0.05
 _MAX_PAUSE_SECONDS = 2.0
-
-
-class DepotError(Exception):
-    """A refusal, or no answer in time.
-
-    `status` is the HTTP status, or None if no node answered. `problem` is the body of the refusal,
-    which may have the `missing` partitions or the bad `row`.
-    """
-
-    def __init__(self, message, status=None, problem=None):
-        super().__init__(message)
-        self.status = status
-        self.problem = problem or {}
-
-    @property
-    def is_transient(self):
-        # A problem with a state is a request's final refusal, which a retry would only repeat.
-        return self.status is None or (
-            self.status in _TRANSIENT_STATUSES and "state" not in self.problem
-        )
 
 
 class _NoRedirects(urllib.request.HTTPRedirectHandler):
@@ -43,13 +28,15 @@ class _NoRedirects(urllib.request.HTTPRedirectHandler):
 class Connection:
     """Safe for any number of threads. Every request that it is given must be safe to repeat."""
 
-    def __init__(self, urls, token, ca_file, retry_seconds):
-        self._urls = [url.rstrip("/") for url in urls]
+    def __init__(self, urls, token, ca_file, retry_seconds, identity):
+        self._urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
         if not self._urls or not all(u.startswith(("http://", "https://")) for u in self._urls):
             raise ValueError(f"expected URLs like http://127.0.0.1:7400, not {urls!r}")
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._retry_seconds = retry_seconds
         self._current = 0
+        self._identity = _identity.parse(identity) if identity else None
+        self._voting = threading.Lock()
         tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca_file))
         self._opener = urllib.request.build_opener(tls, _NoRedirects)
 
@@ -71,40 +58,76 @@ class Connection:
             headers["Depot-Path"] = path.partition("?")[0]
         deadline = time.monotonic() + self._retry_seconds
         pause = _FIRST_PAUSE_SECONDS
+        foreign = set()
         while True:
             node = self._current
-            request = urllib.request.Request(self._urls[node] + path, body, headers, method=method)
             try:
-                reply, reply_headers = self._send(request, timeout)
-                return _parse(request, reply, expect or {}), reply_headers
+                headers[_identity.HEADER] = self._pin(timeout)
+                node = self._current
+                request = urllib.request.Request(self._urls[node] + path, body, headers, method=method)
+                status, reply, reply_headers = self._exchange(request, timeout)
+                stated = reply_headers.get(_identity.HEADER)
+                # A node that is starting does not know its cluster yet.
+                if stated != self._identity and status not in TRANSIENT_STATUSES:
+                    foreign.add(node)
+                    finding = f"it is of cluster {stated}" if stated else _refusal(request, status, reply)
+                    detail = f"{self._urls[node]} did not answer as cluster {self._identity}: {finding}"
+                    raise DepotError(detail, 421, {"detail": detail})
+                # A node's only redirect leads from a request to its plan.
+                if status < 300 or (status == 303 and method == "GET" and "/v1/requests/" in path):
+                    return _parse(request, reply, expect or {}), reply_headers
+                raise _refusal(request, status, reply)
             except DepotError as error:
-                if not error.is_transient or time.monotonic() + pause > deadline:
+                elsewhere = error.status == 421 and node in foreign and len(foreign) < len(self._urls)
+                if not (error.is_transient or elsewhere) or time.monotonic() + pause > deadline:
                     raise
             self._current = (node + 1) % len(self._urls)
             time.sleep(random.uniform(pause / 2, pause))
             pause = min(2 * pause, _MAX_PAUSE_SECONDS)
 
-    def _send(self, request, timeout):
+    def _pin(self, timeout: float) -> str:
+        def get(url: str, path: str) -> tuple[str, bytes]:
+            request = urllib.request.Request(url + path, headers=self._headers)
+            status, body, headers = self._exchange(request, timeout)
+            if _identity.HEADER not in headers:
+                raise _refusal(request, status, body)
+            return headers[_identity.HEADER], body
+
+        with self._voting:
+            if self._identity is None:
+                self._identity, url = _identity.vote(self._urls, get)
+                self._current = self._urls.index(url)
+            return self._identity
+
+    def _exchange(self, request: urllib.request.Request, timeout: float) -> tuple[int, bytes, Message]:
         try:
             try:
                 with self._opener.open(request, timeout=timeout) as reply:
-                    return _undamaged(reply), reply.headers
+                    return reply.status, _undamaged(reply), reply.headers
             except urllib.error.HTTPError as reply:
                 with reply:
-                    status, body, headers = reply.code, _undamaged(reply), reply.headers
+                    return reply.code, _undamaged(reply), reply.headers
         except (OSError, http.client.HTTPException) as error:
-            raise DepotError(f"{request.host} did not answer: {error}") from error
-        # A node's only redirect leads from a request to its plan.
-        if status == 303 and request.method == "GET" and "/v1/requests/" in request.selector:
-            return body, headers
-        if status < 400:
-            message = f"{request.full_url} redirects, so nothing was done; give the URL of a node"
-            raise DepotError(message, status)
-        try:
-            problem = dict(json.loads(body))
-        except (ValueError, TypeError):  # A proxy's own page.
-            problem = {}
-        raise DepotError(problem.get("detail", f"HTTP status {status}"), status, problem)
+            # A timeout in connecting comes wrapped in a URLError.
+            dead = not isinstance(error, socket.timeout)
+            raise NoReply(f"{request.host} did not answer: {error}", dead) from error
+
+
+def _refusal(request: urllib.request.Request, status: int, body: bytes) -> DepotError:
+    if status < 300:
+        return DepotError(
+            f"{request.full_url} answered without {_identity.HEADER}, so nothing is confirmed."
+            " Check the URL, and that any proxy passes that header on",
+            421,
+        )
+    if status < 400:
+        message = f"{request.full_url} redirects, so nothing was done; give the URL of a node"
+        return DepotError(message, status)
+    try:
+        problem = dict(json.loads(body))
+    except (ValueError, TypeError):  # A proxy's own page.
+        problem = {}
+    return DepotError(problem.get("detail", f"HTTP status {status}"), status, problem)
 
 
 def _digest(body):

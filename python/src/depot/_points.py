@@ -1,11 +1,14 @@
 """Arrays and data frames as points of a space."""
 
+import re
 import struct
 from collections.abc import Mapping
+from typing import Any, Optional
 
 import numpy as np
 
 _SPELLINGS = {"latitude": "lat", "longitude": "lon", "long": "lon", "lng": "lon"}
+_COUNT_NAMES = {"count", "counts", "dropcount"}
 _MAX_DEGREES = (90, 180)
 _MIN_MAGNITUDE = 1e-100
 _MAX_MAGNITUDE = 1e18
@@ -43,6 +46,16 @@ def to_array(points, space, columns=None):
         row = int(np.argmin(allowed.all(axis=1)))
         raise ValueError(f"row {row}, {array[row].tolist()}, is not a point of the space {space}")
     return array
+
+
+def count_column(drops: Any, columns: Optional[list]) -> Optional[str]:
+    """The column of a data frame which says that a row stands for another number of drops than 1."""
+    for name in getattr(drops, "columns", []):
+        is_count = re.sub(r"[\s_-]", "", str(name).lower()) in _COUNT_NAMES
+        if is_count and name not in list(columns or []):
+            if any(str(value) not in ("1", "1.0") for value in np.asarray(drops[name], dtype=object)):
+                return name
+    return None
 
 
 def _floats(values):

@@ -11,6 +11,7 @@ import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
@@ -39,9 +45,10 @@ import tools.jackson.databind.json.JsonMapper;
 /// HTTP to a cluster: chooses a node, tries another when one fails, and backs off when told to.
 /// Safe for any number of threads.
 ///
-/// The user's URLs lead to whatever cluster answers there. An address that a node names is as that
-/// node sees it, and may lead anywhere from here, so it is used only for as long as it answers with
-/// the identity that the user's URLs last gave.
+/// A connection belongs to one cluster for life: the one that it is [given][#expecting], or else
+/// the one that most of its URLs lead to. Every request names that cluster, a node of another
+/// refuses it, and no reply counts that does not name it too. So all the versions and plan ids that
+/// a connection returns are of one history. After a restore into a new cluster, make a new one.
 public final class ClusterConnection implements AutoCloseable {
   /// Outlasts an election, a restart and most repairs.
   public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofMinutes(2);
@@ -61,14 +68,23 @@ public final class ClusterConnection implements AutoCloseable {
   private static final int ATTEMPTS_BEFORE_NOTICE = 8;
 
   private final HttpClient http;
+  private final List<URI> urls;
   private final NodeRotation nodes;
   private final HedgeBudget hedges = new HedgeBudget();
   private final Optional<String> token;
   private final Duration retryTimeout;
   private volatile boolean everReached;
 
-  /// Empty until a node has stated it, which those of earlier releases do not.
-  private volatile String identity = "";
+  /// Completed once, with the cluster's identity.
+  private final CompletableFuture<String> pinned = new CompletableFuture<>();
+
+  private final ReentrantLock voting = new ReentrantLock();
+
+  /// Why the last vote failed. The requests that waited for that vote share its outcome.
+  private volatile @Nullable IOException failedVote;
+
+  private final Set<URI> foreignUrls = ConcurrentHashMap.newKeySet();
+  private volatile Consumer<URI> foreignUrlListener = _ -> {};
 
   private final AtomicReference<@Nullable Consumer<ClusterException>> lastingRefusal =
       new AtomicReference<>();
@@ -108,6 +124,7 @@ public final class ClusterConnection implements AutoCloseable {
     if (!token.stream().allMatch(text -> text.matches("[!-~]+"))) {
       throw new IllegalArgumentException("a token is one word of printable ASCII characters");
     }
+    this.urls = urls.stream().distinct().toList();
     this.nodes = new NodeRotation(urls, nanoClock, new SplittableRandom());
     this.token = token;
     this.retryTimeout = retryTimeout;
@@ -126,6 +143,27 @@ public final class ClusterConnection implements AutoCloseable {
     return new ClusterConnection(List.of(urls), Optional.empty(), DEFAULT_RETRY_TIMEOUT);
   }
 
+  /// Names the cluster, so that it is not taken from the URLs. Call it before any request.
+  ///
+  /// @param identity as `depot status` shows it
+  public ClusterConnection expecting(String identity) {
+    String wanted = identity.strip().toLowerCase(Locale.ROOT);
+    if (!isIdentity(wanted)) {
+      throw new IllegalArgumentException(
+          "%s is not a cluster's identity, the UUID that 'depot status' shows"
+              .formatted(BadInputException.quote(identity)));
+    }
+    if (!pinned.complete(wanted) && !pinned.join().equals(wanted)) {
+      throw new IllegalStateException("this connection already belongs to " + pinned.join());
+    }
+    return this;
+  }
+
+  /// Calls the listener once for each of the URLs that turns out to lead to another cluster.
+  public void onForeignUrl(Consumer<URI> listener) {
+    foreignUrlListener = listener;
+  }
+
   /// Calls the listener once, when a request keeps being refused for another reason than overload,
   /// and will be tried again.
   public void onLastingRefusal(Consumer<ClusterException> listener) {
@@ -135,56 +173,69 @@ public final class ClusterConnection implements AutoCloseable {
   /// Sends a request until it succeeds.
   ///
   /// @throws ClusterException for a problem that is not worth retrying, or that outlasted the retry
-  ///   timeout
+  ///   timeout; with status 421 if the URLs do not lead to this connection's cluster
   /// @throws IOException if no node answered; the request may or may not have taken effect
   public HttpResponse<byte[]> send(ApiRequest request) throws IOException {
     long startNanos = System.nanoTime();
     Duration timeout = request.timeout();
     int attempts = 0;
     var failed = new HashSet<URI>();
+    var foreign = new HashSet<URI>();
     for (long backoffMillis = FIRST_BACKOFF_MILLIS;
         ;
         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
-      URI node = nodes.choose(request.preferredNode(), failed);
+      Optional<URI> chosen = Optional.empty();
       long retryAfterMillis = 0;
       IOException failure;
       try {
+        pin(timeout);
+        URI node = nodes.choose(request.preferredNode(), failed);
+        chosen = Optional.of(node);
         HttpResponse<byte[]> response = attempt(node, request, timeout);
-        everReached = true;
         if (isFromStranger(response)) {
-          nodes.dropTold(node);
-          throw new IOException("it is not a node of this cluster");
+          foreign.add(node);
+          nodes.markForeign(node);
+          throw stranger(node, response);
         }
         if (!RequestIntegrity.matchesDigest(
             response.headers().firstValue(RequestIntegrity.DIGEST_HEADER).orElse(""),
             response.body())) {
-          throw new IOException("its reply was damaged on the way");
+          throw noReply(node, new IOException("its reply was damaged on the way"));
         }
         if (isSuccess(response)) {
           hedges.noteSuccess();
           return response;
         }
         retryAfterMillis = retryAfterMillis(response);
-        failure = ClusterException.of(response);
+        throw ClusterException.of(response);
       } catch (InterruptedIOException interrupted) {
         throw interrupted;
-      } catch (IOException noReply) {
-        failure = new IOException(describe(node, noReply), noReply);
+      } catch (IOException e) {
+        failure = e;
+      }
+      boolean timedOut = failure.getCause() instanceof HttpTimeoutException;
+      if (timedOut) {
         // A node that took the connection may be holding the request until its group has a leader.
-        if (noReply instanceof HttpTimeoutException && timeout.compareTo(CONNECT_TIMEOUT) > 0) {
+        if (timeout.compareTo(CONNECT_TIMEOUT) > 0
+            && !(failure.getCause() instanceof HttpConnectTimeoutException)) {
           everReached = true;
         }
         // If the whole cluster is slow, retrying with the same timeout would only add to its
         // traffic.
-        timeout = noReply instanceof HttpTimeoutException ? timeout.multipliedBy(2) : timeout;
+        timeout = timeout.multipliedBy(2);
       }
-      if (!mayRetry(request, failure, Duration.ofNanos(System.nanoTime() - startNanos))) {
+      boolean retryable =
+          !(failure instanceof ClusterException problem)
+              || (chosen.filter(foreign::contains).isPresent() && problem.status() == 421
+                  ? !foreign.containsAll(urls)
+                  : request.retryable().test(problem));
+      if (!retryable || !hasTimeLeft(Duration.ofNanos(System.nanoTime() - startNanos))) {
         throw failure;
       }
       // Keep using a node that is only busy. Any other failure may be particular to this node.
       if (!(failure instanceof ClusterException problem && problem.status() == 429)) {
-        nodes.markFailed(node, failure.getCause() instanceof HttpTimeoutException);
-        failed.add(node);
+        chosen.ifPresent(node -> nodes.markFailed(node, timedOut));
+        chosen.ifPresent(failed::add);
         if (++attempts >= ATTEMPTS_BEFORE_NOTICE && failure instanceof ClusterException refusal) {
           Optional.ofNullable(lastingRefusal.getAndSet(null)).ifPresent(it -> it.accept(refusal));
         }
@@ -193,8 +244,48 @@ public final class ClusterConnection implements AutoCloseable {
     }
   }
 
-  /// Takes note of an address that a reply names. Requests that prefer it go there only once it has
-  /// shown, in the background and without being sent the token, that it is of this cluster.
+  private void pin(Duration timeout) throws IOException {
+    IOException failedBefore = failedVote;
+    if (pinned.isDone()) {
+      return;
+    }
+    try {
+      voting.lockInterruptibly();
+      try {
+        IOException failed = failedVote;
+        if (!pinned.isDone() && failed != null && !failed.equals(failedBefore)) {
+          throw failed;
+        } else if (!pinned.isDone()) {
+          vote(timeout);
+        }
+      } finally {
+        voting.unlock();
+      }
+    } catch (InterruptedException interruption) {
+      throw interrupted();
+    }
+  }
+
+  private void vote(Duration timeout) throws IOException, InterruptedException {
+    var calls = new ArrayList<CompletableFuture<HttpResponse<byte[]>>>();
+    var vote =
+        new IdentityVote((url, path) -> {
+          calls.add(start(url, ApiRequest.get(path)));
+          return calls.getLast();
+        });
+    try {
+      pinned.complete(vote.decide(urls, timeout));
+    } catch (IOException undecided) {
+      failedVote = undecided;
+      throw undecided;
+    } finally {
+      calls.forEach(call -> call.cancel(true));
+    }
+  }
+
+  /// Takes note of an address that a reply names. It is as that node sees it, and may lead anywhere
+  /// from here. So that no other program gets the token or the drops, requests go there only once
+  /// it has confirmed the cluster's identity, in the background.
   ///
   /// @return empty if it must not be used, as when it would leave TLS behind
   Optional<URI> learn(String address, HttpResponse<?> reply) {
@@ -207,8 +298,8 @@ public final class ClusterConnection implements AutoCloseable {
     if (node.getHost() == null || !reply.uri().getScheme().equals(node.getScheme())) {
       return Optional.empty();
     }
-    String expected = identity;
-    if (nodes.tell(node) && !expected.isEmpty()) {
+    String expected = pinned.join();
+    if (nodes.tell(node)) {
       HttpRequest probe =
           HttpRequest.newBuilder(URI.create(withoutFinalSlash(node) + "/healthz"))
               .header(RequestIntegrity.IDENTITY_HEADER, expected)
@@ -225,15 +316,34 @@ public final class ClusterConnection implements AutoCloseable {
     return Optional.of(node);
   }
 
-  /// A 5xx says nothing: a node that is starting does not know its cluster yet.
-  private static boolean isFromStranger(HttpResponse<?> reply) {
-    String expected = identityIn(reply.request().headers());
-    return !expected.equals(RequestIntegrity.ANY_IDENTITY)
-        && !expected.equals(identityIn(reply.headers()))
-        && reply.statusCode() < 500;
+  /// A transient refusal says nothing: a node that is starting does not know its cluster yet.
+  private boolean isFromStranger(HttpResponse<?> reply) {
+    return !identityIn(reply.headers()).equals(pinned.join())
+        && !ClusterException.isTransient(reply.statusCode());
   }
 
-  private static String identityIn(HttpHeaders headers) {
+  private ClusterException stranger(URI node, HttpResponse<byte[]> reply) {
+    String stated = identityIn(reply.headers());
+    String finding =
+        isIdentity(stated)
+            ? "it is of cluster %s, so nothing was done there".formatted(stated)
+            : (isSuccess(reply) ? withoutIdentity(reply) : ClusterException.of(reply)).getMessage();
+    return ClusterException.of(
+        421, "%s did not answer as cluster %s: %s".formatted(node, pinned.join(), finding));
+  }
+
+  static ClusterException withoutIdentity(HttpResponse<byte[]> reply) {
+    return ClusterException.of(
+        421,
+        "%s. A proxy must pass on %s"
+            .formatted(notFromNode(reply).getMessage(), RequestIntegrity.IDENTITY_HEADER));
+  }
+
+  static boolean isIdentity(String text) {
+    return text.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+  }
+
+  static String identityIn(HttpHeaders headers) {
     return headers.firstValue(RequestIntegrity.IDENTITY_HEADER).orElse("");
   }
 
@@ -277,16 +387,17 @@ public final class ClusterConnection implements AutoCloseable {
     http.shutdownNow();
   }
 
-  private static String describe(URI node, IOException noReply) {
-    return TlsErrorMessages.explain(noReply)
-        .map(reason -> "cannot use %s: %s".formatted(node, reason))
-        .orElseGet(() -> "no reply from %s: %s".formatted(node, noReply));
+  static IOException noReply(URI node, Throwable cause) {
+    return new IOException(
+        TlsErrorMessages.explain(cause)
+            .map(reason -> "cannot use %s: %s".formatted(node, reason))
+            .orElseGet(() -> "no reply from %s: %s".formatted(node, cause)),
+        cause);
   }
 
-  private boolean mayRetry(ApiRequest request, IOException failure, Duration spent) {
+  private boolean hasTimeLeft(Duration spent) {
     return spent.compareTo(retryTimeout) < 0
-        && (everReached || spent.compareTo(FIRST_CONTACT_TIMEOUT) < 0)
-        && !(failure instanceof ClusterException problem && !request.retryable().test(problem));
+        && (everReached || spent.compareTo(FIRST_CONTACT_TIMEOUT) < 0);
   }
 
   private HttpResponse<byte[]> attempt(URI node, ApiRequest request, Duration timeout)
@@ -313,13 +424,13 @@ public final class ClusterConnection implements AutoCloseable {
           return outcome.get(Math.min(wait.toNanos(), endNanos - System.nanoTime()), NANOSECONDS);
         } catch (TimeoutException late) {
           if (System.nanoTime() - endNanos >= 0) {
-            throw new HttpTimeoutException("waited " + timeout.toSeconds() + " s");
+            throw noReply(node, new HttpTimeoutException("waited " + timeout.toSeconds() + " s"));
           }
           hedge(node, request, outcome).ifPresent(replies::add);
         }
       }
     } catch (ExecutionException failure) {
-      throw new IOException(failure.getCause());
+      throw noReply(node, Objects.requireNonNullElse(failure.getCause(), failure));
     } catch (InterruptedException interruption) {
       throw interrupted();
     } finally {
@@ -346,7 +457,7 @@ public final class ClusterConnection implements AutoCloseable {
     var _ =
         reply.thenAccept(response -> {
           if (isFromStranger(response)) {
-            nodes.dropTold(other.get());
+            nodes.markForeign(other.get());
           } else if (isSuccess(response) && !outcome.isDone()) {
             if (!nodes.hasAnsweredWithin(silent, delay.orElseThrow())) {
               hedges.noteHedgeWon();
@@ -368,23 +479,33 @@ public final class ClusterConnection implements AutoCloseable {
       builder.header(RequestIntegrity.DIGEST_HEADER, RequestIntegrity.digest(request.body()));
       builder.header(RequestIntegrity.PATH_HEADER, request.path().split("\\?", 2)[0]);
     }
-    boolean told = nodes.wasTold(node);
-    builder.header(
-        RequestIntegrity.IDENTITY_HEADER, told ? identity : RequestIntegrity.ANY_IDENTITY);
+    if (pinned.isDone()) {
+      builder.header(RequestIntegrity.IDENTITY_HEADER, pinned.join());
+    }
     token.ifPresent(secret -> builder.header("Authorization", "Bearer " + secret));
     return http.sendAsync(
         builder.build(),
         headers -> {
+          everReached = true;
           String stated = identityIn(headers.headers());
-          if (!told && stated.matches("[0-9a-f-]+")) {
-            identity = stated;
+          if (!stated.isEmpty() && !stated.equals(pinned.getNow(""))) {
+            var _ = pinned.thenAccept(own -> noteStated(node, stated.equals(own)));
           }
           nodes.noteAnswer(node);
           return BodyHandlers.ofByteArray().apply(headers);
         });
   }
 
-  private static String withoutFinalSlash(URI node) {
+  private void noteStated(URI node, boolean ownCluster) {
+    if (!ownCluster) {
+      nodes.markForeign(node);
+      if (urls.contains(node) && foreignUrls.add(node)) {
+        foreignUrlListener.accept(node);
+      }
+    }
+  }
+
+  static String withoutFinalSlash(URI node) {
     String url = node.toString();
     return url.endsWith("/") ? url.substring(0, url.length() - 1) : url;
   }

@@ -30,8 +30,7 @@ public final class ClusterException extends IOException {
               .formatted(
                   response.uri(),
                   BadInputException.quote(response.headers().firstValue("Location").orElse("")));
-      return new ClusterException(
-          response.statusCode(), JsonMapper.shared().createObjectNode().put("detail", detail));
+      return of(response.statusCode(), detail);
     }
     byte[] body = response.body();
     JsonNode problem;
@@ -49,6 +48,10 @@ public final class ClusterException extends IOException {
     return new ClusterException(status, problem);
   }
 
+  static ClusterException of(int status, String detail) {
+    return of(status, JsonMapper.shared().createObjectNode().put("detail", detail));
+  }
+
   public int status() {
     return status;
   }
@@ -60,6 +63,10 @@ public final class ClusterException extends IOException {
 
   /// Whether the same request may succeed later, or on another node.
   public boolean isTransient() {
+    return isTransient(status);
+  }
+
+  static boolean isTransient(int status) {
     return status == 408 || status == 429 || status >= 500;
   }
 }

@@ -22,10 +22,6 @@ final class NodeRotation {
   private static final long AVOID_AFTER_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /// After so long without an answer from the user's URL, one request goes there and not to an
-  /// address that a node named. After twice as long, all do.
-  private static final long RECHECK_NANOS = Duration.ofSeconds(1).toNanos();
-
   private final LongSupplier nanoClock;
   private final RandomGenerator random;
 
@@ -38,12 +34,9 @@ final class NodeRotation {
   /// again. Such an address is used only while it is confirmed, which puts it among the others.
   private final Map<URI, Long> toldAddresses = new HashMap<>();
 
-  private long recheckedAtNanos;
-
   NodeRotation(List<URI> given, LongSupplier nanoClock, RandomGenerator random) {
     this.random = random;
     this.nanoClock = nanoClock;
-    this.recheckedAtNanos = nanoClock.getAsLong();
     given.forEach(this::add);
   }
 
@@ -63,15 +56,16 @@ final class NodeRotation {
     return true;
   }
 
-  synchronized boolean wasTold(URI node) {
+  private boolean wasTold(URI node) {
     return toldAddresses.containsKey(node);
   }
 
-  /// Takes back the confirmation of an address that a node has named.
-  synchronized void dropTold(URI node) {
+  /// Avoids an address that leads to another cluster. One that a node named must be confirmed anew.
+  synchronized void markForeign(URI node) {
     if (wasTold(node)) {
       avoidUntilNanos.remove(node);
     }
+    markFailed(node, true);
   }
 
   /// Retrying a node that timed out may cost another timeout, so it is avoided for longer.
@@ -104,40 +98,13 @@ final class NodeRotation {
         .map(Map.Entry::getKey);
   }
 
-  /// The user's URL decides which cluster is meant, and may be pointed at another at any time. So
-  /// an address that a node named is chosen only if that URL has lately answered, or failed.
+  /// The preferred node, or without one the first known, unless it has failed recently. Then any
+  /// that has not, so that no one node takes over all its traffic; or else the one that failed
+  /// longest ago.
   ///
   /// @param failed the nodes that have failed this request. They lose their precedence: its pauses
   ///   grow so long that two dead ones would take turns for ever
   synchronized URI choose(Optional<URI> wanted, Set<URI> failed) {
-    URI best = best(wanted, failed);
-    if (!wasTold(best)) {
-      return best;
-    }
-    long now = nanoClock.getAsLong();
-    Optional<URI> due =
-        usable(now)
-            .filter(url -> !failed.contains(url))
-            .findFirst()
-            .filter(url -> !wasTold(url) && isDueForRecheck(url, now));
-    if (due.isPresent()) {
-      recheckedAtNanos = now;
-    }
-    return due.orElse(best);
-  }
-
-  private boolean isDueForRecheck(URI url, long nowNanos) {
-    long usableSince = avoidUntilNanos.getOrDefault(url, nowNanos);
-    long silence =
-        Math.min(nowNanos - usableSince, nowNanos - answeredAtNanos.getOrDefault(url, usableSince));
-    return silence >= 2 * RECHECK_NANOS
-        || (silence >= RECHECK_NANOS && nowNanos - recheckedAtNanos >= RECHECK_NANOS);
-  }
-
-  /// The preferred node, or without one the first known, unless it has failed recently. Then any
-  /// that has not, so that no one node takes over all its traffic; or else the one that failed
-  /// longest ago.
-  private URI best(Optional<URI> wanted, Set<URI> failed) {
     Optional<URI> preferred = wanted.filter(it -> avoidUntilNanos.containsKey(it) || !wasTold(it));
     preferred.ifPresent(this::add);
     long now = nanoClock.getAsLong();

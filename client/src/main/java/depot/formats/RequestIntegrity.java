@@ -9,8 +9,7 @@ import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/// Headers that show when a request or its reply was damaged on its way, or went astray. All are
-/// optional.
+/// Headers that show when a request or its reply was damaged on its way, or went astray.
 public final class RequestIntegrity {
   /// As in RFC 9530: the SHA-256 of the body as it is sent, so after any compression.
   public static final String DIGEST_HEADER = "Content-Digest";

@@ -27,6 +27,13 @@ public final class ClusterOptions {
   private List<URI> urls;
 
   @Option(
+      names = "--identity",
+      paramLabel = "UUID",
+      description =
+          "The cluster that is meant, as 'depot status' shows it (default: $$DEPOT_IDENTITY, or else the one at most of the URLs).")
+  private @Nullable String identity;
+
+  @Option(
       names = "--token-file",
       paramLabel = "FILE",
       description = "A token, or the cluster secret (default: $$DEPOT_TOKEN).")
@@ -45,6 +52,11 @@ public final class ClusterOptions {
   public ClusterConnection connect(Duration timeout) throws IOException {
     Optional<String> token = secret(tokenFile, "DEPOT_TOKEN");
     var connection = new ClusterConnection(urls, token, trust(), timeout);
+    Optional.ofNullable(identity)
+        .or(() -> Optional.ofNullable(System.getenv("DEPOT_IDENTITY")).filter(it -> !it.isEmpty()))
+        .ifPresent(connection::expecting);
+    connection.onForeignUrl(
+        url -> System.err.printf("Warning: %s leads to another cluster, and is not used%n", url));
     connection.onLastingRefusal(refusal ->
         System.err.printf(
             "Trying again, for %s s in all: %s%n", timeout.toSeconds(), refusal.getMessage()));
