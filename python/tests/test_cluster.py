@@ -74,6 +74,16 @@ class ClusterTest(unittest.TestCase):
             command = [*DEPOT, "ingest", file.name, "--partition", "2", "--url", URL]
             self.assertIn("No row was new", subprocess.check_output(command, text=True))
 
+    def test_a_count_is_refused_unless_its_load_is_saved(self):
+        frame = pandas.DataFrame({"lat": [1, 3], "lon": [2, 4], "Count": [1, 40]})
+        with self.assertRaisesRegex(ValueError, "'Count' would be ignored"):
+            self.cluster.ingest(frame, 2, load="counted")
+        # Release 0.1.0 took it for these two drops.
+        self.assertEqual(self.cluster.ingest(frame.assign(Count=1), 2, load="counted"), 2)
+        self.assertEqual(self.cluster.ingest(frame, 2, load="counted"), 0)
+        with self.assertRaisesRegex(ValueError, "'Count' would be ignored"):
+            self.cluster.ingest(frame.assign(lat=5), 2, load="counted")
+
     def test_refusals_say_why(self):
         with self.assertRaisesRegex(ValueError, "row 1"):
             self.cluster.ingest([[1, 2], [np.nan, 2]], 2)

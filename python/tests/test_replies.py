@@ -12,6 +12,7 @@ import pandas
 
 import depot
 
+IDENTITY = "aaaaaaaa-0000-0000-0000-000000000000"
 LOAD = {"partition": 0, "id": "a", "rows": 1, "savedRows": 0, "batchRows": 9, "rowsBySender": {}}
 PLAN = {"id": 1, "radius": 0, "drops": 1, "complete": True, "missing": [], "space": "geo"}
 
@@ -37,6 +38,7 @@ class RepliesTest(unittest.TestCase):
                 if digest and self.headers["Want-Content-Digest"]:
                     self.send_header("Content-Digest", digest)
                 self.send_header("Depot-Cut-Age", age)
+                self.send_header("Depot-Identity", IDENTITY)
                 self.end_headers()
                 self.wfile.write(json.dumps(replies[self.path]).encode() if known else batch)
 
@@ -49,7 +51,7 @@ class RepliesTest(unittest.TestCase):
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         self.addCleanup(server.server_close)
         self.addCleanup(server.shutdown)
-        return depot.Cluster(f"http://127.0.0.1:{server.server_port}", retry_seconds=0)
+        return depot.Cluster(f"http://127.0.0.1:{server.server_port}", retry_seconds=0, identity=IDENTITY)
 
     def test_only_a_nodes_reply_acknowledges_a_batch(self):
         other = b'{"partition": 0, "version": 1, "drops": 2}'

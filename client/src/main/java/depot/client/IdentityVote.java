@@ -128,7 +128,8 @@ final class IdentityVote {
   private Optional<String> leading() {
     Map<String, Long> counts =
         ballots.values().stream()
-            .flatMap(it -> it instanceof Stated(String identity) ? Stream.of(identity) : Stream.of())
+            .flatMap(
+                it -> it instanceof Stated(String identity) ? Stream.of(identity) : Stream.of())
             .collect(groupingBy(identity -> identity, counting()));
     long most = counts.values().stream().max(Comparator.naturalOrder()).orElse(0L);
     List<String> best =

@@ -42,6 +42,7 @@ public final class DropCsv {
       for (var block = blocks.next(buffer); block.isPresent(); block = blocks.next(buffer)) {
         block.get().unwrittenPart(source).ifPresent(ambiguity::noteSwallowedRow);
         sink.accept(CsvRowParser.parse(header, block.get(), false, ambiguity).drops());
+        DropCounts.requireOnes(header, block.get());
       }
       return ambiguity.fault(source);
     } catch (IOException e) {

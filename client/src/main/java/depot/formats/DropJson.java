@@ -3,6 +3,7 @@ package depot.formats;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -11,17 +12,19 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// A batch as JSON: `{"drops": [...]}`, or the bare array. Each drop is an array of coordinates,
 /// latitude first, or an object such as `{"lat": 40.7, "lon": -74.0}`, whose other members are
-/// ignored.
+/// ignored, except for a [count][DropCounts].
 public final class DropJson {
   private static final int CHUNK_DROPS = 4096;
 
   private final Space space;
   private final JsonParser json;
+  private final boolean literal;
   private final double[] drop;
   private long row;
   private boolean inRows;
 
-  private DropJson(Space space, JsonParser json) {
+  private DropJson(Space space, JsonParser json, boolean literal) {
+    this.literal = literal;
     this.space = space;
     this.json = json;
     this.drop = new double[space.axes()];
@@ -32,8 +35,17 @@ public final class DropJson {
   /// @throws BadRowException at the first bad drop
   /// @throws IllegalArgumentException if the document around the drops is bad
   public static void read(Space space, byte[] document, Consumer<Points> sink) {
+    read(space, document, false, sink);
+  }
+
+  /// The same, as release 0.1.0 read it: see [LiteralCsv].
+  public static void readLiterally(Space space, byte[] document, Consumer<Points> sink) {
+    read(space, document, true, sink);
+  }
+
+  private static void read(Space space, byte[] document, boolean literal, Consumer<Points> sink) {
     try (JsonParser json = JsonMapper.shared().createParser(document)) {
-      new DropJson(space, json).readOrExplain(sink);
+      new DropJson(space, json, literal).readOrExplain(sink);
     } catch (JacksonException e) {
       throw new IllegalArgumentException("the body is not JSON: " + e.getOriginalMessage(), e);
     }
@@ -57,6 +69,10 @@ public final class DropJson {
         if (json.nextToken() == JsonToken.START_ARRAY && name.equals("drops")) {
           readRows(sink);
           lists++;
+        } else if (json.isExpectedStartArrayToken() && !literal && DropCounts.isCount(name)) {
+          for (long counted = 1; json.nextToken() != JsonToken.END_ARRAY; counted++) {
+            requireOne(name, counted);
+          }
         }
       }
     }
@@ -102,11 +118,24 @@ public final class DropJson {
     var axisNames = (space == Space.GEO ? space : Space.EUCLIDEAN_4).axisNames();
     for (String name; (name = json.nextName()) != null; json.skipChildren()) {
       json.nextToken();
-      int axis =
-          axisNames.indexOf(axisNames.contains(name) ? name : ColumnHeader.canonicalName(name));
+      int axis = axisNames.indexOf(axisNames.contains(name) ? name : axisName(name));
       if (axis >= 0) {
         readCoordinate(axis);
+      } else if (!literal && DropCounts.isCount(name)) {
+        requireOne(name, row);
       }
+    }
+  }
+
+  private String axisName(String name) {
+    return literal ? LiteralCsv.axisName(name) : ColumnHeader.canonicalName(name);
+  }
+
+  private void requireOne(String name, long counted) {
+    String value = json.hasToken(JsonToken.VALUE_NULL) ? "" : json.getString();
+    Optional<String> objection = DropCounts.objection(name, value);
+    if (objection.isPresent()) {
+      throw new BadRowException(counted, objection.get());
     }
   }
 

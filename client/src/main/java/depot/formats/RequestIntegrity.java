@@ -39,6 +39,11 @@ public final class RequestIntegrity {
     }
   }
 
+  /// Whether the header has a digest that [#matchesDigest] checks.
+  public static boolean statesDigest(String header) {
+    return SHA_256.matcher(header).find();
+  }
+
   /// Digests by other algorithms are ignored, as the RFC allows. Base64's padding is optional.
   public static boolean matchesDigest(String header, byte[] body) {
     Matcher stated = SHA_256.matcher(header);

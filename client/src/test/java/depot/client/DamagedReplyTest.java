@@ -1,5 +1,6 @@
 package depot.client;
 
+import static depot.client.ClusterIdentityTest.OWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,13 +27,14 @@ class DamagedReplyTest {
           if (exchange.getRequestHeaders().containsKey("Want-Content-Digest")) {
             exchange.getResponseHeaders().add("Content-Digest", RequestIntegrity.digest(sound));
           }
+          exchange.getResponseHeaders().add(RequestIntegrity.IDENTITY_HEADER, OWN);
           exchange.sendResponseHeaders(200, sound.length);
           exchange.getResponseBody().write(calls.getAndIncrement() == 0 ? damaged : sound);
           exchange.close();
         });
     node.start();
     URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
-    try (var connection = ClusterConnection.to(url)) {
+    try (var connection = ClusterConnection.to(url).expecting(OWN)) {
       assertThat(connection.getJson("/v1/plans/1").path("radius").asInt()).isEqualTo(7);
     } finally {
       node.stop(0);

@@ -1,5 +1,7 @@
 package depot.client;
 
+import static depot.client.ClusterIdentityTest.OTHER;
+import static depot.client.ClusterIdentityTest.OWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,8 +24,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,7 +34,6 @@ import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionClientTest {
@@ -65,7 +64,7 @@ class PartitionClientTest {
             default -> reply(exchange, 200, SAVED);
           }
         });
-    try (var connection = ClusterConnection.to(node)) {
+    try (var connection = ClusterConnection.to(node).expecting(OWN)) {
       assertThat(new PartitionClient(connection).save(0, "a b+c", DROPS))
           .isEqualTo(new BatchAcknowledgment(0, 7, 1));
     }
@@ -89,10 +88,10 @@ class PartitionClientTest {
     assertThat(heard).containsExactly("leader", "seed", "seed");
   }
 
-  /// As when the given URL is a forwarded port. A node of an earlier release states no identity.
+  /// As when the given URL is a forwarded port. What is no node states no identity.
   @ParameterizedTest
-  @CsvSource({"aaaa, bbbb", "aaaa, ''", "'', ''"})
-  void neitherABatchNorTheTokenGoesToALeaderThatMayBeOfAnotherCluster(String own, String other)
+  @ValueSource(strings = {OTHER, ""})
+  void neitherABatchNorTheTokenGoesToALeaderThatMayBeOfAnotherCluster(String other)
       throws IOException {
     var probes = new AtomicInteger();
     URI stranger =
@@ -103,11 +102,12 @@ class PartitionClientTest {
           }
           acknowledge("stranger", () -> other, Optional.empty()).handle(exchange);
         });
-    URI seed = serve(acknowledge("seed", () -> own, Optional.of(stranger)));
-    try (var connection = new ClusterConnection(List.of(seed), Optional.of("t"), PATIENCE)) {
+    URI seed = serve(acknowledge("seed", Optional.of(stranger)));
+    try (var connection =
+        new ClusterConnection(List.of(seed), Optional.of("t"), PATIENCE).expecting(OWN)) {
       var client = new PartitionClient(connection);
       client.save(0, "a", DROPS);
-      await().atMost(PATIENCE).until(() -> own.isEmpty() || probes.get() > 0);
+      await().atMost(PATIENCE).until(() -> probes.get() > 0);
       for (int batch = 0; batch < 10; batch++) {
         client.save(0, "b" + batch, DROPS);
       }
@@ -116,10 +116,10 @@ class PartitionClientTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"bbbb", ""})
+  @ValueSource(strings = {OTHER, ""})
   void anAcknowledgmentFromAClusterThatTookTheLeadersAddressDoesNotCount(String other)
       throws IOException {
-    var atLeader = new AtomicReference<>("aaaa");
+    var atLeader = new AtomicReference<>(OWN);
     URI leader = serve(acknowledge("leader", atLeader::get, Optional.empty()));
     URI seed = serve(acknowledge("seed", Optional.of(leader)));
     try (var connection = connectByClock(seed)) {
@@ -130,66 +130,6 @@ class PartitionClientTest {
       client.save(0, "b", DROPS);
       assertThat(heard).contains("seed");
     }
-  }
-
-  /// As after a restore.
-  @Test
-  void aNewClusterAtTheSameAddressesIsUsedLikeTheOld() throws IOException {
-    var identity = new AtomicReference<>("aaaa");
-    URI leader = serve(acknowledge("leader", identity::get, Optional.empty()));
-    URI seed = serve(acknowledge("seed", identity::get, Optional.of(leader)));
-    try (var connection = ClusterConnection.to(seed)) {
-      var client = new PartitionClient(connection);
-      saveUntilHeard(client, "leader");
-      identity.set("bbbb");
-      client.save(0, "b", DROPS);
-      heard.clear();
-      saveUntilHeard(client, "leader");
-    }
-  }
-
-  @Test
-  void batchesFollowTheUsersUrlToAnotherClusterThoughTheOldOneStillServes() throws IOException {
-    URI leader = serve(acknowledge("old", Optional.empty()));
-    var behindProxy = new AtomicReference<>(acknowledge("seed", Optional.of(leader)));
-    try (var connection =
-        connectByClock(serve(exchange -> requireNonNull(behindProxy.get()).handle(exchange)))) {
-      var client = new PartitionClient(connection);
-      saveUntilHeard(client, "old");
-      behindProxy.set(acknowledge("new", () -> "bbbb", Optional.empty()));
-      nanos.addAndGet(Duration.ofSeconds(1).toNanos());
-      heard.clear();
-      client.save(0, "b", DROPS);
-      assertThat(heard).containsExactly("new");
-      // A real node would refuse it, and this one's acknowledgment must not count.
-      client.save(0, "c", DROPS);
-      assertThat(heard).endsWith("new").filteredOn("new"::equals).hasSize(2);
-    }
-  }
-
-  @Test
-  void oneRequestAsksASilentUrlAndThenAllDoUnlessItFails() {
-    URI url = URI.create("http://url");
-    URI leader = URI.create("http://leader");
-    var nodes = new NodeRotation(List.of(url), nanos::get, new SplittableRandom(1));
-    assertThat(nodes.tell(leader)).isTrue();
-    nodes.add(leader);
-    Supplier<List<URI>> aSecondLater =
-        () -> {
-          nanos.addAndGet(Duration.ofSeconds(1).toNanos());
-          return List.of(
-              nodes.choose(Optional.of(leader), Set.of()),
-              nodes.choose(Optional.of(leader), Set.of()));
-        };
-    assertThat(aSecondLater.get()).containsExactly(url, leader);
-    assertThat(aSecondLater.get()).containsExactly(url, url);
-    nodes.noteAnswer(url);
-    assertThat(aSecondLater.get()).containsExactly(url, leader);
-    nodes.markFailed(url, false);
-    for (int second = 0; second < 3; second++) {
-      assertThat(aSecondLater.get()).containsExactly(leader, leader);
-    }
-    assertThat(aSecondLater.get()).containsExactly(url, leader);
   }
 
   @Test
@@ -227,7 +167,8 @@ class PartitionClientTest {
   /// As behind a proxy that ends TLS, but the other way round, which needs no certificate.
   @Test
   void aLeaderUnderAnotherSchemeIsNotFollowed() throws IOException {
-    try (var connection = ClusterConnection.to(serve(acknowledge("seed", Optional.empty())))) {
+    try (var connection =
+        ClusterConnection.to(serve(acknowledge("seed", Optional.empty()))).expecting(OWN)) {
       HttpResponse<byte[]> reply = connection.send(ApiRequest.get("/"));
       assertThat(connection.learn("https://127.0.0.1:1", reply)).isEmpty();
       assertThat(connection.learn("no URL", reply)).isEmpty();
@@ -236,7 +177,8 @@ class PartitionClientTest {
 
   private ClusterConnection connectByClock(URI... urls) {
     return new ClusterConnection(
-        List.of(urls), Optional.empty(), Optional.empty(), PATIENCE, nanos::get);
+            List.of(urls), Optional.empty(), Optional.empty(), PATIENCE, nanos::get)
+        .expecting(OWN);
   }
 
   private void saveUntilHeard(PartitionClient client, String name) {
@@ -249,9 +191,10 @@ class PartitionClientTest {
   void givesUpAtOnceOnAConflictAndInTheEndOnAnOutage() throws IOException {
     URI conflicting = serve(exchange -> reply(exchange, 409, "{\"detail\": \"other drops\"}"));
     URI unavailable = serve(exchange -> reply(exchange, 503, "{\"detail\": \"no leader\"}"));
-    try (var patient = ClusterConnection.to(conflicting);
+    try (var patient = ClusterConnection.to(conflicting).expecting(OWN);
         var hasty =
-            new ClusterConnection(List.of(unavailable), Optional.empty(), Duration.ofMillis(100))) {
+            new ClusterConnection(List.of(unavailable), Optional.empty(), Duration.ofMillis(100))
+                .expecting(OWN)) {
       assertThatThrownBy(() -> new PartitionClient(patient).save(0, "a", DROPS))
           .hasMessage("other drops (HTTP 409)");
       assertThatThrownBy(() -> new PartitionClient(hasty).save(0, "a", DROPS))
@@ -269,7 +212,7 @@ class PartitionClientTest {
             reply(exchange, 200, SAVED);
           }
         });
-    try (var connection = ClusterConnection.to(node)) {
+    try (var connection = ClusterConnection.to(node).expecting(OWN)) {
       ApiRequest request = ApiRequest.get("/").withTimeout(Duration.ofMillis(5_100));
       assertThat(connection.send(request).statusCode()).isEqualTo(200);
     }
@@ -281,7 +224,7 @@ class PartitionClientTest {
         serve(exchange ->
             reply(exchange, exchange.getRequestURI().getPath().endsWith("/9") ? 400 : 200, SAVED));
     var saved = new AtomicInteger();
-    try (var connection = ClusterConnection.to(node);
+    try (var connection = ClusterConnection.to(node).expecting(OWN);
         var backfill = new BatchUploader(4, _ -> saved.incrementAndGet())) {
       var client = new PartitionClient(connection);
       for (int batch = 0; batch < 10; batch++) {
@@ -297,7 +240,7 @@ class PartitionClientTest {
   void everyBatchThatWaitsForAPausedNodeMovesToAnother() throws IOException {
     URI paused = serve(_ -> {});
     URI other = serve(acknowledge("other", Optional.empty()));
-    try (var connection = ClusterConnection.to(paused, other)) {
+    try (var connection = ClusterConnection.to(paused, other).expecting(OWN)) {
       sendTogether(connection, 100);
     }
     assertThat(heard).hasSize(100);
@@ -310,7 +253,7 @@ class PartitionClientTest {
     URI slow = serve(waiting::add);
     URI asSlow = serve(_ -> hedges.incrementAndGet());
     int maxHedges = 32 + 100 / 20;
-    try (var connection = ClusterConnection.to(slow, asSlow)) {
+    try (var connection = ClusterConnection.to(slow, asSlow).expecting(OWN)) {
       var sending =
           new FutureTask<>(() -> {
             sendTogether(connection, 100);
@@ -344,7 +287,7 @@ class PartitionClientTest {
   }
 
   private HttpHandler acknowledge(String name, Optional<URI> leader) {
-    return acknowledge(name, () -> "aaaa", leader);
+    return acknowledge(name, () -> OWN, leader);
   }
 
   private HttpHandler acknowledge(String name, Supplier<String> identity, Optional<URI> leader) {
@@ -352,9 +295,7 @@ class PartitionClientTest {
       if (!exchange.getRequestURI().getPath().equals("/healthz")) {
         heard.add(name);
       }
-      if (!identity.get().isEmpty()) {
-        exchange.getResponseHeaders().add(RequestIntegrity.IDENTITY_HEADER, identity.get());
-      }
+      exchange.getResponseHeaders().set(RequestIntegrity.IDENTITY_HEADER, identity.get());
       leader.ifPresent(
           url -> exchange.getResponseHeaders().add(PartitionClient.LEADER_HEADER, url.toString()));
       reply(exchange, 200, SAVED);
@@ -372,6 +313,7 @@ class PartitionClientTest {
   private static void reply(HttpExchange exchange, int status, String body) throws IOException {
     try (exchange) {
       exchange.getRequestBody().readAllBytes();
+      exchange.getResponseHeaders().putIfAbsent(RequestIntegrity.IDENTITY_HEADER, List.of(OWN));
       // A node names the partition that it was asked about.
       boolean second = exchange.getRequestURI().getPath().startsWith("/v1/partitions/1/");
       String own = second ? body.replace("\"partition\": 0", "\"partition\": 1") : body;

@@ -1,5 +1,6 @@
 package depot.client;
 
+import static depot.client.ClusterIdentityTest.OWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import depot.formats.RequestIntegrity;
 import depot.plan.Question;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -50,7 +52,8 @@ class PlanClientTest {
         });
 
     try (var connection =
-        new ClusterConnection(List.of(paused, other), Optional.empty(), Duration.ZERO)) {
+        new ClusterConnection(List.of(paused, other), Optional.empty(), Duration.ZERO)
+            .expecting(OWN)) {
       var _ = new PlanClient(connection).ask(Question.of(2, 1));
     }
 
@@ -92,7 +95,8 @@ class PlanClientTest {
         });
 
     try (var connection =
-        new ClusterConnection(List.of(node), Optional.empty(), Duration.ofMinutes(1))) {
+        new ClusterConnection(List.of(node), Optional.empty(), Duration.ofMinutes(1))
+            .expecting(OWN)) {
       PlanClient.Pending pending =
           new PlanClient(connection, () -> seconds.get() * 1_000_000_000).ask(Question.of(2, 1));
       seconds.set(asking + away);
@@ -112,7 +116,15 @@ class PlanClientTest {
 
   private URI serve(HttpHandler handler) throws IOException {
     var address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
-    var server = HttpServer.create(address, 0, "/", handler);
+    var server =
+        HttpServer.create(
+            address,
+            0,
+            "/",
+            exchange -> {
+              exchange.getResponseHeaders().add(RequestIntegrity.IDENTITY_HEADER, OWN);
+              handler.handle(exchange);
+            });
     server.start();
     servers.add(server);
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort());

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -172,6 +173,7 @@ class SurroundingsIT {
         exchange -> {
           try (exchange) {
             var _ = exchange.getRequestBody().readAllBytes();
+            exchange.getResponseHeaders().set("Depot-Identity", new UUID(1, 1).toString());
             String json = replyByMethod.apply(exchange.getRequestMethod());
             boolean refusal = json.contains("503");
             exchange

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.KnownBug;
+import depot.cli.CommandRun;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
@@ -22,6 +23,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.UUID;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -150,11 +152,53 @@ class DoubtfulBatchesIT {
         .contains(RequestIntegrity.digest(reply.body().getBytes(UTF_8)));
   }
 
-  /// The node gets the very bytes that a caller who meant `[[1,3]]` would have sent.
   @Test
-  void aDamagedRequestWithoutADigestSavesNothing() {
-    int status = put("batches/bare", "[[1,2]]".replace('2', '3')).statusCode();
-    KnownBug.expectFailure("KL6", "but was: 200", () -> assertThat(status).isEqualTo(408));
+  void aCountIsRefusedUnlessItsBatchIsSaved() {
+    String[] counted = {"lat,lon,Count\n1,2,40\n", "[{\"lat\": 1, \"lon\": 2, \"count\": 40}]"};
+    for (String body : counted) {
+      assertThat(put("batches/counted", body).body()).contains("400", "row 1", "'40'");
+    }
+    // Release 0.1.0 took either for this one drop.
+    HttpResponse<String> saved = put("batches/counted", "[[1,2]]");
+    assertThat(saved.statusCode()).isEqualTo(200);
+    for (String body : counted) {
+      assertThat(put("batches/counted", body).body()).isEqualTo(saved.body());
+      assertThat(put("batches/counted", body.replace('2', '3')).statusCode()).isEqualTo(409);
+    }
+    assertThat(send("POST", "/v1/partitions/0/batches/counted/retract", counted[0]).body())
+        .containsPattern("\"removed\": ?1");
+  }
+
+  @Test
+  void aPlanIsDeletedOnlyIfTheConditionHolds() {
+    put("batches/any", "[[7,7]]");
+    String plan =
+        send("POST", "/v1/plans", "{\"k\": 1, \"seconds\": 0}")
+            .headers()
+            .firstValue("Location")
+            .orElseThrow();
+    // The latest plan stays, for the other tests.
+    send("POST", "/v1/plans", "{\"k\": 1, \"seconds\": 0}");
+
+    assertThat(send("DELETE", plan, "", "If-Match", "\"other\"").statusCode()).isEqualTo(412);
+    assertThat(send("GET", plan, "", "If-Match", "\"other\"").statusCode()).isEqualTo(412);
+    assertThat(send("GET", plan, "", "If-Match", "*").statusCode()).isEqualTo(200);
+    assertThat(send("DELETE", plan, "", "If-Match", "*").statusCode()).isEqualTo(204);
+    assertThat(send("DELETE", plan, "", "If-Match", "\"other\"").statusCode()).isEqualTo(410);
+    assertThat(put("batches/conditional", "[[1,1]]", "If-Match", "*").statusCode()).isEqualTo(412);
+    assertThat(put("batches/conditional", "[[2,2]]").statusCode()).isEqualTo(200);
+    assertThat(send("PUT", plan, "").headers().firstValue("Allow")).contains("DELETE, GET, HEAD");
+  }
+
+  @Test
+  void aCommandKeepsToTheClusterThatItIsGiven() throws IOException {
+    String url = "--url=" + cluster.url();
+    TestCluster.succeed("loads", url, "--identity=" + cluster.status().identity());
+    Path drops = Files.writeString(root.resolve("astray.csv"), "lat,lon\n8,9\n");
+    CommandRun run =
+        CommandRun.depot("ingest", drops, "--partition=1", url, "--identity=" + new UUID(1, 1));
+    run.exits(1);
+    assertThat(run.err()).contains("it is of cluster " + cluster.status().identity());
   }
 
   @Test

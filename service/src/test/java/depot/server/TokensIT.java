@@ -110,6 +110,7 @@ class TokensIT {
           "{\"rows\": 0, \"sha256\": \"%s\", \"restore\": true}".formatted("0".repeat(64));
       assertThat(status(port, "ingest", "PUT", "/v1/partitions/0/loads/r", restore)).isEqualTo(403);
       assertOnlyTheAdministratorAsksUnderTheSchedulesName(port);
+      assertTheReadTokenSeesNoWhatIf(port);
       assertThat(node.info().commandLine().orElseThrow()).doesNotContain(token(""));
       assertThat(Files.readString(log)).contains("serves").doesNotContain(token(""));
       assertThat(Files.readString(log))
@@ -137,6 +138,33 @@ class TokensIT {
         .isEqualTo(201);
   }
 
+  /// Plan 1 is named as the schedule's, and plan 2 is a what-if.
+  private static void assertTheReadTokenSeesNoWhatIf(int port) throws IOException {
+    List<URI> node = List.of(URI.create("http://127.0.0.1:" + port));
+    try (var reader =
+        new ClusterConnection(node, Optional.of(token("read")), TestCluster.TIMEOUT)) {
+      assertThat(reader.getJson("/v1/plans/latest").path("id").asInt()).isOne();
+      for (String name : List.of(", \"name\": \"weekly\"", "")) {
+        String question = "{\"k\": 1, \"seconds\": 0%s}".formatted(name);
+        assertThat(status(port, "plan", "POST", "/v1/plans", question)).isEqualTo(201);
+      }
+      assertThat(reader.getJson("/v1/plans/latest").path("id").asInt()).isEqualTo(3);
+      assertThat(reader.getJson("/v1/plans").findValuesAsString("id")).containsExactly("3", "1");
+      String next = reader.getJson("/v1/plans?limit=1").path("next").asString();
+      assertThat(reader.getJson(next).findValuesAsString("id")).containsExactly("1");
+    }
+    for (String file : List.of("", "/certificate.csv", "/sites.csv", "/sites.geojson")) {
+      for (String holder : List.of("read", "plan", "export", "admin")) {
+        int whatIf = holder.equals("read") ? 403 : 200;
+        assertThat(status(port, holder, "GET", "/v1/plans/1" + file)).isEqualTo(200);
+        assertThat(status(port, holder, "GET", "/v1/plans/2" + file)).isEqualTo(whatIf);
+        assertThat(status(port, holder, "GET", "/v1/plans/4" + file)).isEqualTo(whatIf);
+        assertThat(status(port, holder, "GET", "/v1/plans/latest" + file + "?name=mine"))
+            .isEqualTo(whatIf);
+      }
+    }
+  }
+
   private ProcessBuilder node(int port, int raftPort) throws IOException {
     Files.writeString(directory.resolve("secret"), token("secret"));
     Files.writeString(directory.resolve("ingest"), token("ingest"));
@@ -152,6 +180,7 @@ class TokensIT {
         single-copy = true
         nightly-at = %3$tR UTC
         nightly-question = {"k": 1, "name": "nightly"}
+        readable-name = weekly
         secret-file = secret
         ingest-token-file = ingest
         plan-token-file = ${env:PLAN_FILE}

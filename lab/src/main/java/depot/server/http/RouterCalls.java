@@ -2,6 +2,7 @@ package depot.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.formats.RequestIntegrity;
 import java.net.URLDecoder;
 import java.net.http.HttpRequest;
 import java.util.Arrays;
@@ -68,6 +69,11 @@ public final class RouterCalls {
   public static HttpReply answer(
       Router router, HttpRequest request, byte[] body, BooleanSupplier callerIsGone) {
     Router.Match match = router.find(request.method(), Router.segments(request.uri().getPath()));
-    return Dispatcher.route(match, new Call(request, match.values(), body, callerIsGone));
+    HttpReply reply =
+        Dispatcher.route(match, new Call(request, match.values(), body, callerIsGone));
+    return router
+        .identity()
+        .map(identity -> reply.withHeader(RequestIntegrity.IDENTITY_HEADER, identity))
+        .orElse(reply);
   }
 }

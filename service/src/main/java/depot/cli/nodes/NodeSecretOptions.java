@@ -6,6 +6,8 @@ import depot.server.http.Permission;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumMap;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -26,8 +28,17 @@ final class NodeSecretOptions {
   @Option(
       names = "--read-token-file",
       paramLabel = "FILE",
-      description = "The token that only reads plans and the map (default: $$DEPOT_READ_TOKEN).")
+      description =
+          "The token that only reads the schedule's plans and the map (default: $$DEPOT_READ_TOKEN).")
   private @Nullable Path readFile;
+
+  @Option(
+      names = "--readable-name",
+      split = ",",
+      paramLabel = "NAME",
+      description =
+          "The read token also sees plans with this name. Whoever asks under it can show readers any drop.")
+  private List<String> readableNames = List.of();
 
   @Option(
       names = "--plan-token-file",
@@ -62,6 +73,7 @@ final class NodeSecretOptions {
       ClusterOptions.secret(file, permission.variable())
           .ifPresent(token -> tokens.put(permission, token));
     }
-    return new Credentials(ClusterOptions.secret(secretFile, "DEPOT_SECRET"), tokens);
+    return new Credentials(
+        ClusterOptions.secret(secretFile, "DEPOT_SECRET"), tokens, Set.copyOf(readableNames));
   }
 }

@@ -6,6 +6,7 @@ import depot.formats.BadRowException;
 import depot.formats.DropBinary;
 import depot.formats.DropCsv;
 import depot.formats.DropJson;
+import depot.formats.LiteralCsv;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.server.http.ProblemException;
@@ -30,48 +31,34 @@ final class BatchBodyParser {
 
   /// @throws ProblemException 400, 413 or 415
   static Batch parse(Space space, String id, String contentType, byte[] body) {
-    return parse(
-        space,
-        id,
-        contentType,
-        body,
-        Optional.empty(),
-        objection -> {
-          throw objection;
-        });
+    return parse(space, id, contentType, body, Optional.empty());
   }
 
-  /// The same, but `onObjection` is given what refuses only a new batch: a drop outside the allowed
-  /// area, or ambiguous CSV, which earlier releases took as it parses.
+  /// The same, but a drop outside the allowed area is refused too.
   static Batch parse(
-      Space space,
-      String id,
-      String contentType,
-      byte[] body,
-      Optional<Area> allowed,
-      Consumer<ProblemException> onObjection) {
-    Optional<BadInputException> ambiguity = Optional.empty();
+      Space space, String id, String contentType, byte[] body, Optional<Area> allowed) {
     var batch = new Batch.Builder(space);
     Consumer<Points> sink =
         drops -> {
-          if (batch.drops() + drops.size() > MAX_DROPS) {
-            throw new ProblemException(413, "a batch holds at most %s drops".formatted(MAX_DROPS));
-          }
+          requireRoom(batch, drops);
           OptionalInt outside =
               allowed.map(area -> area.firstOutside(drops)).orElse(OptionalInt.empty());
           if (outside.isPresent()) {
             long row = batch.drops() + outside.getAsInt() + 1L;
-            onObjection.accept(
-                refusal(
-                        "row %s, %s, is outside the cluster's allowed area"
-                            .formatted(row, Arrays.toString(drops.at(outside.getAsInt()))))
-                    .with("row", row));
+            throw refusal(
+                    "row %s, %s, is outside the cluster's allowed area"
+                        .formatted(row, Arrays.toString(drops.at(outside.getAsInt()))))
+                .with("row", row);
           }
           batch.add(drops);
         };
     try {
       switch (mediaType(contentType, body)) {
-        case CSV -> ambiguity = DropCsv.read("batch", body, space, sink);
+        case CSV ->
+            DropCsv.read("batch", body, space, sink)
+                .ifPresent(ambiguity -> {
+                  throw ambiguity;
+                });
         case JSON -> DropJson.read(space, body, sink);
         case DropBinary.MEDIA_TYPE -> readBlock(space, body, batch.blockDrops(), sink);
         default ->
@@ -90,8 +77,35 @@ final class BatchBodyParser {
     if (batch.drops() == 0) {
       throw refusal("the batch has no drops");
     }
-    ambiguity.map(BatchBodyParser::refusalOfCsv).ifPresent(onObjection);
     return batch.build(id);
+  }
+
+  /// The batch that the body's coordinates spell, with no rule about what they may mean. That is
+  /// what was saved, if the body was taken before such a rule held.
+  static Optional<Batch> parseLiterally(Space space, String id, String contentType, byte[] body) {
+    var batch = new Batch.Builder(space);
+    Consumer<Points> sink =
+        drops -> {
+          requireRoom(batch, drops);
+          batch.add(drops);
+        };
+    try {
+      switch (mediaType(contentType, body)) {
+        case CSV -> LiteralCsv.read(body, space, sink);
+        case JSON -> DropJson.readLiterally(space, body, sink);
+        case DropBinary.MEDIA_TYPE -> readBlock(space, body, batch.blockDrops(), sink);
+        default -> {}
+      }
+    } catch (IllegalArgumentException | ProblemException unreadable) {
+      return Optional.empty();
+    }
+    return batch.drops() == 0 ? Optional.empty() : Optional.of(batch.build(id));
+  }
+
+  private static void requireRoom(Batch.Builder batch, Points drops) {
+    if (batch.drops() + drops.size() > MAX_DROPS) {
+      throw new ProblemException(413, "a batch holds at most %s drops".formatted(MAX_DROPS));
+    }
   }
 
   /// Tools such as curl send no type, or a generic one; the first bytes then decide.

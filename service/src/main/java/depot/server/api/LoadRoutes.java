@@ -96,19 +96,16 @@ public final class LoadRoutes {
   private HttpReply save(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
     String id = id(call);
-    var objections = new ArrayList<ProblemException>();
-    // A backup's drops were saved before, so the allowed area does not apply to them.
-    Batch batch =
-        RestoreId.matches(id)
-            ? batches.batch(call, partition, id)
-            : batches.batch(call, partition, id, objections::add);
-    LoadBatch place = position(call, batch);
-    batches.requireNoObjection(partition, place.batchId(), objections);
+    PartitionReply outcome =
+        batches.submit(
+            call,
+            partition,
+            id,
+            !RestoreId.matches(id),
+            batch -> position(call, batch).batchId(),
+            batch -> host.save(partition, batch, position(call, batch), Timing.CLIENT_COMMIT));
     return batches.replyToBatch(
-        call,
-        partition,
-        "batch %s of load '%s'".formatted(place.index(), id),
-        host.save(partition, batch, place, Timing.CLIENT_COMMIT));
+        call, partition, "batch %s of load '%s'".formatted(call.path("n"), id), outcome);
   }
 
   static LoadBatch position(HttpCall call, Batch batch) {

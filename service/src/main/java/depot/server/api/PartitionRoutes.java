@@ -21,7 +21,6 @@ import depot.server.http.Router;
 import depot.spatial.Area;
 import depot.store.Digest;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +28,16 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /// `/v1/partitions`: batches in, and drops out.
 public final class PartitionRoutes {
+  /// Saves or retracts a batch.
+  interface BatchChange {
+    PartitionReply apply(Batch batch) throws InterruptedException;
+  }
 
   private static final int MAX_ID_CHARS = 256;
   private static final Pattern NUMBER = Pattern.compile("\\d{1,9}");
@@ -86,10 +89,14 @@ public final class PartitionRoutes {
   private HttpReply save(HttpCall call) throws InterruptedException {
     int partition = partition(call);
     String id = id(call);
-    var objections = new ArrayList<ProblemException>();
-    Batch batch = batch(call, partition, id, objections::add);
-    requireNoObjection(partition, batch.key().id(), objections);
-    PartitionReply outcome = host.save(partition, batch, Timing.CLIENT_COMMIT);
+    PartitionReply outcome =
+        submit(
+            call,
+            partition,
+            id,
+            true,
+            batch -> batch.key().id(),
+            batch -> host.save(partition, batch, Timing.CLIENT_COMMIT));
     return replyToBatch(call, partition, "batch '%s'".formatted(id), outcome);
   }
 
@@ -103,45 +110,33 @@ public final class PartitionRoutes {
     return id;
   }
 
-  /// Refuses a batch to which there is an objection, unless its id was used before that rule held:
-  /// that id keeps its answer for ever.
-  ///
-  /// @param objections what [#batch] reported
-  void requireNoObjection(int partition, Digest id, List<ProblemException> objections) {
-    if (objections.isEmpty()) {
-      return;
-    }
+  private boolean hasReceipt(int partition, Digest id) {
     byte[] page =
         exporter
             .receipts(partition, pin(partition), Optional.of(id.previous()))
             .orElseThrow(() ->
                 new ProblemException(
                     503, "no replica of partition %s answers".formatted(partition)));
-    if (page.length == 0 || !Digest.read(ByteBuffer.wrap(page)).equals(id)) {
-      throw objections.getFirst();
-    }
+    return page.length > 0 && Digest.read(ByteBuffer.wrap(page)).equals(id);
   }
 
-  /// For a batch that was saved before, here or in a backup's cluster, and so meets no objection.
+  /// Reads the request's batch, and saves or retracts it.
   ///
+  /// An id keeps its answer for ever, though the rules for reading a batch change. So if a body is
+  /// refused, or conflicts, and its id has a receipt, its literal reading is tried in its place.
+  /// That can save nothing new: the partition compares it with the receipt.
+  ///
+  /// @param checkArea false for drops that were saved before, here or in a backup's cluster
+  /// @param receiptId the id under which the partition knows the batch
   /// @throws ProblemException 429, before the body is read, if the node has no room for the batch;
   ///   503 if the partition stays without a leader
-  Batch batch(HttpCall call, int partition, String id) throws InterruptedException {
-    return batch(call, partition, id, Optional.empty(), _ -> {});
-  }
-
-  /// @param onObjection is given each refusal that holds only if the batch is new
-  Batch batch(HttpCall call, int partition, String id, Consumer<ProblemException> onObjection)
-      throws InterruptedException {
-    return batch(call, partition, id, allowedArea, onObjection);
-  }
-
-  private Batch batch(
+  PartitionReply submit(
       HttpCall call,
       int partition,
       String id,
-      Optional<Area> area,
-      Consumer<ProblemException> onObjection)
+      boolean checkArea,
+      Function<Batch, Digest> receiptId,
+      BatchChange change)
       throws InterruptedException {
     Optional<PartitionReply> noLeader = host.awaitLeader(partition, Timing.CLIENT_COMMIT);
     if (noLeader.isPresent()) {
@@ -152,19 +147,35 @@ public final class PartitionRoutes {
       throw tryAgain(429, partition, refusal.get());
     }
     Space space = topology.map().space();
-    call.header(PartitionClient.SPACE_HEADER)
-        .filter(stated -> !stated.equals(space.toString()))
-        .map(stated ->
-            "the batch is of space %s, but the cluster is of %s. Nothing was saved"
-                .formatted(stated, space))
-        .ifPresent(reason -> onObjection.accept(new ProblemException(400, reason)));
-    return BatchBodyParser.parse(
-        space,
-        id,
-        call.header("Content-Type").orElse(""),
-        call.body(BatchBodyParser.MAX_BYTES),
-        area,
-        onObjection);
+    String type = call.header("Content-Type").orElse("");
+    byte[] body = call.body(BatchBodyParser.MAX_BYTES);
+    Supplier<Optional<Batch>> asSaved =
+        () ->
+            BatchBodyParser.parseLiterally(space, id, type, body)
+                .filter(literal -> hasReceipt(partition, receiptId.apply(literal)));
+    Batch batch;
+    try {
+      requireSpace(call, space);
+      batch = BatchBodyParser.parse(space, id, type, body, allowedArea.filter(_ -> checkArea));
+    } catch (ProblemException unreadable) {
+      return change.apply(asSaved.get().orElseThrow(() -> unreadable));
+    }
+    PartitionReply outcome = change.apply(batch);
+    Optional<Batch> other =
+        outcome.kind() == PartitionReply.Kind.CONFLICT
+            ? asSaved.get().filter(literal -> !literal.key().equals(batch.key()))
+            : Optional.empty();
+    return other.isPresent() ? change.apply(other.get()) : outcome;
+  }
+
+  private static void requireSpace(HttpCall call, Space space) {
+    String stated = call.header(PartitionClient.SPACE_HEADER).orElse(space.toString());
+    if (!stated.equals(space.toString())) {
+      throw new ProblemException(
+          400,
+          "the batch is of space %s, but the cluster is of %s. Nothing was saved"
+              .formatted(stated, space));
+    }
   }
 
   /// @param name what to call the batch in an error

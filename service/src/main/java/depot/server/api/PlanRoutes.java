@@ -1,5 +1,7 @@
 package depot.server.api;
 
+import static java.util.Comparator.comparingLong;
+
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanChainReply;
@@ -23,9 +25,14 @@ import depot.server.http.ProblemException;
 import depot.server.http.Router;
 import depot.spatial.Rounding;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -53,6 +60,10 @@ public final class PlanRoutes {
 
   private interface Lookup {
     PlanListing find(HttpCall call) throws ArchiveUnavailableException;
+  }
+
+  private interface ByName {
+    PlanChainReply read(@Nullable String name) throws ArchiveUnavailableException;
   }
 
   private interface FileOfPlan {
@@ -155,7 +166,8 @@ public final class PlanRoutes {
       throw new ProblemException(
           400, "name is empty; leave it out for the latest plan of any name");
     }
-    PlanChainReply latest = archive.latest(name.orElse(null));
+    List<PlanChainReply> replies = readable(call, name, archive::latest);
+    PlanChainReply latest = Collections.max(replies, comparingLong(PlanChainReply::latestId));
     long id = latest.latestId();
     String plan = "complete plan" + name.map(" named '%s'"::formatted).orElse(" of all the drops");
     if (id > 0 && latest.first().isEmpty()) {
@@ -166,6 +178,41 @@ public final class PlanRoutes {
       throw new ProblemException(409, "no %s is as new as plan %s".formatted(plan, atLeast));
     }
     return latest.first().orElseThrow(() -> new ProblemException(404, "there is no " + plan));
+  }
+
+  /// What the archive has under the name, or under any; for the read token, under each that it may
+  /// read. A what-if is not for that token, since its question can be chosen to show any drop.
+  ///
+  /// @return at least one reply
+  private List<PlanChainReply> readable(HttpCall call, Optional<String> name, ByName query)
+      throws ArchiveUnavailableException {
+    if (call.readablePlanNames().isEmpty()) {
+      return List.of(query.read(name.orElse(null)));
+    }
+    PlanChainReply newest = archive.before(Long.MAX_VALUE, null, 1);
+    var replies = new ArrayList<PlanChainReply>();
+    for (String readable : readableNames(call, newest)) {
+      if (name.orElse(readable).equals(readable)) {
+        replies.add(query.read(readable));
+      }
+    }
+    if (replies.isEmpty() && newest.newestId() > 0) {
+      throw notReadable(call, newest);
+    }
+    return replies.isEmpty() ? List.of(newest) : replies;
+  }
+
+  private static SortedSet<String> readableNames(HttpCall call, PlanChainReply chainReply) {
+    var names = new TreeSet<>(chainReply.scheduleNames());
+    call.readablePlanNames().ifPresent(names::addAll);
+    return names;
+  }
+
+  private static ProblemException notReadable(HttpCall call, PlanChainReply chainReply) {
+    return new ProblemException(
+        403,
+        "the read token sees only the plans of the schedule and of --readable-name, which are those named %s. Others need the plan token"
+            .formatted(readableNames(call, chainReply)));
   }
 
   private HttpReply delete(HttpCall call) throws ArchiveUnavailableException {
@@ -179,10 +226,15 @@ public final class PlanRoutes {
         number(call, "limit", 1, MAX_PAGE_SIZE).map(Long::intValue).orElse(DEFAULT_PAGE_SIZE);
     long before = number(call, "before", 0, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
     Optional<String> name = call.query("name");
-    PlanChainReply chainReply = archive.before(before, name.orElse(null), limit + 1);
-    List<PlanListing> found = chainReply.listings();
+    List<PlanChainReply> replies =
+        readable(call, name, named -> archive.before(before, named, limit + 1));
+    List<PlanListing> found =
+        replies.stream()
+            .flatMap(reply -> reply.listings().stream())
+            .sorted(comparingLong(PlanListing::id).reversed())
+            .toList();
     ObjectNode page = JsonMapper.shared().createObjectNode();
-    chainReply.scheduleNames().forEach(page.putArray("scheduleNames")::add);
+    replies.getFirst().scheduleNames().forEach(page.putArray("scheduleNames")::add);
     page.putArray("plans").addAll(found.stream().limit(limit).map(PlanRoutes::summary).toList());
     if (found.size() > limit) {
       page.put(
@@ -283,12 +335,19 @@ public final class PlanRoutes {
     if (id > chainReply.newestId()) {
       throw new ProblemException(404, "there is no plan " + id);
     }
-    return chainReply
-        .first()
-        .filter(listing -> listing.id() == id)
-        .orElseThrow(() ->
-            new ProblemException(
-                410, "plan %s was deleted or purged, or has expired".formatted(id)));
+    PlanListing plan =
+        chainReply
+            .first()
+            .filter(listing -> listing.id() == id)
+            .orElseThrow(() ->
+                new ProblemException(
+                    410, "plan %s was deleted or purged, or has expired".formatted(id)));
+    String name = plan.header().name();
+    if (call.readablePlanNames().isPresent()
+        && (name == null || !readableNames(call, chainReply).contains(name))) {
+      throw notReadable(call, chainReply);
+    }
+    return plan;
   }
 
   private static ObjectNode summary(PlanListing listing) {

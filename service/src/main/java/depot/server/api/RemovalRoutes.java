@@ -3,7 +3,6 @@ package depot.server.api;
 import depot.client.RemovalAcknowledgment;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
-import depot.cluster.partition.Batch;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionReply;
 import depot.cluster.purge.NodePurge;
@@ -16,7 +15,6 @@ import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
 import depot.server.http.Router;
-import depot.store.LoadBatch;
 import java.util.List;
 import java.util.Optional;
 import tools.jackson.core.JacksonException;
@@ -57,9 +55,16 @@ public final class RemovalRoutes {
   private HttpReply retractBatch(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
     String id = PartitionRoutes.id(call);
-    Batch batch = batches.batch(call, partition, id);
     PartitionReply outcome =
-        host.retract(partition, batch, Optional.empty(), admit(call), Timing.CLIENT_COMMIT);
+        batches.submit(
+            call,
+            partition,
+            id,
+            false,
+            batch -> batch.key().id(),
+            batch ->
+                host.retract(
+                    partition, batch, Optional.empty(), admit(call), Timing.CLIENT_COMMIT));
     if (outcome.kind() == PartitionReply.Kind.DONE && outcome.version() == 0) {
       throw new ProblemException(
           404,
@@ -71,12 +76,25 @@ public final class RemovalRoutes {
 
   private HttpReply retractBatchOfLoad(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
-    Batch batch = batches.batch(call, partition, call.path("id"));
-    LoadBatch place = LoadRoutes.position(call, batch);
+    PartitionReply outcome =
+        batches.submit(
+            call,
+            partition,
+            call.path("id"),
+            false,
+            batch -> LoadRoutes.position(call, batch).batchId(),
+            batch ->
+                host.retract(
+                    partition,
+                    batch,
+                    Optional.of(LoadRoutes.position(call, batch)),
+                    admit(call),
+                    Timing.CLIENT_COMMIT));
     return reply(
         partition,
-        "batch %s of load '%s' was saved with other drops".formatted(place.index(), place.loadId()),
-        host.retract(partition, batch, Optional.of(place), admit(call), Timing.CLIENT_COMMIT));
+        "batch %s of load '%s' was saved with other drops"
+            .formatted(call.path("n"), call.path("id")),
+        outcome);
   }
 
   private HttpReply erase(HttpCall call) throws InterruptedException {

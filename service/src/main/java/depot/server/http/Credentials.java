@@ -9,13 +9,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /// The bearer tokens that a node accepts. Without a secret, no token is needed.
 ///
 /// @param secret shared by the nodes; authorizes every route
 /// @param tokens each authorizes the routes of its permission. One token may have several
 ///   permissions
-public record Credentials(Optional<String> secret, Map<Permission, String> tokens) {
+/// @param readableNames the read token sees the plans with these names, besides the schedule's
+public record Credentials(
+    Optional<String> secret, Map<Permission, String> tokens, Set<String> readableNames) {
   private static final String SCHEME = "Bearer ";
   private static final Pattern VALID_TOKEN = Pattern.compile("[!-~]{16,512}");
 
@@ -24,6 +27,7 @@ public record Credentials(Optional<String> secret, Map<Permission, String> token
 
   public Credentials {
     tokens = Map.copyOf(tokens);
+    readableNames = Set.copyOf(readableNames);
     if (!tokens.isEmpty() && secret.isEmpty()) {
       throw new IllegalArgumentException(
           "a token guards nothing without a cluster secret: set DEPOT_SECRET or give --secret-file");
@@ -38,6 +42,18 @@ public record Credentials(Optional<String> secret, Map<Permission, String> token
       throw new IllegalArgumentException(
           "a token must differ from the cluster secret, which opens everything");
     }
+  }
+
+  public Credentials(Optional<String> secret, Map<Permission, String> tokens) {
+    this(secret, tokens, Set.of());
+  }
+
+  /// As in [HttpCall#readablePlanNames]. The other tokens that read plans can learn any drop
+  /// anyway.
+  Optional<Set<String>> readablePlanNames(Caller caller) {
+    return Stream.of(Permission.PLAN, Permission.EXPORT, Permission.ADMIN).anyMatch(caller::has)
+        ? Optional.empty()
+        : Optional.of(readableNames);
   }
 
   Caller identify(Optional<String> authorization) {

@@ -49,6 +49,10 @@ final class Dispatcher extends Handler.Abstract {
   private final PeerProofs proofs;
   private final AllowedHosts hosts;
   private final boolean tls;
+
+  /// Without TLS, only TCP's checksum guards a body that crosses a network, and it misses damage.
+  private final boolean needsDigests;
+
   private final ConnectionTable connections;
   private final AccessLog accessLog;
   private final RefusalPacer refusals;
@@ -78,6 +82,7 @@ final class Dispatcher extends Handler.Abstract {
       Credentials credentials,
       AllowedHosts hosts,
       boolean tls,
+      boolean onLoopback,
       ConnectionTable connections,
       RefusalPacer strangers,
       AccessLog accessLog,
@@ -87,6 +92,7 @@ final class Dispatcher extends Handler.Abstract {
     this.proofs = new PeerProofs(credentials.secret());
     this.hosts = hosts;
     this.tls = tls;
+    this.needsDigests = !tls && !onLoopback;
     this.connections = connections;
     this.strangers = strangers;
     this.accessLog = accessLog;
@@ -135,7 +141,7 @@ final class Dispatcher extends Handler.Abstract {
     // Jetty would drop what follows a semicolon, and so give two different batches the same id.
     String encoded = request.getHttpURI().getPath().replace(";", "%3B");
     List<String> path = Router.segments(encoded).stream().map(URIUtil::decodePath).toList();
-    Router.Match match = router.find(request.getMethod(), path);
+    Router.Match match = withPreconditions(router.find(request.getMethod(), path), request, path);
     BodyMemoryLimit budget =
         betweenNodes(match)
             ? rpcBudget
@@ -155,6 +161,7 @@ final class Dispatcher extends Handler.Abstract {
             request,
             match.values(),
             caller,
+            credentials,
             budget.usedBy(caller),
             Optional.of(batches).filter(_ -> SAVES.contains(match.pattern())));
     HttpReply reply;
@@ -182,6 +189,21 @@ final class Dispatcher extends Handler.Abstract {
       limitSendBuffer(request);
     }
     write(reusable ? reply : reply.withHeader("Connection", "close"), response, callback);
+  }
+
+  private Router.Match withPreconditions(Router.Match match, Request request, List<String> path) {
+    List<String> ifMatch = request.getHeaders().getValuesList(Preconditions.IF_MATCH);
+    if (ifMatch.isEmpty() || match.pattern().equals(Router.NO_PATTERN)) {
+      return match;
+    }
+    Optional<Router.Route> current =
+        Optional.of(router.find("GET", path))
+            .filter(found -> !found.pattern().equals(Router.NO_PATTERN))
+            .map(Router.Match::route);
+    return new Router.Match(
+        match.pattern(),
+        Preconditions.guard(match.route(), request.getMethod(), ifMatch, current),
+        match.values());
   }
 
   /// A caller without a token only gets its guess confirmed.
@@ -299,6 +321,23 @@ final class Dispatcher extends Handler.Abstract {
         && !expected.equals(RequestIntegrity.ANY_IDENTITY)
         && !router.identity().stream().allMatch(expected::equals)) {
       throw new ProblemException(421, "this node is of another cluster, so nothing was done");
+    }
+    if (needsDigests && match.pattern().startsWith("/v1/partitions/")) {
+      requireDigest(request);
+    }
+  }
+
+  /// Only where a body changes drops. A question comes back in its plan, and a browser cannot
+  /// compute a digest on a page without TLS.
+  private static void requireDigest(Request request) {
+    boolean hasBody = request.getLength() > 0 || request.getHeaders().contains("Transfer-Encoding");
+    if (hasBody
+        && request.getHeaders().getValuesList(RequestIntegrity.DIGEST_HEADER).stream()
+            .noneMatch(RequestIntegrity::statesDigest)) {
+      throw new ProblemException(
+          400,
+          "this node has no TLS, so damage to a body could go unnoticed. Send it with '%s: sha-256=:BASE64:', the SHA-256 of the body as it is sent. Nothing was done"
+              .formatted(RequestIntegrity.DIGEST_HEADER));
     }
   }
 

@@ -3,6 +3,7 @@ package depot.server.http;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /// One HTTP request, already authenticated.
 public interface HttpCall {
@@ -37,6 +38,12 @@ public interface HttpCall {
 
   /// Whether the caller gave the admin token or the cluster secret, or the cluster has no secret.
   boolean isAdministrator();
+
+  /// Empty if the caller may read every plan. Otherwise it may read only those under the schedule's
+  /// names, and under these.
+  default Optional<Set<String>> readablePlanNames() {
+    return Optional.empty();
+  }
 
   /// Reads the whole body, once, against the node's budget for bodies in memory. Gzip is inflated.
   ///

@@ -101,6 +101,7 @@ public final class HttpServer implements AutoCloseable {
             credentials,
             hosts,
             tls.isPresent(),
+            address.getAddress().isLoopbackAddress(),
             connections,
             strangers,
             accessLog,

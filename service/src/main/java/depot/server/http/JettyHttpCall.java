@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.ZipException;
@@ -38,6 +39,7 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
   private final Request request;
   private final Map<String, String> pathValues;
   private final Caller caller;
+  private final Credentials credentials;
   private final BodyMemoryLimit budget;
   private final Optional<BatchAllowance> allowance;
   private Optional<BatchAllowance.Turn> turn = Optional.empty();
@@ -58,12 +60,14 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
       Request request,
       Map<String, String> pathValues,
       Caller caller,
+      Credentials credentials,
       BodyMemoryLimit budget,
       Optional<BatchAllowance> allowance) {
     this.allowance = allowance;
     this.request = request;
     this.pathValues = pathValues;
     this.caller = caller;
+    this.credentials = credentials;
     this.budget = budget;
   }
 
@@ -101,6 +105,11 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
   @Override
   public boolean isAdministrator() {
     return caller.has(Permission.ADMIN);
+  }
+
+  @Override
+  public Optional<Set<String>> readablePlanNames() {
+    return credentials.readablePlanNames(caller);
   }
 
   @Override

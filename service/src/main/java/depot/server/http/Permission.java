@@ -9,7 +9,7 @@ import java.util.Set;
 public enum Permission {
   /// To save batches.
   INGEST,
-  /// To read plans and see the map.
+  /// To read the schedule's plans and see the map.
   READ,
   /// To ask for plans and withdraw requests, and to read plans.
   PLAN,

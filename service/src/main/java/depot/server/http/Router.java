@@ -100,7 +100,10 @@ public final class Router {
       if (match.isPresent() && entry.method().equals(method.equals("HEAD") ? "GET" : method)) {
         return match.get();
       }
-      match.ifPresent(_ -> allowed.add(entry.method()));
+      if (match.isPresent()) {
+        allowed.addAll(
+            entry.method().equals("GET") ? Set.of("GET", "HEAD") : Set.of(entry.method()));
+      }
     }
     HttpReply refusal =
         starting

@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -74,6 +75,7 @@ class BackupCommandTest {
 
   private static void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
+      exchange.getResponseHeaders().set("Depot-Identity", new UUID(1, 1).toString());
       switch (exchange.getRequestURI().getPath()) {
         case "/v1/partitions" ->
             reply(exchange, 200, "{\"space\": \"euclidean:2\", \"partitions\": 1}");

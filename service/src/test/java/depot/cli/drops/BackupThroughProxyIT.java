@@ -184,6 +184,9 @@ class BackupThroughProxyIT {
       String accepted = exchange.getRequestHeaders().getFirst("Accept");
       HttpResponse<byte[]> reply =
           node.send(accepted == null ? request : request.withHeader("Accept", accepted));
+      exchange
+          .getResponseHeaders()
+          .put("Depot-Identity", reply.headers().allValues("Depot-Identity"));
       for (String name : passedHeaders) {
         reply
             .headers()

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,7 @@ class RestoreCommandTest {
 
   private void answer(HttpExchange exchange, int formatLevel) throws IOException {
     try (exchange) {
+      exchange.getResponseHeaders().set("Depot-Identity", new UUID(1, 1).toString());
       String path = exchange.getRequestURI().getPath();
       int bytes = exchange.getRequestBody().readAllBytes().length;
       if (path.endsWith("/receipts")) {

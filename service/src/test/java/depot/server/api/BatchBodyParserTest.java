@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -76,6 +77,10 @@ class BatchBodyParserTest {
         "[[1,2],[1,1e999]] | finite",
         "[[1,2],{\"lat\":1,\"lat\":2,\"lon\":3}] | '2'",
         "[[1,2],[1, | JSON",
+        "lat,lon,count;1,2,1;3,4,40 | '40'",
+        "Drop Count,lat,lon;,1,2;0,3,4 | '0'",
+        "[{\"lat\":1,\"lon\":2,\"count\":1},{\"lat\":1,\"lon\":2,\"count\":40}] | '40'",
+        "{\"counts\":[1,40],\"drops\":[[1,2],[3,4]]} | '40'",
       },
       quoteCharacter = '`')
   void aBadRowIsNamed(String body, String mention) {
@@ -103,6 +108,28 @@ class BatchBodyParserTest {
   void aBadDocumentIsRefused(String type, String body, int status) {
     byte[] bytes = body.replace(';', '\n').getBytes(UTF_8);
     assertThat(problem(Space.GEO, type, bytes).path("status").asInt()).isEqualTo(status);
+  }
+
+  /// Release 0.1.0 saved each of these as the same two drops.
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lat,lon,count\n1.5,2,40\n3,4,0\n",
+        "\uFEFF\r\nDecimal Longitude;Lat (deg);geometry\r\n2;1,5;POINT (9 9)\r\n\r\n4.0; 3 ;",
+        "note\tlng\tlatitude\r\"a\n9\t9\t9\"\t2\t\"1.5\"\r\0\0\t4\t3e0\r",
+        "x|y|lat|long\n7|7|+1.5|2\n7|7|3|4\n",
+        "{\"counts\": [2, 2], \"drops\": [{\"Latitude\": 1.5, \"lon\": 2, \"count\": 9}, [3, 4]]}",
+      })
+  void theLiteralReadingIsThatOfTheFirstRelease(String body) {
+    assertThat(BatchBodyParser.parseLiterally(Space.GEO, "id", "", body.getBytes(UTF_8)))
+        .map(Batch::key)
+        .contains(parse("[[1.5,2],[3,4]]").key());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "lat,lon", "x,y\n1,2", "lat,lon\n1", "lat,lon\n1,2\n91,2", "[[1]]"})
+  void aBodyWithABadRowHasNoLiteralReading(String body) {
+    assertThat(BatchBodyParser.parseLiterally(Space.GEO, "id", "", body.getBytes(UTF_8))).isEmpty();
   }
 
   @Test

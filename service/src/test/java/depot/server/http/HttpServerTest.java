@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import depot.formats.RequestIntegrity;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -99,6 +100,31 @@ class HttpServerTest {
     assertThat(send(head("GET /echo/a%20b+c?q=x%26y", TOKEN)))
         .startsWith("HTTP/1.1 200")
         .endsWith("[\"a b+c\",\"x&y\"]");
+  }
+
+  @Test
+  void beyondLoopbackAndWithoutTlsDropsNeedADigest() throws IOException {
+    String path = "PUT /v1/partitions/0/small";
+    String length = "Content-Length: 1";
+    String digest = "Content-Digest: " + RequestIntegrity.digest(new byte[] {'x'});
+    var everywhere = new InetSocketAddress(0);
+    var credentials = new Credentials(Optional.of(SECRET), Map.of());
+    try (var open =
+        new HttpServer(
+            everywhere, credentials, Optional.empty(), router, new PrometheusRegistry())) {
+      assertThat(reply(open(open, head(path, SECRET, length, digest) + "x")))
+          .startsWith("HTTP/1.1 200");
+      assertProblem(408, reply(open(open, head(path, SECRET, length, digest) + "y")));
+      for (String bare :
+          List.of(
+              head(path, SECRET, length) + "y",
+              head(path, SECRET, length, "Content-Digest: md5=:AA==:") + "y",
+              head(path, SECRET, "Transfer-Encoding: chunked") + "1\r\ny\r\n0\r\n\r\n")) {
+        assertThat(reply(open(open, bare))).startsWith("HTTP/1.1 400").contains("Content-Digest");
+      }
+      assertThat(reply(open(open, head(path, SECRET)))).startsWith("HTTP/1.1 200");
+    }
+    assertThat(send(head(path, SECRET, length) + "y")).startsWith("HTTP/1.1 200");
   }
 
   @Test
@@ -358,6 +384,10 @@ class HttpServerTest {
   }
 
   private Socket open(String request) throws IOException {
+    return open(server, request);
+  }
+
+  private static Socket open(HttpServer server, String request) throws IOException {
     var socket = new Socket(InetAddress.getLoopbackAddress(), server.port());
     socket.setSoTimeout(60_000);
     socket.getOutputStream().write(request.getBytes(ISO_8859_1));
