@@ -13,4 +13,10 @@ Both clients also ask for the digest of the reply's body, and treat a reply that
 **Cost.** One more SHA-256 of each body at each end. Three optional headers, which earlier nodes ignore.
 
 **Tests.** `DoubtfulBatchesIT.aRequestThatWasDamagedOnItsWaySavesNothing`, `DoubtfulBatchesIT.aReplyCarriesItsDigestIfThatIsWanted`, `DamagedReplyTest`
-and Python's `test_a_reply_must_match_its_digest`. Expected to fail: `DoubtfulBatchesIT.aDamagedRequestWithoutADigestSavesNothing`.
+and Python's `test_a_reply_must_match_its_digest`.
+
+## The digest is now required
+
+A node that binds beyond loopback without TLS answers 400 to a body under `/v1/partitions/` that has no SHA-256. The rule goes by the address that the node binds, not by the caller's,
+since a forwarded port makes a far caller look near. Questions are exempt: a plan repeats its question, and browsers give a page without TLS no hash function, so the map would stop working.
+Test: `HttpServerTest.beyondLoopbackAndWithoutTlsDropsNeedADigest`.

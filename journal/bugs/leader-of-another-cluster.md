@@ -34,14 +34,9 @@ Tests: `batchesFollowTheUsersUrlToAnotherClusterThoughTheOldOneStillServes` and 
 **A proxy that rewrites `Host`.** The first fix still told the leader to any request whose `Host` was a node's own address, and many proxies make it so. That exception is gone.
 It costs Java clients of earlier releases their direct way to the leaders: their batches are forwarded, and they turn only to the URLs that they were given.
 
-## What remains
+## What replaced the second fix
 
-Both have a test in `StrayBatchesTest`. Stopping the old cluster before its URL or its addresses are given to another avoids the first, and upgrading every cluster avoids the second.
-
-- The old cluster still takes batches for up to 2 s after the URL is pointed elsewhere, and for as long as the URL then fails, or leads to a cluster of an earlier release, which states no identity.
-  A URL that fails looks like a dead node, which the client must get past. And a change of DNS or of a TCP proxy does not reach a connection that is open, whatever the client.
-  Sending every batch by the user's URL would narrow this, but one dead node would then stop a client with one URL. That was not tried.
-- If a cluster of an earlier release takes a confirmed address, it ignores the header, and may save the batches then under way. They are sent again to the right cluster, so nothing is lost.
-  Only a form of request that earlier releases cannot read would prevent it. That was not tried.
+Following the URL left two gaps: the old cluster took batches for up to 2 s, and for as long as the URL failed. A client now [keeps to one cluster for life](one-cluster-identity.md),
+and the recheck and its tests are gone.
 
 The identity guards against accidents, and is no secret: the probe shows it, so a program at a leader's address that echoes it is believed. Only TLS keeps the token from such a program.

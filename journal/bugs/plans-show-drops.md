@@ -15,4 +15,7 @@ A tile server's key must reach the browser that fetches the tiles; a PMTiles fil
 
 **KL27** has been mended since: see [the secret](secret-to-a-stranger.md) and [handshakes](handshakes-at-the-api.md).
 
-**Test.** `KnownDisclosuresTest`, which is expected to fail.
+**The read token no longer sees such plans.** It reads only those under the schedule's name, under which only the schedule and an administrator may ask, and under names that an operator lists.
+Hiding only plans with a large k would not do, since a score within a small polygon shows a drop as well. Other plans get 403, not 404: our clients take a 404 for "no plan yet".
+
+**Tests.** `TokensIT` for the read token. For the asker, `KnownDisclosuresTest`, which is expected to fail.

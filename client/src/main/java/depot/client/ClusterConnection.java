@@ -225,10 +225,12 @@ public final class ClusterConnection implements AutoCloseable {
         timeout = timeout.multipliedBy(2);
       }
       boolean retryable =
-          !(failure instanceof ClusterException problem)
-              || (chosen.filter(foreign::contains).isPresent() && problem.status() == 421
-                  ? !foreign.containsAll(urls)
-                  : request.retryable().test(problem));
+          switch (failure) {
+            case ClusterException problem when problem.status() == 421 && !foreign.isEmpty() ->
+                !foreign.containsAll(urls);
+            case ClusterException problem -> request.retryable().test(problem);
+            default -> true;
+          };
       if (!retryable || !hasTimeLeft(Duration.ofNanos(System.nanoTime() - startNanos))) {
         throw failure;
       }

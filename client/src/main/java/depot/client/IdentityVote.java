@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
-import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
@@ -119,9 +118,7 @@ final class IdentityVote {
         failure instanceof CompletionException && failure.getCause() != null
             ? failure.getCause()
             : failure;
-    return new Blank(
-        ClusterConnection.noReply(url, cause),
-        cause instanceof HttpConnectTimeoutException || !(cause instanceof HttpTimeoutException));
+    return new Blank(ClusterConnection.noReply(url, cause), true);
   }
 
   /// The identity that more URLs state than any other.
