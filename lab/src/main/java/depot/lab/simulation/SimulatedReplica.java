@@ -50,7 +50,6 @@ final class SimulatedReplica implements Replica {
   private final SimulatedNetwork network;
   private final SimulatedGroup group;
   private final SimulatedDisk.LogCopy copy;
-  private final StateMachine machine;
   private final boolean fences;
   private final CommandApplier applier;
   private final Map<SimulatedGroup.Entry, CompletableFuture<RaftReply>> pending =
@@ -82,7 +81,6 @@ final class SimulatedReplica implements Replica {
     this.group = group;
     this.copy = process.machine().disk().logOf(group);
     this.members = members;
-    this.machine = machine;
     applier = new CommandApplier(node, copy, machine, this::onApplied);
     process.after(0, this::tick);
   }
@@ -201,7 +199,6 @@ final class SimulatedReplica implements Replica {
       phase = Phase.LEADING;
       leader = Optional.of(node.self);
       others().forEach(peer -> followers.put(peer, new Progress(loop.nowNanos())));
-      announceLeadership();
       append(new SimulatedGroup.Entry(new byte[0]));
     }
   }
@@ -212,18 +209,9 @@ final class SimulatedReplica implements Replica {
       phase = Phase.FOLLOWING;
       followers.clear();
       postponeElection(Timing.Raft.STEP_DOWN_WAIT);
-      announceLeadership();
       pending.values().forEach(reply -> process.start(() -> reply.complete(notLeader())));
       pending.clear();
     }
-  }
-
-  private void announceLeadership() {
-    process.start(() -> {
-      if (!closed) {
-        machine.leadershipChanged(phase == Phase.LEADING);
-      }
-    });
   }
 
   private boolean leadsNewestTerm() {
