@@ -51,13 +51,15 @@ class MonitoringIT {
 
       int port = freePort();
       Process prometheus = startPrometheus(cluster, port);
-      try (var api = ClusterConnection.to(URI.create("http://127.0.0.1:" + port))) {
+      String api = "http://127.0.0.1:" + port;
+      try {
         List<String> queries =
             JsonMapper.shared()
                 .readTree(DEPLOY.resolve("dashboard.json"))
                 .findValuesAsString("expr");
         await()
             .atMost(TestCluster.TIMEOUT)
+            .ignoreExceptions()
             .untilAsserted(() -> {
               assertThat(queries)
                   .isNotEmpty()
@@ -93,11 +95,14 @@ class MonitoringIT {
         .start();
   }
 
-  private static JsonNode ask(ClusterConnection api, String query) throws IOException {
-    return api.getJson("/api/v1/query?query=" + URLEncoder.encode(query, UTF_8)).at("/data/result");
+  private static JsonNode ask(String api, String query) throws IOException {
+    URI url = URI.create(api + "/api/v1/query?query=" + URLEncoder.encode(query, UTF_8));
+    try (var reply = url.toURL().openStream()) {
+      return JsonMapper.shared().readTree(reply).at("/data/result");
+    }
   }
 
-  private static double value(ClusterConnection api, String query) throws IOException {
+  private static double value(String api, String query) throws IOException {
     return Double.parseDouble(ask(api, query).at("/0/value/1").asString("NaN"));
   }
 

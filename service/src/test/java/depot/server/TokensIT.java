@@ -1,19 +1,18 @@
 package depot.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
-import depot.client.ClusterException;
 import depot.cluster.TestCluster;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -207,14 +206,17 @@ class TokensIT {
 
   private static int status(int port, String holder, String method, String path, String text)
       throws IOException {
-    List<URI> node = List.of(URI.create("http://127.0.0.1:" + port));
-    byte[] body = text.getBytes(UTF_8);
-    try (var connection = new ClusterConnection(node, Optional.of(token(holder)), Duration.ZERO)) {
-      return connection
-          .send(ApiRequest.of(method, path, "text/csv", body).withTimeout(TestCluster.TIMEOUT))
-          .statusCode();
-    } catch (ClusterException problem) {
-      return problem.status();
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+            .method(method, HttpRequest.BodyPublishers.ofString(text))
+            .header("Content-Type", "text/csv")
+            .header("Authorization", "Bearer " + token(holder))
+            .timeout(TestCluster.TIMEOUT)
+            .build();
+    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
     }
   }
 }

@@ -5,7 +5,6 @@ import static depot.lab.faults.history.Promise.SAVED_ONCE;
 
 import depot.cli.local.ClusterFile;
 import depot.cli.local.LocalCluster;
-import depot.client.ClusterConnection;
 import depot.cluster.membership.ClusterStatus;
 import depot.lab.DepotProcess;
 import depot.lab.faults.history.Violation;
@@ -13,6 +12,7 @@ import depot.lab.faults.rig.FaultyMachine;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 /// The procedures of docs/operate, with the commands that it gives. Each step is taken the moment
 /// that the status allows it.
 final class Procedures {
+  private static final int PROBE_TIMEOUT_MILLIS = 15_000;
+
   private static final Duration POLL = Duration.ofMillis(20);
 
   /// Inside a node's reserve, and yet enough for all that it writes in a round.
@@ -259,10 +261,12 @@ final class Procedures {
     throw new BrokenPromiseException(RECOVERS.broken("timed out waiting for %s: %s", what, last));
   }
 
+  /// Without the client, which asks nothing of a node that has not found its cluster.
   private static boolean answers(FaultyMachine machine, String path) {
-    try (var connection =
-        new ClusterConnection(List.of(machine.url()), Optional.empty(), Duration.ZERO)) {
-      connection.getJson(path);
+    try {
+      URLConnection probe = machine.url().resolve(path).toURL().openConnection();
+      probe.setReadTimeout(PROBE_TIMEOUT_MILLIS);
+      probe.getInputStream().close();
       return true;
     } catch (IOException refused) {
       return false;
