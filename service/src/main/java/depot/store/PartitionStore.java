@@ -27,7 +27,6 @@ import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -441,32 +440,27 @@ public final class PartitionStore implements AutoCloseable {
     return new Coverage.Entry(partition, contents.version(), contents.drops(), digest);
   }
 
+  /// The current version and the loads that are open at it. It pins nothing.
+  public synchronized Coverage current() {
+    return Coverage.of(
+            new Coverage.Entry(partition, contents.version(), contents.drops(), contents.digest()))
+        .withOpenLoads(openLoads().stream().map(Load::asOpenLoad).toList());
+  }
+
+  /// Raises the version to the one given, if it is lower, and changes no drop.
+  public synchronized void skipTo(long version) throws IOException {
+    requireOpen();
+    notifyAll();
+    contents.skipTo(version);
+  }
+
   /// The digest of a version, however old. Empty if it has not been reached, or the store is
   /// closed.
   public Optional<Long> digestAt(long version) {
-    return digestAt(version, digests::lastingDigestAt);
-  }
-
-  /// The same, for a version that will not be asked about again.
-  public Optional<Long> digestOnceAt(long version) {
-    return digestAt(version, digests::digestAt);
-  }
-
-  public synchronized VersionDigest latest() {
-    return new VersionDigest(contents.version(), contents.digest());
-  }
-
-  /// The latest version in a checkpoint that is not above a limit. It only reads.
-  public static VersionDigest latestIn(int partition, Path checkpoint, long limit)
-      throws IOException {
-    return VersionDigests.latestIn(partition, checkpoint, limit);
-  }
-
-  private Optional<Long> digestAt(long version, LongUnaryOperator source) {
     if (version > version()) {
       return Optional.empty();
     }
-    long digest = source.applyAsLong(version);
+    long digest = digests.digestAt(version);
     synchronized (this) {
       return closed ? Optional.empty() : Optional.of(digest);
     }

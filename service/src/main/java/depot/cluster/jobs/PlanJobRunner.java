@@ -1,6 +1,7 @@
 package depot.cluster.jobs;
 
 import depot.cluster.archive.ArchivePublisher;
+import depot.cluster.archive.CheckedDrops;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanHeader;
 import depot.cluster.archive.Requester;
@@ -18,7 +19,6 @@ import depot.planner.PlanAttempts;
 import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
 import depot.planner.Planner;
-import depot.query.DropSource;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
@@ -115,13 +115,16 @@ public final class PlanJobRunner implements PlanJobServer.Work {
         archive.publisherFor(
             request, requester, RefusalDeadline.of(deadline, question.seconds()).deadline());
     Deadline open =
-        deadline.orWhen(() -> publication.isClosed() || publication.neverPublishable().isPresent());
+        deadline.orWhen(() -> publication.isClosed() || publication.finalRefusal().isPresent());
     var start = new WarmStart(archive, question, publication);
-    DropSource drops =
-        tree.drops(
-            requester == Requester.USER
-                ? AggregationTree.Priority.NORMAL
-                : AggregationTree.Priority.SCHEDULED);
+    var drops =
+        new CheckedDrops(
+            archive.records(tree),
+            tree.drops(
+                requester == Requester.USER
+                    ? AggregationTree.Priority.NORMAL
+                    : AggregationTree.Priority.SCHEDULED));
+    publication.publishOnlyCutsOf(drops);
     var planner = new Planner(drops, start, nets, heapBytes, calendar, request.hashCode());
     planning.incrementAndGet();
     // A planner that was down or cut off has not heard of a withdrawal.
@@ -135,11 +138,13 @@ public final class PlanJobRunner implements PlanJobServer.Work {
       @Override
       public Optional<RequestState> next() {
         Optional<PlanOutcome> outcome = attempt();
-        if (start.mustRestart()) {
+        if (outcome.filter(drops::restartsAfter).isPresent() || start.mustRestart()) {
           search = null;
           return Optional.empty();
         }
-        return outcome.map(it -> stateOf(it, request, requester, question, deadline, publication));
+        return outcome
+            .map(drops::withTrueReason)
+            .map(it -> stateOf(it, request, requester, question, deadline, publication));
       }
 
       private Optional<PlanOutcome> attempt() {
@@ -149,7 +154,11 @@ public final class PlanJobRunner implements PlanJobServer.Work {
           }
           search =
               planner.begin(
-                  question, open.orWhen(start::mustRestart), start.earlier(), progress, handover);
+                  question,
+                  open.orWhen(start::mustRestart).orWhen(drops::mustRestart),
+                  start.earlier(),
+                  progress,
+                  handover);
         }
         return search.next();
       }
@@ -169,8 +178,8 @@ public final class PlanJobRunner implements PlanJobServer.Work {
       Question question,
       Deadline deadline,
       ArchivePublisher publication) {
-    if (publication.neverPublishable().isPresent()) {
-      outcome = new PlanOutcome.Unanswerable(publication.neverPublishable().get());
+    if (publication.finalRefusal().isPresent()) {
+      outcome = publication.finalRefusal().get();
     } else if (publication.isClosed() && !(outcome instanceof PlanOutcome.Issued)) {
       log.info("Stopped work on request {}, which the catalog has closed", request);
       // The reason in any other note may be that of an earlier attempt.
