@@ -2,9 +2,11 @@ package depot.cli.plans;
 
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
+import depot.formats.RuleJson;
 import depot.geometry.Points;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.ServiceRules;
 import depot.plan.Siting;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,7 +30,7 @@ final class ExpectedQuestion {
   @Option(names = "--fixed", paramLabel = "FILE", description = "The depots that exist already.")
   private @Nullable Path fixed;
 
-  @Mixin private ScopeOptions scope = new ScopeOptions();
+  @Mixin private ServiceOptions service = new ServiceOptions();
 
   private Scope ownScope = Scope.EVERYTHING;
   private @Nullable Siting ownSiting;
@@ -36,7 +38,7 @@ final class ExpectedQuestion {
 
   /// Call it first.
   void readFiles(FileOptions reading) {
-    ownScope = scope.scope(reading.polygons());
+    ownScope = service.scope().scope(reading.polygons());
     ownSiting =
         sites == null
             ? null
@@ -64,6 +66,10 @@ final class ExpectedQuestion {
       compare("polygons", "--within", asked.scope().within(), own.within(), faults);
       compare("polygons", "--exclude", asked.scope().exclude(), own.exclude(), faults);
     }
+    ServiceRules rules = service.rules();
+    if (!rules.equals(ServiceRules.DEFAULT) && !rules.equals(asked.rules())) {
+      faults.add("the plan was not asked with exactly the rules " + RuleJson.text(rules));
+    }
     return faults;
   }
 
@@ -76,11 +82,15 @@ final class ExpectedQuestion {
     if (fixed == null && asked.fixed() != null) {
       options.add("--fixed");
     }
-    if (scope.isEmpty() && !asked.scope().within().isEmpty()) {
+    if (service.scope().isEmpty() && !asked.scope().within().isEmpty()) {
       options.add("--within");
     }
-    if (scope.isEmpty() && !asked.scope().exclude().isEmpty()) {
+    if (service.scope().isEmpty() && !asked.scope().exclude().isEmpty()) {
       options.add("--exclude");
+    }
+    if (service.rules().equals(ServiceRules.DEFAULT)
+        && !asked.rules().equals(ServiceRules.DEFAULT)) {
+      options.add("the options for " + RuleJson.text(asked.rules()));
     }
     return options;
   }

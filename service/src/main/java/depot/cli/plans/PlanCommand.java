@@ -7,7 +7,6 @@ import depot.cli.common.FileOptions;
 import depot.cli.common.Terminal;
 import depot.cli.common.ThreadsOption;
 import depot.cli.plans.QuestionFiles.SiteTable;
-import depot.formats.DistanceLiteral;
 import depot.plan.Question;
 import depot.plan.SiteColumns;
 import java.io.IOException;
@@ -98,7 +97,7 @@ public final class PlanCommand implements Callable<Integer> {
       })
   private String sites = "anywhere";
 
-  @Mixin private ScopeOptions scope;
+  @Mixin private ServiceOptions service;
 
   // Gains a plan while some partitions are unavailable; how often that helps was not measured. Off,
   // because such a plan ignores their drops. Turn it on when a plan for the rest is better than
@@ -161,16 +160,17 @@ public final class PlanCommand implements Callable<Integer> {
     if (maxMoved < Question.MAX_SITES && from == null && cluster == null) {
       throw new IllegalArgumentException("over files, --max-moved needs --from=DIR");
     }
-    Optional<DistanceLiteral> reach = Optional.ofNullable(radius).map(DistanceLiteral::parse);
     Question goal =
-        !ks.isEmpty() ? Question.sites(ks) : Question.fewestSites(reach.orElseThrow().value());
+        radius == null
+            ? Question.sites(ks)
+            : Question.fewestSites(service.length("radius", radius));
     reading.readFor(files, cluster);
     Optional<SiteTable> candidates = QuestionFiles.candidates(sites, reading);
     Optional<SiteTable> depots = Optional.ofNullable(fixed).map(this::readSites);
     Optional<SiteTable> start =
         Optional.ofNullable(from)
             .map(path -> QuestionFiles.start(path, Question.MAX_SITES, reading));
-    Question question =
+    Question general =
         goal.withSeconds(seconds)
             .withFactor(factor)
             .withEpsilon(epsilon)
@@ -184,18 +184,14 @@ public final class PlanCommand implements Callable<Integer> {
             .withFrom(start.map(SiteTable::points).orElse(null))
             .withColumns(
                 new SiteColumns.Given(columnsOf(depots), columnsOf(candidates), columnsOf(start)))
-            .withMaxMoved(maxMoved)
-            .withScope(scope.scope(reading.polygons()));
+            .withMaxMoved(maxMoved);
+    Question question = service.applyTo(general, reading.polygons());
     List<Path> directories =
         PlanOutput.directories(out, question.forEachK().stream().map(Question::k).toList());
     PlanOutput.requireWritable(spec, out, directories);
     try (Terminal terminal = Terminal.of(spec);
         PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
-      int exitCode =
-          PlanOutput.deliver(
-              source.answer(question, space -> reach.ifPresent(length -> length.in(space))),
-              out,
-              terminal);
+      int exitCode = PlanOutput.deliver(source.answer(question, service::requireIn), out, terminal);
       for (Path directory : directories) {
         reading.saveColumns(files, directory);
       }

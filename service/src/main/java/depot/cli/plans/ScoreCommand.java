@@ -49,7 +49,7 @@ public final class ScoreCommand implements Callable<Integer> {
           "The directory for the same files as 'depot plan' writes, which 'depot verify' can check.")
   private @Nullable Path out;
 
-  @Mixin private ScopeOptions scope;
+  @Mixin private ServiceOptions service;
 
   @Option(
       names = "--seconds",
@@ -75,21 +75,21 @@ public final class ScoreCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     reading.readFor(files, cluster);
     QuestionFiles.SiteTable depots = QuestionFiles.sites(sites, Question.MAX_SITES, reading);
-    var question =
+    Question general =
         Question.score(depots.points())
             .withColumns(
                 new SiteColumns.Given(depots.columns(), SiteColumns.NONE, SiteColumns.NONE))
             .withSeconds(seconds)
             .withAllowPartial(allowPartial)
             .withThreads(threads.asked())
-            .withName(name)
-            .withScope(scope.scope(reading.polygons()));
+            .withName(name);
+    Question question = service.applyTo(general, reading.polygons());
     if (out != null) {
       PlanOutput.requireWritable(spec, out);
     }
     try (Terminal terminal = Terminal.of(spec);
         PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
-      int exitCode = PlanOutput.deliver(source.answer(question, _ -> {}), out, terminal);
+      int exitCode = PlanOutput.deliver(source.answer(question, service::requireIn), out, terminal);
       if (out != null) {
         reading.saveColumns(files, out);
       }

@@ -1,6 +1,6 @@
 package depot.cli.plans;
 
-import depot.files.ReferenceSystemCheck;
+import depot.files.PolygonReader;
 import depot.formats.DistanceLiteral;
 import depot.geometry.Space;
 import depot.plan.NearestSite;
@@ -41,8 +41,8 @@ final class ServiceOptions {
   }
 
   /// Call it last, since a rule may refuse the question's other options.
-  Question applyTo(Question question, ReferenceSystemCheck systems) {
-    return question.withScope(scope.scope(systems)).withRules(rules());
+  Question applyTo(Question question, PolygonReader reader) {
+    return question.withScope(scope.scope(reader)).withRules(rules());
   }
 
   /// Reads an option such as `30km`, whose unit [#requireIn] checks once the space is known.

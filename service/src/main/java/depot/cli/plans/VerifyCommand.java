@@ -136,6 +136,7 @@ public final class VerifyCommand implements Callable<Integer> {
                   PlanSummaryText.count(verdict.drops(), "drop"),
                   PlanSummaryText.radius(one.space(), one.radius()),
                   proved(one)));
+      ServiceOptions.describe(one).forEach(terminal::result);
     }
     PlanSummaryText.scope(plan).forEach(terminal::result);
     if (!plan.complete()) {

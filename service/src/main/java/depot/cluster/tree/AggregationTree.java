@@ -318,6 +318,13 @@ public final class AggregationTree {
     @Override
     public <R> CoveredResult<R> ask(
         Coverage cut, PartitionQuery<R> query, Deadline retryUntil, Deadline deadline) {
+      // A question states the level of its queries, and is refused above the cluster's.
+      topology
+          .objectionToFormatLevel(query.formatLevel())
+          .ifPresent(reason -> {
+            throw new IllegalStateException(
+                "a query of type %s was not sent: %s".formatted(query.type(), reason));
+          });
       var operation = new TreeOperation.Query<>(query, query.encode());
       return run(operation, tasksFor(cut.entries(), true), retryUntil, deadline);
     }

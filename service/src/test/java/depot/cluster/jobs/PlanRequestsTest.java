@@ -13,6 +13,7 @@ import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.SamplePlans;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.rpc.Peers;
@@ -110,6 +111,21 @@ class PlanRequestsTest {
     // Ends any search for a planner.
     skippedNanos = Duration.ofDays(1).toNanos();
     jobs.values().forEach(job -> job.outcome().complete(PUBLISHED));
+  }
+
+  @Test
+  void aQuestionAboveTheClustersFormatLevelIsRefusedUntilThatLevelIsReached() throws Exception {
+    int needed = LONG.formatLevel();
+    int level = network.formatLevel();
+    var refusal = new RequestState.Unanswerable(FormatLevels.notReached(needed, needed - 1));
+    network.setFormatLevel(needed - 1);
+
+    assertThat(start(4, "a", LONG)).isEqualTo(refusal);
+    assertThat(answer(4, "a", () -> false)).isEqualTo(refusal);
+    assertThat(jobs).isEmpty();
+
+    network.setFormatLevel(level);
+    assertThat(start(4, "a", LONG)).isInstanceOf(RequestState.Working.class);
   }
 
   @Test

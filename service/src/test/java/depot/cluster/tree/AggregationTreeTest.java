@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.awaitility.Awaitility.await;
 
 import depot.audit.AuditRequest;
@@ -87,6 +88,16 @@ class AggregationTreeTest {
     assertThat(drops.pin(deadline(60))).isEqualTo(CUT);
     assertWhole(ask(60));
     assertThat(drops.bytesMoved()).isGreaterThan(2L * PARTITIONS * 20);
+  }
+
+  @Test
+  void aQueryAboveTheClustersFormatLevelIsSentToNoNode() {
+    network.setFormatLevel(QUERY.formatLevel() - 1);
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> ask(60))
+        .withMessageContaining("a query of type AUDIT was not sent: this needs format level");
+    assertThat(network.sent).isEmpty();
   }
 
   @Test
