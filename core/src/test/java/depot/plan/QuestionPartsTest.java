@@ -9,6 +9,7 @@ import depot.geometry.Space;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -78,7 +79,10 @@ class QuestionPartsTest {
                 Instant.ofEpochSecond(2),
                 List.of(new Plan.Step("pin", 1, 2))),
             new Plan.CoveredDrops(
-                Coverage.of(new Coverage.Entry(0, 1, 4)), List.of(1), new TreeMap<>(Map.of(0, 2L))),
+                Coverage.of(new Coverage.Entry(0, 1, 4)),
+                List.of(1),
+                new TreeMap<>(Map.of(0, 2L)),
+                OptionalLong.of(9)),
             new Plan.SiteLayout(SITE, 3, List.of(statistics)),
             new Plan.Proof(new Certificate(SITE, new long[] {1}, 2), 1),
             new Plan.SiteHistory(
