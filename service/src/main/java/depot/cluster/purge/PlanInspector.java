@@ -8,7 +8,8 @@ import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Siting;
-import depot.query.AreaQuery;
+import depot.query.AreaFilter;
+import depot.query.FilteredQuery;
 import depot.query.CountQuery;
 import depot.query.DropLookupQuery;
 import depot.spatial.Area;
@@ -161,7 +162,7 @@ final class PlanInspector {
   private List<Polygon> withDrops(List<Polygon> polygons) {
     if (polygons.size() == 1
         || polygons.stream().mapToLong(Polygon::vertices).sum() <= VERTICES_PER_QUERY) {
-      var count = new AreaQuery<>(new Area(space, polygons, List.of()), new CountQuery(space));
+      var count = new FilteredQuery<>(new AreaFilter(new Area(space, polygons, List.of())), new CountQuery(space));
       if (cuts.get().ask(count).drops() == 0) {
         return List.of();
       } else if (polygons.size() == 1) {
