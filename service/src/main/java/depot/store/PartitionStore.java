@@ -466,6 +466,16 @@ public final class PartitionStore implements AutoCloseable {
     }
   }
 
+  public synchronized VersionDigest latest() {
+    return new VersionDigest(contents.version(), contents.digest());
+  }
+
+  /// The latest version in a checkpoint that is not above a limit. It only reads.
+  public static VersionDigest latestIn(int partition, Path checkpoint, long limit)
+      throws IOException {
+    return VersionDigests.latestIn(partition, checkpoint, limit);
+  }
+
   /// Waits until the store has reached a version or is closed, but no longer than `timeout`.
   public synchronized void awaitVersion(long version, Duration timeout)
       throws InterruptedException {
