@@ -121,7 +121,9 @@ class RemovedPlacesTest {
   void theStoredFormDoesNotChange() {
     UnpurgedPlaces places = UnpurgedPlaces.NONE.withRetracted(PlaceFilter.EMPTY.with(HOME));
 
-    assertThat(HexFormat.of().formatHex(places.sealedAt(2).encode())).isEqualTo("ffffffffffffffff000000010000000000000002000000000191299f0c0f66d6aa0000000000000000");
+    assertThat(HexFormat.of().formatHex(places.sealedAt(2).encode()))
+        .isEqualTo(
+            "ffffffffffffffff000000010000000000000002000000000191299f0c0f66d6aa0000000000000000");
   }
 
   private RemovedPlaces places() {

@@ -9,9 +9,9 @@ import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Siting;
 import depot.query.AreaFilter;
-import depot.query.FilteredQuery;
 import depot.query.CountQuery;
 import depot.query.DropLookupQuery;
+import depot.query.FilteredQuery;
 import depot.spatial.Area;
 import depot.store.PlaceFilter;
 import java.util.HashSet;
@@ -162,7 +162,9 @@ final class PlanInspector {
   private List<Polygon> withDrops(List<Polygon> polygons) {
     if (polygons.size() == 1
         || polygons.stream().mapToLong(Polygon::vertices).sum() <= VERTICES_PER_QUERY) {
-      var count = new FilteredQuery<>(new AreaFilter(new Area(space, polygons, List.of())), new CountQuery(space));
+      var count =
+          new FilteredQuery<>(
+              new AreaFilter(new Area(space, polygons, List.of())), new CountQuery(space));
       if (cuts.get().ask(count).drops() == 0) {
         return List.of();
       } else if (polygons.size() == 1) {
