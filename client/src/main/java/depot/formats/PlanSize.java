@@ -1,5 +1,6 @@
 package depot.formats;
 
+import depot.plan.SiteCodes;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.plan.Question;
@@ -74,7 +75,7 @@ public final class PlanSize {
     return bytes;
   }
 
-  /// For each site, the bytes of its values that are not empty, and of their names.
+  /// For each site, the bytes of its values that are not empty, of their names and of its code.
   private static long[] rowBytes(SiteColumns columns) {
     int sites = columns.valuesByName().values().stream().mapToInt(it -> it.size()).max().orElse(0);
     var rows = new long[sites];
@@ -87,6 +88,11 @@ public final class PlanSize {
             rows[site] += value.isEmpty() ? 0 : nameBytes + jsonBytes(value);
           }
         });
+    var codes = new SiteCodes(columns);
+    for (int site = 0; site < sites; site++) {
+      String code = codes.code(site);
+      rows[site] += code.isEmpty() ? 0 : MEMBER_BYTES + SiteCodes.CODE.length() + jsonBytes(code);
+    }
     return rows;
   }
 

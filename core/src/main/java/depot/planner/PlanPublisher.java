@@ -6,11 +6,12 @@ import depot.search.Deadline;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /// Puts the plans of one question into an order of all plans, along which no partition's version
 /// falls. One thread uses it.
 ///
-/// An attempt calls [#beginCut], pins, may [#reserve], audits, calls [#publish], and ends with
+/// An attempt calls [#beginCut], pins, may [#reserve], audits, [takes ids][#takeSiteIds], calls [#publish], and ends with
 /// [#release]. Safety rests on [#publish] alone. A reservation only keeps quicker planners from
 /// overtaking this one.
 public interface PlanPublisher {
@@ -34,6 +35,17 @@ public interface PlanPublisher {
     return Optional.of(pinned);
   }
 
+  /// Says, after [#beginCut], which ids the plan is likely to need, so that they can be fetched
+  /// while the cut is audited.
+  default void expectSiteIds(SiteIdRequest request) {}
+
+  /// The first of the consecutive ids for the new sites of a plan that is about to be published;
+  /// or empty if they could not be had in time. None is taken, and a publisher of several plans
+  /// gives none to any other.
+  default OptionalLong takeSiteIds(SiteIdRequest request, Deadline timeout) {
+    return OptionalLong.of(request.firstFree());
+  }
+
   /// The plan with its id; or empty if it was not published, because its cut is too old, an earlier
   /// plan covers a newer version or the archive was out of reach. The planner then pins again.
   Optional<Plan> publish(Plan plan);
@@ -46,8 +58,4 @@ public interface PlanPublisher {
     return "it was not accepted. Ask again";
   }
 
-  /// Lower ids may have been those of sites in plans that were published here and are gone.
-  default long leastNewSiteId() {
-    return 0;
-  }
 }

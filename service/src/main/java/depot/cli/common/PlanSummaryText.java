@@ -1,5 +1,8 @@
 package depot.cli.common;
 
+import depot.plan.MisplacedDepot;
+import depot.plan.SiteLabel;
+import depot.formats.BadInputException;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Demand;
@@ -28,6 +31,7 @@ import java.util.stream.IntStream;
 public final class PlanSummaryText {
   private static final int DIGITS = 5;
   private static final int MAX_LOADS_SHOWN = 5;
+  private static final int MAX_DEPOTS_SHOWN = 5;
 
   private static final String CURVE_ROW = "%9s  %-12s %-12s %-7s %-20s %s";
 
@@ -257,6 +261,26 @@ public final class PlanSummaryText {
             lines.add(
                 "  remote       %s is very far from all others; bad geocodes? See %s"
                     .formatted(describe(plan, site), advice)));
+    return lines;
+  }
+
+  /// A warning for each of the first few given depots that seem misplaced, and a count of the rest.
+  public static List<String> misplacedDepots(Plan plan) {
+    List<MisplacedDepot> all = MisplacedDepot.of(plan);
+    var lines = new ArrayList<String>();
+    for (MisplacedDepot depot : all.subList(0, Math.min(all.size(), MAX_DEPOTS_SHOWN))) {
+      SiteLabel label = plan.labels().get(depot.site());
+      String name = label.columns().getOrDefault("name", label.code());
+      lines.add(
+          "the given depot %s at %s serves no drop, but %s is near them. Are its coordinates swapped, or is a sign wrong?"
+              .formatted(
+                  name.isEmpty() ? label.id() : BadInputException.quote(name),
+                  Arrays.toString(plan.sites().at(depot.site())),
+                  depot.likelyAt()));
+    }
+    if (all.size() > MAX_DEPOTS_SHOWN) {
+      lines.add("and so for %s more; see \"misplaced\" in plan.json".formatted(all.size() - MAX_DEPOTS_SHOWN));
+    }
     return lines;
   }
 

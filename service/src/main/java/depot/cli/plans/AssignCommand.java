@@ -21,6 +21,7 @@ import depot.formats.RowText;
 import depot.geometry.Points;
 import depot.plan.Plan;
 import depot.plan.Scope;
+import depot.plan.SiteLabel;
 import depot.spatial.Area;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,6 +47,7 @@ import picocli.CommandLine.Spec;
     name = "assign",
     description = {
       "Writes the rows of some files, each with the id of its nearest site and the distance to it (in metres for geo).",
+      "If the given depots have codes of their own, such as DEP-7, the site's is in the column siteCode.",
       "A row that the plan's question leaves out has neither, and says so in the column leftOut."
     },
     mixinStandardHelpOptions = true,
@@ -154,14 +156,13 @@ public final class AssignCommand implements Callable<Integer> {
 
   /// Takes the chunks one at a time.
   private static final class Assignment {
-    private static final List<String> ADDED_COLUMNS = List.of("site", "distance", "leftOut");
-
     private final Plan plan;
     private final List<String> columns;
     private final Scope scope;
     private final Area area;
     private final AuditRequest audit;
     private final boolean mayLeaveOut;
+    private final boolean hasCodes;
     private long assigned;
     private long beyondRadius;
     private long leftOut;
@@ -173,15 +174,28 @@ public final class AssignCommand implements Callable<Integer> {
       this.area = new Area(plan.space(), scope.within(), scope.exclude());
       this.audit = AuditRequest.counting(plan.sites());
       this.mayLeaveOut = !scope.equals(Scope.EVERYTHING) || !plan.complete();
+      this.hasCodes = plan.labels().stream().anyMatch(label -> !label.code().isEmpty());
     }
 
     List<String> header() {
-      List<String> added = ADDED_COLUMNS.subList(0, mayLeaveOut ? 3 : 2);
+      List<String> added = added("site", "distance", "leftOut", "siteCode");
       return RowText.distinctNames(
           Stream.concat(
                   columns.stream().map(name -> added.contains(name) ? "input_" + name : name),
                   added.stream())
               .toList());
+    }
+
+    /// The fields that this plan adds to a row, or their names.
+    private List<String> added(String site, String distance, String isLeftOut, String code) {
+      var fields = new ArrayList<>(List.of(site, distance));
+      if (mayLeaveOut) {
+        fields.add(isLeftOut);
+      }
+      if (hasCodes) {
+        fields.add(code);
+      }
+      return fields;
     }
 
     void write(DropFiles.Chunk chunk, CsvWriter csv) {
@@ -198,17 +212,15 @@ public final class AssignCommand implements Callable<Integer> {
             || plan.missing().contains(partition)
             || !area.contains(drops.coordinates(), drops.offset(drop))) {
           leftOut++;
-          fields.addAll(List.of("", "", "true"));
+          fields.addAll(added("", "", "true", ""));
         } else {
           int site = audit.siteOf(drops, drop);
           double distance = drops.distance(drop, plan.sites(), site);
           assigned++;
           beyondRadius += distance > plan.radius() ? 1 : 0;
+          SiteLabel label = plan.labels().get(site);
           fields.addAll(
-              List.of(Long.toString(plan.labels().get(site).id()), Double.toString(distance)));
-          if (mayLeaveOut) {
-            fields.add("false");
-          }
+              added(Long.toString(label.id()), Double.toString(distance), "false", label.code()));
         }
         csv.writeRecord(fields);
       }

@@ -2,6 +2,9 @@ package depot.cli.plans;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import depot.plan.SiteCodes;
 import depot.cli.common.ParallelTasks;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.common.ShutdownCleanup;
@@ -64,20 +67,28 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
     }
   }
 
-  /// Large tables keep only their names and ids, and then nothing, rather than be refused.
+  /// Large tables keep only their names, ids and codes, and then nothing, rather than be refused.
   private Question withinLimits(Question question) {
     SiteColumns.Given given = question.columns();
-    for (List<String> kept : List.of(List.of("name", "id"), List.<String>of())) {
+    for (boolean keepsNames : List.of(true, false)) {
       if (given.fixed().size() + given.candidates().size() > MAX_COLUMN_VALUES) {
+        UnaryOperator<SiteColumns> fewer =
+            table -> keepsNames ? namesAndCodes(table) : SiteColumns.NONE;
         given =
             new SiteColumns.Given(
-                given.fixed().only(kept), given.candidates().only(kept), given.from());
+                fewer.apply(given.fixed()), fewer.apply(given.candidates()), given.from());
         terminal.warn(
             "the sites' columns have over %,d values, so the cluster gets only %s"
-                .formatted(MAX_COLUMN_VALUES, kept.isEmpty() ? "the coordinates" : kept));
+                .formatted(
+                    MAX_COLUMN_VALUES, keepsNames ? "names, ids and codes" : "the coordinates"));
       }
     }
     return question.withColumns(given);
+  }
+
+  private static SiteColumns namesAndCodes(SiteColumns table) {
+    return table.only(
+        Stream.concat(Stream.of("name"), new SiteCodes(table).columnNames().stream()).toList());
   }
 
   /// Fetches each partition at exactly the version that the plan names.

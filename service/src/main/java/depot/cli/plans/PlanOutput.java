@@ -60,6 +60,7 @@ public final class PlanOutput {
       lines.add("Plan %s is in %s".formatted(plan.id(), out));
     }
     lines.forEach(terminal::result);
+    PlanSummaryText.misplacedDepots(plan).forEach(terminal::warn);
     return plan.complete() ? ExitCode.DONE : ExitCode.PARTIAL;
   }
 

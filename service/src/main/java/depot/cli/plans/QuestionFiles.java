@@ -9,6 +9,7 @@ import depot.formats.RowText;
 import depot.formats.SiteFormats;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.SiteCodes;
 import depot.plan.SiteColumns;
 import depot.plan.Siting;
 import java.io.IOException;
@@ -78,10 +79,11 @@ final class QuestionFiles {
     return new SiteTable(chunks.stream().reduce(Points.of(space), Points::concat), columns(rows));
   }
 
-  /// The sites of `--from` with their ids and, from a plan's directory, the next id that is free.
+  /// The sites of `--from` with their ids and codes and, from a plan's directory, the next id that is free.
   static SiteTable start(Path given, int limit, FileOptions reading) {
     SiteTable table = sites(given, limit, reading);
-    var columns = new LinkedHashMap<>(table.columns().only(List.of("id")).valuesByName());
+    List<String> identifying = new SiteCodes(table.columns()).columnNames();
+    var columns = new LinkedHashMap<>(table.columns().only(identifying).valuesByName());
     nextSiteId(given.resolve(PlanFiles.PLAN))
         .ifPresent(next -> {
           var values = new ArrayList<>(Collections.nCopies(table.points().size(), ""));

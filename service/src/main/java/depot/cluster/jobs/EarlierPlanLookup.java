@@ -1,5 +1,7 @@
 package depot.cluster.jobs;
 
+import java.util.OptionalLong;
+import depot.planner.SiteIdRequest;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
 import depot.plan.Coverage;
@@ -20,17 +22,16 @@ import org.jspecify.annotations.Nullable;
 /// A search may begin without it, since that finds out which partitions are missing, and a partial
 /// plan hands its ids to no other. But a complete plan passes this publisher only once the earlier
 /// one is known, and if there is one, the planner must [start again][#mustRestart] from it.
-final class WarmStart implements PlanPublisher {
+final class EarlierPlanLookup implements PlanPublisher {
   private final PlanArchive archive;
   private final Question question;
   private final PlanPublisher next;
   private @Nullable Plan earlier;
-  private long leastNewSiteId;
   private boolean known;
   private String failure = "";
   private volatile boolean mustRestart;
 
-  WarmStart(PlanArchive archive, Question question, PlanPublisher next) {
+  EarlierPlanLookup(PlanArchive archive, Question question, PlanPublisher next) {
     this.archive = archive;
     this.question = question;
     this.next = next;
@@ -52,9 +53,7 @@ final class WarmStart implements PlanPublisher {
 
   private boolean tryToFind(Duration timeout) {
     try {
-      Plan found = archive.earlier(question, timeout).orElse(null);
-      leastNewSiteId = archive.leastNewSiteId(question, found == null ? 0 : found.id(), timeout);
-      earlier = found;
+      earlier = archive.earlier(question, timeout).orElse(null);
       known = true;
       failure = "";
     } catch (ArchiveUnavailableException e) {
@@ -99,7 +98,7 @@ final class WarmStart implements PlanPublisher {
   public Optional<Plan> publish(Plan plan) {
     if (!known && plan.complete()) {
       // Nothing else is left to do, and a slow catalog may need longer than the first tries had.
-      mustRestart = tryToFind(Timing.CLIENT_COMMIT) && (earlier != null || leastNewSiteId > 0);
+      mustRestart = tryToFind(Timing.CLIENT_COMMIT) && earlier != null;
       if (!known) {
         return Optional.empty();
       }
@@ -108,8 +107,13 @@ final class WarmStart implements PlanPublisher {
   }
 
   @Override
-  public long leastNewSiteId() {
-    return leastNewSiteId;
+  public void expectSiteIds(SiteIdRequest request) {
+    next.expectSiteIds(request);
+  }
+
+  @Override
+  public OptionalLong takeSiteIds(SiteIdRequest request, Deadline timeout) {
+    return next.takeSiteIds(request, timeout);
   }
 
   @Override
