@@ -1,0 +1,333 @@
+package depot.cluster.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.awaitility.Awaitility.await;
+
+import depot.planner.SiteIdRequest;
+import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.Member;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.plan.Scope;
+import depot.plan.SiteColumns;
+import depot.plan.SiteLabel;
+import depot.planner.PlanOutcome;
+import depot.planner.Planner;
+import depot.query.LocalDropSource;
+import depot.query.PartitionSnapshot;
+import depot.search.Deadline;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Real planners and archives. Each partition has two drops of its own, so a plan for two sites in
+/// one partition is exact, and far from any other's.
+@Timeout(120)
+class SiteIdsTest {
+  private static final int PARTITIONS = 34;
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+
+  @TempDir Path directory;
+  private final FakeNetwork network = new FakeNetwork(5, 2);
+  private final List<PlanArchive> archives = new ArrayList<>();
+  private final Queue<String> commands = new ConcurrentLinkedQueue<>();
+  private final List<PartitionSnapshot> partitions = new ArrayList<>();
+  private volatile FakeCatalog catalog;
+  private volatile Consumer<String> afterCommand = _ -> {};
+
+  @BeforeEach
+  void start() {
+    IntStream.range(0, PARTITIONS).forEach(p -> partitions.add(partition(p, 1, 0)));
+    found(Duration.ZERO);
+  }
+
+  /// A new cluster with the same drops.
+  private void found(Duration later) {
+    catalog = new FakeCatalog();
+    catalog.jumpTimeOfDay(later);
+    archives.clear();
+    for (Member member : network.members()) {
+      archives.add(
+          new PlanArchive(
+              network.topologyOf(member.id()),
+              network.peersOf(member.id()),
+              catalog.withLog(this::submit),
+              directory.resolve(member.id()),
+              1 << 30));
+    }
+  }
+
+  @AfterEach
+  void awaitCopies() {
+    network.members().forEach(member -> network.dead.add(member.id()));
+    await().until(() -> network.underWay.get() == 0);
+  }
+
+  @Test
+  void plansThatAreMadeAtOnceOnSeveralPlannersShareNoId() throws Exception {
+    List<Callable<Plan>> questions =
+        IntStream.range(0, 12).<Callable<Plan>>mapToObj(p -> () -> plan(p % 5, only(p))).toList();
+    var ids = new ArrayList<Long>();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Plan> plan : threads.invokeAll(questions)) {
+        ids.addAll(ids(plan.get()));
+      }
+    }
+
+    assertThat(ids).hasSize(24).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void everyKindOfQuestionTakesNewIds() throws IOException {
+    Points places = Points.of(Space.EUCLIDEAN_2, 0, 0, 0, 1);
+    var ids = new ArrayList<Long>();
+    for (Question question :
+        List.of(
+            only(0),
+            only(0).withFresh(true),
+            only(0).withFrom(places),
+            only(0).withCandidates(places),
+            Question.score(places),
+            Question.fewestSites(1e6).withSeconds(0))) {
+      ids.addAll(ids(plan(question)));
+    }
+
+    assertThat(ids).hasSize(11).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aPlanThatCouldNotBeReadWhenItWasDeletedLendsItsIdsToNone() throws IOException {
+    Plan first = plan(only(0));
+    List<String> holders = archives.getFirst().before(9, null, 1).first().orElseThrow().holders();
+    int other =
+        IntStream.range(0, archives.size())
+            .filter(node -> !holders.contains(network.members().get(node).id()))
+            .findFirst()
+            .orElseThrow();
+    network.dead.addAll(holders);
+    archives.get(other).delete(first.id());
+    network.dead.clear();
+    partitions.set(0, partition(0, 2, 500));
+
+    assertThat(ids(plan(other, only(0)))).doesNotContainAnyElementsOf(ids(first));
+  }
+
+  @Test
+  void aDeletedPlansSeriesLeavesNoNameInTheCatalog() throws IOException {
+    Plan plan = plan(only(0));
+    String name = archives.getFirst().before(9, null, 1).first().orElseThrow().header().subject();
+    assertThat(name).matches("series [0-9a-f]{32}");
+    archives.getFirst().delete(plan.id());
+
+    assertThat(catalog.checkpoint()).doesNotContain(name, Level4Subject.of(plan.question()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {40, 5_000_000_001L})
+  void theIdsThatAUserGaveGoToNoOtherSite(long id) throws IOException {
+    assertThat(ids(plan(scoreWithId(Long.toString(id))))).containsExactly(id);
+
+    assertThat(ids(plan(only(1)))).allMatch(it -> it > id);
+  }
+
+  @Test
+  void butAHugeOneDoesNotUseTheCounterUp() throws IOException {
+    assertThat(ids(plan(scoreWithId("999999999999999")))).containsExactly(999_999_999_999_999L);
+
+    assertThat(ids(plan(only(1)))).allMatch(it -> it < 100);
+  }
+
+  /// Just after a restore the counter stands at its ceiling, and the user's id is above that.
+  @Test
+  void norIsOneAboveTheCeilingGivenToAnotherSiteOfItsPlan() throws IOException {
+    archives.getFirst().skipIdsOfLostClusters();
+    long last = ids(plan(only(0))).getLast();
+    for (long ahead = 1; ahead < 12; ahead++) {
+      long id = last + ahead;
+      Question fixed = scoreWithId(Long.toString(id));
+      Plan plan = plan(only(1).withFresh(true).withFixed(fixed.fixed()).withColumns(fixed.columns()));
+      assertThat(ids(plan).subList(1, 3)).allMatch(it -> it > id);
+      last = ids(plan).getLast();
+    }
+  }
+
+  @Test
+  void theIdsAreTakenWhileTheCutIsAudited() throws IOException {
+    plan(only(0));
+    commands.clear();
+    ArchivePublisher publisher = archives.getFirst().publisherFor("a", Requester.USER);
+    var request = new SiteIdRequest(2, new long[0]);
+    var _ = publisher.beginCut(InstantSource.system(), minute());
+    publisher.expectSiteIds(request);
+    await().until(() -> commands.size() == 1);
+
+    assertThat(publisher.takeSiteIds(request, minute())).isPresent();
+    assertThat(commands).hasSize(1);
+    commands.clear();
+    plan(only(1).withFresh(true));
+    assertThat(commands).filteredOn(it -> it.contains("take-site-ids")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FormatLevels.FULLER_RECORDS, FormatLevels.RELEASE_0_2})
+  void questionsWithOneOldHashKeepTheirOwnSeries(int levelOfFirstPlans) throws IOException {
+    Question question = only(1, 2).withName("nightly");
+    Question other = only(0, 33).withName("nightly");
+    assertThat(Level4Subject.of(question)).isEqualTo(Level4Subject.of(other));
+    network.setFormatLevel(levelOfFirstPlans);
+    Plan first = plan(question);
+    Plan second = plan(other);
+    network.setFormatLevel(FormatLevels.RELEASE_0_2);
+
+    for (int night = 0; night < 2; night++) {
+      first = planAfter(first, question.withMaxMoved(0));
+      second = planAfter(second, other.withMaxMoved(0));
+    }
+  }
+
+  private Plan planAfter(Plan earlier, Question question) throws IOException {
+    Plan next = plan(question);
+    assertThat(next.movement()).extracting(Plan.Movement::fromPlan).isEqualTo(earlier.id());
+    assertThat(ids(next)).containsExactlyInAnyOrderElementsOf(ids(earlier));
+    return next;
+  }
+
+  @Test
+  void afterAnUpgradeNoIdOfAnOlderPlanIsGivenAgain() throws IOException {
+    network.setFormatLevel(FormatLevels.FULLER_RECORDS);
+    Plan old = plan(only(0));
+    archives.getFirst().delete(old.id());
+    archives.getFirst().close("\0site ids of 2 Anywhere[] 7840", "1 2");
+    assertThat(commands).noneMatch(it -> it.contains("series"));
+    network.setFormatLevel(FormatLevels.RELEASE_0_2);
+
+    assertThat(ids(plan(only(0)))).allMatch(id -> id >= 1 << 30);
+    assertThat(catalog.checkpoint()).doesNotContain("site ids of");
+  }
+
+  @Test
+  void norAreThoseThatAnOlderSeriesCountedOnFromAUsersId() throws IOException {
+    Question given = scoreWithId("5000000001");
+    Question question = only(1).withFixed(given.fixed()).withColumns(given.columns());
+    network.setFormatLevel(FormatLevels.FULLER_RECORDS);
+    Plan old = plan(question);
+    archives.getFirst().delete(old.id());
+    network.setFormatLevel(FormatLevels.RELEASE_0_2);
+
+    assertThat(ids(plan(question)).subList(1, 3)).doesNotContainAnyElementsOf(ids(old));
+  }
+
+  @Test
+  void aPlanWithIdsOfLevel4IsRefusedOnceTheCounterHasBegun() throws IOException {
+    plan(only(0));
+    network.setFormatLevel(FormatLevels.FULLER_RECORDS);
+    ArchivePublisher behind = archives.getLast().publisherFor("a", Requester.USER);
+
+    assertThat(behind.publish(SamplePlans.issuedBy(behind, SamplePlans.at(null, 1)))).isEmpty();
+  }
+
+  @Test
+  void eachRestoreGoesOnAboveTheIdsOfTheClusterBefore() throws IOException {
+    Plan last = plan(only(0));
+    for (int restores = 1; restores <= 3; restores++) {
+      found(Duration.ofSeconds(restores));
+      archives.getLast().skipIdsOfLostClusters();
+      Plan before = last;
+      last = plan(only(0));
+
+      assertThat(last.id()).isGreaterThan(before.id());
+      assertThat(ids(last)).allMatch(id -> id >= before.nextSiteId() && id < 1e15);
+    }
+  }
+
+  @Test
+  void idsThatWereTakenJustBeforeARestoreAreNotUsed() throws IOException {
+    var restored = new AtomicBoolean();
+    afterCommand =
+        command -> {
+          if (command.contains("take-site-ids") && !restored.getAndSet(true)) {
+            assertThatCode(archives.getLast()::skipIdsOfLostClusters)
+                .doesNotThrowAnyException();
+          }
+        };
+
+    assertThat(ids(plan(only(0).withFresh(true)))).allMatch(id -> id > 1e12);
+  }
+
+  private Optional<byte[]> submit(String table, byte[] command, Duration timeout) {
+    Optional<byte[]> reply = catalog.submit(table, command, timeout);
+    commands.add(new String(command, UTF_8));
+    afterCommand.accept(new String(command, UTF_8));
+    return reply;
+  }
+
+  private static Question only(Integer... partitions) {
+    return Question.of(2, 0).withScope(new Scope(Arrays.asList(partitions), List.of(), List.of()));
+  }
+
+  private static Question scoreWithId(String id) {
+    var ids = new SiteColumns(Map.of("id", List.of(id)));
+    return Question.score(Points.of(Space.EUCLIDEAN_2, -9_000, 0))
+        .withColumns(new SiteColumns.Given(ids, SiteColumns.NONE, SiteColumns.NONE));
+  }
+
+  private Plan plan(Question question) throws IOException {
+    return plan(0, question);
+  }
+
+  private Plan plan(int node, Question question) throws IOException {
+    PlanArchive archive = archives.get(node);
+    Plan earlier = question.startsWarm() ? archive.earlier(question, MINUTE).orElse(null) : null;
+    var drops = new LocalDropSource(Space.EUCLIDEAN_2, partitions, ForkJoinPool.commonPool());
+    ArchivePublisher publisher = archive.publisherFor(UUID.randomUUID().toString(), Requester.USER);
+    // At a tenth of the speed, a slow machine refuses nothing.
+    Deadline deadline = Deadline.after(0, () -> System.nanoTime() / 10);
+    PlanOutcome outcome =
+        new Planner(drops, publisher, InstantSource.system(), 0)
+            .answer(question.withThreads(1), deadline, earlier, _ -> {});
+    assertThat(outcome).isInstanceOf(PlanOutcome.Issued.class);
+    return ((PlanOutcome.Issued) outcome).plan();
+  }
+
+  private static Deadline minute() {
+    return Deadline.after(60, System::nanoTime);
+  }
+
+  private static List<Long> ids(Plan plan) {
+    return plan.labels().stream().map(SiteLabel::id).toList();
+  }
+
+  private static PartitionSnapshot partition(int partition, long version, double y) {
+    Points drops = Points.of(Space.EUCLIDEAN_2, 100 * partition, y, 100 * partition, y + 1);
+    return PartitionSnapshot.of(partition, version, List.of(Segment.of(drops)));
+  }
+}
