@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import depot.raft.replica.RatisReplication;
 import depot.raft.storage.ReplicaDirectory;
 import depot.store.DurableFiles;
 import java.io.IOException;
@@ -54,6 +55,7 @@ public final class TestGroup implements AutoCloseable {
     final Path directory;
     final LineListMachine machine;
     public List<RaftMember> knownMembers = List.of();
+    String machineLabel;
     UUID cluster = new UUID(0, 0);
     Optional<String> secret = Optional.of("shared");
     volatile InetSocketAddress bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -62,6 +64,7 @@ public final class TestGroup implements AutoCloseable {
 
     Node(String id, Path root) {
       peer = new RaftMember(id, "127.0.0.1:1");
+      machineLabel = id;
       directory = root.resolve(id);
       machine = new LineListMachine(root.resolve(id + "-diary"));
     }
@@ -73,9 +76,16 @@ public final class TestGroup implements AutoCloseable {
         }
         try {
           replication =
-              Replication.start(
+              RatisReplication.start(
                   new Replication.Settings(
-                      cluster, peer, bind, directory, secret, Optional.empty()));
+                      cluster,
+                      peer,
+                      machineLabel,
+                      bind,
+                      directory,
+                      secret,
+                      Optional.empty(),
+                      () -> false));
         } catch (IOException portTaken) {
           assertThat(attempt).as("%s", portTaken).isLessThan(3);
         }
