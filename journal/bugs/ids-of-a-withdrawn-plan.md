@@ -21,7 +21,7 @@ On three processes, a purge withdrew a plan with site 2 in Montana, and the next
 
 ## What remains
 
-The ids can still be used again in these cases. Each would need the number in the catalog's own record of the plan, which takes a format level.
+Format level 5 replaced all this with [one counter in the catalog](../decisions/site-ids.md). Until then the ids could still be used again in these cases.
 
 - No holder serves the plan when it is deleted. The deletion goes ahead, since hiding a plan matters more. `PlanArchiveTest.norAreThoseOfOneThatCouldNotBeReadWhenItWasDeleted` is expected to fail.
 - A node of an earlier release deletes the plan, or makes the next.

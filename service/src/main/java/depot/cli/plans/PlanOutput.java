@@ -59,8 +59,8 @@ public final class PlanOutput {
       }
       lines.add("Plan %s is in %s".formatted(plan.id(), out));
     }
-    lines.forEach(terminal::result);
     PlanSummaryText.misplacedDepots(plan).forEach(terminal::warn);
+    lines.forEach(terminal::result);
     return plan.complete() ? ExitCode.DONE : ExitCode.PARTIAL;
   }
 
