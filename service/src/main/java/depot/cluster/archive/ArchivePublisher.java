@@ -2,9 +2,11 @@ package depot.cluster.archive;
 
 import depot.cluster.archive.PlanChainReply.TicketState;
 import depot.cluster.catalog.LeaderTime;
+import depot.cluster.membership.MissingPartitions;
 import depot.cluster.rpc.RpcTransport;
 import depot.plan.Coverage;
 import depot.plan.Plan;
+import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
 import depot.runtime.Timing;
 import depot.search.Deadline;
@@ -15,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,8 +28,8 @@ import org.slf4j.LoggerFactory;
 /// The header goes with the time that the catalog's leader gave before the cut was pinned. However
 /// long this node stalls after that, the chain refuses the plan once five seconds have passed.
 ///
-/// A plan costs the catalog one commit, and its reservation another. There are more only while it
-/// waits in the [PublicationQueue].
+/// A plan waits for one commit of the catalog, and its reservation for another. There are more only
+/// while it waits in the [PublicationQueue].
 public final class ArchivePublisher implements PlanPublisher {
   private static final Logger log = LoggerFactory.getLogger(ArchivePublisher.class);
 
@@ -73,10 +76,11 @@ public final class ArchivePublisher implements PlanPublisher {
   /// The ticket for which the chain may hold a reservation. The thread that renews it reads this.
   private volatile @Nullable PublicationTicket reserved;
 
+  private @Nullable CheckedDrops drops;
   private int lostReservations;
   private int savedBodies;
   private volatile boolean closed;
-  private volatile @Nullable String neverPublishable;
+  private volatile @Nullable PlanOutcome finalRefusal;
   private String lastFailure = NO_CATALOG;
   private boolean duplicate;
   private Optional<PlanListing> listing = Optional.empty();
@@ -99,6 +103,12 @@ public final class ArchivePublisher implements PlanPublisher {
     this.awaited = awaited;
     this.planner = planner;
     this.unnamedLimitBytes = unnamedLimitBytes;
+  }
+
+  /// From now on, a plan is published only if its cut of these drops passes their check, and the
+  /// catalog then records that cut.
+  public void publishOnlyCutsOf(CheckedDrops checked) {
+    drops = checked;
   }
 
   @Override
@@ -156,7 +166,11 @@ public final class ArchivePublisher implements PlanPublisher {
       if (renewing) {
         Thread.startVirtualThread(() -> renewWhileReserved(current));
       }
-      return Optional.of(pinned.raisedTo(reply.raised()));
+      Coverage cut = pinned.raisedTo(reply.raised());
+      if (drops != null) {
+        drops.expect(cut);
+      }
+      return Optional.of(cut);
     } catch (ArchiveUnavailableException _) {
       return fail(NO_CATALOG);
     } catch (InterruptedException _) {
@@ -173,6 +187,38 @@ public final class ArchivePublisher implements PlanPublisher {
           "a plan issued at %s, but the last cut began at %s"
               .formatted(plan.issuedAt(), current.cutBegan()));
     }
+    if (drops == null) {
+      return publish(plan, current, null);
+    }
+    Comparison found = drops.comparisonOf(plan.coverage(), commitTimeout()).orElse(null);
+    if (found == null) {
+      return fail(
+          "its cut could not be compared with the catalog's records in time. See 'depot status',"
+              + " and ask again");
+    }
+    if (requester == Requester.SCHEDULE && !found.restoring().isEmpty()) {
+      // Not even as a partial plan: a date has only one.
+      String reason = found.causesAmong(found.restoring()).getLast().detail();
+      finalRefusal = new PlanOutcome.Unavailable(reason, List.copyOf(found.restoring()));
+      return fail(reason);
+    }
+    SortedSet<Integer> failed = plan.coverage().partitions();
+    failed.removeAll(found.sound().partitions());
+    if (failed.isEmpty()) {
+      boolean belowLevel5 = found.records().equals(PartitionRecords.Snapshot.NONE);
+      return publish(plan, current, belowLevel5 ? null : found.advance());
+    }
+    return fail(
+        found.causesAmong(failed).stream()
+            .map(MissingPartitions::detail)
+            .findFirst()
+            .orElse(
+                "partitions %s were not compared with the catalog's records. See 'depot status', and ask again"
+                    .formatted(failed)));
+  }
+
+  private Optional<Plan> publish(
+      Plan plan, PublicationTicket current, RecordCommand.@Nullable Advance compared) {
     try {
       PlanBody body = PlanBody.of(plan);
       if (body.bytes().length > MAX_BODY_BYTES) {
@@ -209,7 +255,8 @@ public final class ArchivePublisher implements PlanPublisher {
               holders,
               newestSeen,
               unnamedLimitBytes,
-              (long) (1e9 * awaited.secondsElapsed())));
+              (long) (1e9 * awaited.secondsElapsed()),
+              compared));
     } catch (ArchiveUnavailableException e) {
       log.warn("The plan for request {} may not be published: {}", request, e.getMessage());
       return fail(NO_CATALOG);
@@ -239,9 +286,9 @@ public final class ArchivePublisher implements PlanPublisher {
     return closed;
   }
 
-  /// Why no plan for this question could be published, if that has turned out.
-  public Optional<String> neverPublishable() {
-    return Optional.ofNullable(neverPublishable);
+  /// How the request ends, if it has turned out that no further attempt could be published.
+  public Optional<PlanOutcome> finalRefusal() {
+    return Optional.ofNullable(finalRefusal);
   }
 
   /// Asks the catalog whether the request is closed. Any thread may call it.
@@ -341,7 +388,7 @@ public final class ArchivePublisher implements PlanPublisher {
   }
 
   private <T> Optional<T> failForGood(String reason) {
-    neverPublishable = reason;
+    finalRefusal = new PlanOutcome.Unanswerable(reason);
     return fail(reason);
   }
 
