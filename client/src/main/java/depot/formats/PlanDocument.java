@@ -8,6 +8,7 @@ import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Demand;
 import depot.plan.Distances;
+import depot.plan.MisplacedDepot;
 import depot.plan.OpenLoad;
 import depot.plan.Plan;
 import depot.plan.Question;
@@ -69,6 +70,7 @@ record PlanDocument(
     Optional<Long> nextSiteId,
     Optional<List<Plan.Step>> steps,
     Optional<List<SuspectEntry>> suspects,
+    Optional<List<MisplacedDepot>> misplaced,
     List<PartitionEntry> partitions,
     List<SiteEntry> sites,
     Optional<List<JsonNode>> smallerPlans) {
@@ -212,6 +214,7 @@ record PlanDocument(
         onlyIf(plan.nextSiteId() > SiteLabel.idAfter(plan.labels()), plan.nextSiteId()),
         Optional.of(plan.steps()),
         Optional.of(SuspectSite.of(plan).stream().map(site -> entryOf(plan, site)).toList()),
+        Optional.of(MisplacedDepot.of(plan)).filter(all -> !all.isEmpty()),
         plan.coverage().entries().stream().map(entry -> PartitionEntry.of(plan, entry)).toList(),
         IntStream.range(0, plan.sites().size()).mapToObj(site -> SiteEntry.of(plan, site)).toList(),
         onlyIf(
@@ -307,6 +310,7 @@ record PlanDocument(
         Optional.of(plan.certificate().discs().kernelTables() != null),
         faults);
     compare("nextSiteId", nextSiteId, Optional.of(plan.nextSiteId()), faults);
+    compare("misplaced", misplaced, actual.misplaced, faults);
     compare("leastSites", leastSites, actual.leastSites, faults);
     for (int site = 0; site < sites.size() && faults.size() < MAX_FALSE_FIELDS_LISTED; site++) {
       SiteEntry stated = sites.get(site);

@@ -1,9 +1,9 @@
 package depot.formats;
 
-import depot.plan.SiteCodes;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.plan.Question;
+import depot.plan.SiteCodes;
 import depot.plan.SiteColumns;
 import depot.plan.Siting;
 import java.util.Arrays;

@@ -23,7 +23,8 @@ public record SiteColumns(Map<String, List<String>> valuesByName) {
   ///
   /// @param fixed of the fixed depots
   /// @param candidates of the candidate sites
-  /// @param from of the sites to start from. Only their ids, codes and [SiteColumns#NEXT_SITE_ID] are used
+  /// @param from of the sites to start from. Only their ids, codes and [SiteColumns#NEXT_SITE_ID]
+  ///   are used
   public record Given(SiteColumns fixed, SiteColumns candidates, SiteColumns from) {
     /// No columns at all.
     public static final Given NONE =

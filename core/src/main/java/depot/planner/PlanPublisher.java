@@ -11,9 +11,9 @@ import java.util.OptionalLong;
 /// Puts the plans of one question into an order of all plans, along which no partition's version
 /// falls. One thread uses it.
 ///
-/// An attempt calls [#beginCut], pins, may [#reserve], audits, [takes ids][#takeSiteIds], calls [#publish], and ends with
-/// [#release]. Safety rests on [#publish] alone. A reservation only keeps quicker planners from
-/// overtaking this one.
+/// An attempt calls [#beginCut], pins, may [#reserve], audits, [takes ids][#takeSiteIds], calls
+/// [#publish], and ends with [#release]. Safety rests on [#publish] alone. A reservation only keeps
+/// quicker planners from overtaking this one.
 public interface PlanPublisher {
   /// For drops that never change, as in files. The cut is as current at the end as at its
   /// beginning, so the plan counts as published when it is issued.
@@ -39,9 +39,9 @@ public interface PlanPublisher {
   /// while the cut is audited.
   default void expectSiteIds(SiteIdRequest request) {}
 
-  /// The first of the consecutive ids for the new sites of a plan that is about to be published;
-  /// or empty if they could not be had in time. None is taken, and a publisher of several plans
-  /// gives none to any other.
+  /// The first of the consecutive ids for the new sites of a plan that is about to be published; or
+  /// empty if they could not be had in time. None is taken, and a publisher of several plans gives
+  /// none to any other.
   default OptionalLong takeSiteIds(SiteIdRequest request, Deadline timeout) {
     return OptionalLong.of(request.firstFree());
   }
@@ -57,5 +57,4 @@ public interface PlanPublisher {
   default String lastFailure() {
     return "it was not accepted. Ask again";
   }
-
 }

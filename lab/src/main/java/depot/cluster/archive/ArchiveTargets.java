@@ -108,6 +108,9 @@ public final class ArchiveTargets {
             new PlanChainCommand.Reopen("b", "note"),
             new PlanChainCommand.Latest("nightly"),
             new PlanChainCommand.Earlier("2", null),
+            new PlanChainCommand.TakeSiteIds(2, 40, "key"),
+            new PlanChainCommand.EarlierInSeries("series 0", "2", "nightly", List.of(1L)),
+            new PlanChainCommand.SkipIds(new IdCeilings(70, 700), "key"),
             new PlanChainCommand.Before(9, null, 1),
             new PlanChainCommand.HeldBy("n0", 9, 2),
             new PlanChainCommand.Release(ticket("b")))

@@ -1,17 +1,17 @@
 package depot.cli.common;
 
-import depot.plan.MisplacedDepot;
-import depot.plan.SiteLabel;
 import depot.formats.BadInputException;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Demand;
 import depot.plan.Distances;
+import depot.plan.MisplacedDepot;
 import depot.plan.OpenLoad;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.SiteLabel;
 import depot.plan.Siting;
 import depot.plan.SuspectSite;
 import depot.spatial.NearestNeighbourIndex;
@@ -279,7 +279,9 @@ public final class PlanSummaryText {
                   depot.likelyAt()));
     }
     if (all.size() > MAX_DEPOTS_SHOWN) {
-      lines.add("and so for %s more; see \"misplaced\" in plan.json".formatted(all.size() - MAX_DEPOTS_SHOWN));
+      lines.add(
+          "and so for %s more; see \"misplaced\" in plan.json"
+              .formatted(all.size() - MAX_DEPOTS_SHOWN));
     }
     return lines;
   }

@@ -2,9 +2,6 @@ package depot.cli.plans;
 
 import static java.util.stream.Collectors.toSet;
 
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
-import depot.plan.SiteCodes;
 import depot.cli.common.ParallelTasks;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.common.ShutdownCleanup;
@@ -19,6 +16,7 @@ import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.SiteCodes;
 import depot.plan.SiteColumns;
 import depot.planner.PlanOutcome;
 import depot.verify.Verifier;
@@ -27,8 +25,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.NullNode;
 
 /// The drops of a running cluster.

@@ -79,7 +79,8 @@ final class QuestionFiles {
     return new SiteTable(chunks.stream().reduce(Points.of(space), Points::concat), columns(rows));
   }
 
-  /// The sites of `--from` with their ids and codes and, from a plan's directory, the next id that is free.
+  /// The sites of `--from` with their ids and codes and, from a plan's directory, the next id that
+  /// is free.
   static SiteTable start(Path given, int limit, FileOptions reading) {
     SiteTable table = sites(given, limit, reading);
     List<String> identifying = new SiteCodes(table.columns()).columnNames();

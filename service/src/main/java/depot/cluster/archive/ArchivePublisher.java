@@ -8,6 +8,7 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
+import depot.planner.SiteIdRequest;
 import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /// long this node stalls after that, the chain refuses the plan once five seconds have passed.
 ///
 /// A plan waits for one commit of the catalog, and its reservation for another. There are more only
-/// while it waits in the [PublicationQueue].
+/// while it waits in the [PublicationQueue]. Its [site ids][SiteIdLease] are taken meanwhile.
 public final class ArchivePublisher implements PlanPublisher {
   private static final Logger log = LoggerFactory.getLogger(ArchivePublisher.class);
 
@@ -71,7 +73,11 @@ public final class ArchivePublisher implements PlanPublisher {
   private final Deadline awaited;
   private final String planner;
   private final long unnamedLimitBytes;
+  private final SiteIdLease siteIds;
   private @Nullable PublicationTicket ticket;
+
+  /// Whether the last ids were given without the catalog's counter, as at format level 4.
+  private boolean idsUncounted;
 
   /// The ticket for which the chain may hold a reservation. The thread that renews it reads this.
   private volatile @Nullable PublicationTicket reserved;
@@ -103,6 +109,7 @@ public final class ArchivePublisher implements PlanPublisher {
     this.awaited = awaited;
     this.planner = planner;
     this.unnamedLimitBytes = unnamedLimitBytes;
+    this.siteIds = new SiteIdLease(chain);
   }
 
   /// From now on, a plan is published only if its cut of these drops passes their check, and the
@@ -180,6 +187,26 @@ public final class ArchivePublisher implements PlanPublisher {
   }
 
   @Override
+  public void expectSiteIds(SiteIdRequest request) {
+    if (archive.hasNumbering()) {
+      siteIds.prefetch(request, currentTicket().cutBegan().timeOfDay());
+    }
+  }
+
+  @Override
+  public OptionalLong takeSiteIds(SiteIdRequest request, Deadline timeout) {
+    idsUncounted = !archive.hasNumbering();
+    if (idsUncounted) {
+      return PlanPublisher.super.takeSiteIds(request, timeout);
+    }
+    OptionalLong first = siteIds.await(request, currentTicket().cutBegan().timeOfDay(), timeout);
+    if (first.isEmpty()) {
+      lastFailure = NO_CATALOG;
+    }
+    return first;
+  }
+
+  @Override
   public Optional<Plan> publish(Plan plan) {
     PublicationTicket current = currentTicket();
     if (!current.cutBegan().timeOfDay().equals(plan.issuedAt())) {
@@ -234,9 +261,16 @@ public final class ArchivePublisher implements PlanPublisher {
                         : ", or finish or close the %s open loads that it lists: see 'depot loads'"
                             .formatted(openLoads)));
       }
-      PlanHeader header = PlanHeader.of(request, plan, body);
+      PlanHeader header =
+          idsUncounted || !archive.hasNumbering()
+              ? PlanHeader.of(request, plan, body)
+              : PlanHeader.of(
+                  request, chain.seriesOf(plan.question(), commitTimeout()), plan, body);
       // Read before the body is saved, and never again: see PlanChain.MAX_LAG.
       long newestSeen = chain.newestSeen();
+      if (siteIds.predatesARestore(newestSeen)) {
+        return fail("a restore began meanwhile. Ask again when it has ended");
+      }
       savedBodies++;
       List<String> holders = bodies.save(body, header.body()).orElse(null);
       if (holders == null) {

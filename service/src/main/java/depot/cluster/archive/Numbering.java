@@ -1,12 +1,13 @@
 package depot.cluster.archive;
 
 import java.util.Objects;
+import java.util.UUID;
 
 /// What the [PlanChain] keeps from format level 5 to name series of plans and to number sites.
 ///
 /// @param seriesKey random, and the same for the cluster's life: see [PlanSeries]
 /// @param nextSiteId the cluster's one counter of site ids. It never falls
-record Numbering(String seriesKey, long nextSiteId) {
+public record Numbering(String seriesKey, long nextSiteId) {
   /// Earlier levels numbered each series by itself, from 0 or from above a user's ids, and kept the
   /// numbers only in bodies, which may be gone. So a chain with such plans counts from here. The
   /// number fits 32 bits, and is not round, as users' ids often are.
@@ -15,8 +16,12 @@ record Numbering(String seriesKey, long nextSiteId) {
   /// How far such a series may have counted on from a user's id that is beyond even that.
   static final long MAX_LEVEL_4_SERIES_IDS = 1L << 24;
 
-  Numbering {
+  public Numbering {
     Objects.requireNonNull(seriesKey, "seriesKey");
+  }
+
+  static String randomKey() {
+    return UUID.randomUUID().toString();
   }
 
   static Numbering first(String seriesKey, boolean hasOlderPlans) {

@@ -127,39 +127,13 @@ public final class PlanArchive {
     String request = listing.header().request();
     boolean scheduled = request.startsWith(Requester.SCHEDULED_ID_PREFIX);
     closeForGood(request, PLAN_DELETED.formatted(scheduled ? "schedule" : "user"));
-    rememberSiteIds(listing);
     chain.submit(new PlanChainCommand.Delete(id), Timing.CLIENT_COMMIT);
     unlisted.deleteEverywhere(listing);
   }
 
-  /// A plan that cannot be read must be deleted all the same.
-  private void rememberSiteIds(PlanListing listing) throws ArchiveUnavailableException {
-    if (!listing.header().complete()) {
-      return;
-    }
-    PlanBody front;
-    try {
-      front =
-          awaitBody(
-              listing, Timing.CLIENT_READ, () -> bodies.fetch(listing, PlanBody.Extent.FRONT));
-    } catch (ArchiveUnavailableException _) {
-      return;
-    }
-    new DeletedSiteIds(listing.id(), front.plan().nextSiteId())
-        .addTo(chain, listing.header().subject());
-  }
-
-  /// Above the site ids of the question's deleted plans, if one of those is newer than the plan
-  /// from which it starts. Call it after [#earlier].
-  ///
-  /// @param earlierId of that plan, or 0 if there is none
-  public long leastNewSiteId(Question question, long earlierId, Duration timeout)
-      throws ArchiveUnavailableException {
-    if (chain.newestSeen() == earlierId) {
-      return 0;
-    }
-    DeletedSiteIds deleted = DeletedSiteIds.read(chain, PlanHeader.subjectOf(question), timeout);
-    return deleted.newestPlan() > earlierId ? deleted.nextSiteId() : 0;
+  /// Whether the catalog counts site ids and names series: see [Numbering].
+  boolean hasNumbering() {
+    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_2;
   }
 
   /// What [#withdraw] did.
@@ -419,8 +393,27 @@ public final class PlanArchive {
   /// @param timeout for finding it, and again for reading it
   public Optional<Plan> earlier(Question question, Duration timeout)
       throws ArchiveUnavailableException {
-    var earlier = new PlanChainCommand.Earlier(PlanHeader.subjectOf(question), question.name());
-    List<PlanListing> found = chain.submit(earlier, timeout).listings();
+    String level4Subject = Level4Subject.of(question);
+    if (!hasNumbering()) {
+      return readFound(new PlanChainCommand.Earlier(level4Subject, question.name()), timeout);
+    }
+    String series = chain.seriesOf(question, timeout);
+    var others = new ArrayList<Long>();
+    while (true) {
+      Optional<Plan> found =
+          readFound(
+              new PlanChainCommand.EarlierInSeries(series, level4Subject, question.name(), others),
+              timeout);
+      if (found.isEmpty() || found.get().question().hasSameConstraints(question)) {
+        return found;
+      }
+      others.add(found.get().id());
+    }
+  }
+
+  private Optional<Plan> readFound(PlanChainCommand search, Duration timeout)
+      throws ArchiveUnavailableException {
+    List<PlanListing> found = chain.submit(search, timeout).listings();
     try {
       return found.isEmpty()
           ? Optional.empty()

@@ -64,7 +64,8 @@ public final class PlanChain implements CatalogTable {
       RequestNotes.Stored notes,
       List<PublicationQueue.Reservation> queue,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Long, Long> listedAtNanos,
-      @JsonInclude(JsonInclude.Include.NON_NULL) PartitionRecords.@Nullable Stored records) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) PartitionRecords.@Nullable Stored records,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Numbering numbering) {
     Saved {
       Objects.requireNonNull(time, "time");
       latestIds = new TreeMap<>(Map.copyOf(latestIds));
@@ -105,6 +106,10 @@ public final class PlanChain implements CatalogTable {
   private long[] floors = {};
 
   private PartitionRecords records = new PartitionRecords(null);
+
+  /// Absent until the first [PlanChainCommand.TakeSiteIds].
+  private @Nullable Numbering numbering;
+
   private RequestNotes notes = new RequestNotes();
 
   private PublicationQueue queue = new PublicationQueue(List.of());
@@ -148,7 +153,18 @@ public final class PlanChain implements CatalogTable {
         yield found(Stream.empty());
       }
       case PlanChainCommand.Delete(long id) -> found(delete(id).stream());
-      case PlanChainCommand.Earlier earlier -> found(earlier(earlier).stream());
+      case PlanChainCommand.Earlier(String subject, String name) ->
+          earlier(name, it -> it.header().subject().equals(subject));
+      case PlanChainCommand.EarlierInSeries search -> earlier(search.name(), search::matches);
+      case PlanChainCommand.TakeSiteIds(int count, long above, String seriesKey) -> {
+        numbering = beginNumbering(seriesKey).afterTaking(count, above);
+        yield found(Stream.empty()).withNumbering(numbering);
+      }
+      case PlanChainCommand.SkipIds(IdCeilings to, String seriesKey) -> {
+        numbering = beginNumbering(seriesKey).skippedTo(to.site());
+        newestId = Math.max(newestId, to.plan());
+        yield found(Stream.empty());
+      }
       case PlanChainCommand.Before(long before, String name, int limit) ->
           page(before, limit, listing -> isNamed(listing.header(), name));
       case PlanChainCommand.HeldBy(String node, long before, int limit) ->
@@ -195,6 +211,14 @@ public final class PlanChain implements CatalogTable {
       restored.list().forEach(mark -> raiseFloor(mark.partition(), mark.version()));
     }
     return found(Stream.empty()).withRecords(records.apply(command, floors));
+  }
+
+  private Numbering beginNumbering(String seriesKey) {
+    if (numbering != null) {
+      return numbering;
+    }
+    notes.removeLevel4SiteIds();
+    return Numbering.first(seriesKey, newestId > 0);
   }
 
   private void beginLevel3() {
@@ -284,6 +308,7 @@ public final class PlanChain implements CatalogTable {
         && publish.ticket().ageIfValid(now).isPresent()
         && !notes.mayBeClosed(header.request(), askedAtNanos)
         && !(publish.requester() == Requester.USER && isReserved(header.name()))
+        && (numbering == null || PlanSeries.isName(header.subject()))
         && !lowersAVersion(publish.versions())
         && records.admits(publish.compared(), publish.versions())
         && !mayBeSwept(publish.newestSeen(), newestId);
@@ -400,11 +425,10 @@ public final class PlanChain implements CatalogTable {
     notes.removeIfOpen(removed.header().request());
   }
 
-  private Optional<PlanListing> earlier(PlanChainCommand.Earlier earlier) {
-    Predicate<PlanHeader> onSubject =
-        header -> header.complete() && header.subject().equals(earlier.subject());
-    return newest(onSubject.and(header -> isNamed(header, earlier.name())))
-        .or(() -> newest(onSubject));
+  private PlanChainReply earlier(@Nullable String name, Predicate<PlanListing> inSeries) {
+    Predicate<PlanListing> wanted = inSeries.and(listing -> listing.header().complete());
+    PlanChainReply named = page(Long.MAX_VALUE, 1, wanted.and(it -> isNamed(it.header(), name)));
+    return named.first().isPresent() ? named : page(Long.MAX_VALUE, 1, wanted);
   }
 
   private Optional<PlanListing> move(PlanChainCommand.Move move) {
@@ -467,7 +491,7 @@ public final class PlanChain implements CatalogTable {
       @Nullable String note) {
     List<String> names = scheduleNames.values().stream().distinct().sorted().toList();
     return new PlanChainReply(
-        newestId, now, names, latestId, found, ticket, raised, note, null, null);
+        newestId, now, names, latestId, found, ticket, raised, note, null, null, null);
   }
 
   @Override
@@ -487,7 +511,8 @@ public final class PlanChain implements CatalogTable {
                 notes.stored(),
                 queue.reservations(),
                 listedAtNanos,
-                records.stored()));
+                records.stored(),
+                numbering));
   }
 
   @Override
@@ -506,6 +531,7 @@ public final class PlanChain implements CatalogTable {
     listings = new TreeMap<>();
     saved.listings().forEach(this::put);
     floors = saved.floors();
+    numbering = saved.numbering();
     records = new PartitionRecords(saved.records());
     notes = new RequestNotes(saved.notes());
     listedAtNanos = saved.listedAtNanos() == null ? null : new TreeMap<>(saved.listedAtNanos());

@@ -2,13 +2,16 @@ package depot.cluster.archive;
 
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.LeaderTime;
+import depot.plan.Question;
 import depot.runtime.Threads;
+import depot.runtime.Timing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /// The [PlanChain], from any node. Reads pass through the catalog's log, so none is stale.
@@ -22,6 +25,9 @@ final class PlanChainClient {
   private final Catalog catalog;
   private final AtomicLong newestSeen = new AtomicLong();
   private final LeaderClocks clocks = new LeaderClocks();
+
+  /// The cluster's, once a reply has had it.
+  private volatile @Nullable String seriesKey;
 
   PlanChainClient(Catalog catalog) {
     this.catalog = catalog;
@@ -47,6 +53,30 @@ final class PlanChainClient {
   /// How long ago a leader read its clock, if this node has had a reply from that leader.
   Optional<Duration> ageOf(LeaderTime time) {
     return clocks.ageOf(time, System.nanoTime());
+  }
+
+  /// The reply's counter stands just past the ids.
+  PlanChainReply takeSiteIds(int count, long above, Duration timeout)
+      throws ArchiveUnavailableException {
+    PlanChainReply reply =
+        submit(new PlanChainCommand.TakeSiteIds(count, above, Numbering.randomKey()), timeout);
+    seriesKey = reply.requireNumbering().seriesKey();
+    return reply;
+  }
+
+  /// Makes the ids of later plans and sites greater than any that another cluster has issued.
+  void skipIdsOfLostClusters() throws ArchiveUnavailableException {
+    LeaderTime now = submit(new PlanChainCommand.ReadClock(), Timing.CLIENT_COMMIT).time();
+    submit(
+        new PlanChainCommand.SkipIds(IdCeilings.at(now.timeOfDay()), Numbering.randomKey()),
+        Timing.CLIENT_COMMIT);
+  }
+
+  /// The name of a question's [series][PlanSeries]. Only a process's first costs a commit.
+  String seriesOf(Question question, Duration timeout) throws ArchiveUnavailableException {
+    String key = seriesKey;
+    return PlanSeries.nameOf(
+        question, key != null ? key : takeSiteIds(0, -1, timeout).requireNumbering().seriesKey());
   }
 
   static boolean fits(PlanChainCommand command) {

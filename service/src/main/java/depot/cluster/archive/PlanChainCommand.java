@@ -119,6 +119,69 @@ sealed interface PlanChainCommand {
   @JsonTypeName("earlier")
   record Earlier(String subject, @Nullable String name) implements PlanChainCommand {}
 
+  /// The same for a series, whose older plans have a subject that other series may share.
+  ///
+  /// @param passedOver the ids of plans that have turned out to be of those others
+  @JsonTypeName("earlier-in-series")
+  record EarlierInSeries(
+      String series, String level4Subject, @Nullable String name, List<Long> passedOver)
+      implements PlanChainCommand {
+    public EarlierInSeries {
+      Objects.requireNonNull(series, "series");
+      Objects.requireNonNull(level4Subject, "level4Subject");
+      passedOver = List.copyOf(passedOver);
+    }
+
+    boolean matches(PlanListing plan) {
+      String subject = plan.header().subject();
+      return (subject.equals(series) || subject.equals(level4Subject))
+          && !passedOver.contains(plan.id());
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_2;
+    }
+  }
+
+  /// Takes `count` consecutive site ids that are greater than `above`, and returns the [Numbering],
+  /// whose counter then stands just past them. Applied twice, it leaves a gap.
+  ///
+  /// The first of these, or of [SkipIds], begins the numbering. The chain then lists only plans
+  /// with the name of a [PlanSeries], since no others have their ids from the counter.
+  ///
+  /// @param seriesKey becomes the cluster's if it has none
+  @JsonTypeName("take-site-ids")
+  record TakeSiteIds(int count, long above, String seriesKey) implements PlanChainCommand {
+    public TakeSiteIds {
+      Objects.requireNonNull(seriesKey, "seriesKey");
+      if (count < 0) {
+        throw new IllegalArgumentException(count + " site ids");
+      }
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_2;
+    }
+  }
+
+  /// Raises the ids of later plans and sites to at least these.
+  ///
+  /// @param seriesKey becomes the cluster's if it has none
+  @JsonTypeName("skip-ids")
+  record SkipIds(IdCeilings to, String seriesKey) implements PlanChainCommand {
+    public SkipIds {
+      Objects.requireNonNull(to, "to");
+      Objects.requireNonNull(seriesKey, "seriesKey");
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_2;
+    }
+  }
+
   /// Finds up to `limit` plans with ids below `before`, the newest first.
   @JsonTypeName("list-before")
   record Before(long before, @Nullable String name, int limit) implements PlanChainCommand {}

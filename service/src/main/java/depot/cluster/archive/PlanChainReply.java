@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.catalog.LeaderTime;
 import depot.plan.Coverage;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.annotation.JsonDeserialize;
@@ -21,6 +22,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
 /// @param closed for a command about a request, whether that is closed to plans. Absent in the
 ///   reply of an earlier release
 /// @param records for a command on the records, what they are afterwards
+/// @param numbering for a command that takes site ids, as that left it
 public record PlanChainReply(
     long newestId,
     LeaderTime time,
@@ -33,7 +35,8 @@ public record PlanChainReply(
         Coverage raised,
     @Nullable String note,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean closed,
-    @JsonInclude(JsonInclude.Include.NON_NULL) PartitionRecords.@Nullable Snapshot records) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) PartitionRecords.@Nullable Snapshot records,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Numbering numbering) {
   /// Whether a ticket has a place in the publication queue.
   public enum TicketState {
     /// It never had one, or has been published, refused, released or evicted.
@@ -48,12 +51,51 @@ public record PlanChainReply(
 
   PlanChainReply withClosed(boolean isClosed) {
     return new PlanChainReply(
-        newestId, time, scheduleNames, latestId, listings, ticket, raised, note, isClosed, records);
+        newestId,
+        time,
+        scheduleNames,
+        latestId,
+        listings,
+        ticket,
+        raised,
+        note,
+        isClosed,
+        records,
+        numbering);
   }
 
   PlanChainReply withRecords(PartitionRecords.Snapshot snapshot) {
     return new PlanChainReply(
-        newestId, time, scheduleNames, latestId, listings, ticket, raised, note, closed, snapshot);
+        newestId,
+        time,
+        scheduleNames,
+        latestId,
+        listings,
+        ticket,
+        raised,
+        note,
+        closed,
+        snapshot,
+        numbering);
+  }
+
+  PlanChainReply withNumbering(Numbering left) {
+    return new PlanChainReply(
+        newestId,
+        time,
+        scheduleNames,
+        latestId,
+        listings,
+        ticket,
+        raised,
+        note,
+        closed,
+        records,
+        left);
+  }
+
+  Numbering requireNumbering() {
+    return Objects.requireNonNull(numbering, "numbering");
   }
 
   public Optional<PlanListing> first() {

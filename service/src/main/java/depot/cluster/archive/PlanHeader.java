@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /// What the catalog keeps of a plan: enough to list it, and to find and check its body.
 ///
 /// @param request the request that it answers; no request is answered twice
-/// @param subject equal for plans of which one is a good start for the other
+/// @param subject the name of its [PlanSeries], or before format level 5 a [Level4Subject]
 /// @param complete whether it covers every partition that its question asked for
 /// @param scoped whether that was only some of them
 /// @param body the body's [PlanBody#key]
@@ -39,11 +39,16 @@ public record PlanHeader(
     PlanBody.requireKey(body);
   }
 
+  /// As format level 4 lists it.
   static PlanHeader of(String request, Plan plan, PlanBody body) {
+    return of(request, Level4Subject.of(plan.question()), plan, body);
+  }
+
+  static PlanHeader of(String request, String subject, Plan plan, PlanBody body) {
     return new PlanHeader(
         request,
         plan.question().name(),
-        subjectOf(plan.question()),
+        subject,
         plan.question().kind(),
         plan.complete(),
         !plan.question().scope().hasAllPartitions(),
@@ -62,9 +67,5 @@ public record PlanHeader(
   /// Whether it may be served as the latest plan of its name.
   boolean isWholePlan() {
     return complete && !scoped && kind != Question.Kind.SCORE;
-  }
-
-  static String subjectOf(Question question) {
-    return Level4Subject.of(question);
   }
 }

@@ -59,10 +59,12 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
     }
   }
 
-  /// From now on these partitions are missing, each until its restore [ends][#finishRestore].
+  /// From now on these partitions are missing, each until its restore [ends][#finishRestore]. Plans
+  /// and sites get ids above any that the backup's cluster can have issued.
   ///
   /// @return false, and nothing is done, if a restore of one of them was abandoned
   public boolean beginRestore(List<Integer> restored) throws ArchiveUnavailableException {
+    records.chain().skipIdsOfLostClusters();
     return Collections.disjoint(
         records.submit(new RecordCommand.BeginRestore(restored), Timing.CLIENT_COMMIT).abandoned(),
         Set.copyOf(restored));

@@ -51,6 +51,10 @@ public final class RecordCheck {
         chain.submit(new PlanChainCommand.OnRecords(command), timeout).records());
   }
 
+  PlanChainClient chain() {
+    return chain;
+  }
+
   Snapshot read(Duration timeout) throws ArchiveUnavailableException {
     return isActive() ? submit(new RecordCommand.Read(null), timeout) : Snapshot.NONE;
   }

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,16 @@ final class RequestNotes {
 
   private static String withoutDrop(String text) {
     return NAMED_DROP.matcher(text).replaceAll("a drop is too far from all of them");
+  }
+
+  /// Level 4 kept the next site id of deleted plans as a note, under their [Level4Subject].
+  void removeLevel4SiteIds() {
+    Predicate<String> isSuch = request -> request.startsWith("\0site ids of ");
+    open.keySet().removeIf(isSuch);
+    closed.keySet().stream()
+        .filter(isSuch)
+        .toList()
+        .forEach(request -> closedChars -= chars(request, closed.remove(request)));
   }
 
   private boolean isNeverForgotten(String request) {

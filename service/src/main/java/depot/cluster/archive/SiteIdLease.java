@@ -46,14 +46,16 @@ final class SiteIdLease {
   }
 
   /// The first of the ids, or empty if the catalog did not answer in time.
-  OptionalLong await(SiteIdRequest request, Instant now, Deadline timeout)
-      throws InterruptedException {
+  OptionalLong await(SiteIdRequest request, Instant now, Deadline timeout) {
     prefetch(request, now);
     while (pending != null) {
       Optional<Block> taken;
       try {
         taken = pending.get(timeout.timeLeft().toNanos(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException _) {
+        return OptionalLong.empty();
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
         return OptionalLong.empty();
       } catch (ExecutionException e) {
         throw new IllegalStateException("site ids could not be taken", e);

@@ -1,19 +1,19 @@
 package depot.cluster.jobs;
 
-import java.util.OptionalLong;
-import depot.planner.SiteIdRequest;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.planner.PlanPublisher;
+import depot.planner.SiteIdRequest;
 import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /// The earlier plan from which a question starts, and whose ids its sites keep. "It cannot be read

@@ -116,7 +116,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
             request, requester, RefusalDeadline.of(deadline, question.seconds()).deadline());
     Deadline open =
         deadline.orWhen(() -> publication.isClosed() || publication.finalRefusal().isPresent());
-    var start = new WarmStart(archive, question, publication);
+    var start = new EarlierPlanLookup(archive, question, publication);
     var drops =
         new CheckedDrops(
             archive.records(tree),

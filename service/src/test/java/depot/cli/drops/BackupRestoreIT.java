@@ -84,6 +84,11 @@ class BackupRestoreIT {
       assertThat(rows(again, 0)).isEqualTo(rows(MANY));
       assertThat(rows(again, 1)).isEmpty();
       assertThat(rows(again, 2)).isEqualTo(rows(REPEATED.concat(REPEATED)));
+
+      Path out = directory.resolve("plan");
+      CommandRun.depot("plan", "--url", fresh.url(), "-k=2", "--seconds=0", "--out", out).exits(0);
+      assertThat(PlanFiles.read(out).id()).as("above the old cluster's").isGreaterThan(1L << 34);
+      assertThat(PlanFiles.read(out).labels()).allMatch(site -> site.id() > 1L << 41);
     }
   }
 

@@ -125,7 +125,8 @@ class DepotCodesTest {
   void aDepotThatIsMerelyIdleDrawsNone(String idle) throws IOException {
     Path depots = write("depots.csv", "lat,lon\n60.0,10.0\n" + idle + "\n");
 
-    assertThat(depot("score", depots, drops, "--out", out).exits(0).err()).doesNotContain("swapped");
+    assertThat(depot("score", depots, drops, "--out", out).exits(0).err())
+        .doesNotContain("swapped");
     assertThat(json("plan.json").has("misplaced")).isFalse();
   }
 
@@ -143,7 +144,8 @@ class DepotCodesTest {
 
   private Path depots(String header, String west, String east) throws IOException {
     return write(
-        "depots.csv", "%s,name,lat,lon\n%s,West,60.0,10.0\n%s,East,60.0,11.0\n".formatted(header, west, east));
+        "depots.csv",
+        "%s,name,lat,lon\n%s,West,60.0,10.0\n%s,East,60.0,11.0\n".formatted(header, west, east));
   }
 
   private Path assigned() {

@@ -56,6 +56,8 @@ class EveryFieldForgedTest {
         plan(
             "moved", drops, "-k=3", "--fixed", fixed, "--from", from, "--within", area, "--only=0"),
         drops);
+    Path unsigned = write("unsigned.csv", "lat,lon\n10.3,11\n-10.3,-11\n");
+    forgeEach(plan("misplaced", drops, "-k=3", "--fixed", unsigned), drops);
     forgeEach(plan("fewest", drops, "--radius=100km"), drops);
     forgeEach(asOneDocument(plan("curve", drops, "-k=4,5")), drops);
 

@@ -2,6 +2,7 @@ package depot.cluster.archive;
 
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.LeaderTime;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -55,6 +56,10 @@ public final class FakeCatalog implements Catalog {
   public synchronized void advance(Duration time) {
     nanos += time.toNanos();
     timeOfDay = timeOfDay.plus(time);
+  }
+
+  synchronized String checkpoint() {
+    return new String(chain.save(), StandardCharsets.UTF_8);
   }
 
   synchronized void jumpTimeOfDay(Duration jump) {

@@ -39,7 +39,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,7 +64,10 @@ class PlanArchiveTest {
       Path store = directory.resolve(member.id());
       archives.add(
           new PlanArchive(topology, peers, catalog.withLog(this::submit), store, LIMIT_BYTES));
+      // As on a cluster, a node has the key of series before it publishes.
+      var _ = archives.getLast().earlier(Question.sites(1));
     }
+    submitted.clear();
   }
 
   /// The third copy of a body is made in the background, and would race the directory's removal.
@@ -84,48 +86,6 @@ class PlanArchiveTest {
     assertThat(archives.get(4).readWithoutRows(listing, Timing.CLIENT_READ).lowerBound())
         .isEqualTo(2);
     assertThat(archives.get(1).earlier(plan.question()).map(Plan::id)).hasValue(1L);
-  }
-
-  /// A plan numbers its new sites from the `nextSiteId` of the one that it starts from.
-  @Test
-  void theIdsOfADeletedPlansSitesAreNotGivenToOthers() throws IOException {
-    Plan first = publish(at(null, 1, 1)).orElseThrow();
-    Plan second = publish(SamplePlans.withSiteId(at(null, 2, 1), first.nextSiteId())).orElseThrow();
-    archives.getFirst().delete(second.id());
-    assertThat(nextSiteId(first.question())).isEqualTo(second.nextSiteId());
-
-    archives.getLast().delete(first.id());
-    assertThat(nextSiteId(first.question())).isEqualTo(second.nextSiteId());
-
-    Plan third = publish(SamplePlans.withSiteId(at(null, 3, 1), 70)).orElseThrow();
-    archives.getLast().delete(third.id());
-    assertThat(nextSiteId(first.question())).isEqualTo(71);
-  }
-
-  @Test
-  void norAreThoseOfOneThatCouldNotBeReadWhenItWasDeleted() throws IOException {
-    Plan plan = publish(at(null, 1, 1)).orElseThrow();
-    List<String> holders = archives.getFirst().latest(null).first().orElseThrow().holders();
-    int other =
-        IntStream.range(0, archives.size())
-            .filter(node -> !holders.contains(network.members().get(node).id()))
-            .findFirst()
-            .orElseThrow();
-    network.dead.addAll(holders);
-    archives.get(other).delete(plan.id());
-    network.dead.clear();
-    long next = nextSiteId(plan.question());
-
-    KnownBug.expectFailure(
-        "TL2", "next id", () -> assertThat(next).as("next id").isEqualTo(plan.nextSiteId()));
-  }
-
-  private long nextSiteId(Question question) throws IOException {
-    PlanArchive archive = archives.get(1);
-    Optional<Plan> earlier = archive.earlier(question, Duration.ofMinutes(1));
-    return Math.max(
-        earlier.map(Plan::nextSiteId).orElse(0L),
-        archive.leastNewSiteId(question, earlier.map(Plan::id).orElse(0L), Timing.CLIENT_COMMIT));
   }
 
   @Test

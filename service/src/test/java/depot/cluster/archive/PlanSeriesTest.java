@@ -28,7 +28,8 @@ class PlanSeriesTest {
             .withScope(new Scope(List.of(1, 2), polygon(SHELL, HOLE), polygon(HOLE)));
 
     assertThat(nameOf(PLAIN)).isEqualTo("series 9dee766f20a4042b12a3f5a18af579a3");
-    assertThat(nameOf(PLAIN.withSiting(Siting.AT_DROPS))).isEqualTo("series 7ea4bcca1d09e1c01cb7cf3e03169e31");
+    assertThat(nameOf(PLAIN.withSiting(Siting.AT_DROPS)))
+        .isEqualTo("series 7ea4bcca1d09e1c01cb7cf3e03169e31");
     assertThat(nameOf(full)).isEqualTo("series 7c43cbae0c189eb426c316a6e3de53d4");
   }
 

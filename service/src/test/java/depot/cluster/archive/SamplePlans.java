@@ -10,7 +10,6 @@ import depot.plan.OpenLoad;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
-import depot.plan.SiteLabel;
 import depot.plan.SolidDiscs;
 import depot.planner.PlanPublisher;
 import depot.search.Deadline;
@@ -95,17 +94,6 @@ public final class SamplePlans {
     var certificate =
         new Certificate(rows.rows(), rows.weights(), rows.lowerBound(), disc, rows.centres());
     return copy(plan, plan.issuedAt(), plan.question(), plan.leftOut(), certificate);
-  }
-
-  static Plan withSiteId(Plan plan, long id) {
-    return Plan.builder(plan.question(), plan.sites(), plan.radius())
-        .issuedAt(plan.issuedAt())
-        .coverage(plan.coverage())
-        .missing(plan.missing())
-        .certificate(plan.certificate())
-        .leftOut(plan.leftOut())
-        .labels(List.of(new SiteLabel(id, Map.of())))
-        .build();
   }
 
   private static Plan copy(

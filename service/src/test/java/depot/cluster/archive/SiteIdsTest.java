@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
-import depot.planner.SiteIdRequest;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
@@ -19,6 +18,7 @@ import depot.plan.SiteColumns;
 import depot.plan.SiteLabel;
 import depot.planner.PlanOutcome;
 import depot.planner.Planner;
+import depot.planner.SiteIdRequest;
 import depot.query.LocalDropSource;
 import depot.query.PartitionSnapshot;
 import depot.search.Deadline;
@@ -169,12 +169,13 @@ class SiteIdsTest {
   /// Just after a restore the counter stands at its ceiling, and the user's id is above that.
   @Test
   void norIsOneAboveTheCeilingGivenToAnotherSiteOfItsPlan() throws IOException {
-    archives.getFirst().skipIdsOfLostClusters();
+    new PlanChainClient(catalog).skipIdsOfLostClusters();
     long last = ids(plan(only(0))).getLast();
     for (long ahead = 1; ahead < 12; ahead++) {
       long id = last + ahead;
       Question fixed = scoreWithId(Long.toString(id));
-      Plan plan = plan(only(1).withFresh(true).withFixed(fixed.fixed()).withColumns(fixed.columns()));
+      Plan plan =
+          plan(only(1).withFresh(true).withFixed(fixed.fixed()).withColumns(fixed.columns()));
       assertThat(ids(plan).subList(1, 3)).allMatch(it -> it > id);
       last = ids(plan).getLast();
     }
@@ -260,7 +261,7 @@ class SiteIdsTest {
     Plan last = plan(only(0));
     for (int restores = 1; restores <= 3; restores++) {
       found(Duration.ofSeconds(restores));
-      archives.getLast().skipIdsOfLostClusters();
+      new PlanChainClient(catalog).skipIdsOfLostClusters();
       Plan before = last;
       last = plan(only(0));
 
@@ -275,7 +276,7 @@ class SiteIdsTest {
     afterCommand =
         command -> {
           if (command.contains("take-site-ids") && !restored.getAndSet(true)) {
-            assertThatCode(archives.getLast()::skipIdsOfLostClusters)
+            assertThatCode(new PlanChainClient(catalog)::skipIdsOfLostClusters)
                 .doesNotThrowAnyException();
           }
         };

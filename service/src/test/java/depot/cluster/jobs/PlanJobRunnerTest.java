@@ -214,7 +214,7 @@ class PlanJobRunnerTest {
         .until(() -> archives.getFirst().earlier(QUICK).isEmpty());
   }
 
-  /// With no seconds, the search begins before the deleted plan's ids are known.
+  /// With no seconds, the search begins before it is known that there is no earlier plan.
   @ParameterizedTest
   @ValueSource(ints = {0, 600})
   void theSitesOfADeletedPlanLendTheirIdsToNone(int seconds) throws Exception {
@@ -223,9 +223,10 @@ class PlanJobRunnerTest {
     archives.getLast().delete(first.id());
     failLookUpsOfTheEarlierPlan(2);
 
-    assertThat(planOf(answer("a", question)).labels())
-        .allMatch(label -> label.id() >= first.nextSiteId());
-    assertThat(planOf(answer("b", question.withFresh(true))).nextSiteId()).isEqualTo(3);
+    Plan second = planOf(answer("a", question));
+    assertThat(second.labels()).allMatch(label -> label.id() >= first.nextSiteId());
+    assertThat(planOf(answer("b", question.withFresh(true))).labels())
+        .allMatch(label -> label.id() >= second.nextSiteId());
   }
 
   private void loseFirstPlan() throws Exception {
@@ -511,13 +512,13 @@ class PlanJobRunnerTest {
     var left = new AtomicInteger(times);
     log =
         command ->
-            is("earlier", command) && left.getAndDecrement() > 0
+            is("earlier-in-series", command) && left.getAndDecrement() > 0
                 ? Optional.empty()
                 : commit(command);
   }
 
   private Optional<byte[]> submit(byte[] command, Duration timeout) {
-    return is("earlier", command) && timeout.compareTo(lookUpTime) < 0
+    return is("earlier-in-series", command) && timeout.compareTo(lookUpTime) < 0
         ? Optional.empty()
         : log.apply(command);
   }
