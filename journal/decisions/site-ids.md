@@ -47,7 +47,7 @@ While a cluster is still at level 4, new nodes number as old ones do, but keep n
 
 ## Series
 
-The name is 128 bits of an HMAC of k, the siting, the fixed depots and the scope, under a random key in the catalog. The cluster's secret would be a key that is not on the disks, but it is optional and can be changed.
+The name is 128 bits of an HMAC of k, the rules, the siting, the fixed depots and the scope, under a random key in the catalog. The cluster's secret would be a key that is not on the disks, but it is optional and can be changed.
 The name is kept only in listings, so it goes with the last plan, and from the log when a purge trims that.
 
 Stored listings are not rewritten. A look-up gives both the name and the old subject, and the node checks the question of the plan that is found. If that is another series', it asks again without it.

@@ -15,9 +15,15 @@ from urllib.parse import quote, urlencode
 import numpy as np
 
 from depot import _points
-from depot._http import Connection, DepotError
-from depot._plan import Plan, Progress
+from depot._errors import DepotError
+from depot._http import Connection
+from depot._plan import Plan, Progress, site_records, warn_of_misplaced_depots
 
+# The other names that a cluster knows for a column of depots' codes.
+_CODE_HEADER = re.compile(
+    r"(?i)(depot|site|warehouse|facility|hub|dc|branch|store|location)"
+    r"[ _.-]*(id|code|no\.?|nr\.?|number|#)"
+)
 _BATCH_ROWS = 65_536
 _BATCHES_IN_FLIGHT = 8
 _LOAD_ID_HEX_DIGITS = 32
@@ -36,14 +42,18 @@ class Cluster:
 
     `urls` is one node's URL or a list of them. A request that fails goes to the next, for up to
     `retry_seconds`. `token` and `ca_file` default to $DEPOT_TOKEN and $DEPOT_CA_FILE.
+
+    The object belongs to one cluster for life: that of `identity` or $DEPOT_IDENTITY, or else the
+    one that most of the URLs lead to. After a restore into a new cluster, make a new one.
     """
 
-    def __init__(self, urls, token=None, ca_file=None, retry_seconds=120.0):
+    def __init__(self, urls, token=None, ca_file=None, retry_seconds=120.0, identity=None):
         self._connection = Connection(
             urls.split(",") if isinstance(urls, str) else urls,
             token or os.environ.get("DEPOT_TOKEN"),
             ca_file or os.environ.get("DEPOT_CA_FILE"),
             retry_seconds,
+            identity or os.environ.get("DEPOT_IDENTITY"),
         )
         self._newest_seen = 0
         self._lock = threading.Lock()
@@ -68,6 +78,12 @@ class Cluster:
         load = sha256[:_LOAD_ID_HEX_DIGITS] if load is None else load
         path = f"/v1/partitions/{partition:d}/loads/{quote(load, safe='')}"
         manifest = {"rows": len(array), "batchRows": _BATCH_ROWS, "sha256": sha256}
+        count = _points.count_column(drops, columns)
+        if count is not None and not self._has_load(partition, load, sha256):
+            raise ValueError(
+                f"the column {count!r} would be ignored, since each row is one drop. Repeat the rows,"
+                f" as by frame.loc[frame.index.repeat(frame[{count!r}])], and leave that column out"
+            )
         own = {"partition": partition, "id": load, "rows": len(array), "savedRows": int}
         opened = self._connection.json("PUT", path, manifest, expect=own)
         if opened["savedRows"] == len(array):
@@ -103,12 +119,18 @@ class Cluster:
             raise DepotError(detail, 409, {"detail": detail})
         return saved["rowsBySender"].get(sender, 0)
 
+    def _has_load(self, partition: int, load: str, sha256: str) -> bool:
+        """A load that the cluster has taken keeps its answer, whatever is refused of new ones."""
+        query = urlencode({"partition": partition, "id": load, "sha256": sha256})
+        listed = self._connection.json("GET", "/v1/loads?" + query, expect={"loads": list})
+        return bool(listed["loads"])
+
     def plan(self, k=None, progress=None, **question):
         """Asks for a plan, and waits for it. Retries make no second plan.
 
         The other arguments are the fields of `POST /v1/plans`, in Python's spelling: `seconds`,
         `radius`, `allow_partial`, `from_` and so on. `fixed`, `sites`, `score` and `from_` take
-        arrays, data frames or plans, whose sites keep their `id` and `name`. `progress` gets a
+        arrays, data frames or plans, whose sites keep their `id`, `name` and code. `progress` gets a
         `Progress` a few times a second. An interrupt cancels the request. A plan whose cut grew
         over 10 s old during the wait is not returned: the error's `problem` names that `plan`.
         """
@@ -124,11 +146,13 @@ class Cluster:
         accepted = self._connection.json("POST", "/v1/plans", body, headers, expect={"request": str})
         path = "/v1/requests/" + quote(accepted["request"], safe="")
         try:
-            return self.get(self._wait(path, progress, start))
+            plan = self.get(self._wait(path, progress, start))
         except KeyboardInterrupt:
             with contextlib.suppress(DepotError):
                 self._connection.json("DELETE", path)
             raise
+        warn_of_misplaced_depots(plan)
+        return plan
 
     def _to_json(self, name, value):
         if name in _FIELDS_OF_POINTS and not isinstance(value, str):
@@ -183,11 +207,11 @@ def _require_current(published, headers, waited_seconds):
 
 
 def _columns_of_sites(fields):
-    """The ids and names of the given sites, as the question's `columns`."""
+    """The ids, names and codes of the given sites, as the question's `columns`."""
     columns = {}
     room = _MAX_COLUMN_VALUES
     for field in ("from", "score", "fixed", "sites"):
-        wanted = ["id"] if field == "from" else ["id", "name"]
+        wanted = ["id", "code"] if field == "from" else ["id", "name", "code"]
         table = _labels(fields.get(field), wanted)
         if field == "from" and isinstance(start := fields.get(field), Plan):
             if "nextSiteId" in start.json:  # so that no new site gets the id of one that closed
@@ -203,7 +227,7 @@ def _columns_of_sites(fields):
 
 def _labels(sites, wanted):
     if isinstance(sites, Plan):
-        table = {name: [site.get(name) for site in sites.json["sites"]] for name in wanted}
+        table = {name: [site.get(name) for site in site_records(sites)] for name in wanted}
     else:
         # As in a file, `ID` counts as `id` unless there are both.
         names = sorted(getattr(sites, "columns", []), key=lambda name: name in wanted)
@@ -212,6 +236,9 @@ def _labels(sites, wanted):
             for name in names
             if str(name).lower() in wanted
         }
+        for name in getattr(sites, "columns", []):
+            if _CODE_HEADER.fullmatch(str(name)):
+                table[name] = np.asarray(sites[name], dtype=object).tolist()
     texts = {name: [_label(value) for value in values] for name, values in table.items()}
     return {name: values for name, values in texts.items() if any(values)}
 

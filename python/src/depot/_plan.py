@@ -1,7 +1,8 @@
 """What a cluster answers."""
 
+import warnings
 from dataclasses import dataclass
-from typing import Optional
+from typing import Any, Optional
 
 import numpy as np
 
@@ -41,11 +42,31 @@ class Plan:
         import pandas
 
         frame = pandas.DataFrame(self.sites, columns=axis_names(self.json["space"]))
-        return frame.join(pandas.DataFrame(self.json["sites"]).drop(columns="at"))
+        return frame.join(pandas.DataFrame(site_records(self)).drop(columns="at"))
 
     def __repr__(self):
         partial = "" if self.complete else f", PARTIAL: without the partitions {self.missing}"
         return (
             f"<Plan {self.id}: {len(self.json['sites'])} sites for {self.drops} drops,"
             f" radius {self.radius:.6g}, factor {self.factor}{partial}>"
+        )
+
+
+def site_records(plan: Plan) -> "list[dict[str, Any]]":
+    """The plan's sites, each with the user's `code` beside its `id` if it has one."""
+    return [
+        {**site, "code": site["columns"]["code"]} if "code" in site.get("columns", {}) else site
+        for site in plan.json["sites"]
+    ]
+
+
+def warn_of_misplaced_depots(plan: Plan) -> None:
+    """Warns the caller of `Cluster.plan` if the plan lists any."""
+    if misplaced := plan.json.get("misplaced"):
+        first = misplaced[0]
+        warnings.warn(
+            f"the given depot at {plan.json['sites'][first['site']]['at']} serves no drop, but"
+            f" {first['likelyAt']} is near them. Are its coordinates swapped, or is a sign wrong?"
+            f" `plan.json['misplaced']` lists {len(misplaced)} such",
+            stacklevel=3,
         )

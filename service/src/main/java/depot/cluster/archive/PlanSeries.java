@@ -2,6 +2,7 @@ package depot.cluster.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.formats.RuleJson;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.plan.Question;
@@ -15,7 +16,7 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /// Names a series: the plans of which each starts from the last, and keeps its sites' ids. They
-/// have the same k, siting, fixed depots, partitions and polygons. What may change from one to the
+/// have the same k, rules, siting, fixed depots, partitions and polygons. What may change from one to the
 /// next, such as the time limit or a window of dates, is not part of the name.
 ///
 /// The name is 128 bits of an HMAC, so different series do not share one, and without the cluster's
@@ -56,6 +57,10 @@ final class PlanSeries {
     scope.only().forEach(partition -> series.add('p', partition));
     series.add('w', scope.within());
     series.add('x', scope.exclude());
+    String rules = RuleJson.text(question.rules());
+    if (!rules.isEmpty()) {
+      series.add('u', rules.chars().asDoubleStream().toArray());
+    }
     return PREFIX + HexFormat.of().formatHex(series.mac.doFinal(), 0, NAME_BYTES);
   }
 
