@@ -404,7 +404,7 @@ public final class PlanArchive {
           readFound(
               new PlanChainCommand.EarlierInSeries(series, level4Subject, question.name(), others),
               timeout);
-      if (found.isEmpty() || found.get().question().hasSameConstraints(question)) {
+      if (found.isEmpty() || found.get().question().isOfSameSeries(question)) {
         return found;
       }
       others.add(found.get().id());

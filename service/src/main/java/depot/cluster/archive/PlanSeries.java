@@ -16,8 +16,8 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /// Names a series: the plans of which each starts from the last, and keeps its sites' ids. They
-/// have the same k, rules, siting, fixed depots, partitions and polygons. What may change from one to the
-/// next, such as the time limit or a window of dates, is not part of the name.
+/// have the same k, rules, siting, fixed depots, partitions and polygons. What may change from one
+/// to the next, such as the time limit or a window of dates, is not part of the name.
 ///
 /// The name is 128 bits of an HMAC, so different series do not share one, and without the cluster's
 /// key it confirms no guess at a depot's address. The catalog keeps it only with the plans.

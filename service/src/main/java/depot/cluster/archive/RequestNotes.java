@@ -106,10 +106,9 @@ final class RequestNotes {
   void removeLevel4SiteIds() {
     Predicate<String> isSuch = request -> request.startsWith("\0site ids of ");
     open.keySet().removeIf(isSuch);
-    closed.keySet().stream()
-        .filter(isSuch)
-        .toList()
-        .forEach(request -> closedChars -= chars(request, closed.remove(request)));
+    closed.forEach(
+        (request, note) -> closedChars -= isSuch.test(request) ? chars(request, note) : 0);
+    closed.keySet().removeIf(isSuch);
   }
 
   private boolean isNeverForgotten(String request) {
