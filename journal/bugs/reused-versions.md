@@ -15,6 +15,8 @@ To refuse plans until then would have added nothing: they are true of the drops 
 
 A leader does not wait for a version that it lacks. At 0.2 s for each, fifteen such partitions on one node would have outlasted the call, and none would have been named.
 
+**Since replaced** by [records in the catalog](../decisions/partition-records.md), which need no declared loss, and do refuse plans: one that lacks acknowledged batches is not complete.
+
 **Cost.** The status takes one more commit in the catalog, and after a loss one more call to each leader for each marked plan. After a loss of covered batches the cluster stays `degraded` until an operator acts.
 
-**Tests.** `LostBatchesIT.aPlanIgnoresALostBatchWhoseVersionWasReused`, `RemovalsInStoreTest.everyVersionKeepsItsDigestThroughRemovalsMergesAndRestarts`.
+**Tests.** `LostBatchesIT.aPartitionThatLostAPlannedBatchIsMissingUntilThatIsAccepted`, `RemovalsInStoreTest.everyVersionKeepsItsDigestThroughRemovalsMergesAndRestarts`.
