@@ -17,8 +17,13 @@ import numpy as np
 from depot import _points
 from depot._errors import DepotError
 from depot._http import Connection
-from depot._plan import Plan, Progress
+from depot._plan import Plan, Progress, site_records, warn_of_misplaced_depots
 
+# The other names that a cluster knows for a column of depots' codes.
+_CODE_HEADER = re.compile(
+    r"(?i)(depot|site|warehouse|facility|hub|dc|branch|store|location)"
+    r"[ _.-]*(id|code|no\.?|nr\.?|number|#)"
+)
 _BATCH_ROWS = 65_536
 _BATCHES_IN_FLIGHT = 8
 _LOAD_ID_HEX_DIGITS = 32
@@ -125,7 +130,7 @@ class Cluster:
 
         The other arguments are the fields of `POST /v1/plans`, in Python's spelling: `seconds`,
         `radius`, `allow_partial`, `from_` and so on. `fixed`, `sites`, `score` and `from_` take
-        arrays, data frames or plans, whose sites keep their `id` and `name`. `progress` gets a
+        arrays, data frames or plans, whose sites keep their `id`, `name` and code. `progress` gets a
         `Progress` a few times a second. An interrupt cancels the request. A plan whose cut grew
         over 10 s old during the wait is not returned: the error's `problem` names that `plan`.
         """
@@ -141,11 +146,13 @@ class Cluster:
         accepted = self._connection.json("POST", "/v1/plans", body, headers, expect={"request": str})
         path = "/v1/requests/" + quote(accepted["request"], safe="")
         try:
-            return self.get(self._wait(path, progress, start))
+            plan = self.get(self._wait(path, progress, start))
         except KeyboardInterrupt:
             with contextlib.suppress(DepotError):
                 self._connection.json("DELETE", path)
             raise
+        warn_of_misplaced_depots(plan)
+        return plan
 
     def _to_json(self, name, value):
         if name in _FIELDS_OF_POINTS and not isinstance(value, str):
@@ -200,11 +207,11 @@ def _require_current(published, headers, waited_seconds):
 
 
 def _columns_of_sites(fields):
-    """The ids and names of the given sites, as the question's `columns`."""
+    """The ids, names and codes of the given sites, as the question's `columns`."""
     columns = {}
     room = _MAX_COLUMN_VALUES
     for field in ("from", "score", "fixed", "sites"):
-        wanted = ["id"] if field == "from" else ["id", "name"]
+        wanted = ["id", "code"] if field == "from" else ["id", "name", "code"]
         table = _labels(fields.get(field), wanted)
         if field == "from" and isinstance(start := fields.get(field), Plan):
             if "nextSiteId" in start.json:  # so that no new site gets the id of one that closed
@@ -220,7 +227,7 @@ def _columns_of_sites(fields):
 
 def _labels(sites, wanted):
     if isinstance(sites, Plan):
-        table = {name: [site.get(name) for site in sites.json["sites"]] for name in wanted}
+        table = {name: [site.get(name) for site in site_records(sites)] for name in wanted}
     else:
         # As in a file, `ID` counts as `id` unless there are both.
         names = sorted(getattr(sites, "columns", []), key=lambda name: name in wanted)
@@ -229,6 +236,9 @@ def _labels(sites, wanted):
             for name in names
             if str(name).lower() in wanted
         }
+        for name in getattr(sites, "columns", []):
+            if _CODE_HEADER.fullmatch(str(name)):
+                table[name] = np.asarray(sites[name], dtype=object).tolist()
     texts = {name: [_label(value) for value in values] for name, values in table.items()}
     return {name: values for name, values in texts.items() if any(values)}
 
