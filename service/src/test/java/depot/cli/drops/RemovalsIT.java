@@ -240,8 +240,8 @@ class RemovalsIT {
         assertThat(filesWith(secret.coordinate(0, 0), home)).anyMatch(it -> it.contains("catalog"));
       }
       long harmless = plans.ask(question.withFixed(Points.of(Space.GEO, 9, 9))).await(_ -> {}).id();
-      cluster.kill("node-01");
-      cluster.start("node-01");
+      cluster.kill(cluster.nodes().getFirst());
+      cluster.start(cluster.nodes().getFirst());
       cluster.awaitHealthy();
 
       assertThat(run(cluster, "purge")).contains("Withdrew the plans " + showing);
