@@ -18,6 +18,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Catching up before voting](decisions/catching-up.md) | Copy from a peer's files, with no leader |
 | [The factors that plans reach on a cluster](decisions/cluster-factors.md) | Every target for the factor, met or missed |
 | [Which disk is foreign](decisions/cluster-identity.md) | Decide before touching the disk; a running cluster prevails, or else the later one with a quorum |
+| [Comparing replicas by their versions](decisions/comparing-versions.md) | A partition's replicas are compared by the digests of their versions, however long ago they parted |
 | [Constraint generation: from the net's radius to the true one](decisions/constraint-generation.md) | Audit and repair periodically, and keep the target radius until time runs short |
 | [Counting real copies](decisions/counting-copies.md) | `healthy`, `ready` and removal ask the disks, of plans too |
 | [A declared loss covers only replicas that have not run since](decisions/declared-losses.md) | It covers only replicas that have not run since, and never comes from a disk |
@@ -42,6 +43,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [What `latest` means, and how to find the nightly plan](decisions/latest-plan.md) | Recorded ids, a reserved name, marked replays, and verification against the archive |
 | [The library, the modules and JSON binding](decisions/library.md) | What core exports and why; the client without Parquet; what binding cost |
 | [Starting from given sites, and limiting moves](decisions/limits-on-moves.md) | The local phase of a warm start takes the limit, and the final audit checks it |
+| [A saved batch keeps its answer when the reader changes](decisions/literal-reading.md) | A frozen, literal reading recognizes it; counts in batches are refused |
 | [A load counts once](decisions/loads.md) | A stated id and a manifest, in place of guessing whether a file was seen |
 | [Cached nets and warm starts after batches are lost](decisions/lost-batches.md) | A digest of its batches beside each version |
 | [Raising the lower bound](decisions/lower-bounds.md) | Weighted drops from a linear programme, proved feasible in one pass |
@@ -55,6 +57,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [When every partition spans the whole space](decisions/overlapping-partitions.md) | Audits among neighbours, summaries from a sample of partitions, and a queue of their own for bulk queries |
 | [Small batches, floods and late refusals](decisions/overload.md) | Refuse early, let pins pass, and end every wait at one limit |
 | [From CSV to a first plan](decisions/parsing-csv.md) | Blocks of rows on every thread, merged as they are read |
+| [The catalog keeps a record of each partition](decisions/partition-records.md) | A partition that does not descend from its recorded version and digest, or that a restore has not finished, is missing |
 | [Placement and repair without heartbeats](decisions/placement-and-repair.md) | Gossip of differences; Raft's own heartbeats notice a failure |
 | [Requests that end, and a nightly plan that does not wait](decisions/preemption.md) | Pre-empted what-ifs queue again; waiting clients hold leases |
 | [Closing the gaps between three balls](decisions/projection-repair.md) | Many sites move a little, to close the gaps between balls |
@@ -78,6 +81,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Sharing a planner](decisions/sharing-a-planner.md) | Slots with a fixed share of the heap |
 | [Cancelling queries, and sharing a node's cores between them](decisions/sharing-query-cores.md) | A yield point in the segment reader, and fair queueing between plans |
 | [A deterministic simulation](decisions/simulation.md) | Real nodes on virtual threads in simulated time; why the JDK is patched; the bugs that it found |
+| [One counter of site ids, and keyed names for series](decisions/site-ids.md) | N6, TL2. Planners lease blocks of ids from the catalog; a restore skips ahead by the clock. |
 | [Sites at drops, in a volume](decisions/sites-at-drops.md) | A query for the nearest drops, and annealing from drop to drop |
 | [The bound in a solid volume](decisions/solid-volumes.md) | Rows on a rotated lattice, weights fitted to soft balls, and one proof |
 | [A standby for each planner](decisions/standby-planner.md) | It holds the latest draft in memory, and resumes on the lost planner's cut |
@@ -155,6 +159,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A failed backup's drops were read as if they were all](bugs/failed-backup.md) |  |
 | [A failed handover that stopped all writes (RB5)](bugs/failed-handover.md) | RB5 |
 | [Acknowledgments after a failed truncation (RA5, RB4)](bugs/failed-truncation.md) | RA5, RB4 |
+| [The map showed and did false things](bugs/false-things-on-the-map.md) | Nine faults, found by using the page as a new user would |
 | [A plan exceeded its `--radius` near an antipode](bugs/farthest-drop-at-an-antipode.md) |  |
 | [The fault suite's two clocks (KN10)](bugs/fault-suite-clocks.md) | KN10 |
 | [A GeoJSON feature with a member `features` was skipped](bugs/feature-with-features.md) |  |
@@ -233,6 +238,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [With no locale, commands wrote to another directory (OP2)](bugs/no-locale.md) | OP2 |
 | [A secured cluster's files were readable by all (SE13)](bugs/node-directory-mode.md) | SE13 |
 | [Old files that were believed during a restart (no id)](bugs/old-files-at-a-restart.md) | no id |
+| [One stale address lost acknowledged drops](bugs/one-cluster-identity.md) | N3, TC1 |
 | [The plan for one k said that it had no discs (RQ9)](bugs/one-k-discs.md) | RQ9 |
 | [A key had two plans after a late commit (RQ12)](bugs/one-plan-for-a-key.md) | RQ12 |
 | [One token could hold all of a node](bugs/one-token-held-a-node.md) | SE4, SE9 |
