@@ -44,9 +44,12 @@ final class CutOffDetector {
   /// Long enough to find a replica silent, and ask the next.
   private static final Duration WITNESS_PIN_TIMEOUT = Duration.ofSeconds(1);
 
-  /// Longer than a witness's, so that a partition that is merely slow is not taken for unreached. A
-  /// round still ends well within the five seconds after which a partial plan omits a partition.
+  /// Longer than a witness's, so that a partition that is merely slow is not taken for unreached.
   private static final Duration OWN_PIN_TIMEOUT = Duration.ofMillis(1_500);
+
+  /// The same where live nodes have been slow. A round must end within the five seconds after which
+  /// a partial plan omits a partition.
+  private static final Duration MAX_OWN_PIN_TIMEOUT = Duration.ofMillis(2_500);
 
   /// A planner counts as isolated for this long after it has lacked a partition, so that every
   /// client that polls it sees that.
@@ -83,7 +86,7 @@ final class CutOffDetector {
     return reach;
   }
 
-  /// Notes that a pin or query has no replica of a partition left to ask.
+  /// Notes that a pin or query makes no progress on a partition.
   void noteStall(int partition) {
     stalled.add(partition);
   }
@@ -115,7 +118,9 @@ final class CutOffDetector {
     outages.end(up);
     var lacking = new TreeSet<>(doubted);
     if (!up.isEmpty()) {
-      lacking.removeAll(pin.apply(doubted, Timeouts.after(failures.stretch(OWN_PIN_TIMEOUT))));
+      Duration timeout =
+          Timeouts.within(Timeouts.after(MAX_OWN_PIN_TIMEOUT), failures.stretch(OWN_PIN_TIMEOUT));
+      lacking.removeAll(pin.apply(doubted, Timeouts.after(timeout)));
     }
     var down = new TreeSet<>(lacking);
     down.removeAll(up);
