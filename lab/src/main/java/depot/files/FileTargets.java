@@ -6,6 +6,8 @@ import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
 import depot.formats.CsvBlockReader;
 import depot.formats.ParsedRows;
+import depot.formats.RowRules;
+import depot.formats.Wkb;
 import depot.lab.fuzz.FuzzSeeds;
 import depot.lab.fuzz.FuzzTarget;
 import depot.lab.fuzz.ScratchDirectory;
@@ -46,7 +48,7 @@ public final class FileTargets {
         new FuzzTarget(
             "wkb",
             BadInputException.class,
-            input -> Wkb.ordinate(input, 2),
+            input -> Wkb.parse(input),
             () ->
                 List.of(
                     HexFormat.of().parseHex("01010000a0e6100000" + "000000000000f03f".repeat(3)))),
@@ -62,7 +64,13 @@ public final class FileTargets {
     try (var scratch = ScratchDirectory.open()) {
       DropFile file = DropFile.of(scratch.write("drops", bytes));
       try (ChunkReader feed =
-          ChunkReader.open(file, new ChunkReader.Options(columns, true, _ -> {}, true))) {
+          ChunkReader.open(
+              file,
+              new ChunkReader.Options(
+                  columns,
+                  new RowRules(true, false, () -> false, EpsgCatalog.INSTANCE),
+                  _ -> {},
+                  true))) {
         for (var piece = feed.next(BUFFER); piece.isPresent(); piece = feed.next(BUFFER)) {
           ParsedRows table = piece.get().parse().get();
           table.forEachPart(

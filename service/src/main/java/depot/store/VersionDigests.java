@@ -1,10 +1,10 @@
 package depot.store;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /// The digests of a partition's versions. Recent ones are remembered; any other is the current one
@@ -15,7 +15,6 @@ final class VersionDigests {
   private final Object lock;
   private final PartitionContents contents;
   private final SequencedMap<Long, Long> recent = new LinkedHashMap<>();
-  private final Map<Long, Long> lasting = new ConcurrentHashMap<>();
 
   /// @param lock guards the contents, and is not held while runs are read
   VersionDigests(Object lock, PartitionContents contents) {
@@ -34,7 +33,7 @@ final class VersionDigests {
         return known;
       }
       digest = contents.digest() - sharesAfter(version, contents.memtableReceipts());
-      younger = contents.runs.live().stream().filter(run -> run.range().to() > version).toList();
+      younger = youngerThan(version, contents.runs);
       List<SortedRun> held = younger.stream().filter(SortedRun::retain).toList();
       if (held.size() < younger.size()) {
         held.forEach(SortedRun::release);
@@ -51,16 +50,6 @@ final class VersionDigests {
     return remember(version, digest);
   }
 
-  /// The same, for one of the few versions that are asked about for years. No pin pushes it out.
-  long lastingDigestAt(long version) {
-    Long known = lasting.get(version);
-    long digest = known != null ? known : digestAt(version);
-    if (digest != 0) {
-      lasting.put(version, digest);
-    }
-    return digest;
-  }
-
   /// Returns the digest.
   long remember(long version, long digest) {
     synchronized (lock) {
@@ -70,6 +59,31 @@ final class VersionDigests {
       }
       return digest;
     }
+  }
+
+  /// The latest version in a checkpoint that is not above a limit. It only reads.
+  static VersionDigest latestIn(int partition, Path checkpoint, long limit) throws IOException {
+    StoreManifest manifest = StoreManifest.read(partition, checkpoint);
+    if (manifest.version() <= limit) {
+      return new VersionDigest(manifest.version(), manifest.digest());
+    }
+    var runs = new RunSet();
+    try {
+      for (String name : manifest.runs()) {
+        runs.add(SortedRun.open(checkpoint.resolve(name)));
+      }
+      long digest = manifest.digest();
+      for (SortedRun run : youngerThan(limit, runs)) {
+        digest -= sharesAfter(limit, run.receipts().stream());
+      }
+      return new VersionDigest(limit, digest);
+    } finally {
+      runs.all().forEach(SortedRun::release);
+    }
+  }
+
+  private static List<SortedRun> youngerThan(long version, RunSet runs) {
+    return runs.live().stream().filter(run -> run.range().to() > version).toList();
   }
 
   private static long sharesAfter(long version, Stream<BatchReceipt> receipts) {

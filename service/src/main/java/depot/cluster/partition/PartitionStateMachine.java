@@ -17,6 +17,7 @@ import depot.store.SaveResult;
 import depot.store.SnapshotHandle;
 import depot.store.StoreSettings;
 import depot.store.UnknownFormatException;
+import depot.store.VersionDigest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -188,6 +189,25 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
         });
   }
 
+  @Override
+  public VersionDigest latest() throws IOException {
+    return store().orElseThrow(this::unusable).latest();
+  }
+
+  @Override
+  public Optional<Long> digestAt(long version) throws IOException {
+    return use(current -> current.digestAt(version));
+  }
+
+  @Override
+  public VersionDigest latestIn(Path checkpoint, long limit) throws IOException {
+    try {
+      return PartitionStore.latestIn(partition, checkpoint, limit);
+    } catch (DamagedSegmentException | InternalError damage) {
+      throw new IOException("%s is damaged: %s".formatted(checkpoint, damage.getMessage()), damage);
+    }
+  }
+
   /// Empty if there is no store just now, if it proves damaged, or if the thread is interrupted.
   <R> Optional<R> use(StoreAction<R> action) throws IOException {
     PartitionStore current = store;
@@ -256,6 +276,12 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
             current.read(version).ifPresent(SnapshotHandle::close);
             return Optional.of(PartitionReply.of(List.of()));
           };
+      case PartitionCommand.Skip(int _, long version) ->
+          current -> {
+            current.skipTo(
+                Math.min(version, current.version() + PartitionCommand.Skip.MAX_VERSIONS));
+            return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
+          };
       case PartitionCommand.Save save -> {
         Points drops = dropsOf(save);
         yield current -> Optional.of(save(current, save, drops));
@@ -296,7 +322,10 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
 
   private static PartitionReply pin(PartitionStore current) {
     Coverage.Entry pinned = current.pin();
-    List<Load> begun = current.openLoads().stream().filter(load -> load.savedRows() > 0).toList();
+    List<Load> begun =
+        current.openLoads().stream()
+            .filter(load -> load.savedRows() > 0 || load.manifest().restore())
+            .toList();
     return new PartitionReply(
         Kind.DONE, pinned.version(), pinned.drops(), pinned.digest(), "", false, begun);
   }
