@@ -66,6 +66,19 @@ class ClusterTest(unittest.TestCase):
         grown = self.cluster.plan(6, seconds=0, only=[1], from_=after_closures)
         self.assertGreaterEqual(max(grown.to_frame()["id"]), 90)
 
+    def test_depots_keep_their_codes_and_a_swapped_one_draws_a_warning(self):
+        self.cluster.ingest([[60.0, 10.0], [60.0, 11.0]], 0, load="pair")
+        pair = {"type": "Polygon", "coordinates": [[[9.99, 59.99], [11.01, 59.99], [11.01, 60.01], [9.99, 60.01], [9.99, 59.99]]]}
+        depots = pandas.DataFrame({"lat": [60.0, 60.0], "lon": [10.0, 11.0]})
+        for header in ("id", "Depot ID"):
+            plan = self.cluster.plan(score=depots.assign(**{header: ["01", "DEP-7"]}), within=pair)
+            for given in (plan, plan.to_frame()):
+                again = self.cluster.plan(score=given, within=pair).to_frame()
+                self.assertEqual(list(again["code"]), ["01", "DEP-7"])
+                self.assertEqual(again["id"][0], 1)
+        with self.assertWarnsRegex(UserWarning, r"\[11.0, 60.0\] serves no drop"):
+            self.cluster.plan(score=[[60.0, 10.0], [11.0, 60.0]], within=pair)
+
     def test_a_load_is_the_same_as_a_file_of_its_rows(self):
         drops = np.vstack([random_drops(10, seed=2), [[-0.0, 5]]])
         self.assertEqual(self.cluster.ingest(drops, 2), len(drops))

@@ -59,6 +59,7 @@ public final class PlanOutput {
       }
       lines.add("Plan %s is in %s".formatted(plan.id(), out));
     }
+    PlanSummaryText.misplacedDepots(plan).forEach(terminal::warn);
     lines.forEach(terminal::result);
     return plan.complete() ? ExitCode.DONE : ExitCode.PARTIAL;
   }
