@@ -149,7 +149,14 @@ public final class PlanJobRunner implements PlanJobServer.Work {
 
       private Optional<PlanOutcome> attempt() {
         if (search == null) {
-          if (!start.find(waitForEarlierPlan(question, open)) && limitsMoves(question)) {
+          Deadline wait = waitForEarlierPlan(question, open);
+          boolean known = start.find(wait.fromNow(0));
+          if (!known && !wait.passed()) {
+            // No pin has been tried yet that would show this planner to be cut off.
+            tree.doubtReach();
+            known = start.find(wait);
+          }
+          if (!known && limitsMoves(question)) {
             return Optional.of(new PlanOutcome.Unavailable(start.failure(), List.of()));
           }
           search =

@@ -178,6 +178,11 @@ public final class AggregationTree {
     cutOffDetector.check(outages.lasting(0, nanoClock.getAsLong()));
   }
 
+  /// Makes the next [#checkReach] examine every partition.
+  public void doubtReach() {
+    IntStream.range(0, topology.map().partitions()).forEach(cutOffDetector::noteStall);
+  }
+
   /// As found by the latest [#checkReach].
   public Reach reach() {
     return cutOffDetector.reach();

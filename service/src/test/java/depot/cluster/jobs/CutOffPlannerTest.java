@@ -9,6 +9,7 @@ import depot.cluster.FakeNetwork;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.Requester;
+import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.partition.PartitionAccess;
@@ -60,6 +61,7 @@ class CutOffPlannerTest {
 
   private static final Question AT_ONCE = Question.of(3, 0);
 
+  private static final String CATALOG = "catalog";
   private static final int NODES = 7;
   private static final int PARTITIONS = 4;
   private static final List<String> REPLICAS_OF_PARTITION_3 = List.of("n3", "n4", "n5");
@@ -112,6 +114,17 @@ class CutOffPlannerTest {
     network.members().stream().skip(1).map(Member::id).forEach(hiddenFromFirst::add);
 
     assertThat(planOf(ask(QUICK, USER).get()).missing()).isEmpty();
+  }
+
+  /// A limit on moves makes it wait for the earlier plan before it pins anything.
+  @Test
+  void andThatOfOneThatCannotReadTheEarlierPlanEither() throws Exception {
+    startNodes();
+    var earlier = new PlanRequests.Submission("earlier", false, QUICK, USER);
+    planOf(nodes.getLast().answer(earlier, () -> false).state());
+    hiddenFromFirst.addAll(List.of("n3", "n4", "n5", CATALOG));
+
+    assertThat(planOf(ask(QUICK.withMaxMoved(1), USER).get()).missing()).isEmpty();
   }
 
   @Test
@@ -171,7 +184,12 @@ class CutOffPlannerTest {
       var tree =
           new AggregationTree(topology, peers, new Partitions(), threads, 1, 16, System::nanoTime);
       var archive =
-          new PlanArchive(topology, peers, catalog, directory.resolve(member.id()), 1 << 30);
+          new PlanArchive(
+              topology,
+              peers,
+              first ? catalogOfFirst() : catalog,
+              directory.resolve(member.id()),
+              1 << 30);
       trees.add(tree);
       archives.add(archive);
       nodes.add(new PlanRequests(topology, peers, archive, () -> 0, InstantSource.system()));
@@ -200,6 +218,13 @@ class CutOffPlannerTest {
     network.members().forEach(member -> network.dead.add(member.id()));
     awaitUntil(() -> network.underWay.get() == 0);
     threads.shutdownNow();
+  }
+
+  private Catalog catalogOfFirst() {
+    return catalog.withLog((table, command, timeout) ->
+        hiddenFromFirst.contains(CATALOG)
+            ? Optional.empty()
+            : catalog.submit(table, command, timeout));
   }
 
   private Peers peersOfFirst() {
