@@ -43,6 +43,10 @@ public final class PlanOutput {
     boolean curve = !plan.smallerPlans().isEmpty();
     List<String> lines =
         new ArrayList<>(curve ? PlanSummaryText.curve(plan) : PlanSummaryText.of(plan));
+    for (Plan one : plan.forEachK()) {
+      String prefix = curve ? "k = %s:".formatted(one.k()) : "";
+      ServiceOptions.describe(one).forEach(line -> lines.add(prefix + line));
+    }
     if (out != null) {
       List<Plan> plans = plan.forEachK();
       List<Path> directories = directories(out, plans.stream().map(Plan::k).toList());
