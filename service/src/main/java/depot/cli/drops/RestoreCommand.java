@@ -5,6 +5,7 @@ import depot.cli.common.ExitCode;
 import depot.cli.common.ParallelTasks;
 import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
+import depot.client.ClusterException;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
 import depot.cluster.membership.ClusterStatus;
@@ -83,7 +84,7 @@ public final class RestoreCommand implements Callable<Integer> {
           group -> requireNoOtherDrops(client, group, backup));
       List<BackupManifest.Part> parts =
           backup.partitions().stream().filter(BackupManifest.Part::hasHistory).toList();
-      client.beginRestore(parts.stream().map(BackupManifest.Part::partition).toList());
+      begin(client, parts);
       // All are opened first: from then on a partition holds other batches back until it is
       // restored.
       var loads = new ConcurrentHashMap<BackupManifest.Part, Load>();
@@ -102,6 +103,19 @@ public final class RestoreCommand implements Callable<Integer> {
       terminal.result("Restored %,d drops from %s".formatted(backup.drops(), directory));
     }
     return ExitCode.DONE;
+  }
+
+  private static void begin(LoadClient client, List<BackupManifest.Part> parts) throws IOException {
+    try {
+      client.beginRestore(parts.stream().map(BackupManifest.Part::partition).toList());
+    } catch (ClusterException refusal) {
+      if (refusal.status() != 404) {
+        throw refusal;
+      }
+      throw new IOException(
+          "this cluster runs an earlier release, which would make plans of a part of the backup; nothing was sent. Restore into a cluster of this release",
+          refusal);
+    }
   }
 
   private static void requireCompatible(PartitionClient.Shape shape, BackupManifest backup) {

@@ -52,16 +52,16 @@ class RestoreCommandTest {
 
   @Test
   void aClusterOfThisReleaseGetsTheErasedPolygons() throws IOException {
-    assertThat(restoreAt(FormatLevels.STRICT_ENTRIES).err()).doesNotContain("retracted");
+    assertThat(run(FormatLevels.RELEASE_0_2).exits(0).err()).doesNotContain("retracted");
     assertThat(recordsSent).hasValue(3);
   }
 
   @Test
-  void aClusterOfAnEarlierReleaseGetsOnlyTheReceipts() throws IOException {
-    CommandRun run = restoreAt(FormatLevels.REMOVALS);
+  void aClusterOfAnEarlierReleaseGetsNothing() throws IOException {
+    CommandRun run = run(FormatLevels.FULLER_RECORDS).exits(1);
 
-    assertThat(recordsSent).hasValue(1);
-    assertThat(run.err()).contains("cannot be retracted");
+    assertThat(recordsSent).hasValue(0);
+    assertThat(run.err()).contains("an earlier release", "nothing was sent");
   }
 
   /// The stand-in takes the loads and lists none, as a node does once the restore has ended.
@@ -82,11 +82,7 @@ class RestoreCommandTest {
             part.erasuresSha256());
     new BackupManifest("euclidean:2", List.of(part)).write(directory);
 
-    assertThat(run(FormatLevels.STRICT_ENTRIES).exits(1).err()).contains("lacks", "'monday'");
-  }
-
-  private CommandRun restoreAt(int formatLevel) throws IOException {
-    return run(formatLevel).exits(0);
+    assertThat(run(FormatLevels.RELEASE_0_2).exits(1).err()).contains("lacks", "'monday'");
   }
 
   private CommandRun run(int formatLevel) throws IOException {
@@ -125,8 +121,11 @@ class RestoreCommandTest {
       } else {
         json = "{\"space\": \"euclidean:2\", \"partitions\": 1}";
       }
-      exchange.getResponseHeaders().set("Content-Type", "application/json");
-      exchange.sendResponseHeaders(200, 0);
+      boolean unknown = path.startsWith("/v1/admin/") && formatLevel < FormatLevels.RELEASE_0_2;
+      exchange
+          .getResponseHeaders()
+          .set("Content-Type", unknown ? "application/problem+json" : "application/json");
+      exchange.sendResponseHeaders(unknown ? 404 : 200, 0);
       exchange.getResponseBody().write(json.getBytes(UTF_8));
     }
   }
