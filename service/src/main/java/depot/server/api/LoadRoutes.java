@@ -57,8 +57,11 @@ public final class LoadRoutes {
   private final Topology topology;
   private final PartitionHost host;
   private final PartitionRoutes batches;
+  private final RecordRoutes records;
 
-  public LoadRoutes(Topology topology, PartitionHost host, PartitionRoutes batches) {
+  public LoadRoutes(
+      Topology topology, PartitionHost host, PartitionRoutes batches, RecordRoutes records) {
+    this.records = records;
     this.topology = topology;
     this.host = host;
     this.batches = batches;
@@ -96,19 +99,16 @@ public final class LoadRoutes {
   private HttpReply save(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
     String id = id(call);
-    var objections = new ArrayList<ProblemException>();
-    // A backup's drops were saved before, so the allowed area does not apply to them.
-    Batch batch =
-        RestoreId.matches(id)
-            ? batches.batch(call, partition, id)
-            : batches.batch(call, partition, id, objections::add);
-    LoadBatch place = position(call, batch);
-    batches.requireNoObjection(partition, place.batchId(), objections);
+    PartitionReply outcome =
+        batches.submit(
+            call,
+            partition,
+            id,
+            !RestoreId.matches(id),
+            batch -> position(call, batch).batchId(),
+            batch -> host.save(partition, batch, position(call, batch), Timing.CLIENT_COMMIT));
     return batches.replyToBatch(
-        call,
-        partition,
-        "batch %s of load '%s'".formatted(place.index(), id),
-        host.save(partition, batch, place, Timing.CLIENT_COMMIT));
+        call, partition, "batch %s of load '%s'".formatted(call.path("n"), id), outcome);
   }
 
   static LoadBatch position(HttpCall call, Batch batch) {
@@ -135,6 +135,14 @@ public final class LoadRoutes {
           "the retraction of this load is unfinished. Closing that needs every node at format level %s"
               .formatted(FormatLevels.STRICT_ENTRIES));
     }
+    return closed(load);
+  }
+
+  /// The catalog may not have heard when a restore was first closed, so each repeat tells it.
+  private HttpReply closed(Load load) {
+    if (load.manifest().restore()) {
+      records.finishRestore(load.partition());
+    }
     return HttpReply.json(200, LoadJson.write(load));
   }
 
@@ -147,7 +155,7 @@ public final class LoadRoutes {
     requireAdministrator(call);
     requireFormatLevel();
     PartitionReply answer = host.finishRestore(partition, id(call), Timing.CLIENT_COMMIT);
-    return HttpReply.json(200, LoadJson.write(loads(partition, answer).getFirst()));
+    return closed(loads(partition, answer).getFirst());
   }
 
   private static void requireAdministrator(HttpCall call) {
