@@ -68,17 +68,20 @@ class Cluster:
         hash of the rows, the same that `depot ingest` gives a file of them. `columns` names a data
         frame's coordinates, latitude first. `progress` gets the rows saved and the rows in all.
         """
-        array = _points.to_array(drops, self.space, columns)
+        objections = []
+        array = _points.to_array(drops, self.space, columns, objections.append)
         sha256 = hashlib.sha256(array.astype(">f8", order="C")).hexdigest()
         load = sha256[:_LOAD_ID_HEX_DIGITS] if load is None else load
         path = f"/v1/partitions/{partition:d}/loads/{quote(load, safe='')}"
         manifest = {"rows": len(array), "batchRows": _BATCH_ROWS, "sha256": sha256}
         count = _points.count_column(drops, columns)
-        if count is not None and not self._has_load(partition, load, sha256):
-            raise ValueError(
+        if count is not None:
+            objections.append(
                 f"the column {count!r} would be ignored, since each row is one drop. Repeat the rows,"
                 f" as by frame.loc[frame.index.repeat(frame[{count!r}])], and leave that column out"
             )
+        if objections and not self._has_load(partition, load, sha256):
+            raise ValueError(objections[0])
         own = {"partition": partition, "id": load, "rows": len(array), "savedRows": int}
         opened = self._connection.json("PUT", path, manifest, expect=own)
         if opened["savedRows"] == len(array):

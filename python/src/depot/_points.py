@@ -7,6 +7,8 @@ from typing import Any, Optional
 
 import numpy as np
 
+from . import _geometry
+
 _SPELLINGS = {"latitude": "lat", "longitude": "lon", "long": "lon", "lng": "lon"}
 _COUNT_NAMES = {"count", "counts", "dropcount"}
 _MAX_DEGREES = (90, 180)
@@ -20,15 +22,25 @@ def axis_names(space):
     return ["lat", "lon"] if space == "geo" else list("xyzw"[: int(space.rpartition(":")[2])])
 
 
-def to_array(points, space, columns=None):
+def _refuse(reason: str) -> None:
+    raise ValueError(reason)
+
+
+def to_array(points, space, columns=None, on_objection=_refuse):
     """One row of doubles for each point, latitude first.
 
-    Raises ValueError for the first row that is no point of the space.
+    Raises ValueError for the first row that is no point of the space. `on_objection` is told if a
+    frame's columns contradict its geometry.
     """
     axes = axis_names(space)
     if isinstance(columns, (Mapping, set, frozenset)):
         raise ValueError(f"columns must be a list of the names for {','.join(axes)}, in that order")
-    if hasattr(points, "columns"):
+    frame, geometry = points, _geometry.of(points)
+    usual = {_meaning(name) for name in getattr(points, "columns", [])}
+    from_geometry = geometry is not None and not columns and not usual.issuperset(axes)
+    if from_geometry:
+        points = _geometry.to_array(geometry, space)
+    elif hasattr(points, "columns"):
         names = columns or [_column_for(axis, points.columns) for axis in axes]
         if not columns and space != "geo":
             _refuse_further_axis(space, points.columns)
@@ -45,6 +57,8 @@ def to_array(points, space, columns=None):
     if not allowed.all():
         row = int(np.argmin(allowed.all(axis=1)))
         raise ValueError(f"row {row}, {array[row].tolist()}, is not a point of the space {space}")
+    if not columns and not from_geometry and (conflict := _geometry.disagreement(frame, array, space)):
+        on_objection(conflict)
     return array
 
 
@@ -72,8 +86,12 @@ def _refuse_further_axis(space, names):
         raise ValueError(f"the space {space} has no axis {further}; to ignore it, give columns=")
 
 
+def _meaning(name: Any) -> str:
+    return _SPELLINGS.get(str(name).lower(), str(name).lower())
+
+
 def _column_for(axis, names):
-    found = [n for n in names if _SPELLINGS.get(str(n).lower(), str(n).lower()) == axis]
+    found = [n for n in names if _meaning(n) == axis]
     if len(found) != 1:
         raise ValueError(f"{len(found)} of the columns {list(names)} mean {axis}; give columns=")
     return found[0]

@@ -18,11 +18,6 @@ public final class CsvBlockReader implements AutoCloseable {
   private long nextLine;
   private boolean finished;
 
-  /// For a batch.
-  CsvBlockReader(String source, InputStream in, ColumnMapping columns) throws IOException {
-    this(source, in, columns, RowRules.BATCHES);
-  }
-
   public CsvBlockReader(String source, InputStream in, ColumnMapping columns, RowRules rules)
       throws IOException {
     this.in = in;

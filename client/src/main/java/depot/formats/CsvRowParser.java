@@ -92,12 +92,6 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     return parse(new CsvRowParser(header, block, rules, -1, _ -> {}, ambiguity), block);
   }
 
-  /// For a batch.
-  static ParsedRows parse(
-      ColumnHeader header, CsvBlock block, boolean keepRejects, AmbiguityCheck ambiguity) {
-    return parse(header, block, RowRules.BATCHES, ambiguity);
-  }
-
   /// The same, keeping every field of the good rows.
   public static ParsedRows parseWithText(
       ColumnHeader header, CsvBlock block, RowRules rules, AmbiguityCheck ambiguity) {

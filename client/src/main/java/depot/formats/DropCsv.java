@@ -25,7 +25,7 @@ public final class DropCsv {
   public static Points read(String source, byte[] csv) {
     CsvBlock block = CsvBlock.whole(csv);
     ColumnHeader header = ColumnHeader.parse(source, block.bytes(), ColumnMapping.DEFAULT);
-    return CsvRowParser.parse(header, block, false, new AmbiguityCheck()).drops();
+    return CsvRowParser.parse(header, block, RowRules.OWN_FILES, new AmbiguityCheck()).drops();
   }
 
   /// Hands over the drops in order, a few megabytes at a time, however short the rows are.
@@ -34,14 +34,16 @@ public final class DropCsv {
   /// @throws BadInputException also if the header is not of the cluster's space
   public static Optional<BadInputException> read(
       String source, byte[] csv, Space space, Consumer<Points> sink) {
+    var rules =
+        new RowRules(false, false, () -> space != Space.GEO, Reprojection.Catalog.WGS84_ONLY);
     try (var blocks =
-        new CsvBlockReader(source, new ByteArrayInputStream(csv), ColumnMapping.DEFAULT)) {
+        new CsvBlockReader(source, new ByteArrayInputStream(csv), ColumnMapping.DEFAULT, rules)) {
       ColumnHeader header = blocks.header().requireSpace(space, "the cluster");
       var buffer = new byte[Math.min(csv.length + 1, CsvBlockReader.BLOCK_BYTES)];
       var ambiguity = new AmbiguityCheck();
       for (var block = blocks.next(buffer); block.isPresent(); block = blocks.next(buffer)) {
         block.get().unwrittenPart(source).ifPresent(ambiguity::noteSwallowedRow);
-        sink.accept(CsvRowParser.parse(header, block.get(), false, ambiguity).drops());
+        sink.accept(CsvRowParser.parse(header, block.get(), rules, ambiguity).drops());
         DropCounts.requireOnes(header, block.get());
       }
       return ambiguity.fault(source);

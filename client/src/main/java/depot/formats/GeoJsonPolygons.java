@@ -15,13 +15,23 @@ import tools.jackson.databind.node.ObjectNode;
 /// The polygons of a GeoJSON document (RFC 7946): a Polygon, a MultiPolygon, or any features and
 /// collections of them. Each must be valid by itself, but they may overlap, and wind either way.
 public final class GeoJsonPolygons {
+  /// Throws [IllegalArgumentException] for a polygon that it refuses.
+  public interface Validator {
+    void accept(Polygon polygon);
+
+    /// @param system the reference system that the polygon declares, as [SystemNames] spells it
+    default void accept(Polygon polygon, String system) {
+      accept(polygon);
+    }
+  }
+
   private GeoJsonPolygons() {}
 
   /// @param source what to call the document in an error
   /// @param validator throws [IllegalArgumentException] for a polygon that it refuses
   /// @throws BadInputException naming the place in the document
-  public static List<Polygon> read(String source, byte[] json, Consumer<Polygon> validator) {
-    return readDeclared(source, json, (polygon, _) -> validator.accept(polygon));
+  public static List<Polygon> read(String source, byte[] json, Validator validator) {
+    return readDeclared(source, json, validator::accept);
   }
 
   /// @param validator also gets each polygon's reference system, as [SystemNames] spells it
@@ -36,8 +46,8 @@ public final class GeoJsonPolygons {
   }
 
   /// @param check throws [IllegalArgumentException] for a polygon that it refuses
-  static List<Polygon> read(JsonValue json, Consumer<Polygon> check) {
-    return readDeclared(json, (polygon, _) -> check.accept(polygon));
+  static List<Polygon> read(JsonValue json, Validator check) {
+    return readDeclared(json, check::accept);
   }
 
   private static List<Polygon> readDeclared(JsonValue json, BiConsumer<Polygon, String> check) {

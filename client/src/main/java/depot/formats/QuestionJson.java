@@ -18,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -95,7 +94,7 @@ public final class QuestionJson {
   /// Reads a user's question about drops of a known space.
   ///
   /// @param validator throws [IllegalArgumentException] for a polygon that it refuses
-  public static Question read(byte[] json, Space space, Consumer<Polygon> validator) {
+  public static Question read(byte[] json, Space space, GeoJsonPolygons.Validator validator) {
     var body = new StreamingQuestionParser(json);
     JsonValue rest = body.rest();
     if (rest.has("space") && Space.named(rest.get("space").text()) != space) {
@@ -149,7 +148,7 @@ public final class QuestionJson {
       JsonValue json,
       Supplier<Space> space,
       Function<Space, Points> candidates,
-      Consumer<Polygon> check) {
+      GeoJsonPolygons.Validator check) {
     for (String name : json.node().propertyNames()) {
       if (!FIELDS.contains(name)) {
         throw new IllegalArgumentException(
@@ -308,7 +307,8 @@ public final class QuestionJson {
     return only.list().stream().map(JsonValue::integer).toList();
   }
 
-  private static List<Polygon> polygons(JsonValue json, String name, Consumer<Polygon> check) {
+  private static List<Polygon> polygons(
+      JsonValue json, String name, GeoJsonPolygons.Validator check) {
     return json.has(name) ? GeoJsonPolygons.read(json.get(name), check) : List.of();
   }
 }

@@ -14,6 +14,4 @@ public record RowRules(
     boolean keepRejects, boolean literal, BooleanSupplier planar, Reprojection.Catalog systems) {
   static final RowRules OWN_FILES =
       new RowRules(false, true, () -> false, Reprojection.Catalog.WGS84_ONLY);
-  static final RowRules BATCHES =
-      new RowRules(false, false, () -> false, Reprojection.Catalog.WGS84_ONLY);
 }

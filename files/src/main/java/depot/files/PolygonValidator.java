@@ -1,5 +1,8 @@
 package depot.files;
 
+import depot.formats.BadInputException;
+import depot.formats.GeoJsonPolygons;
+import depot.formats.Reprojection;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -7,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Consumer;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Coordinate;
@@ -28,7 +30,7 @@ import org.locationtech.jts.operation.valid.TopologyValidationError;
 /// whose bounding boxes overlap. A coastline has a few such pairs for each vertex, but a star has a
 /// number that grows with their square. So the pairs are counted first, and the counting stops at
 /// the budget.
-public final class PolygonValidator implements Consumer<Polygon> {
+public final class PolygonValidator implements GeoJsonPolygons.Validator {
   /// Ordered pairs. To count and check so many takes about a second.
   private static final long MAX_OVERLAPS = 40_000_000;
 
@@ -37,6 +39,21 @@ public final class PolygonValidator implements Consumer<Polygon> {
   private long overlaps;
 
   /// @throws IllegalArgumentException if it is not valid, or the budget does not suffice to tell
+  ///   For a polygon that is used as it stands. One in metres is refused for its range if the space
+  ///   is `geo`, but grads or an old datum would pass for WGS 84.
+  @Override
+  public void accept(Polygon polygon, String system) {
+    if (!system.isEmpty()
+        && EpsgCatalog.INSTANCE.find(system).filter(Reprojection.NONE::equals).isEmpty()
+        && Arrays.stream(polygon.rings().getFirst().coordinates())
+            .allMatch(value -> Math.abs(value) <= 180)) {
+      throw new IllegalArgumentException(
+          "its reference system is %s; convert it to longitude and latitude, or leave 'crs' out if it is on the cluster's plane"
+              .formatted(BadInputException.quote(system)));
+    }
+    accept(polygon);
+  }
+
   @Override
   public void accept(Polygon polygon) {
     requireValid(polygon, "");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
+import depot.formats.DropCsv;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.IOException;
@@ -144,6 +145,19 @@ class OrdinaryCsvTest {
           .isThrownBy(() -> read(csv, counted))
           .withMessageContaining("is not a whole number");
     }
+  }
+
+  /// A contradiction is only an objection, so that a batch that is saved keeps its answer.
+  @Test
+  void aBatchIsReadInItsClustersSpace() {
+    byte[] plane = "x,y,WKT\n1,2,POINT (1 2)\n".getBytes(ISO_8859_1);
+    byte[] stale = "lat,lon,WKT\n1,2,POINT (9 9)\n".getBytes(ISO_8859_1);
+    var read = new ArrayList<Points>();
+
+    assertThat(DropCsv.read("batch", plane, Space.EUCLIDEAN_2, read::add)).isEmpty();
+    assertThat(DropCsv.read("batch", stale, Space.GEO, read::add)).isPresent();
+    assertThat(read)
+        .containsExactly(Points.of(Space.EUCLIDEAN_2, 1, 2), Points.of(Space.GEO, 1, 2));
   }
 
   @Test

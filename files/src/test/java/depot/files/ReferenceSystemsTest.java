@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import depot.formats.BadInputException;
+import depot.formats.GeoJsonPolygons;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -115,6 +116,18 @@ class ReferenceSystemsTest {
   void polygonsForEuclideanDropsAreNotConverted() {
     assertThat(polygons("EPSG:32632", true))
         .containsExactly(Polygon.rectangle(400_000, 6_600_000, 600_000, 6_700_000));
+  }
+
+  @Test
+  void aNodeDoesNotTakeOtherAnglesForDegrees() {
+    String triangle = "{\"type\": \"Polygon\", \"coordinates\": [[[0,54],[1,54],[1,55],[0,54]]]}";
+    byte[] grads = COLLECTION.formatted("EPSG:4807", triangle).getBytes(UTF_8);
+    byte[] degrees = COLLECTION.formatted("EPSG:4269", triangle).getBytes(UTF_8);
+
+    assertThat(GeoJsonPolygons.read("body", degrees, new PolygonValidator())).hasSize(1);
+    assertThatExceptionOfType(BadInputException.class)
+        .isThrownBy(() -> GeoJsonPolygons.read("body", grads, new PolygonValidator()))
+        .withMessageContaining("EPSG:4807");
   }
 
   private static List<Polygon> polygons(String system, boolean planar) {

@@ -196,8 +196,13 @@ final class FileLoads {
     }
     if (!literal.isEmpty()) {
       reading.readLiterally(literal);
-      String note = "the cluster has the rows of %s as depot 0.1 read them, so they are read that way again, %s. To replace such a load, retract it, and ingest the file under a new --load"
-              .formatted(literal.size() == 1 ? literal.iterator().next() : PlanSummaryText.count(literal.size(), "file"), reason);
+      String note =
+          "the cluster has the rows of %s as depot 0.1 read them, so they are read that way again, %s. To replace such a load, retract it, and ingest the file under a new --load"
+              .formatted(
+                  literal.size() == 1
+                      ? literal.iterator().next()
+                      : PlanSummaryText.count(literal.size(), "file"),
+                  reason);
       terminal.warn(note);
       try {
         scan();
@@ -207,7 +212,7 @@ final class FileLoads {
     }
   }
 
-private void scan() throws IOException {
+  private void scan() throws IOException {
     scans.clear();
     manifests.clear();
     copies.clear();

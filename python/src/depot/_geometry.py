@@ -1,0 +1,62 @@
+"""The active geometry of a GeoDataFrame, or a GeoSeries, as points of a space."""
+
+from typing import Any, Optional
+
+import numpy as np
+
+# As in depot's files: about 11 m, and the rounding of columns with three decimals.
+_SAME_PLACE_DEGREES = 1e-4
+_COARSE_STEP_DEGREES = 1e-3
+_CONVERTED_DECIMALS = 7
+
+
+def of(points: Any) -> Optional[Any]:
+    """Its GeoSeries, if it has one."""
+    geometry = getattr(points, "geometry", None)
+    return geometry if hasattr(geometry, "geom_type") else None
+
+
+def to_array(geometry: Any, space: str) -> np.ndarray:
+    """Latitude first in `geo`; in a Euclidean space, the geometry's own units."""
+    kinds = {str(kind) for kind in geometry.geom_type} - {"Point"}
+    if kinds:
+        raise ValueError(f"the geometry holds {sorted(kinds)}, not only points")
+    if space == "geo":
+        if geometry.crs is None:
+            raise ValueError("the geometry has no reference system; give it one with set_crs()")
+        return _lat_lon(geometry)
+    if geometry.crs is not None and geometry.crs.is_geographic:
+        raise ValueError(f"the geometry is in degrees, but the cluster is of the space {space}")
+    axes = [geometry.x, geometry.y] + ([geometry.z] if space == "euclidean:3" else [])
+    return np.column_stack(axes)
+
+
+def disagreement(points: Any, array: np.ndarray, space: str) -> Optional[str]:
+    """Why the `lat,lon` that were read from a frame and its geometry cannot both be right."""
+    geometry = of(points)
+    if geometry is None or space != "geo":
+        return None
+    rows = np.flatnonzero(np.asarray(geometry.geom_type == "Point"))
+    exact, columns = _lat_lon(geometry.iloc[rows]), array[rows]
+    steps = columns / _COARSE_STEP_DEGREES
+    rounding = np.where(np.abs(steps - np.rint(steps)) < 1e-6, _COARSE_STEP_DEGREES / 2, 0)
+    gap = np.abs((columns - exact + 180) % 360 - 180) - rounding
+    gap[:, 1] *= np.cos(np.radians(columns[:, 0]))
+    # A geometry of no declared system may be in metres.
+    differs = (gap > _SAME_PLACE_DEGREES).any(axis=1) & (np.abs(exact) <= 180).all(axis=1)
+    if not differs.any():
+        return None
+    first = int(np.argmax(differs))
+    return (
+        f"in row {rows[first]} the columns say {columns[first].tolist()} but the geometry says"
+        f" {exact[first].tolist()}; pass frame.geometry, or only the columns"
+    )
+
+
+def _lat_lon(geometry: Any) -> np.ndarray:
+    given = np.column_stack([geometry.y, geometry.x])
+    if geometry.crs is None:
+        return given
+    degrees = geometry.to_crs(4326)
+    converted = np.column_stack([degrees.y, degrees.x])
+    return np.where(converted == given, given, converted.round(_CONVERTED_DECIMALS))
