@@ -16,6 +16,7 @@ import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.SiteCodes;
 import depot.plan.SiteColumns;
 import depot.planner.PlanOutcome;
 import depot.verify.Verifier;
@@ -24,8 +25,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.NullNode;
 
 /// The drops of a running cluster.
@@ -64,20 +67,28 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
     }
   }
 
-  /// Large tables keep only their names and ids, and then nothing, rather than be refused.
+  /// Large tables keep only their names, ids and codes, and then nothing, rather than be refused.
   private Question withinLimits(Question question) {
     SiteColumns.Given given = question.columns();
-    for (List<String> kept : List.of(List.of("name", "id"), List.<String>of())) {
+    for (boolean keepsNames : List.of(true, false)) {
       if (given.fixed().size() + given.candidates().size() > MAX_COLUMN_VALUES) {
+        UnaryOperator<SiteColumns> fewer =
+            table -> keepsNames ? namesAndCodes(table) : SiteColumns.NONE;
         given =
             new SiteColumns.Given(
-                given.fixed().only(kept), given.candidates().only(kept), given.from());
+                fewer.apply(given.fixed()), fewer.apply(given.candidates()), given.from());
         terminal.warn(
             "the sites' columns have over %,d values, so the cluster gets only %s"
-                .formatted(MAX_COLUMN_VALUES, kept.isEmpty() ? "the coordinates" : kept));
+                .formatted(
+                    MAX_COLUMN_VALUES, keepsNames ? "names, ids and codes" : "the coordinates"));
       }
     }
     return question.withColumns(given);
+  }
+
+  private static SiteColumns namesAndCodes(SiteColumns table) {
+    return table.only(
+        Stream.concat(Stream.of("name"), new SiteCodes(table).columnNames().stream()).toList());
   }
 
   /// Fetches each partition at exactly the version that the plan names.
