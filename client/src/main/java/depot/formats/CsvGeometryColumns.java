@@ -67,6 +67,18 @@ record CsvGeometryColumns(String source, List<String> names, List<List<String>> 
   private Choice withoutNumbers(List<Integer> usual, ColumnMapping asked, BooleanSupplier planar) {
     List<Integer> all = geometries(IntStream.range(0, names.size()).toArray());
     List<Integer> found = usual.size() == 1 ? usual : all;
+    if (found.isEmpty()) {
+      // An export's empty part has the header alone.
+      found =
+          IntStream.range(0, names.size())
+              .filter(column ->
+                  hasUsualName(column)
+                      && firstValue(column).isEmpty()
+                      && (sample.isEmpty() || isHeaderOfSample()))
+              .limit(1)
+              .boxed()
+              .toList();
+    }
     if (found.size() == 1) {
       int column = found.getFirst();
       return read(column, asked.withAxes(axesOf(column, planar.getAsBoolean())), false);

@@ -12,6 +12,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -24,6 +25,9 @@ import tools.jackson.core.io.NumberInput;
 public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   /// More line breaks than an address or a note is likely to have.
   private static final int SUSPICIOUS_LINE_BREAKS = 10;
+
+  /// Web pages and Nordic spreadsheets write this for a hyphen.
+  static final char MINUS_SIGN = '\u2212';
 
   private final ColumnHeader header;
   private final CsvBlock block;
@@ -341,6 +345,12 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
         ambiguity.notePoint(new AmbiguityCheck.Sample(line, new String(text, offset, length)));
       }
       return value;
+    }
+    if (length > 1 && text[offset] == MINUS_SIGN && !rules.literal()) {
+      char[] withHyphen = Arrays.copyOfRange(text, offset, offset + length);
+      withHyphen[0] = '-';
+      parsed.noteInterpreted();
+      return parseSlot(slot, withHyphen, 0, length);
     }
     if (!header.allowsDecimalComma(slot)) {
       return value;

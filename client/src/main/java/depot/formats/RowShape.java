@@ -65,7 +65,8 @@ record RowShape(ColumnHeader header, boolean evenIfShort) {
   private boolean looksLikeNumber(int slot, String text, int start, int end) {
     int quotes =
         end - start > 1 && text.charAt(start) == '"' && text.charAt(end - 1) == '"' ? 1 : 0;
-    String value = text.substring(start + quotes, end - quotes);
+    String value =
+        text.substring(start + quotes, end - quotes).replace(CsvRowParser.MINUS_SIGN, '-');
     if (slot == header.countSlot() && GroupedCount.parse(value, header.layout()) >= 0) {
       return true;
     }

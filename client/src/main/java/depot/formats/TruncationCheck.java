@@ -25,7 +25,7 @@ public final class TruncationCheck {
   /// A mark and four decimals. In degrees, a cut after those moves a drop by 11 m at most.
   private static final int PRECISE_FRACTION_CHARS = 5;
 
-  private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d*)(.*)");
+  private static final Pattern NUMBER = Pattern.compile("[-+\u2212]?(\\d*)(.*)");
 
   /// @param fraction how many characters follow the whole part
   private record Length(int whole, int fraction) {

@@ -92,6 +92,13 @@ class OrdinaryCsvTest {
   }
 
   @Test
+  void aTypographicMinusAndAnEmptyPartAreRead() throws IOException {
+    assertThat(read("lat;lon~\u221233,9;\u221270~", ColumnMapping.DEFAULT))
+        .isEqualTo(Points.of(Space.GEO, -33.9, -70));
+    assertThat(read("name,WKT~", ColumnMapping.DEFAULT)).isEqualTo(Points.of(Space.GEO));
+  }
+
+  @Test
   void oneShortNumberAmongManyDoesNotHideACut() {
     String rows = "lat,lon~40,-74.5~" + "40,-74.123456~".repeat(50);
 

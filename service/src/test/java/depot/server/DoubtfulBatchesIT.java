@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import depot.KnownBug;
 import depot.cli.CommandRun;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
@@ -212,14 +211,14 @@ class DoubtfulBatchesIT {
 
   /// The same two files could as well be two deliveries to one place.
   @Test
-  void aRowOfTwoOverlappingExportsCountsOnce() throws IOException {
+  void overlappingExportsAreRefusedIfTheirRowsAreStated() throws IOException {
     Path monday = Files.writeString(root.resolve("monday.csv"), "lat,lon\n1,1\n2,2\n");
     Path tuesday = Files.writeString(root.resolve("tuesday.csv"), "lat,lon\n2,2\n3,3\n");
     String url = "--url=" + cluster.url();
-    TestCluster.succeed("ingest", monday.toString(), "--partition=1", url);
-    String said = TestCluster.succeed("ingest", tuesday.toString(), "--partition=1", url);
-    KnownBug.expectFailure(
-        "KL5", "Saved 2 new rows", () -> assertThat(said).contains("Saved 1 new row"));
+    CommandRun.depot("ingest", monday, tuesday, "--rows=3", "--partition=1", url)
+        .complains("4 rows, but --rows says 3", "overlap");
+    assertThat(CommandRun.depot("ingest", monday, "--rows=2", "--partition=1", url).exits(0).out())
+        .contains("Saved 2 new rows");
   }
 
   private static HttpResponse<String> put(String path, String body, String... headers) {

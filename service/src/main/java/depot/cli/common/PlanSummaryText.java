@@ -210,6 +210,14 @@ public final class PlanSummaryText {
     return plan.question().siting() instanceof Siting.AtDrops ? " at drops" : "";
   }
 
+  /// The plans for which a lower bound holds.
+  private static String restrictions(Plan plan) {
+    return (plan.question().siting() instanceof Siting.Among
+            ? " among the candidates"
+            : atDrops(plan))
+        + (plan.fixedSites() == 0 ? "" : " with the fixed depots");
+  }
+
   private static String sites(Plan plan) {
     String added = added(plan, plan.sites().size() - plan.fixedSites());
     if (plan.question().kind() == Question.Kind.SCORE) {
@@ -229,14 +237,14 @@ public final class PlanSummaryText {
       case PLAN ->
           List.of(
               "  lower bound  %-12s no plan%s does better, by a certificate of %s"
-                  .formatted(bound(plan.space(), plan.lowerBound()), atDrops(plan), rows),
+                  .formatted(bound(plan.space(), plan.lowerBound()), restrictions(plan), rows),
               "  factor       " + shorten(plan.factor(), RoundingMode.UP));
       case FEWEST ->
           List.of(
               "  lower bound  %-12s no fewer%s reach %s, by a certificate of %s"
                   .formatted(
                       count(plan.leastSites(), "site"),
-                      atDrops(plan),
+                      restrictions(plan),
                       bound(plan.space(), plan.question().radius()),
                       rows));
       case SCORE -> List.of();

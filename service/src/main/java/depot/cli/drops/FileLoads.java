@@ -183,7 +183,7 @@ final class FileLoads {
       interpreted.removeIf(file -> !reading.tally().of(file).interpreted());
       interpreted.removeAll(saved(interpreted, earlier.client()));
       literal = earlier.savedAmong(interpreted, THREADS);
-      reason = "with no count in thousands and no reference system converted";
+      reason = "with every number as it stands";
     } catch (BadInputException doubt) {
       literal =
           doubt.fault() == BadInputException.Fault.DOUBT

@@ -58,7 +58,8 @@ class EveryFieldForgedTest {
         drops);
     Path unsigned = write("unsigned.csv", "lat,lon\n10.3,11\n-10.3,-11\n");
     forgeEach(plan("misplaced", drops, "-k=3", "--fixed", unsigned), drops);
-    forgeEach(plan("fewest", drops, "--radius=100km"), drops);
+    forgeEach(
+        plan("fewest", drops, "--radius=100km", "--rejects", directory.resolve("bad.csv")), drops);
     forgeEach(asOneDocument(plan("curve", drops, "-k=4,5")), drops);
 
     var fields = new TreeSet<String>();

@@ -52,6 +52,14 @@ class QuestionsOverFilesTest {
     assertThat(verified("within").radius()).isGreaterThan(proposal.radius());
   }
 
+  @Test
+  void aBoundSaysWhichPlansItHoldsFor() {
+    assertThat(plan("-k", 3, "--fixed", today).exits(0).out())
+        .contains("no plan with the fixed depots does better");
+    assertThat(plan("-k", 1, "--sites", today).exits(0).out())
+        .contains("no plan among the candidates does better");
+  }
+
   /// A refusal of slow polygons, or of slow nodes, tells the user to.
   @Test
   void aScoreCanBeAllowedMoreSeconds() throws IOException {
