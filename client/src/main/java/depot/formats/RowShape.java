@@ -5,8 +5,9 @@ import java.util.stream.IntStream;
 
 /// Tells whether a line of text that will not be read as a row holds a drop all the same.
 ///
-/// @param evenIfShort whether a line counts that has the coordinates, but too few other columns
-record RowShape(ColumnHeader header, boolean evenIfShort) {
+/// @param lenient whether a line counts that has too few other columns, or numbers that
+///   [RowRules#literal] would refuse
+record RowShape(ColumnHeader header, boolean lenient) {
   private static final Pattern GEOMETRY =
       Pattern.compile(
           "(?i)POINT[ZM\\s]{0,4}\\(\\s*+\\(?[-+.\\d]|0[01]\\p{XDigit}{40}|\"coordinates\"|\\bc\\([-\\d]");
@@ -16,7 +17,7 @@ record RowShape(ColumnHeader header, boolean evenIfShort) {
       return GEOMETRY.matcher(line).find();
     }
     int[] all = header.slotByColumn();
-    if (!evenIfShort) {
+    if (!lenient) {
       return columnsFilled(line, all) == all.length;
     }
     int[] axes = IntStream.of(all).filter(this::isAxis).toArray();
@@ -66,8 +67,8 @@ record RowShape(ColumnHeader header, boolean evenIfShort) {
     int quotes =
         end - start > 1 && text.charAt(start) == '"' && text.charAt(end - 1) == '"' ? 1 : 0;
     String value =
-        text.substring(start + quotes, end - quotes).replace(CsvRowParser.MINUS_SIGN, '-');
-    if (slot == header.countSlot() && GroupedCount.parse(value, header.layout()) >= 0) {
+        text.substring(start + quotes, end - quotes); value = lenient ? value.replace(CsvRowParser.MINUS_SIGN, '-') : value;
+    if (lenient && slot == header.countSlot() && GroupedCount.parse(value, header.layout()) >= 0) {
       return true;
     }
     char[] number =

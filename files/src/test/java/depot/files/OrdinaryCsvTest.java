@@ -1,5 +1,6 @@
 package depot.files;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -174,6 +175,13 @@ class OrdinaryCsvTest {
     assertNamed("\u00d0\u00cf\21\u00e0", "a workbook", "as CSV");
     assertNamed("PK\3\4" + "\0".repeat(26) + "stops.shp", "a zip archive", "unpack");
     assertNamed("<?xml version=\"1.0\"?><kml>", "KML", "ogr2ogr");
+  }
+
+  @Test
+  void textUnderTheNameOfAWorkbookIsRead() throws IOException {
+    Path file = Files.writeString(directory.resolve("export.xls"), "lat\tlon\n1\t2\n", UTF_16);
+
+    assertThat(DropFiles.of(List.of(file)).read(1, _ -> {}, _ -> {})).isEqualTo(Space.GEO);
   }
 
   private void assertNamed(String bytes, String... phrases) throws IOException {
