@@ -66,8 +66,8 @@ record RowShape(ColumnHeader header, boolean lenient) {
   private boolean looksLikeNumber(int slot, String text, int start, int end) {
     int quotes =
         end - start > 1 && text.charAt(start) == '"' && text.charAt(end - 1) == '"' ? 1 : 0;
-    String value =
-        text.substring(start + quotes, end - quotes); value = lenient ? value.replace(CsvRowParser.MINUS_SIGN, '-') : value;
+    String value = text.substring(start + quotes, end - quotes);
+    value = lenient ? value.replace(CsvRowParser.MINUS_SIGN, '-') : value;
     if (lenient && slot == header.countSlot() && GroupedCount.parse(value, header.layout()) >= 0) {
       return true;
     }

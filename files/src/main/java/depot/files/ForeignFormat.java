@@ -20,9 +20,10 @@ record ForeignFormat(String kind, Pattern start, Pattern name, String advice) {
   private static final String NEVER = "(?!)";
 
   /// UTF-16, gzip and Parquet.
-private static final Pattern READABLE = Pattern.compile("\u00ff\u00fe|\u00fe\u00ff|\37\u008b|PAR1");
+  private static final Pattern READABLE =
+      Pattern.compile("\u00ff\u00fe|\u00fe\u00ff|\37\u008b|PAR1");
 
-private static final List<ForeignFormat> ALL =
+  private static final List<ForeignFormat> ALL =
       List.of(
           new ForeignFormat(
               "a workbook",
@@ -59,7 +60,8 @@ private static final List<ForeignFormat> ALL =
   /// Text is never refused for its name alone, since a workbook's name is often given to CSV.
   static Optional<BadInputException> refusal(String source, byte[] start) {
     String text = new String(start, 0, Math.min(start.length, START_BYTES), ISO_8859_1);
-    boolean binary = text.chars().anyMatch(next -> next < '\t') && !READABLE.matcher(text).lookingAt();
+    boolean binary =
+        text.chars().anyMatch(next -> next < '\t') && !READABLE.matcher(text).lookingAt();
     return ALL.stream()
         .filter(it ->
             it.start.matcher(text).lookingAt() || (binary && it.name.matcher(source).matches()))
