@@ -13,9 +13,11 @@ Two of them said that a drop was exactly there. The planner's log had it too, wh
 
 **Cost.** A plan is withdrawn also if a real depot stood on a removed drop. The documents promised that already.
 
-**Test.** `NodePurgeTest.aFixedDepotOrAScoredOneOnARemovedDropShowsIt`.
+**Test.** `PlanInspectorTest.aFixedDepotOrAScoredOneOnARemovedDropShowsIt`.
 
 ## Still open
+
+Closed since, by [a purge by area](../decisions/purge-by-area.md). This is how it stood before.
 
 A plan repeats its question. So it has a removed address if the caller gave that in `from` and no site stayed there, or gave it as any kind of site for drops that did not include it, as after the removal.
 Such a plan does not say that a drop was ever there.
@@ -35,4 +37,4 @@ These ways were weighed on paper:
 - **Store no `from`.** A plan promises all that was asked, and `depot verify` needs those sites to check the moves. A site of `from` that stays, and a fixed depot, are part of the answer anyway.
 - **Record which sites of `from` are drops.** That would mend plans made before the removal, but needs a new format of plans, and was not built.
 
-Its test is `NodePurgeTest.aPlanThatWasAskedToStartFromARemovedDropIsWithdrawn`, which is expected to fail.
+Its test is `PlanInspectorTest.aGivenPlaceInAnErasedAreaCountsBeforeAndAfterTheErasure`.

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /// What a backup keeps of a partition's erasures, so that a restored batch can be retracted: the
@@ -71,6 +72,15 @@ public final class ErasureHistory {
   /// @throws RefusedException if its polygons were not restored whole
   Segment leftSince(long time, Segment drops) {
     return restoredErasures().notErasedAfter(time, drops);
+  }
+
+  /// The polygons of the restored backup; none if they were not restored whole.
+  Set<Polygon> restoredPolygons() {
+    try {
+      return restoredErasures().lastErased().keySet();
+    } catch (RefusedException _) {
+      return Set.of();
+    }
   }
 
   /// One page of the records for a backup of a version. The pages stop short of [#END] if later

@@ -13,6 +13,7 @@ import depot.store.BackupReceipt;
 import depot.store.Digest;
 import depot.store.LoadQuery;
 import depot.store.PartitionStore;
+import depot.store.RemovedPlaces;
 import depot.store.SnapshotHandle;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -257,6 +258,10 @@ record HostedPartition(
 
   Optional<List<BackupReceipt>> erasures(long version, Optional<Digest> after) {
     return use(version, store -> store.erasures(version, after));
+  }
+
+  Optional<RemovedPlaces> removedPlaces(long version) {
+    return use(version, store -> store.removedPlaces(version));
   }
 
   private static <R> R readAndClose(SnapshotHandle handle, Function<PartitionSnapshot, R> reader) {

@@ -18,6 +18,7 @@ import depot.cluster.rpc.Timeouts;
 import depot.formats.DropCsv;
 import depot.formats.PlanFiles;
 import depot.geometry.Points;
+import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
@@ -32,10 +33,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -46,6 +49,8 @@ class RemovalsIT {
   private static final Points STRAYS = Points.of(Space.GEO, -80, 40, -75, 100, -85, -60, -80, 40);
   private static final String ANTARCTICA =
       "{\"type\": \"Polygon\", \"coordinates\": [[[0, -90], [180, -90], [180, -60], [0, -60], [0, -90]]]}";
+
+  private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]{20,}+");
 
   @TempDir private Path directory;
 
@@ -204,6 +209,47 @@ class RemovalsIT {
           .hasMessageContaining("410");
       assertThat(new PlanClient(connection).get(harmless).id()).isEqualTo(harmless);
       assertThat(verifiedPlan(cluster, "after", 0).coverage().drops()).isEqualTo(USUAL_DROPS + 1);
+    }
+  }
+
+  /// One address is erased, one retracted, and one was never a drop. Each reaches a plan only
+  /// through its question, which the catalog notes.
+  @Test
+  void aPurgeLeavesNoRemovedPlaceThatAQuestionGaveEvenAfterARestart() throws IOException {
+    List<Points> secrets =
+        List.of(
+            Points.of(Space.GEO, -80.123456789012, 40),
+            Points.of(Space.GEO, 12.345678901234, 5),
+            Points.of(Space.GEO, -70.987654321098, -40));
+    Path home = directory.resolve("cluster");
+    try (var cluster = TestCluster.up(home, 1, 2, "--single-copy");
+        ClusterConnection connection = cluster.connect()) {
+      var client = new PartitionClient(connection);
+      var removals = new RemovalClient(connection, false);
+      client.save(0, "usual", usual(1));
+      client.save(1, "erased", secrets.get(0));
+      client.save(1, "retracted", secrets.get(1));
+      removals.erase(1, "east", List.of(Polygon.rectangle(0, -90, 90, -60)));
+      removals.retract(1, "retracted", secrets.get(1));
+      removals.erase(0, "west", List.of(Polygon.rectangle(-90, -90, -1, -60)));
+      var plans = new PlanClient(connection);
+      Question question = Question.of(1, 0);
+      var showing = new ArrayList<Long>();
+      for (Points secret : secrets) {
+        showing.add(plans.ask(question.withFixed(secret)).await(_ -> {}).id());
+        assertThat(filesWith(secret.coordinate(0, 0), home)).anyMatch(it -> it.contains("catalog"));
+      }
+      long harmless = plans.ask(question.withFixed(Points.of(Space.GEO, 9, 9))).await(_ -> {}).id();
+      cluster.kill(cluster.nodes().getFirst());
+      cluster.start(cluster.nodes().getFirst());
+      cluster.awaitHealthy();
+
+      assertThat(run(cluster, "purge")).contains("Withdrew the plans " + showing);
+
+      for (Points secret : secrets) {
+        assertThat(filesWith(secret.coordinate(0, 0), home)).isEmpty();
+      }
+      assertThat(plans.get(harmless).id()).isEqualTo(harmless);
     }
   }
 
@@ -411,7 +457,8 @@ class RemovalsIT {
     }
   }
 
-  /// The files that hold a number as text, or as a double in either byte order.
+  /// The files that hold a number as text, or as a double in either byte order, perhaps in several
+  /// layers of base64.
   private static List<String> filesWith(double number, Path root) throws IOException {
     long bits = Double.doubleToLongBits(number);
     List<String> forms =
@@ -426,7 +473,7 @@ class RemovalsIT {
       for (Path entry : DurableFiles.list(root)) {
         if (Files.isDirectory(entry)) {
           found.addAll(filesWith(number, entry));
-        } else if (forms.stream().anyMatch(Files.readString(entry, ISO_8859_1)::contains)) {
+        } else if (has(Files.readString(entry, ISO_8859_1), forms)) {
           found.add(entry.toString());
         }
       }
@@ -434,6 +481,15 @@ class RemovalsIT {
       return filesWith(number, root);
     }
     return found;
+  }
+
+  private static boolean has(String text, List<String> forms) {
+    return forms.stream().anyMatch(text::contains)
+        || BASE64
+            .matcher(text)
+            .results()
+            .map(run -> run.group().substring(0, run.group().length() / 4 * 4))
+            .anyMatch(run -> has(new String(Base64.getDecoder().decode(run), ISO_8859_1), forms));
   }
 
   private Plan verifiedPlan(TestCluster cluster, String name, double seconds) throws IOException {

@@ -1,0 +1,221 @@
+package depot.cluster.purge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import depot.cluster.FakeNetwork;
+import depot.cluster.archive.FakeCatalog;
+import depot.cluster.archive.PlanArchive;
+import depot.cluster.archive.PlanListing;
+import depot.cluster.archive.Requester;
+import depot.cluster.archive.SamplePlans;
+import depot.cluster.jobs.OpenRequest;
+import depot.geometry.Points;
+import depot.geometry.Polygon;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.query.LocalDropSource;
+import depot.query.PartitionSnapshot;
+import depot.runtime.Timing;
+import depot.store.PlaceFilter;
+import depot.store.RemovedPlaces;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Two nodes with a real archive. The square around [#HOME] is erased, and has no drop.
+class PlanPurgeTest {
+  private static final Points HOME = Points.of(Space.EUCLIDEAN_2, 50.5, 50.5);
+  private static final Points ELSEWHERE = Points.of(Space.EUCLIDEAN_2, 7, 7);
+  private static final Question QUESTION = Question.of(1, 0);
+
+  @TempDir Path directory;
+  private final FakeNetwork network = new FakeNetwork(2, 1);
+  private final List<PlanArchive> archives = new ArrayList<>();
+  private final List<String> steps = new ArrayList<>();
+  private PlanArchive archive;
+  private PlanPurge purge;
+  private volatile OpenRequest[] open = {};
+  private IntConsumer atPause = _ -> {};
+  private int pauses;
+
+  @BeforeEach
+  void start() {
+    var catalog = new FakeCatalog();
+    var watches = new ArrayList<PlannerWatch>();
+    for (String node : List.of("n0", "n1")) {
+      var peers = network.peersOf(node);
+      var topology = network.topologyOf(node);
+      archives.add(new PlanArchive(topology, peers, catalog, directory.resolve(node), 1 << 30));
+      watches.add(new PlannerWatch(topology, peers, archives.getLast(), () -> open));
+    }
+    archive = archives.getFirst();
+    var layer = new PartitionSnapshot.Layer(Segment.of(sample().certificate().rows()), 5);
+    var now = new PartitionSnapshot(0, 5, List.of(layer), _ -> 0, 2);
+    var removals =
+        new PlanPurge.Removals() {
+          @Override
+          public List<Long> seal(ClusterRemovals found) {
+            Polygon square = Polygon.rectangle(50, 50, 51, 51);
+            found.add(0, new RemovedPlaces(PlaceFilter.EMPTY, Map.of(square, 2L)));
+            steps.add("seal");
+            return List.of(5L);
+          }
+
+          @Override
+          public void forget(List<Long> seals) {
+            steps.add("forget " + seals);
+          }
+        };
+    purge =
+        new PlanPurge(
+            new PlanPurge.Cluster(
+                archive,
+                new LocalDropSource(Space.EUCLIDEAN_2, List.of(now), ForkJoinPool.commonPool()),
+                removals,
+                watches.getFirst(),
+                () -> 9,
+                _ -> atPause.accept(++pauses)));
+  }
+
+  @AfterEach
+  void awaitCopies() {
+    await().until(() -> network.underWay.get() == 0);
+  }
+
+  @Test
+  void aQuestionThatWasOpenIsAwaitedHoweverLongItTakesAndItsPlanExamined() throws Exception {
+    long harmless = publish(QUESTION, ELSEWHERE, 0);
+    open = new OpenRequest[] {request("slow", 3600)};
+    atPause =
+        pause -> {
+          if (pause == 100) {
+            assertThat(purge.activity()).contains("request slow");
+            open = new OpenRequest[0];
+          } else if (pause == 110) {
+            // Five seconds after it ended, as late as the chain would take it.
+            publish(QUESTION.withFrom(HOME), ELSEWHERE, 0);
+          }
+        };
+
+    assertThat(purge.run().bodies()).hasSize(1);
+
+    assertThat(pauses).isGreaterThan(110);
+    assertThat(listed()).containsExactly(harmless);
+  }
+
+  @Test
+  void laterQuestionsDoNotKeepItGoingThoughEachShowsARemovedPlace() throws Exception {
+    open = new OpenRequest[] {request("new", 0)};
+    atPause =
+        pause -> {
+          assertThat(pause).isLessThan(100);
+          publish(QUESTION.withFrom(HOME), HOME, 0);
+        };
+
+    purge.run();
+
+    assertThat(purge.withdrawn()).startsWith(1L);
+  }
+
+  /// Each plan starts from the last, and has begun before that one is examined.
+  @Test
+  void aBusySeriesDoesNotHandARemovedSiteOn() throws Exception {
+    long first = publish(QUESTION, HOME, 0);
+    var start = new long[] {first};
+    atPause =
+        pause -> {
+          assertThat(pause).isLessThan(100);
+          publish(QUESTION, start[0] > 0 ? HOME : ELSEWHERE, start[0]);
+          try {
+            start[0] =
+                archive
+                    .earlier(QUESTION)
+                    .filter(it -> it.sites().equals(HOME))
+                    .map(Plan::id)
+                    .orElse(0L);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+
+    purge.run();
+
+    assertThat(start[0]).isZero();
+    assertThat(archive.listAll(Timing.CLIENT_COMMIT))
+        .isNotEmpty()
+        .allSatisfy(listing -> assertThat(archive.read(listing).sites()).isEqualTo(ELSEWHERE));
+  }
+
+  @Test
+  void onlyTheNotesOfRunningRequestsKeepTheirQuestionsAndNoneANamedDrop() throws Exception {
+    String note = "{\"question\":{\"json\":\"%s\",\"seconds\":1.0}}";
+    archive.trace("orphan", note.formatted("eyJrIjoxfQ=="));
+    archive.trace("running", note.formatted("eyJrIjoyfQ=="));
+    archive.close("refused", "5 m: the drop at [61.218056, -149.9] is 2702095 m from the nearest");
+    open = new OpenRequest[] {request("running", 0)};
+
+    purge.run();
+
+    assertThat(archive.trace("orphan", null).note()).isEqualTo(note.formatted(""));
+    assertThat(archive.trace("running", null).note()).isEqualTo(note.formatted("eyJrIjoyfQ=="));
+    assertThat(archive.trace("refused", null).note())
+        .contains("5 m")
+        .doesNotContain("61.2", "2702");
+  }
+
+  @Test
+  void nothingIsForgottenWhileAPlanCannotBeReadAndTheNextRunSealsNothingMore() throws Exception {
+    publish(QUESTION, HOME, 0);
+    network.dead.addAll(List.of("n0", "n1"));
+    assertThatThrownBy(purge::run).isInstanceOf(IOException.class);
+    assertThat(steps).containsExactly("seal");
+
+    network.dead.clear();
+    purge.run();
+
+    assertThat(listed()).isEmpty();
+    assertThat(steps).containsExactly("seal", "forget [5]");
+  }
+
+  private List<Long> listed() throws IOException {
+    return archive.listAll(Timing.CLIENT_COMMIT).stream().map(PlanListing::id).toList();
+  }
+
+  private static OpenRequest request(String id, double secondsElapsed) {
+    return new OpenRequest(id, "n0", Requester.USER, null, 1, 7200, secondsElapsed, 1);
+  }
+
+  private static Plan sample() {
+    return SamplePlans.at(null, 3);
+  }
+
+  /// @param earlier the id of the plan that it started from, or 0
+  private long publish(Question question, Points site, long earlier) {
+    var statistics =
+        new Plan.SiteStatistics(
+            sample().certificate().rows().at(0), 0, new long[] {5}, new double[] {3});
+    Plan plan =
+        sample().toBuilder()
+            .question(question)
+            .sites(site)
+            .statistics(statistics)
+            .movement(earlier == 0 ? null : new Plan.Movement(earlier, 0, 0, 0))
+            .build();
+    var publisher = archive.publisherFor(UUID.randomUUID().toString(), Requester.USER);
+    return publisher.publish(SamplePlans.issuedBy(publisher, plan)).orElseThrow().id();
+  }
+}
