@@ -13,4 +13,6 @@ If such a number was cut after all, it is still as precise as those rows.
 **Cost.** A whole file that ends with a ragged number and no line break is refused until it gets one. RFC 4180 allows such a file, but it is byte for
 byte a cut one. Batches over HTTP have a length, and need none.
 
-**Tests.** `DropFilesTest.everyCutWithinARaggedLastNumberIsRefused`, `MisreadInputTest.aFileThatIsCutOffIsAnErrorEvenWithRejects`.
+**Tests.** `DropFilesTest.everyCutThatLeavesANumberShorterThanTheOthersIsRefused`, `MisreadInputTest.aFileThatIsCutOffIsAnErrorEvenWithRejects`.
+
+[Later changed](silent-misreads.md): only a last number that is shorter than the others is now refused.

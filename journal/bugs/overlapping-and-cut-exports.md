@@ -15,4 +15,6 @@ those cuts, at the price of every such file that lacks the optional last line br
 **What helps.** Under `--load ID` an export that changed is refused. Gzip and Parquet show every cut. A cut within a number
 [is refused](cut-csv.md), and so is [one that left zero bytes](zeros-for-rows.md).
 
-**Tests,** expected to fail: `DoubtfulBatchesIT.aRowOfTwoOverlappingExportsCountsOnce`, `MisreadInputTest.anExportThatDiedAtTheEndOfARowIsRefused`.
+**Tests.** `DoubtfulBatchesIT.overlappingExportsAreRefusedIfTheirRowsAreStated`, `MisreadInputTest.anExportThatDiedAtTheEndOfARowIsRefusedIfItsRowsAreStated`.
+
+[Later changed](silent-misreads.md): `--rows N` finds both, and the two tests now state their rows.

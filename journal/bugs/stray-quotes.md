@@ -19,3 +19,5 @@ A true note with such a line is refused too. A first version allowed them in onl
 
 **Tests.** `DoubtfulBatchesIT.ambiguousCsvIsRefusedUnlessItsBatchIsSaved`, `MisreadInputTest.aStrayQuoteThatSwallowsARowIsRefusedEvenWithRejects`,
 `MisreadInputTest.aStrayQuoteThatSwallowsALineWithAnExtraCommaIsRefused`, `HostileBatchesTest.aNoteOfManySeparatorsIsNotSplitOnTheHeap`.
+
+[Later changed](silent-misreads.md): a swallowed line that holds a drop is now refused even with too few columns.
