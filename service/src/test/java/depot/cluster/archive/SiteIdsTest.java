@@ -244,7 +244,9 @@ class SiteIdsTest {
     archives.getFirst().delete(old.id());
     network.setFormatLevel(FormatLevels.RELEASE_0_2);
 
-    assertThat(ids(plan(question)).subList(1, 3)).doesNotContainAnyElementsOf(ids(old));
+    assertThat(ids(plan(question)).subList(1, 3))
+        .as("with room for a million sites that the series may have had since")
+        .allMatch(id -> id > old.nextSiteId() + 1_000_000);
   }
 
   @Test
