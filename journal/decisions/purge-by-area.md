@@ -37,8 +37,16 @@ A check at publication that the earlier plan is still listed was rejected: it co
 They stayed for 17 plans, because only a count of plans proved that an unlisted body would never be listed. The chain's own clock proves it too: it refuses a cut that is five seconds old, or began under another leader.
 `UnlistedBodies` uses that for any body, and the node that deletes a plan also tells its holders.
 
+## How it was shown
+
+On four processes, 16 addresses reached plans or notes in as many ways: as drops, fixed and scored depots, candidates, `from`, an inherited site, a vertex, a refused question, a deleted plan, and questions asked after the removal or still running.
+They were then purged beside batches and two clients that asked without pause. Every file was searched for them as text, doubles and floats, through any layers of base64 and gzip: 3 to 18 files had each before, and none afterwards.
+That held with two nodes killed during the purge (65 and 71 s), and for plans, erasures and retractions that 0.1.0 had stored (87 s). A second purge withdrew nothing. An idle cluster's purge took 30 s.
+
+After the upgrade the purge withdrew 59 plans, against 15 without it. The rows of the old retractions were not known, so every given place counted, and so did the sites of a busy series that had started from them.
+
 ## What was not done
 
 - **A removed batch's hash stays.** Its receipt must answer 200 to the same rows and 409 to others, and anything that can tell those apart lets a one-row batch be guessed. The hash is also a term of every later version's digest.
 - **Given places in a polygon that has drops again** still count, at every purge. Nothing that may be kept tells a real depot there from the erased address.
-- **One case is open.** A later plan's site in such a polygon does not count. If it came from an erased address in `--from`, it is caught through the plan that was given it. If that plan was deleted first, it is not.
+- **One case is open.** A later plan's site in such a polygon does not count. If it came from an erased address in `--from`, it is caught through the plan that was given it. If that plan was deleted first, or the examining node dies between the two, it is not.
