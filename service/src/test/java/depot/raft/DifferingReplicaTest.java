@@ -439,6 +439,8 @@ class DifferingReplicaTest {
     c.start();
     c.replication().declareLost("b");
     eventually(() -> c.phase().running());
+    // If c has won the election, it cannot hand over to b.
+    group.makeLeader(a);
     group.makeLeader(b);
     group.makeLeader(a);
     group.write(3);
