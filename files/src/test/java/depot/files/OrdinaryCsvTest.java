@@ -1,11 +1,13 @@
 package depot.files;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
+import depot.formats.DropCsv;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.IOException;
@@ -91,6 +93,13 @@ class OrdinaryCsvTest {
   }
 
   @Test
+  void aTypographicMinusAndAnEmptyPartAreRead() throws IOException {
+    assertThat(read("lat;lon~\u221233,9;\u221270~", ColumnMapping.DEFAULT))
+        .isEqualTo(Points.of(Space.GEO, -33.9, -70));
+    assertThat(read("name,WKT~", ColumnMapping.DEFAULT)).isEqualTo(Points.of(Space.GEO));
+  }
+
+  @Test
   void oneShortNumberAmongManyDoesNotHideACut() {
     String rows = "lat,lon~40,-74.5~" + "40,-74.123456~".repeat(50);
 
@@ -146,6 +155,19 @@ class OrdinaryCsvTest {
     }
   }
 
+  /// A contradiction is only an objection, so that a batch that is saved keeps its answer.
+  @Test
+  void aBatchIsReadInItsClustersSpace() {
+    byte[] plane = "x,y,WKT\n1,2,POINT (1 2)\n".getBytes(ISO_8859_1);
+    byte[] stale = "lat,lon,WKT\n1,2,POINT (9 9)\n".getBytes(ISO_8859_1);
+    var read = new ArrayList<Points>();
+
+    assertThat(DropCsv.read("batch", plane, Space.EUCLIDEAN_2, read::add)).isEmpty();
+    assertThat(DropCsv.read("batch", stale, Space.GEO, read::add)).isPresent();
+    assertThat(read)
+        .containsExactly(Points.of(Space.EUCLIDEAN_2, 1, 2), Points.of(Space.GEO, 1, 2));
+  }
+
   @Test
   void filesOfOtherKindsAreNamed() throws IOException {
     assertNamed("\0\0'\n\0\0", "a shapefile", "ogr2ogr");
@@ -153,6 +175,13 @@ class OrdinaryCsvTest {
     assertNamed("\u00d0\u00cf\21\u00e0", "a workbook", "as CSV");
     assertNamed("PK\3\4" + "\0".repeat(26) + "stops.shp", "a zip archive", "unpack");
     assertNamed("<?xml version=\"1.0\"?><kml>", "KML", "ogr2ogr");
+  }
+
+  @Test
+  void textUnderTheNameOfAWorkbookIsRead() throws IOException {
+    Path file = Files.writeString(directory.resolve("export.xls"), "lat\tlon\n1\t2\n", UTF_16);
+
+    assertThat(DropFiles.of(List.of(file)).read(1, _ -> {}, _ -> {})).isEqualTo(Space.GEO);
   }
 
   private void assertNamed(String bytes, String... phrases) throws IOException {

@@ -183,7 +183,7 @@ final class FileLoads {
       interpreted.removeIf(file -> !reading.tally().of(file).interpreted());
       interpreted.removeAll(saved(interpreted, earlier.client()));
       literal = earlier.savedAmong(interpreted, THREADS);
-      reason = "with no count in thousands and no reference system converted";
+      reason = "with every number as it stands";
     } catch (BadInputException doubt) {
       literal =
           doubt.fault() == BadInputException.Fault.DOUBT
@@ -196,14 +196,19 @@ final class FileLoads {
     }
     if (!literal.isEmpty()) {
       reading.readLiterally(literal);
-      terminal.warn(
+      String note =
           "the cluster has the rows of %s as depot 0.1 read them, so they are read that way again, %s. To replace such a load, retract it, and ingest the file under a new --load"
               .formatted(
                   literal.size() == 1
                       ? literal.iterator().next()
                       : PlanSummaryText.count(literal.size(), "file"),
-                  reason));
-      scan();
+                  reason);
+      terminal.warn(note);
+      try {
+        scan();
+      } catch (BadInputException bad) {
+        throw bad.fault() == BadInputException.Fault.ROW ? bad.withAdvice(note) : bad;
+      }
     }
   }
 
