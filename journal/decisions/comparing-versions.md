@@ -19,6 +19,10 @@ It was being paid already: a partition keeps every batch's receipt, and a versio
 
 Nothing waits for a silent peer, and no format level is needed: release 0.1.0 does not know the call or the file, and passes over both.
 
+On three real processes, one replica applied an altered batch and returned 70,400 entries later. Release 0.1.0 replaced its files and was ready; now they are kept. Without the alteration nothing is set aside.
+
+One of 20 runs of the new tests failed in their fixture: the differing replica won an election, and could not hand over to the peer that it was cut off from. Making it lead reproduced that, and the fixture now hands over to the other peer first.
+
 ## Options that were not taken
 
 | Option | Why not |
