@@ -1,6 +1,6 @@
 # Journal
 
-An entry's figures and limits date from when it was written; [the page on performance](../docs/performance.md) has today's, and
+An entry's figures, limits and names date from when it was written; [the page on performance](../docs/performance.md) has today's, and
 [the glossary](../docs/reference/glossary.md) defines the terms. `tools/journal-index` writes this page.
 
 ## Decisions
@@ -54,6 +54,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [A nightly plan that runs once](decisions/nightly-schedule.md) | Every planner asks, under one id |
 | [A node's footprint](decisions/node-footprint.md) | The serial collector, one Netty arena, and a trimmed heap |
 | [One deadline for a question](decisions/one-deadline.md) | The node that is asked keeps it on its own timer; planners and the catalog derive theirs from it |
+| [One loop tries a question again](decisions/one-loop-of-attempts.md) | A planner's `AttemptLoop` makes every attempt; the asker only chooses the planner. |
 | [When every partition spans the whole space](decisions/overlapping-partitions.md) | Audits among neighbours, summaries from a sample of partitions, and a queue of their own for bulk queries |
 | [Small batches, floods and late refusals](decisions/overload.md) | Refuse early, let pins pass, and end every wait at one limit |
 | [From CSV to a first plan](decisions/parsing-csv.md) | Blocks of rows on every thread, merged as they are read |
@@ -62,18 +63,21 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Requests that end, and a nightly plan that does not wait](decisions/preemption.md) | Pre-empted what-ifs queue again; waiting clients hold leases |
 | [Closing the gaps between three balls](decisions/projection-repair.md) | Many sites move a little, to close the gaps between balls |
 | [The order of publication](decisions/publication-order.md) | One comparison in the catalog's log, and reservations for fairness |
+| [A purge goes by area, and one node examines the plans](decisions/purge-by-area.md) | N4, TO4, TL1, ST3: what a purge remembers in order to recognise a removed place, and why it ends |
 | [A test of plan quality](decisions/quality-gate.md) | Ceilings on radius and factor, with counted work in place of time |
 | [A dead or frozen node costs under a second](decisions/quick-failover.md) | Takeover by agreement, pins with no leader, and calls that end when there is a successor |
 | [The Raft layer's packages, and one place for threads and times](decisions/raft-packages-threads-and-times.md) | A contract over five packages; `Threads`, `PeriodicTask` and `Timing` |
 | [Ratis: transport, settings and footprint](decisions/ratis-settings.md) | Our own transport, with a stream for each follower |
 | [A blind check of readability](decisions/readability-check.md) | What a newcomer guessed from names alone, each miss, and what was mended |
 | [Reading Parquet, gzip and dirty files](decisions/reading-other-formats.md) | One reader interface, and our own checks for damage that libraries miss |
+| [Declared reference systems are converted by Proj4J, where it is right](decisions/reference-systems.md) | A list of the EPSG codes on which Proj4J agrees with PROJ; all others are refused by name |
 | [Taking drops back](decisions/removals.md) | Record a removal at once, rewrite before any read, and let one test of ancestry guard every cache |
 | [Repair without loss](decisions/repair-without-loss.md) | Keep the log under a new checkpoint, verify before certifying, and wait when a majority is damaged |
 | [The restart gate](decisions/restart-gate.md) | A replica hears from all its peers before Ratis runs it |
 | [One round or several](decisions/rounds.md) | A coarse net and audits; one round cannot keep ε = 0.1 even on a square |
 | [The example alerts and the unit, run for real](decisions/running-the-examples.md) | One alert was false, and one was missing |
 | [Areas, and questions of many megabytes](decisions/scopes-and-large-questions.md) | Clip the index below the traversals; send a large question once |
+| [Seams for new questions](decisions/seams-for-new-questions.md) | A question is made of parts and a set of rules; each layer lists the rules in one place, and queries own their bytes |
 | [How sites are searched for](decisions/search-method.md) | A cover search, after annealing in volumes; a penalty search lost |
 | [One scheduler and one working set](decisions/search-structure.md) | Algorithms never read the clock; both searches share nets, a sweep and a loop |
 | [One structure for storage, index and net](decisions/segments.md) | Drops in Z-order under the grid's own tree |
@@ -131,6 +135,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A reproducible plan took ninety times its seconds](bugs/counted-work-at-a-pole.md) | PL9 |
 | [Several values of k were late or refused after a removal](bugs/curve-budgets.md) | RQ11, PC3, DI1 |
 | [CSV that was cut within its last row (KL5, IN11)](bugs/cut-csv.md) | KL5, IN11 |
+| [A planner that cannot reach the data blamed the partitions](bugs/cut-off-planner.md) | N5 |
 | [Replicas that were cut off counted as ready and healthy](bugs/cut-off-replicas.md) | TR5, KL11 in part |
 | [A damaged AOT cache ran unchecked (OP8)](bugs/damaged-aot-cache.md) | OP8 |
 | [A death just after the first placement stopped its partitions](bugs/death-before-founding.md) | KL24, in part |
@@ -315,6 +320,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A stranger on a stopped node's port was sent the secret](bugs/secret-to-a-stranger.md) | KL27 |
 | [A merge took places that were out of order](bugs/segment-out-of-order.md) | KL9 |
 | [A stranger's bytes began another caller's request](bugs/shared-buffers.md) | no id |
+| [Files that were misread with exit code 0, and ordinary ones that were refused](bugs/silent-misreads.md) | Degrees on a plane, stale columns, unlimited rejects, counts in thousands, titles, WKT |
 | [`depot erase` seemed to hang on full disks (OP19)](bugs/silent-retries.md) | OP19 |
 | [Slow audits of several values of k were never in time](bugs/slow-audits-of-a-curve.md) | KL18 |
 | [A slow election beside a member that holds its own removal (no id)](bugs/slow-election-beside-a-leaver.md) | no id |

@@ -34,20 +34,6 @@ class DocumentsTest {
           "RejectedExecutionException",
           "StrictMath");
 
-  /// Deleted classes that the journal may still name. Update the journal for a renamed one instead.
-  private static final Set<String> REMOVED_CLASSES =
-      Set.of(
-          "AppendHandler",
-          "ArchiveCheck",
-          "AuditRequestTest",
-          "BackupManifestIT",
-          "CredentialOptions",
-          "HeavyBallSearch",
-          "MembershipService",
-          "PackedMessage",
-          "PeerServer",
-          "SnapshotLease");
-
   @Test
   void everyPromiseNamesATest() throws IOException {
     List<String> promises = matches(ROOT.resolve("docs/guarantees.md"), "(?m)^(\\| .*)$");
@@ -65,7 +51,7 @@ class DocumentsTest {
       matches(source, test).forEach(method -> tests.add(stem(source) + "." + method));
     }
 
-    for (Path document : documents()) {
+    for (Path document : currentDocuments()) {
       assertThat(matches(document, "`(\\w+(?:Test|IT)\\.\\w+)`"))
           .filteredOn(named -> !tests.contains(named))
           .as("tests that %s names, and that do not exist", document)
@@ -92,11 +78,9 @@ class DocumentsTest {
       }
     }
 
-    for (Path document : documents()) {
-      boolean inJournal = document.startsWith(ROOT.resolve("journal"));
+    for (Path document : currentDocuments()) {
       assertThat(matches(document, "`([A-Z][a-z]\\w*)(?:\\.[\\w.…]+)?(?:\\([^`]*\\))?`"))
           .filteredOn(name -> !known.contains(name))
-          .filteredOn(name -> !(inJournal && REMOVED_CLASSES.contains(name)))
           .as("classes that %s names, and that do not exist", document)
           .isEmpty();
     }
@@ -111,6 +95,11 @@ class DocumentsTest {
         .filteredOn(entry -> !entry.equals(index) && !listed.contains(entry))
         .as("entries that %s lacks; run tools/journal-index", index)
         .isEmpty();
+  }
+
+  /// An entry of the journal names the classes and tests of its own day.
+  private static List<Path> currentDocuments() throws IOException {
+    return documents().stream().filter(it -> !it.startsWith(ROOT.resolve("journal"))).toList();
   }
 
   private static List<Path> documents() throws IOException {

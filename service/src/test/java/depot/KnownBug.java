@@ -12,13 +12,16 @@ public final class KnownBug {
   /// Requires that the check fails with a message that contains the symptom.
   ///
   /// @param id the bug's id on that page
-  /// @param symptom text in the message of the failure, or of one of its causes
+  /// @param symptom what the message of the failure, or of a cause, says was observed. Runs of
+  ///   white space count as one space. An assertion's label does not count, since every failure has
+  ///   it
   public static void expectFailure(String id, String symptom, Executable check) {
     try {
       check.execute();
     } catch (Throwable failure) {
       for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-        if (String.valueOf(cause.getMessage()).contains(symptom)) {
+        String message = String.valueOf(cause.getMessage()).replaceAll("\\s+", " ");
+        if (message.replaceFirst("^\\[.*?] ", "").contains(symptom)) {
           return;
         }
       }

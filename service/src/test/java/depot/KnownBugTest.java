@@ -1,5 +1,6 @@
 package depot;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -14,6 +15,14 @@ class KnownBugTest {
   @Test
   void anotherFailureFails() {
     assertThatThrownBy(() -> KnownBug.expectFailure("X1", "a row is lost", () -> fail("no disk")))
+        .hasMessageContaining("failed otherwise");
+  }
+
+  @Test
+  void aLabelIsNoSymptom() {
+    assertThatThrownBy(() ->
+            KnownBug.expectFailure(
+                "X1", "the code", () -> assertThat(1).as("the code").isEqualTo(2)))
         .hasMessageContaining("failed otherwise");
   }
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /// Groups that hold all that they acknowledged, on sound disks, and yet wait for an operator.
 @Execution(ExecutionMode.CONCURRENT)
 class StalledGroupsTest {
-  private static final String SYMPTOM = "the group takes a write again";
+  private static final String SYMPTOM = "to be true but was false";
   private static final int ATTEMPTS = 10;
 
   @TempDir Path root;
@@ -82,6 +82,6 @@ class StalledGroupsTest {
               .map(node -> node.replica().submit(new byte[0], Duration.ofMillis(300)).join())
               .anyMatch(RaftReply.Done.class::isInstance);
     }
-    assertThat(committed).as(SYMPTOM).isTrue();
+    assertThat(committed).as("the group takes a write again").isTrue();
   }
 }

@@ -30,7 +30,7 @@ class TwoFaultyDisksTest {
       Node leader = group.leader();
       KnownBug.expectFailure(
           "KL1",
-          "the acknowledged lines",
+          "[\"line1\"] to contain",
           () -> assertThat(leader.machine.lines()).as("the acknowledged lines").contains("line2"));
     }
   }

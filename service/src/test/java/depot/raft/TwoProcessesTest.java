@@ -312,9 +312,7 @@ class TwoProcessesTest {
     }
 
     KnownBug.expectFailure(
-        "KL1",
-        "the first process is answered",
-        () -> assertRefusesTheFirst(group, group.node("b")));
+        "KL1", "to be false but was true", () -> assertRefusesTheFirst(group, group.node("b")));
   }
 
   /// Returns its directory.
@@ -358,7 +356,7 @@ class TwoProcessesTest {
     boolean answered = UnnumberedCall.isAnswered(a.peer, b.id(), b.bind, a.secret);
     KnownBug.expectFailure(
         "KL1",
-        "the first process is answered",
+        "to be false but was true",
         () -> assertThat(answered).as("the first process is answered").isFalse());
   }
 
@@ -380,7 +378,7 @@ class TwoProcessesTest {
 
     KnownBug.expectFailure(
         "KL1",
-        "the first process commits with c",
+        "to be false but was true",
         () -> {
           splitOffTheFirstAndC(group, second);
           assertTheFirstEndsWithoutACommit(group, second);

@@ -118,7 +118,7 @@ class SlowPolygonsTest {
 
     expectFailure(
         "KL18",
-        "the refusal",
+        "to contain a value but it was empty",
         () -> assertThat(objection(DROPS, fan, 0)).as("the refusal").isPresent());
   }
 

@@ -223,7 +223,7 @@ class RestoresInStoreTest {
 
     KnownBug.expectFailure(
         "KN2",
-        "the later batch's drop",
+        "actual: Optional[{}]",
         () -> assertThat(old.read(5)).as("the later batch's drop").contains(current()));
   }
 

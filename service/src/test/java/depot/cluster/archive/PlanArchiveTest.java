@@ -350,7 +350,9 @@ class PlanArchiveTest {
     KnownBug.expectFailure(
         "RQ15",
         "close the 163840 open loads",
-        () -> assertThat(id).as(publisher.lastFailure()).isPresent());
+        () ->
+            assertThat(id.isPresent() ? "published" : publisher.lastFailure())
+                .isEqualTo("published"));
   }
 
   @Test

@@ -164,7 +164,7 @@ class PlanRepairTest {
 
       KnownBug.expectFailure(
           "KL11",
-          "it lacks the plan",
+          "to contain a value but it was empty",
           () -> assertThat(archive("n2").problem()).as("it lacks the plan").isPresent());
     } finally {
       network.paused.clear();

@@ -481,7 +481,9 @@ class PlanJobRunnerTest {
 
     Optional<PlanListing> listed = archives.getFirst().trace("a", null).first();
     KnownBug.expectFailure(
-        "KL15", "the late plan", () -> assertThat(listed).as("the late plan").isEmpty());
+        "KL15",
+        "containing value: PlanListing[id=1,",
+        () -> assertThat(listed).as("the late plan").isEmpty());
   }
 
   @Test

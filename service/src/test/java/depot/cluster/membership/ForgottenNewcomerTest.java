@@ -129,7 +129,7 @@ class ForgottenNewcomerTest {
 
     KnownBug.expectFailure(
         "KL1, a newcomer that no map knows of",
-        "the old disk runs",
+        "AtomicBoolean(true)",
         () -> {
           var hasRun = new AtomicBoolean();
           eventually(() -> {

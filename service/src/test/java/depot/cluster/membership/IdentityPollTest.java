@@ -151,7 +151,7 @@ class IdentityPollTest {
   void twoDisksOfALaterClusterDoNotDisplaceTheThird() {
     KnownBug.expectFailure(
         "KL7",
-        "the true disk is kept",
+        "actual: \"y\"",
         () -> assertThat(decide("xyy")).as("the true disk is kept").isIn("x", "wait"));
   }
 
@@ -160,7 +160,7 @@ class IdentityPollTest {
   void afterAPowerCutADiskOfALaterClusterIsSetAside() {
     KnownBug.expectFailure(
         "KL24",
-        "it needs no operator",
+        "but was: \"wait\"",
         () -> assertThat(decide("yxx")).as("it needs no operator").isEqualTo("x"));
   }
 

@@ -515,7 +515,7 @@ class PartitionHostTest {
 
     KnownBug.expectFailure(
         "IC5",
-        "calls that ran to their timeout",
+        "AtomicLong(3)",
         () -> assertThat(timedOut).as("calls that ran to their timeout").hasValue(0));
   }
 

@@ -77,11 +77,13 @@ class HeavyQueryTest {
 
     KnownBug.expectFailure(
         "TP1",
-        "branches that run",
+        "but was: \"running\"",
         () ->
             await("branches that run")
                 .atMost(Duration.ofSeconds(6))
-                .until(() -> network.underWay.get() == 0));
+                .untilAsserted(() ->
+                    assertThat(network.underWay.get() > 0 ? "running" : "stopped")
+                        .isEqualTo("stopped")));
   }
 
   @Test

@@ -115,7 +115,7 @@ class BatchAllowanceTest {
 
     KnownBug.expectFailure(
         "KL25",
-        "batches ahead of a plan",
+        "actual: 384 to be less",
         () -> assertThat(turns.size()).as("batches ahead of a plan").isLessThan(384));
   }
 

@@ -26,7 +26,7 @@ class ConnectionTableTest {
 
     KnownBug.expectFailure(
         "KL27, an honest wave",
-        "none is closed",
+        "CLOSED,fill",
         () -> assertThat(sockets).as("none is closed").allMatch(EndPoint::isOpen));
   }
 

@@ -36,7 +36,7 @@ class KnownDisclosuresTest {
 
     KnownBug.expectFailure(
         "SE7",
-        "but found\n  [1.25, 2.5, 30.75, 40.125]",
+        "but found [1.25, 2.5, 30.75, 40.125]",
         () ->
             assertThat(issued.plan().sites().coordinates())
                 .as("the sites' coordinates")

@@ -33,7 +33,7 @@ class KnownOverloadsTest {
 
     KnownBug.expectFailure(
         "KL25",
-        "the first plan",
+        "no plan that keeps the guaranteed factor was ready",
         () -> assertThat(outcome).as("the first plan").isInstanceOf(PlanOutcome.Issued.class));
   }
 
