@@ -1,6 +1,7 @@
 package depot.raft;
 
 import depot.cluster.FormatSamples;
+import depot.raft.storage.AppliedVersion;
 import depot.raft.storage.CheckpointManifest;
 import depot.raft.storage.EntryDigests;
 import depot.raft.storage.PeerState;
@@ -72,6 +73,16 @@ class ReplicationFormatTest {
         "history of terms",
         TermHistory.Entries.class,
         bytes -> ReplicationJson.decode(bytes, TermHistory.Entries.class),
+        ReplicationJson::encode);
+    FormatSamples.check(
+        "limit on a version",
+        ReplicationMethod.VersionLimit.class,
+        bytes -> ReplicationJson.decode(bytes, ReplicationMethod.VersionLimit.class),
+        ReplicationJson::encode);
+    FormatSamples.check(
+        "applied version",
+        AppliedVersion.class,
+        bytes -> ReplicationJson.decode(bytes, AppliedVersion.class),
         ReplicationJson::encode);
     FormatSamples.check(
         "file request",
