@@ -19,8 +19,9 @@ class Strangers:
     def routes(self, random):
         """Each with those whom it opens to."""
         node, batch = random.choice(self.cluster.nodes).id, csv(self.drops.axes, [self.drops.far(random)])
-        reads = ["/v1/plans", "/v1/plans/latest", "/v1/plans/1", "/v1/plans/1/certificate.csv", "/v1/plans/1/sites.csv",
-                 "/v1/plans/1/sites.geojson", "/v1/plans/1/candidate-sites.csv", "/v1/requests/a", "/v1/density"]
+        what_ifs = ["/v1/plans/latest?name=what-if", "/v1/plans/1", "/v1/plans/1/certificate.csv", "/v1/plans/1/sites.csv",
+                    "/v1/plans/1/sites.geojson", "/v1/plans/1/candidate-sites.csv"]
+        reads = ["/v1/plans", "/v1/requests/a", "/v1/density"]
         return [("PUT", "/v1/partitions/0/batches/stranger", batch, ["ingest"]),
                 ("PUT", "/v1/partitions/0/loads/stranger", b"{}", ["ingest"]),
                 ("POST", "/v1/partitions/0/loads/stranger/close", b"", ["ingest"]),
@@ -35,13 +36,14 @@ class Strangers:
                 ("DELETE", "/v1/requests/a", None, ["plan", "admin"]),
                 ("POST", f"/wire/{node}/hello", b"", []),
                 *(("GET", path, None, ["read", "plan", "admin"]) for path in reads),
+                *(("GET", path, None, ["plan", "admin"]) for path in what_ifs),
                 *(("POST", f"/v1/admin/nodes/{node}/{action}", b"", ["admin"])
                   for action in ("drain", "remove", "activate", "lost?acceptRisk=true")),
                 *(("GET", path, None, DUTIES) for path in ("/v1/status", "/v1/partitions", "/v1/loads", "/metrics", "/openapi.json")),
                 *(("GET", path, None, ANYONE) for path in ("/healthz", "/readyz", "/"))]
 
     def step(self, random):
-        self.attempt(*random.choice(self.routes(random)), random.choice(ANYONE))
+        self.attempt(*random.choice(self.routes(random)), random.choice(ANYONE), beside_faults=True)
         time.sleep(0.15)
 
     def try_every_route(self, random):
@@ -49,11 +51,13 @@ class Strangers:
             for token in ANYONE:
                 self.attempt(*route, token)
 
-    def attempt(self, method, path, body, opens, token):
+    def attempt(self, method, path, body, opens, token, beside_faults=False):
         if token in opens and method != "GET":
             return
         value = self.access.tokens.get(token, self.access.tokens["admin"][:-1] + "!")
         refusals = [] if token in opens else [401, 403] if not opens else [403] if token in DUTIES else [401]
+        if beside_faults and token == "read" and method == "GET" and path.startswith("/v1/plans/"):
+            refusals.append(503)  # Only the catalog knows whether a plan is the schedule's.
         reply = exchange(self.cluster.any_url(), method, path, body, timeout=3, headers={
             "Content-Type": "text/csv", "Authorization": None if token == "no token" else f"Bearer {value}"})
         self.record.note("stranger", **reply | ({"body": ""} if reply["status"] == 200 else {}), token=token, refusals=refusals)

@@ -2,6 +2,7 @@
 import http.client
 import itertools
 import json
+import os
 import random
 import re
 import struct
@@ -15,6 +16,7 @@ from nodes import NODES, SETUP
 
 now = time.time
 EVENTS, OPS, LOADS, MARKS, PLANS = [], {}, {}, {}, {}
+GIVEN_MARKS = {}  # removed batches whose places a question gave, each with the tag of that question
 COMMANDS = []  # every process of a command, so that none outlives the run
 STOP, OVER, COUNTER = threading.Event(), threading.Event(), itertools.count(1)
 
@@ -40,6 +42,8 @@ def require(holds, what):
 def call(kind, method, path, body=None, node=None, headers=None, timeout=30, keep=lambda body: body, **about):
     """One exchange, recorded unless `kind` is None. Status 0 is no reply. Returns the event and the whole body."""
     node, headers = node or random.choice(NODES), dict(headers or {})
+    if "DEPOT_TOKEN" in os.environ:
+        headers.setdefault("Authorization", f"Bearer {os.environ['DEPOT_TOKEN']}")
     if isinstance(body, np.ndarray):
         headers["Content-Type"] = "application/vnd.depot.drops"
         body = b"DRP\1" + bytes([body.shape[1], 8]) + struct.pack("<I", len(body)) + body.tobytes()
@@ -75,9 +79,9 @@ def insist(*arguments, seconds=200, **options):
     return result
 
 
-def command(name, *arguments, patience=150, **about):
+def command(name, *arguments, patience=150, nodes=None, **about):
     """Runs a command against every node's URL, and kills it once `patience` is over."""
-    urls, event = ",".join(node.url for node in random.sample(NODES, len(NODES))), {"start": now(), "patience": patience}
+    urls, event = ",".join(node.url for node in nodes or random.sample(NODES, len(NODES))), {"start": now(), "patience": patience}
     with subprocess.Popen([SETUP.launcher, name, *map(str, arguments), "--url", urls], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
         COMMANDS.append(process)
         try:

@@ -8,6 +8,7 @@ import numpy as np
 from scipy.spatial import cKDTree
 
 import prover
+from purges import Purges
 from verdict import conclude
 
 AREA, QUIET_AREA = [40, -100, 42, -97], [42.6, -99, 42.9, -98.5]  # lat, lon, lat, lon; no erasure reaches the second
@@ -102,6 +103,8 @@ class Judge:
         self.sent, self.acked, self.answer = defaultdict(lambda: NEVER), defaultdict(lambda: NEVER), {}
         self.read_writes()
         self.ledgers = [self.ledger(p) for p in range(self.run["partitions"])]
+        self.released = min((event["start"] for event in self.of["upgraded"]), default=NEVER) if self.run["old"] else -NEVER  # from when every node is the new version
+        self.purges = Purges(self)
 
     def expect(self, holds, promise, text, event=None):
         self.counts[promise] += 1
@@ -413,6 +416,9 @@ class Judge:
         surely, perhaps = self.places[before]
         return bool(shown) and not surely.isdisjoint(hashes(shown).tolist()), number not in self.files and plan["kind"] != "score" or not perhaps.isdisjoint(hashes(shown + sites).tolist())
 
+    def may_be_purged(self, number: int, time: float) -> bool:
+        return self.shows_removed(number, NEVER)[1] or self.purges.may_withdraw(number, time)
+
     def check_archive(self):
         purges, deleting, deleted = [event for event in self.of["command"] if event["name"] == "purge"], {}, {}
         for event in self.of["delete"]:
@@ -426,8 +432,10 @@ class Judge:
                 self.expect(deleted.get(number, NEVER) > event["start"], 54, "a deleted plan was served", event)
                 for purge in [purge for purge in purges if purge["code"] == 0 and purge["end"] < event["start"]][-1:]:
                     self.expect(not self.shows_removed(number, purge["start"])[0], 21, f"after the purge of {purge['start'] - self.zero:.1f} s, a plan still shows a removed drop", event)
+                    reason = self.purges.must_withdraw(number, purge)
+                    self.expect(not reason, 308, f"after the purge of {purge['start'] - self.zero:.1f} s, plan {number} still shows {reason}", event)
             elif event["status"] == 410:
-                purged = any(purge["start"] < event["end"] for purge in purges) and self.shows_removed(number, NEVER)[1]
+                purged = any(purge["start"] < event["end"] for purge in purges) and self.may_be_purged(number, event["end"])
                 age = event["end"] - self.true_time(self.plans[number]["publishedAt"])
                 expired = self.plans[number].get("name") and age > (self.run.get("retention") or NEVER)
                 self.expect(deleting.get(number, NEVER) < event["end"] or purged or expired, 53, "a plan is gone, though it was not deleted and shows no removed drop", event)
@@ -438,9 +446,10 @@ class Judge:
             self.expect(event["status"] in (200, 410), 53, "a plan cannot be read at rest", event)
         for purge in (purge for purge in purges if not any(fault["start"] < purge["end"] for fault in self.of["fault"])):
             self.expect(purge["code"] == 0, 20, "with no fault, a purge did not end", purge)
-        for event in self.of["disks"]:
+        for event in self.of["disks"] + self.of["plan files"]:
             old = any(fault["way"] == "old" and event["since"] - 60 < fault["start"] < event["end"] for fault in self.of["fault"])
-            self.expect(not event["found"] or old, 20, f"after a purge, removed drops are in {event['found']}", event)
+            self.expect(not event["found"] or old, 20 if event["kind"] == "disks" else 308, f"after a purge, removed drops are in {event['found']}", event)
+        self.counts["plans that outlasted a purge"] = sum(event["status"] == 200 and known.get(event["body"]["id"], NEVER) < max((purge["start"] for purge in purges if purge["code"] == 0), default=0) for event in finals.values())
         self.counts["files in which a drop that stays was found"] = sum(len(event["found"]) for event in self.of["control"])
 
     def check_requests(self):
@@ -505,7 +514,7 @@ class Judge:
         named = [purge for purge in purges if number in purge.get("withdrew", [])]
         for logged in (event for event in self.of["withdrawn"] if number in event["ids"]):  # A purge that fails does not print its last round.
             named += [purge for purge in purges if purge["start"] < logged["by"]][-1:]
-        if not named and number in self.plans and self.shows_removed(number, NEVER)[1]:
+        if not named and number in self.plans and self.may_be_purged(number, time):
             named = purges  # A node can die before it reports what it withdrew.
         deletions = [event for event in self.of["delete"] if event["id"] == number]
         expired = q.get("name") and number in self.plans and time - self.true_time(self.plans[number]["publishedAt"]) > (self.run.get("retention") or NEVER)
@@ -554,8 +563,49 @@ class Judge:
             allowed = [1] if event.get("must_fail") else [0, 1, 2] if event.get("bad_input") else [0, 1]
             self.expect((event["code"] in allowed or event["code"] is None) and "\tat " not in event["output"], 66, f"depot {event['name']} exited with {event['code']}", event)
 
+    def check_site_ids(self) -> None:
+        """An id that an earlier plan had is taken over from a site nearby, in the plan that this one started from."""
+        first: dict[int, int] = {}
+        for number, plan in sorted(self.plans.items()):
+            source = plan.get("movement", {}).get("fromPlan")
+            earlier = {site["id"]: site["at"] for site in self.plans.get(source, {}).get("sites", [])}
+            for site in (site for part in [plan, *plan.get("smallerPlans", [])] for site in part["sites"]):
+                if first.setdefault(site["id"], number) != number and self.true_time(plan["issuedAt"]) > self.released and (not source or source in self.plans):
+                    reach = 0.75 * max(plan["radius"], self.plans.get(source, plan)["radius"]) * (1 + 1e-6)
+                    self.expect(site["id"] in earlier and self.nearest(site["at"], [earlier[site["id"]]])[0][0] <= reach, 306,
+                                f"plan {number}, which started from {source}, gives the id {site['id']} of plan {first[site['id']]} to a site at {site['at']}")
+        for restored in self.of["restored"]:
+            for event in (event for event in self.of["restored ask"] if event["status"] == 201 and event["end"] > restored["start"] - 1):
+                self.expect(event["body"]["id"] > max(self.plans) and min(event["body"]["sites"]) > max(first), 307, "an id is not above the lost cluster's", event)
+
+    def check_missing(self) -> None:
+        for restored in self.of["restored"]:
+            for event in (event for event in self.of["restored ask"] if event["status"] == 201 and event["end"] < restored["start"]):
+                self.expect(all(entry["drops"] == restored["cut"][entry["partition"]]["drops"] for entry in event["body"]["partitions"])
+                            and event["body"]["complete"] == (len(event["body"]["partitions"]) == len(self.ledgers)), 303, "a plan covers a partition that is half restored", event)
+            self.counts["plans refused or partial during the restore"] = sum(event["end"] < restored["start"] and bool(event["status"]) and bool(event["body"].get("missing")) for event in self.of["restored ask"])
+        for loss in self.of["loss"]:
+            for event in (event for event in self.of["restored ask"] if loss["start"] < event["start"] and event["end"] < loss["end"]):
+                self.expect(event["status"] != 201 or loss["p"] in event["body"]["missing"], 304, f"a plan covers partition {loss['p']}, which has lost a batch", event)
+        for span in self.of["stranded"]:
+            for event in (event for event in self.of["ask"] if span["start"] < event["start"] and event["end"] < span["end"]):
+                missing = self.plans[event["body"]["id"]]["missing"] if event["status"] == 201 else event["status"] == 503 and event["body"].get("missing")
+                self.expect(not missing and (event["status"] != 503 or event["node"] not in span["nodes"]), 310, f"beside one cut-off planner, {missing} are missing", event)
+
+    def check_guards(self) -> None:
+        for event in self.of["guarded"]:
+            self.expect(event["status"] in (0, 503, *event["wanted"]), event["promise"], f"with {event['sent']}, {event['wanted']} was due", event)
+        identity = next((event["body"].get("identity") for event in self.of["status"] if event["status"] == 200), None)
+        for event in (event for event in self.events if "method" in event and 200 <= event["status"] < 300 and self.released < event["start"] < self.end):
+            self.expect(event["headers"].get("Depot-Identity") == identity, 301, f"a reply states the identity {event['headers'].get('Depot-Identity')}", event)
+        for event in self.of["peek"]:
+            for number in (number for number in event["shown"] if number in self.plans):
+                self.expect(self.plans[number].get("name") == "a", 309, f"the read token was shown plan {number}", event)
+            self.expect(event["status"] != 403 or self.plans.get(event["wanted"], {}).get("name") != "a", 309, "the read token was refused a readable plan", event)
+
     def check(self, plans=None):
-        for rule in (self.check_reads, self.check_restore, self.check_order, self.check_archive, self.check_requests, self.check_service):
+        for rule in (self.check_reads, self.check_restore, self.check_order, self.check_archive, self.check_requests, self.check_service,
+                     self.check_site_ids, self.check_missing, self.check_guards):
             try:
                 rule()
             except Exception:  # A cluster that has lost data can leave a record that fits no rule. The other rules still count.
@@ -640,6 +690,27 @@ def forgeries(judge):
     led = last("follow", lambda event: event["status"] == 303 and not judge.run["old"])
     yield "a request that leads to its deleted plan", 204, led, lambda event: [*judge.events, {"kind": "delete", "id": event["body"]["plan"], "status": 204, "start": judge.zero, "end": judge.zero}], None
     yield "a plan after a cancellation", 61, plan and last("cancel", lambda event: event["status"] == 204), lambda event: event.update(tag=plan["plan"]["question"]["epsilon"], end=judge.zero), None
+    for promise in (301, 311):
+        yield f"a request that got past guard {promise}", promise, last("guarded", lambda event: event["promise"] == promise and 200 not in event["wanted"]), lambda event: event.update(status=200), None
+    yield "a reply of another cluster", 301, last("write", lambda event: event["status"] == 200 and event["start"] > judge.released), lambda event: event["headers"].update({"Depot-Identity": "forged"}), None
+    yield "a what-if that the read token sees", 309, last("peek", lambda event: event["status"] == 403 and event["wanted"] in judge.plans), lambda event: event.update(status=200, shown=[event["wanted"]]), None
+    fresh = last("plan", lambda event: "movement" not in event["plan"] and event["plan"]["id"] > min(judge.plans) and judge.true_time(event["plan"]["issuedAt"]) > judge.released)
+    yield "a site's id that is used again", 306, fresh, lambda event: event["plan"]["sites"][0].update(id=judge.plans[min(judge.plans)]["sites"][0]["id"]), None
+    restored = last("restored ask", lambda event: event["status"] == 201 and any(event["end"] < other["start"] < event["end"] + 1 for other in judge.of["restored"]))
+    yield "a plan's id that begins again after a restore", 307, restored, lambda event: event["body"].update(id=1), None
+    yield "a plan over half a restore", 303, restored, lambda event: event["body"]["partitions"][0].update(drops=-1), None
+    covering = last("restored ask", lambda event: event["status"] == 201 and any(loss["start"] < event["start"] and event["end"] < loss["end"] for loss in judge.of["loss"]))
+    yield "a plan over a partition that has lost a batch", 304, covering, lambda event: event["body"].update(missing=[]), None
+    stranded = last("ask", lambda event: event["status"] == 201 and any(span["start"] < event["start"] and event["end"] < span["end"] for span in judge.of["stranded"]))
+    yield "a healthy partition that a cut-off planner calls missing", 310, stranded, lambda event: event.update(status=503, body={"missing": [0]}), None
+    yield "a removed place in a plan's file", 308, last("plan files", lambda event: not any(fault["way"] == "old" and event["since"] - 60 < fault["start"] for fault in judge.of["fault"])), lambda event: event.update(found={"forged": ["plans"]}), None
+    purge = last("command", lambda event: event["name"] == "purge" and event["code"] == 0)
+    finals = {int(event["path"].rsplit("/", 1)[1]): event for event in judge.of["fetch"] if event.get("final")}
+    for number in [number for number in finals if number in judge.plans and purge and judge.purges.must_withdraw(number, purge) and not judge.shows_removed(number, NEVER)[1]][-1:]:
+        yield "a plan that outlasts a purge with an erased place", 308, finals[number], lambda event, number=number: event.update(status=200, body={"id": number}), None
+    for number in [number for number in finals if number in judge.plans and purge and finals[number]["status"] == 200 and not judge.may_be_purged(number, NEVER)
+                   and not judge.plans[number].get("name") and not any(event["id"] == number for event in judge.of["delete"])][:1]:
+        yield "a plan that a purge took for nothing", 53, finals[number], lambda event: event.update(status=410, body={}), None
 
 
 def is_caught(index):

@@ -21,6 +21,7 @@ from pathlib import Path
 
 import attacks
 import clients
+import guards
 import hard_rounds
 import hardware
 import judge
@@ -37,7 +38,7 @@ from rounds import copy_disk, cure, healthy, lose, nft, revive, serves, status
 from writers import (MAX_TICKERS, backer, batch, commander, eraser, in_lanes, loader, marks_on_disk, patcher, purge, purger, roamer, send, spec,
     strip, take_backup, ticker)
 
-ROUNDS = {name[6:]: function for module in (rounds, hard_rounds, hardware, attacks, manners, nights, clients) for name, function in vars(module).items() if name.startswith("round_")}
+ROUNDS = {name[6:]: function for module in (rounds, hard_rounds, hardware, attacks, manners, nights, clients, guards) for name, function in vars(module).items() if name.startswith("round_")}
 USUAL_ROUNDS = [name[6:] for name in vars(rounds) if name.startswith("round_")]
 
 
@@ -89,6 +90,8 @@ def settle():
     if ARGS.purge:
         expect(purge(90)["code"] == 0, 20, "at rest, a purge did not end")
         require(note("control", found=marks_on_disk([SETUP.control["key"]]))["found"], "a search of the disks that finds a drop which stays")
+        guards.ask({"score": judge.rows_of(SETUP.control["rows"]).tolist()})
+        require(any("plans" in file for file in marks_on_disk([SETUP.control["key"]], everywhere=True)), "a search of the disks that finds a place in a plan")
     in_lanes(lambda p: (export(p, how=insist), insist("final loads", "GET", f"/v1/loads?partition={p}", p=p)), range(ARGS.partitions))
     insist("final list", "GET", "/v1/plans?limit=1000", keep=lambda body: [plan["id"] for plan in body["plans"]])
     for number in range(1, max(PLANS, default=0) + 1):
@@ -129,7 +132,7 @@ def restore_with_mishaps(rng, folder):
     with subprocess.Popen([SETUP.launcher, "restore", folder, "--url", NODES[0].url], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as first:
         until(lambda: first.poll() is not None or status().get("drops"), 60, 0.01)
         first.kill()
-    intrude_on_restore()
+    intrude_on_restore(), guards.try_unfinished_restore()
     lose(rng, rng.choice(NODES), ways=["kill"]), cure()
     expect(healthy(60), 71, "not healthy 60 s after a node was killed during a restore")
     return command("restore", folder, "--resume")
@@ -149,7 +152,10 @@ def restore(rng):
     backup = max(backups, key=raced)
     refound()
     folder = SETUP.work / backup["folder"]
+    guards.try_old_identity()
+    asking = spawn(guards.restore_watcher, until=(ended := threading.Event()))
     done = restore_with_mishaps(rng, folder) if ARGS.hostile else command("restore", folder)
+    ended.set(), asking.join(20), guards.ask_restored()
     if note("restored", cut=backup["cut"], taken=backup["start"], code=done["code"])["code"] == 0:
         def again(ledger):
             export(ledger.p, how=insist, kind="restored export"), insist("restored loads", "GET", f"/v1/loads?partition={ledger.p}", p=ledger.p)
@@ -161,6 +167,8 @@ def restore(rng):
         in_lanes(again, first.ledgers, ARGS.partitions if ARGS.lanes == 1 else 1)
         if ARGS.hostile:
             forge_receipt()
+        if ARGS.loss:
+            guards.lose_a_planned_batch(rng)
 
 
 def spawn(task, *arguments, until=STOP):
@@ -179,6 +187,8 @@ def record():
     names = ARGS.rounds.split(",")
     build_shim()
     SETUP.node_options = manners.node_options() if "manners" in names else nights.node_options() if "nights" in names else []
+    if ARGS.tokens:
+        guards.use_tokens()
     if "foreign" in names:
         found(SETUP.launcher, SETUP.work / "c"), hardware.put_disks_by()
     if ARGS.old:
@@ -196,6 +206,7 @@ def record():
         os.environ["DEPOT_LIBRARY_LOG"] = "info"
     note("run", **vars(ARGS)), revive(*NODES)
     assert healthy(ARGS.start_seconds), "the cluster did not start"
+    SETUP.identity = status()["identity"]
     in_lanes(lambda op: send(op, timeout=30), [batch(p, spec(rng, ARGS.drops // ARGS.partitions, strip(p))) for p in range(ARGS.partitions)])
     SETUP.control = batch(0, spec(rng, 5, QUIET_AREA, marked=True))
     send(SETUP.control), copy_disk(rng.choice(NODES))
@@ -206,6 +217,7 @@ def record():
     callers += [spawn(reader, node) for node in NODES]
     callers += map(spawn, [asker] * ARGS.askers + [patcher, eraser, loader, commander, backer, exporter, archivist, watcher] + [purger] * ARGS.purge)
     callers += [spawn(asker, curve) for _ in range(ARGS.curves)] + [spawn(slipper) for _ in range(ARGS.hostile)]
+    callers += map(spawn, [guards.stranger] + [guards.forgetter] * ARGS.purge + [guards.peeker] * ARGS.tokens)
     time.sleep(8)
     recovered = (not ARGS.old or faults(rng, ["upgrade"], 0)) and faults(rng, names, now() + ARGS.seconds)
     STOP.set()
@@ -227,6 +239,7 @@ def main():
         ("repair-after", 15, ""), ("retention", 0, "of named plans, in seconds"), ("askers", 3, "clients that ask for plans"),
         ("curves", 0, "clients that ask for eight k at once"), ("removals", 1.0, "scales their rate"), ("pace", 1.0, "scales the questions' seconds"),
         ("purge", 1, "0 for none"), ("hostile", 0, "1 to misspell dry runs, and to damage, interrupt and abuse the restore"),
+        ("tokens", 0, "1 for a secret, and a reader with the read token"), ("loss", 0, "1 to end by losing a batch that a plan covered"),
         ("roamers", MAX_TICKERS, f"clients that save small batches, if there are over {MAX_TICKERS} partitions"),
         ("lanes", 1, "requests that the recorder sends at once, to try every partition"), ("start-seconds", 90, "for the cluster to start, before any traffic"),
         ("once", 0, "1 to play each round once, in order, however long that takes"), ("restore-by", 0, "seconds into the run after which the final restore is left out; 0 for never"),

@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 
 import judge
-from exchanges import COUNTER, LOADS, MARKS, OPS, STOP, call, command, insist, note, now
+from exchanges import COUNTER, EVENTS, GIVEN_MARKS, LOADS, MARKS, OPS, STOP, call, command, insist, note, now
 from judge import AREA, QUIET_AREA, fingerprint, rows_of
 from nodes import ARGS, NODES, SETUP
 
@@ -192,21 +192,32 @@ def commander(rng):
         command("verify", place), shutil.rmtree(place)
 
 
-def marks_on_disk(keys):
-    """The files of the nodes, but for plans, that have a coordinate of these marked batches."""
-    marks = [struct.pack(order + "d", row[0]) for key in keys for row in rows_of(OPS[key]["rows"]) for order in "<>"]
+def marks_on_disk(keys, everywhere=False):
+    """The files of the nodes that have a coordinate of these marked batches. Unless `everywhere`, only as a double, and not in a plan."""
+    coordinates = [float(row[0]) for key in keys for row in rows_of(OPS[key]["rows"])]
+    marks = [struct.pack(order + "d", x) for x in coordinates for order in "<>"] + [repr(x)[:14].encode() for x in coordinates] * everywhere
     found = []
     for file in (Path(folder, name) for node in NODES for folder, _, names in os.walk(node.dir) for name in names):
         with contextlib.suppress(OSError):
-            if marks and "plans" not in file.parts and any(map(file.read_bytes().__contains__, marks)):
+            if marks and (everywhere or "plans" not in file.parts) and any(map(file.read_bytes().__contains__, marks)):
                 found.append(str(file.relative_to(SETUP.work)))
     return found
 
 
+def given_again(key: str) -> bool:
+    """Whether any other question took a place of this batch from a plan. One that is asked after a purge began may put it on the disks again."""
+    questions = json.dumps([event["question"].get("from") for event in list(EVENTS) if event["kind"] == "question" and event["tag"] != GIVEN_MARKS.get(key)])
+    return any(repr(float(row[0])) in questions for row in rows_of(OPS[key]["rows"]))
+
+
 def purge(wait=40):
-    keys, done = list(MARKS)[-4:], command("purge", "--wait", wait)
+    by_area, keys, given = SETUP.launcher == ARGS.depot, list(MARKS)[-4:], list(GIVEN_MARKS)[-6:]
+    done = command("purge", "--wait", wait)
     if done["code"] == 0:
         note("disks", since=done["start"], found=marks_on_disk(keys), marks=len(keys))
+        if by_area:
+            found = {key: marks_on_disk([key], everywhere=True) for key in keys + given}
+            note("plan files", since=done["start"], found={key: files for key, files in found.items() if files and not given_again(key)}, marks=len(given))
     return done
 
 
