@@ -47,7 +47,7 @@ def forgetter(rng: random.Random) -> None:
     places = rows_of(op["rows"]).tolist()
     lat, lon = places[0][:2]
     given: Any = rng.choice([{"score": places}, {"k": 11, "fixed": places}, {"k": 11, "from": places}, {"k": 2, "sites": places},
-                        {"k": 11, "exclude": polygon([lat, lon, 42.55, -99.0])}])
+                             {"k": 11, "exclude": polygon([lat, lon, 42.55, -99.0])}])
     reply = ask(given, headers={"Prefer": "respond-async"} if rng.random() < 0.5 else None)
     removal = rng.choice([retraction, lambda _: define(p, "erase", f"erasures/e{next(COUNTER)}", box=box)])(op)
     if send(removal)["status"] == 200 and reply["status"] in (201, 202):
@@ -118,7 +118,8 @@ def round_stale(rng: random.Random) -> None:
             p, rows, file = rng.randrange(ARGS.partitions), spec(rng, 500, QUIET_AREA), folder / "drops.csv"
             load, ops = new_load(p, rows, 65536)
             np.savetxt(file, rows_of(rows), "%.4f", ",", header=judge.header_of(ARGS.space), comments="")
-            done = by_command(ops * (code == 0), "ingest", file, "--partition", p, "--load", load["name"], *more, nodes=urls)
+            arguments = ["ingest", file, "--partition", p, "--load", load["name"], *more]
+            done = command(*arguments, nodes=urls)["code"] if code else by_command(ops, *arguments, nodes=urls)
             strayed = status([stale]).get("drops")
             expect(done == code and strayed == 0, 302, f"`ingest` {more} with {len(urls)} URLs exited with {done}, and the other cluster has {strayed} drops")
     finally:
