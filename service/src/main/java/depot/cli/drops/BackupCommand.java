@@ -160,26 +160,21 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /// Later erasures may cost a node the history of a version. The partition is then copied again,
-  /// at a later version. A cluster that serves no history has no more to give than this copy.
+  /// at a later version. 
   private Copy copyWhole(
       ClusterConnection connection, Space space, int partition, Terminal terminal)
       throws IOException {
     Copy copy = copy(connection, space, partition);
-    boolean expected = copy.partial() && servesErasures(connection);
-    for (int copies = 1; expected && copy.partial() && copies < MAX_COPIES; copies++) {
+    
+    for (int copies = 1; copy.partial() && copies < MAX_COPIES; copies++) {
       copy = copy(connection, space, partition);
     }
     if (copy.partial()) {
       terminal.warn(
-          "the backup lacks the erased polygons of partition %s, so what it restores there cannot be retracted. If erasures or an upgrade were under way, take it again"
+          "the backup lacks the erased polygons of partition %s, so what it restores there cannot be retracted. If erasures were under way, take it again"
               .formatted(partition));
     }
-    return new Copy(copy.part(), expected && copy.partial());
-  }
-
-  private static boolean servesErasures(ClusterConnection connection) throws IOException {
-    return ClusterStatus.fetchJson(connection).path("formatLevel").asInt(0)
-        >= FormatLevels.STRICT_ENTRIES;
+    return copy;
   }
 
   private Copy copy(ClusterConnection connection, Space space, int partition) throws IOException {

@@ -143,11 +143,9 @@ public final class DropExporter {
     return readPage(READ_RECEIPTS, new ReceiptsRequest(partition, version, after));
   }
 
-  /// The same for the records of an [ErasureHistory]. There are none below format level 3.
+  /// The same for the records of an [ErasureHistory]. 
   public Optional<byte[]> erasures(int partition, long version, Optional<Digest> after) {
-    return topology.map().formatLevel() < FormatLevels.STRICT_ENTRIES
-        ? Optional.of(new byte[0])
-        : readPage(READ_ERASURES, new ReceiptsRequest(partition, version, after));
+    return readPage(READ_ERASURES, new ReceiptsRequest(partition, version, after));
   }
 
   private Optional<byte[]> readPage(

@@ -60,7 +60,7 @@ final class LoadRoom {
             .map(Member::id)
             .filter(node -> !node.equals(topology.self().id()))
             .toList();
-    if (topology.map().formatLevel() >= FormatLevels.STRICT_ENTRIES) {
+    
       others.stream()
           .filter(node -> !peers.detector().isSuspected(node))
           .map(node ->
@@ -69,7 +69,6 @@ final class LoadRoom {
                   _ -> CompletableFuture.runAsync(() -> ask(node), Thread::startVirtualThread)))
           .toList()
           .forEach(CompletableFuture::join);
-    }
     return here.getAsBoolean() && others.stream().noneMatch(this::isFull);
   }
 

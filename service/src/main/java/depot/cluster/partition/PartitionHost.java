@@ -133,18 +133,11 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
         < MAX_LOAD_RECORDS;
   }
 
-  /// The command under the strictest rules that every member knows.
-  private PartitionCommand strictest(PartitionCommand command) {
-    return topology.map().formatLevel() >= FormatLevels.STRICT_ENTRIES
-        ? new PartitionCommand.Strict(command)
-        : command;
-  }
-
   /// A removal, with a record of its places once every member can keep one.
   private PartitionCommand recorded(PartitionCommand removal) {
     return topology.map().formatLevel() >= FormatLevels.RELEASE_0_2
         ? new PartitionCommand.Recorded(removal)
-        : strictest(removal);
+        : new PartitionCommand.Strict(removal);
   }
 
   /// Frees what a replica held, once its group has been discarded.
@@ -387,14 +380,14 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   public PartitionReply openLoad(int partition, LoadManifest manifest, Duration timeout)
       throws InterruptedException {
     return forwarder.submit(
-        strictest(new PartitionCommand.OpenLoad(partition, manifest)), Timeouts.after(timeout));
+        new PartitionCommand.Strict(new PartitionCommand.OpenLoad(partition, manifest)), Timeouts.after(timeout));
   }
 
   /// Ends a load as it stands. The answer holds the load.
   public PartitionReply closeLoad(int partition, String id, Duration timeout)
       throws InterruptedException {
     return forwarder.submit(
-        strictest(new PartitionCommand.CloseLoad(partition, id)), Timeouts.after(timeout));
+        new PartitionCommand.Strict(new PartitionCommand.CloseLoad(partition, id)), Timeouts.after(timeout));
   }
 
   /// The answer holds a page of loads, read through the log and so never stale.

@@ -89,9 +89,7 @@ public final class LoadRoutes {
           400,
           "ids such as 'restore-' with 32 hexadecimal digits are for restores, and a restore has no other; see 'depot restore'");
     }
-    if (manifest.restore()) {
-      requireFormatLevel();
-    }
+    
     PartitionReply answer = host.openLoad(partition, manifest, Timing.CLIENT_COMMIT);
     return HttpReply.json(200, LoadJson.write(loads(partition, answer).getFirst()));
   }
@@ -128,14 +126,7 @@ public final class LoadRoutes {
     if (answer.kind() == PartitionReply.Kind.REJECTED) {
       throw new ProblemException(404, answer.text());
     }
-    Load load = loads(partition, answer).getFirst();
-    if (load.isUnfinished()) {
-      throw new ProblemException(
-          409,
-          "the retraction of this load is unfinished. Closing that needs every node at format level %s"
-              .formatted(FormatLevels.STRICT_ENTRIES));
-    }
-    return closed(load);
+    return closed(loads(partition, answer).getFirst());
   }
 
   /// The catalog may not have heard when a restore was first closed, so each repeat tells it.
@@ -153,7 +144,7 @@ public final class LoadRoutes {
           "this load is a restore, and until it is finished a batch that is sent again would count twice. Run 'depot restore --resume'");
     }
     requireAdministrator(call);
-    requireFormatLevel();
+    
     PartitionReply answer = host.finishRestore(partition, id(call), Timing.CLIENT_COMMIT);
     return closed(loads(partition, answer).getFirst());
   }
@@ -161,14 +152,6 @@ public final class LoadRoutes {
   private static void requireAdministrator(HttpCall call) {
     if (!call.isAdministrator()) {
       throw new ProblemException(403, "a restore needs the admin token");
-    }
-  }
-
-  private void requireFormatLevel() {
-    int level = topology.map().formatLevel();
-    if (level < FormatLevels.STRICT_ENTRIES) {
-      topology.doubt();
-      throw new ProblemException(409, FormatLevels.notReached(FormatLevels.STRICT_ENTRIES, level));
     }
   }
 
@@ -196,7 +179,7 @@ public final class LoadRoutes {
   private HttpReply restore(HttpCall call, List<BackupReceipt> receipts, List<Load> loads)
       throws InterruptedException {
     int partition = batches.partition(call);
-    requireFormatLevel();
+    
     var _ =
         loads(partition, host.restore(partition, id(call), receipts, loads, Timing.CLIENT_COMMIT));
     return HttpReply.json(200, Map.of("partition", partition));

@@ -64,7 +64,7 @@ public final class RemovalRoutes {
             batch -> batch.key().id(),
             batch ->
                 host.retract(
-                    partition, batch, Optional.empty(), admit(call), Timing.CLIENT_COMMIT));
+                    partition, batch, Optional.empty(), isDryRun(call), Timing.CLIENT_COMMIT));
     if (outcome.kind() == PartitionReply.Kind.DONE && outcome.version() == 0) {
       throw new ProblemException(
           404,
@@ -88,7 +88,7 @@ public final class RemovalRoutes {
                     partition,
                     batch,
                     Optional.of(LoadRoutes.position(call, batch)),
-                    admit(call),
+                    isDryRun(call),
                     Timing.CLIENT_COMMIT));
     return reply(
         partition,
@@ -104,13 +104,13 @@ public final class RemovalRoutes {
     return reply(
         partition,
         "erasure '%s' was made with other polygons".formatted(id),
-        host.erase(partition, id, polygons, admit(call), Timing.CLIENT_COMMIT));
+        host.erase(partition, id, polygons, isDryRun(call), Timing.CLIENT_COMMIT));
   }
 
   private HttpReply beginPurge(HttpCall call) throws InterruptedException {
     call.requireOnlyParameters();
     int partition = batches.partition(call);
-    requireFormatLevel(FormatLevels.RELEASE_0_2);
+    requireFormatLevel();
     return HttpReply.json(
         200,
         host.beginPurge(partition, Timing.CLIENT_COMMIT)
@@ -127,7 +127,7 @@ public final class RemovalRoutes {
     if (topology.map().member(node).isEmpty()) {
       throw new ProblemException(404, "there is no node '%s'".formatted(node));
     }
-    requireFormatLevel(FormatLevels.RELEASE_0_2);
+    requireFormatLevel();
     NodePurge.Request request;
     try {
       request =
@@ -162,7 +162,8 @@ public final class RemovalRoutes {
     return polygons;
   }
 
-  private void requireFormatLevel(int needed) {
+  private void requireFormatLevel() {
+int needed = FormatLevels.RELEASE_0_2;
     int level = topology.map().formatLevel();
     if (level < needed) {
       topology.doubt();
@@ -170,10 +171,10 @@ public final class RemovalRoutes {
     }
   }
 
-  /// Refuses a removal that the cluster cannot yet make, and says whether this one is a dry run.
-  private boolean admit(HttpCall call) {
+  /// Whether the removal is a dry run.
+  private static boolean isDryRun(HttpCall call) {
     call.requireOnlyParameters("dryRun");
-    requireFormatLevel(FormatLevels.REMOVALS);
+    
     // Gains a count before a removal that cannot be undone; its benefit was not measured. Off,
     // because it removes nothing. Turn it on before any untried removal. See
     // journal/bugs/misspelt-dry-run.md.

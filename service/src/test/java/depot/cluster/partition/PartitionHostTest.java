@@ -268,21 +268,6 @@ class PartitionHostTest {
   }
 
   @Test
-  void aRemovalWaitsForFormatLevelTwo() throws Exception {
-    Points ring = Points.of(Space.EUCLIDEAN_2, -1e3, -1e3, 1e3, -1e3, 0, 1e3, -1e3, -1e3);
-    List<Polygon> all = List.of(new Polygon(List.of(ring)));
-    network.setFormatLevel(FormatLevels.FIRST);
-    assertThat(save("a", 5).version()).isEqualTo(1);
-    assertThat(outsider().erase(0, "e", all, false, TIMEOUT).text())
-        .contains("needs format level 2");
-
-    network.setFormatLevel(FormatLevels.REMOVALS);
-    assertThat(outsider().erase(0, "e", all, false, TIMEOUT))
-        .returns(2L, PartitionReply::version)
-        .returns(5L, PartitionReply::drops);
-  }
-
-  @Test
   void aCommittedEntryOfAnotherFormatIsNeverSkipped() throws Exception {
     byte[] later = new PartitionCommand.Pin(0).encode();
     later[0]++;
@@ -366,16 +351,12 @@ class PartitionHostTest {
   }
 
   @Test
-  void strictEntriesWaitForTheirFormatLevel() throws Exception {
-    network.setFormatLevel(FormatLevels.REMOVALS);
-    outsider().closeLoad(0, "a", TIMEOUT);
-    assertThat(outsider().restore(0, "a", List.of(), List.of(), TIMEOUT).text())
-        .contains("format level 3");
-    network.setFormatLevel(FormatLevels.STRICT_ENTRIES);
+  void theEntriesOfLoadsAreStrict() throws Exception {
+    
     outsider().closeLoad(0, "a", TIMEOUT);
 
     var close = new PartitionCommand.CloseLoad(0, "a");
-    assertThat(group.applied).containsExactly(close, new PartitionCommand.Strict(close));
+    assertThat(group.applied).containsExactly(new PartitionCommand.Strict(close));
   }
 
   /// The first body is no CSV, so a route that had taken it into memory would answer 400.
