@@ -10,8 +10,6 @@ import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
-import depot.cluster.catalog.FormatLevels;
-import depot.cluster.membership.ClusterStatus;
 import depot.formats.DraftFile;
 import depot.formats.LoadJson;
 import depot.formats.OutputFile;
@@ -160,12 +158,12 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /// Later erasures may cost a node the history of a version. The partition is then copied again,
-  /// at a later version. 
+  /// at a later version.
   private Copy copyWhole(
       ClusterConnection connection, Space space, int partition, Terminal terminal)
       throws IOException {
     Copy copy = copy(connection, space, partition);
-    
+
     for (int copies = 1; copy.partial() && copies < MAX_COPIES; copies++) {
       copy = copy(connection, space, partition);
     }

@@ -2,7 +2,6 @@ package depot.cluster.partition;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.client.PartitionClient;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.HeaderAndPayload;
@@ -143,7 +142,7 @@ public final class DropExporter {
     return readPage(READ_RECEIPTS, new ReceiptsRequest(partition, version, after));
   }
 
-  /// The same for the records of an [ErasureHistory]. 
+  /// The same for the records of an [ErasureHistory].
   public Optional<byte[]> erasures(int partition, long version, Optional<Digest> after) {
     return readPage(READ_ERASURES, new ReceiptsRequest(partition, version, after));
   }

@@ -1,6 +1,5 @@
 package depot.cluster.partition;
 
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.Peers;
@@ -60,15 +59,14 @@ final class LoadRoom {
             .map(Member::id)
             .filter(node -> !node.equals(topology.self().id()))
             .toList();
-    
-      others.stream()
-          .filter(node -> !peers.detector().isSuspected(node))
-          .map(node ->
-              recent.computeIfAbsent(
-                  node,
-                  _ -> CompletableFuture.runAsync(() -> ask(node), Thread::startVirtualThread)))
-          .toList()
-          .forEach(CompletableFuture::join);
+
+    others.stream()
+        .filter(node -> !peers.detector().isSuspected(node))
+        .map(node ->
+            recent.computeIfAbsent(
+                node, _ -> CompletableFuture.runAsync(() -> ask(node), Thread::startVirtualThread)))
+        .toList()
+        .forEach(CompletableFuture::join);
     return here.getAsBoolean() && others.stream().noneMatch(this::isFull);
   }
 

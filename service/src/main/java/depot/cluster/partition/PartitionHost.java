@@ -380,14 +380,16 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   public PartitionReply openLoad(int partition, LoadManifest manifest, Duration timeout)
       throws InterruptedException {
     return forwarder.submit(
-        new PartitionCommand.Strict(new PartitionCommand.OpenLoad(partition, manifest)), Timeouts.after(timeout));
+        new PartitionCommand.Strict(new PartitionCommand.OpenLoad(partition, manifest)),
+        Timeouts.after(timeout));
   }
 
   /// Ends a load as it stands. The answer holds the load.
   public PartitionReply closeLoad(int partition, String id, Duration timeout)
       throws InterruptedException {
     return forwarder.submit(
-        new PartitionCommand.Strict(new PartitionCommand.CloseLoad(partition, id)), Timeouts.after(timeout));
+        new PartitionCommand.Strict(new PartitionCommand.CloseLoad(partition, id)),
+        Timeouts.after(timeout));
   }
 
   /// The answer holds a page of loads, read through the log and so never stale.

@@ -2,7 +2,6 @@ package depot.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Batch;
 import depot.cluster.partition.PartitionHost;
@@ -89,7 +88,7 @@ public final class LoadRoutes {
           400,
           "ids such as 'restore-' with 32 hexadecimal digits are for restores, and a restore has no other; see 'depot restore'");
     }
-    
+
     PartitionReply answer = host.openLoad(partition, manifest, Timing.CLIENT_COMMIT);
     return HttpReply.json(200, LoadJson.write(loads(partition, answer).getFirst()));
   }
@@ -144,7 +143,7 @@ public final class LoadRoutes {
           "this load is a restore, and until it is finished a batch that is sent again would count twice. Run 'depot restore --resume'");
     }
     requireAdministrator(call);
-    
+
     PartitionReply answer = host.finishRestore(partition, id(call), Timing.CLIENT_COMMIT);
     return closed(loads(partition, answer).getFirst());
   }
@@ -179,7 +178,7 @@ public final class LoadRoutes {
   private HttpReply restore(HttpCall call, List<BackupReceipt> receipts, List<Load> loads)
       throws InterruptedException {
     int partition = batches.partition(call);
-    
+
     var _ =
         loads(partition, host.restore(partition, id(call), receipts, loads, Timing.CLIENT_COMMIT));
     return HttpReply.json(200, Map.of("partition", partition));

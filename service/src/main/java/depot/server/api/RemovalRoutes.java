@@ -163,7 +163,7 @@ public final class RemovalRoutes {
   }
 
   private void requireFormatLevel() {
-int needed = FormatLevels.RELEASE_0_2;
+    int needed = FormatLevels.RELEASE_0_2;
     int level = topology.map().formatLevel();
     if (level < needed) {
       topology.doubt();
@@ -174,7 +174,7 @@ int needed = FormatLevels.RELEASE_0_2;
   /// Whether the removal is a dry run.
   private static boolean isDryRun(HttpCall call) {
     call.requireOnlyParameters("dryRun");
-    
+
     // Gains a count before a removal that cannot be undone; its benefit was not measured. Off,
     // because it removes nothing. Turn it on before any untried removal. See
     // journal/bugs/misspelt-dry-run.md.

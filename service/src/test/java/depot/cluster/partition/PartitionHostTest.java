@@ -352,7 +352,7 @@ class PartitionHostTest {
 
   @Test
   void theEntriesOfLoadsAreStrict() throws Exception {
-    
+
     outsider().closeLoad(0, "a", TIMEOUT);
 
     var close = new PartitionCommand.CloseLoad(0, "a");
