@@ -49,4 +49,13 @@ After the upgrade the purge withdrew 59 plans, against 15 without it. The rows o
 
 - **A removed batch's hash stays.** Its receipt must answer 200 to the same rows and 409 to others, and anything that can tell those apart lets a one-row batch be guessed. The hash is also a term of every later version's digest.
 - **Given places in a polygon that has drops again** still count, at every purge. Nothing that may be kept tells a real depot there from the erased address.
-- **One case is open.** A later plan's site in such a polygon does not count. If it came from an erased address in `--from`, it is caught through the plan that was given it. If that plan was deleted first, or the examining node dies between the two, it is not.
+
+## A site whose origin is gone
+
+A later plan's site in a polygon that has drops again does not count. If it came from an erased address in `--from`, it is caught through the plan that was given it. But that plan may have been deleted,
+or withdrawn by a purge whose node then died. On real processes, the address was in three plans after a purge that exited 0. A retraction too large for a precise filter had the same gap.
+
+Now every site of a plan counts as given if this purge has not examined the plan that it started from. The cost falls on a series whose older plans expire: each purge takes its oldest plan, if that has a site in such a polygon,
+and the later ones that have not moved the site. A mark on each plan that descends from `--from` would spare those, but stored plans have none.
+
+The test of a busy series had passed without reaching the rule for later heirs, since its sample plans lost their `movement` when they were published. They keep it now.

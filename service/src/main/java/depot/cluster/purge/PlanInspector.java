@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 /// - A *drop*: a row of the certificate, the farthest drop, or the drop under a site. It counts if
 ///   it is gone, whatever took it.
 /// - A *given* place: a fixed depot, a candidate, or a site to start from. It counts in an erased
-///   polygon, and on a retracted row.
+///   polygon, and on a retracted row. So does every site of a plan that started from one which is
+///   gone, since that may have been given the site.
 /// - Any other: a new site, a disc's centre, or a vertex of the question's area. The same, but not
 ///   in a polygon that has drops again, if the plan came after its erasure.
 final class PlanInspector {
@@ -65,13 +66,18 @@ final class PlanInspector {
   /// plans that start from it may keep.
   ///
   /// @param known such sites of other plans
-  Optional<Points> inspect(Plan plan, PlaceFilter known) {
+  /// @param examined the ids of the plans whose removed sites are all among those
+  Optional<Points> inspect(Plan plan, PlaceFilter known, Set<Long> examined) {
+    boolean originUnknown =
+        plan.forEachK().stream()
+            .flatMap(one -> Stream.ofNullable(one.movement()))
+            .anyMatch(moved -> moved.fromPlan() != 0 && !examined.contains(moved.fromPlan()));
     Points sites = Points.of(space);
     boolean shows = given(plan.question()).anyMatch(it -> anyVacant(it, i -> isRemoved(it, i)));
     shows |= showsOther(plan, vertices(plan.question()));
     boolean mayLackDrops = !cuts.get().descendsFrom(plan.coverage());
     for (Plan one : plan.forEachK()) {
-      sites = sites.concat(removedSites(one, known));
+      sites = sites.concat(removedSites(one, known, originUnknown));
       if (mayLackDrops) {
         sites =
             sites.concat(one.sites().select(VacatedSites.of(one, cuts.get()).stream().toArray()));
@@ -105,7 +111,7 @@ final class PlanInspector {
     return vertices.build();
   }
 
-  private Points removedSites(Plan plan, PlaceFilter known) {
+  private Points removedSites(Plan plan, PlaceFilter known, boolean originUnknown) {
     Points sites = plan.newSites();
     Points from = plan.question().from();
     PlaceFilter given = from == null ? PlaceFilter.EMPTY : PlaceFilter.EMPTY.with(from);
@@ -115,7 +121,8 @@ final class PlanInspector {
             site ->
                 known.mayContain(sites, site)
                     || isRemovedFor(plan, sites, site)
-                    || (given.mayContain(sites, site) && isRemoved(sites, site))));
+                    || ((originUnknown || given.mayContain(sites, site))
+                        && isRemoved(sites, site))));
   }
 
   private boolean lacksADrop(Plan plan) {

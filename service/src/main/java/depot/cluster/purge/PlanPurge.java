@@ -16,9 +16,11 @@ import depot.search.Deadline;
 import depot.store.PlaceFilter;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -83,6 +85,9 @@ final class PlanPurge {
   /// The keys of their bodies, by id. It outlasts a failed run, and so does [#removedSites].
   private final Map<Long, String> withdrawn = new ConcurrentSkipListMap<>();
 
+  /// The ids of the plans that could be read, and whose removed sites are known.
+  private final Set<Long> examined = new HashSet<>();
+
   private PlaceFilter removedSites = PlaceFilter.EMPTY;
   private List<Long> seals = List.of();
   private long newestExamined;
@@ -145,8 +150,10 @@ final class PlanPurge {
     Function<Plan, Optional<Points>> test = inspection.begin();
     boolean anySite = false;
     for (PlanListing listing : plans) {
+      Optional<Plan> plan = read(listing);
       Optional<Points> sites =
-          read(listing).map(test).orElse(Optional.of(Points.of(cluster.drops().space())));
+          plan.map(test).orElse(Optional.of(Points.of(cluster.drops().space())));
+      plan.ifPresent(_ -> examined.add(listing.id()));
       if (sites.isPresent()) {
         removedSites = removedSites.with(sites.get());
         anySite |= !sites.get().isEmpty();
@@ -194,7 +201,7 @@ final class PlanPurge {
                     pinned,
                     Deadline.after(QUERY_TIMEOUT_SECONDS, System::nanoTime),
                     QUERY_TIMEOUT_SECONDS));
-    return plan -> inspector.inspect(plan, removedSites);
+    return plan -> inspector.inspect(plan, removedSites, examined);
   }
 
   /// For a plan that was asked for after the purge began. A wider test could keep the purge going

@@ -21,11 +21,13 @@ import depot.store.RemovedPlaces;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 
 /// Which plans a purge withdraws. Each is of version 3, and the latest removal is version 5.
 class PlanInspectorTest {
+  private static final long EXAMINED_PLAN = 7;
   private static final Points FAR = Points.of(Space.GEO, 10, 10);
   private static final Points HOME = Points.of(Space.GEO, 39.967686, -101.584318);
   private static final Points BESIDE_HOME = Points.of(Space.GEO, 39.967686, -101.58431800000001);
@@ -158,6 +160,20 @@ class PlanInspectorTest {
   }
 
   @Test
+  void aSiteCountsAsGivenIfThePlanThatItMayComeFromWasNotExamined() {
+    Plan plan = plan(HOME, NEIGHBOUR, 2);
+    Plan heir = plan.toBuilder().movement(new Plan.Movement(EXAMINED_PLAN, 0, 0, 0)).build();
+    Plan orphan = plan.toBuilder().movement(new Plan.Movement(EXAMINED_PLAN + 1, 0, 0, 0)).build();
+    Points left = FAR.concat(NEIGHBOUR).concat(Points.of(Space.GEO, 10.009, 10));
+
+    for (RemovedPlaces removed : List.of(erased(TOWN, 2), retracted(PlaceFilter.EVERYTHING))) {
+      assertThat(inspect(orphan, left, removed)).contains(HOME);
+      assertThat(inspect(heir, left, removed)).isEmpty();
+    }
+    assertThat(inspect(orphan, left, erased(Polygon.rectangle(0, 0, 1, 1), 2))).isEmpty();
+  }
+
+  @Test
   void aVertexOfTheQuestionsAreaCountsUnlessThatIsTheErasedPolygon() {
     Polygon fromHome = Polygon.rectangle(-101.584318, 39, -101, 39.967686);
     for (Polygon excluded : List.of(fromHome, PLOT)) {
@@ -192,7 +208,8 @@ class PlanInspectorTest {
     var cut = new Cut(source, Coverage.of(now.entry()), Deadline.after(60, System::nanoTime), 60);
     var removals = new ClusterRemovals();
     removals.add(0, removed);
-    return new PlanInspector(removals, () -> cut).inspect(plan, PlaceFilter.EMPTY);
+    return new PlanInspector(removals, () -> cut)
+        .inspect(plan, PlaceFilter.EMPTY, Set.of(EXAMINED_PLAN));
   }
 
   private static Plan plan(Points site, Points nearestDrop, long served) {

@@ -25,6 +25,7 @@ import depot.store.RemovedPlaces;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,10 +37,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/// Two nodes with a real archive. The square around [#HOME] is erased, and has no drop.
+/// Two nodes with a real archive. The square around [#HOME] is erased, and has no drop. The one
+/// around [#IN_TOWN] has drops again.
 class PlanPurgeTest {
   private static final Points HOME = Points.of(Space.EUCLIDEAN_2, 50.5, 50.5);
   private static final Points ELSEWHERE = Points.of(Space.EUCLIDEAN_2, 7, 7);
+  private static final Points IN_TOWN = Points.of(Space.EUCLIDEAN_2, 0.5, 0.5);
   private static final Question QUESTION = Question.of(1, 0);
 
   @TempDir Path directory;
@@ -70,7 +73,8 @@ class PlanPurgeTest {
           @Override
           public List<Long> seal(ClusterRemovals found) {
             Polygon square = Polygon.rectangle(50, 50, 51, 51);
-            found.add(0, new RemovedPlaces(PlaceFilter.EMPTY, Map.of(square, 2L)));
+            Polygon town = Polygon.rectangle(-1, -1, 1, 1);
+            found.add(0, new RemovedPlaces(PlaceFilter.EMPTY, Map.of(square, 2L, town, 2L)));
             steps.add("seal");
             return List.of(5L);
           }
@@ -160,6 +164,52 @@ class PlanPurgeTest {
         .allSatisfy(listing -> assertThat(archive.read(listing).sites()).isEqualTo(ELSEWHERE));
   }
 
+  /// Its question came after the purge began, but before the plan that it starts from was examined.
+  @Test
+  void aLaterPlanThatKeptARemovedSiteGoesToo() throws Exception {
+    var ids = new ArrayList<Long>();
+    atPause =
+        pause -> {
+          if (pause == 1) {
+            ids.add(publish(QUESTION.withFrom(IN_TOWN), IN_TOWN, 0));
+          } else if (ids.size() == 1 && !purge.withdrawn().isEmpty()) {
+            ids.add(publish(QUESTION, IN_TOWN, ids.getFirst()));
+          }
+        };
+
+    purge.run();
+
+    assertThat(purge.withdrawn()).hasSize(2).isEqualTo(ids);
+  }
+
+  /// So it is after a purge that withdrew the first plan, and whose node then died.
+  @Test
+  void aSiteThatWasGivenToADeletedPlanGoesWithEveryPlanThatKeptIt() throws Exception {
+    Points computed = Points.of(Space.EUCLIDEAN_2, 0.25, 0.25);
+    long given = publish(QUESTION.withFrom(IN_TOWN), IN_TOWN, 0);
+    long heir = publish(QUESTION, IN_TOWN, given);
+    long secondHeir = publish(QUESTION, IN_TOWN, heir);
+    long moved = publish(QUESTION, computed, secondHeir);
+    long fresh = publish(QUESTION, computed, 0);
+    long afterFresh = publish(QUESTION, computed, fresh);
+    archive.delete(given);
+
+    purge.run();
+
+    assertThat(listed()).containsExactly(afterFresh, fresh, moved);
+  }
+
+  /// Its key has a hash of the fixed depots.
+  @Test
+  void level4sNoteOnADeletedPlanIsForgottenThoughNoPlanCameSince() throws Exception {
+    String key = "\0site ids of 1 Anywhere[] 7840";
+    archive.close(key, "1 2");
+
+    purge.run();
+
+    assertThat(archive.trace(key, null).note()).isNull();
+  }
+
   @Test
   void onlyTheNotesOfRunningRequestsKeepTheirQuestionsAndNoneANamedDrop() throws Exception {
     String note = "{\"question\":{\"json\":\"%s\",\"seconds\":1.0}}";
@@ -216,6 +266,7 @@ class PlanPurgeTest {
             .movement(earlier == 0 ? null : new Plan.Movement(earlier, 0, 0, 0))
             .build();
     var publisher = archive.publisherFor(UUID.randomUUID().toString(), Requester.USER);
-    return publisher.publish(SamplePlans.issuedBy(publisher, plan)).orElseThrow().id();
+    Instant now = SamplePlans.issuedBy(publisher, plan).issuedAt();
+    return publisher.publish(plan.toBuilder().issuedAt(now).build()).orElseThrow().id();
   }
 }
