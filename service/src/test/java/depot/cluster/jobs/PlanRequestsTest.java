@@ -195,6 +195,22 @@ class PlanRequestsTest {
   }
 
   @Test
+  void aPurgeDiscardsTheDraftOfAPlannerThatIsGone() throws Exception {
+    var key = Standby.Key.of("b", PlanJob.of(LONG, USER));
+    var sites = Optional.of(DraftUpdate.Sites.of(draft(3, 1)));
+    var proof = Optional.of(DraftUpdate.Proof.of(draft(3, 1)));
+    PlannerClient planner = plannersOf("n0");
+    var timeOnly = new DraftUpdate(key, "proof", 100, Optional.empty(), Optional.empty());
+    assertThat(planner.update("n1", new DraftUpdate(key, "proof", 100, sites, proof)))
+        .hasValue(true);
+    assertThat(planner.update("n1", timeOnly)).as("it has the rest").hasValue(true);
+
+    servers.get(1).discardDrafts();
+
+    assertThat(planner.update("n1", timeOnly)).as("it has the rest").hasValue(false);
+  }
+
+  @Test
   void theStandbyIsSentADraftForEachValueOfK() throws Exception {
     start(3, "a", CURVE);
     DraftHandover handover = job("a on n0").handover();
