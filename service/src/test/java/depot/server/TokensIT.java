@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import depot.client.ClusterConnection;
+import depot.client.PlanClient;
 import depot.cluster.TestCluster;
+import depot.plan.Question;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -55,7 +57,8 @@ class TokensIT {
       DELETE /v1/plans/1 admin
       GET /v1/partitions/0/versions/0 export
       GET /v1/requests read,plan,export,admin
-      GET /v1/requests/r read,plan,export,admin
+      GET /v1/requests/r plan,export,admin
+      GET /v1/requests/nightly-2000-01-01 read,plan,export,admin
       DELETE /v1/requests/r plan,admin
       GET /v1/density read,plan,export,admin
       GET /v1/basemap.pmtiles read,plan,export,admin
@@ -110,6 +113,7 @@ class TokensIT {
       assertThat(status(port, "ingest", "PUT", "/v1/partitions/0/loads/r", restore)).isEqualTo(403);
       assertOnlyTheAdministratorAsksUnderTheSchedulesName(port);
       assertTheReadTokenSeesNoWhatIf(port);
+      assertTheReadTokenSeesNoOpenWhatIf(port);
       assertThat(node.info().commandLine().orElseThrow()).doesNotContain(token(""));
       assertThat(Files.readString(log)).contains("serves").doesNotContain(token(""));
       assertThat(Files.readString(log))
@@ -161,6 +165,17 @@ class TokensIT {
         assertThat(status(port, holder, "GET", "/v1/plans/latest" + file + "?name=mine"))
             .isEqualTo(whatIf);
       }
+    }
+  }
+
+  private static void assertTheReadTokenSeesNoOpenWhatIf(int port) throws IOException {
+    List<URI> node = List.of(URI.create("http://127.0.0.1:" + port));
+    try (var reader = new ClusterConnection(node, Optional.of(token("read")), TestCluster.TIMEOUT);
+        var asker = new ClusterConnection(node, Optional.of(token("plan")), TestCluster.TIMEOUT)) {
+      var _ = new PlanClient(asker).ask(Question.of(3, 600).withThreads(1));
+      assertThat(asker.getJson("/v1/requests").path("requests")).hasSize(1);
+      assertThat(reader.getJson("/v1/requests").path("requests")).isEmpty();
+      assertThat(asker.getJson("/v1/requests").path("requests")).hasSize(1);
     }
   }
 

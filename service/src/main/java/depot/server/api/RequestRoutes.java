@@ -49,7 +49,7 @@ public record RequestRoutes(
   public void addTo(Router router) {
     router
         .post("/v1/plans", orUnavailable(orForbidden(this::ask)))
-        .get("/v1/requests", _ -> list())
+        .get("/v1/requests", this::list)
         .get("/v1/requests/{id}", orUnavailable(this::follow))
         .delete("/v1/requests/{id}", orUnavailable(orForbidden(this::withdraw)));
   }
@@ -86,13 +86,23 @@ public record RequestRoutes(
     throw refusal(end.state());
   }
 
-  private HttpReply list() {
+  private HttpReply list(HttpCall call) {
     PlanRequests.Overview overview = requests.list();
     ObjectNode tree = JsonMapper.shared().createObjectNode();
     tree.putArray("requests")
-        .addAll(overview.requests().stream().map(RequestRoutes::summary).toList());
+        .addAll(
+            overview.requests().stream()
+                .filter(it -> maySee(call, it.id()))
+                .map(RequestRoutes::summary)
+                .toList());
     overview.unreachablePlanners().forEach(tree.putArray("unreachablePlanners")::add);
     return HttpReply.json(200, tree).withHeader("Cache-Control", "no-store");
+  }
+
+  /// The read token sees only the schedule's requests. A what-if's radius, or the reason for its
+  /// refusal, can be chosen to locate a drop.
+  private static boolean maySee(HttpCall call, String request) {
+    return call.readablePlanNames().isEmpty() || request.startsWith(Requester.SCHEDULED_ID_PREFIX);
   }
 
   private static ObjectNode summary(OpenRequest open) {
@@ -117,6 +127,10 @@ public record RequestRoutes(
 
   private HttpReply follow(HttpCall call) throws ArchiveUnavailableException, InterruptedException {
     String request = call.path("id");
+    if (!maySee(call, request)) {
+      throw new ProblemException(
+          403, "the read token sees only the schedule's requests. Others need the plan token");
+    }
     Deadline read = Timeouts.after(Timing.CLIENT_READ);
     RequestState state = requests.state(request).orElseThrow(() -> unknown(request));
     ObjectNode description = describe(request, state);
