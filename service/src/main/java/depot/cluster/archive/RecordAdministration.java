@@ -59,15 +59,20 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
     }
   }
 
-  /// From now on these partitions are missing, each until its restore [ends][#finishRestore]. Plans
-  /// and sites get ids above any that the backup's cluster can have issued.
+  /// From now on these partitions are missing, each until its restore [ends][#finishRestore]. It
+  /// also [skips ids][#skipIds].
   ///
   /// @return false, and nothing is done, if a restore of one of them was abandoned
   public boolean beginRestore(List<Integer> restored) throws ArchiveUnavailableException {
-    records.chain().skipIdsOfLostClusters();
+    skipIds();
     return Collections.disjoint(
         records.submit(new RecordCommand.BeginRestore(restored), Timing.CLIENT_COMMIT).abandoned(),
         Set.copyOf(restored));
+  }
+
+  /// From now on, plans and sites get ids above any that a backup's cluster can have issued.
+  public void skipIds() throws ArchiveUnavailableException {
+    records.chain().skipIdsOfLostClusters();
   }
 
   /// Call it once the partition has closed its restore.

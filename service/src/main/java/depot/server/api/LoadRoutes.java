@@ -88,7 +88,9 @@ public final class LoadRoutes {
           400,
           "ids such as 'restore-' with 32 hexadecimal digits are for restores, and a restore has no other; see 'depot restore'");
     }
-
+    if (manifest.restore()) {
+      records.skipIds();
+    }
     PartitionReply answer = host.openLoad(partition, manifest, Timing.CLIENT_COMMIT);
     return HttpReply.json(200, LoadJson.write(loads(partition, answer).getFirst()));
   }

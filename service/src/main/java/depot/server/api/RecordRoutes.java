@@ -42,6 +42,17 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
     return listing(partitions);
   }
 
+  /// For a restore that only opens its loads, as one by release 0.1.0's command does.
+  void skipIds() {
+    try {
+      if (administration.records().isActive()) {
+        administration.skipIds();
+      }
+    } catch (ArchiveUnavailableException e) {
+      throw new ProblemException(503, String.valueOf(e.getMessage()));
+    }
+  }
+
   /// Tells the catalog that a partition has closed its restore.
   void finishRestore(int partition) {
     try {

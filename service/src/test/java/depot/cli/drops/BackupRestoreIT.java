@@ -7,6 +7,7 @@ import depot.cli.CommandRun;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
+import depot.client.PlanClient;
 import depot.client.RowHasher;
 import depot.cluster.TestCluster;
 import depot.formats.DropCsv;
@@ -16,6 +17,7 @@ import depot.geometry.Space;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
+import depot.plan.Question;
 import depot.store.RestoreId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -191,6 +193,12 @@ class BackupRestoreIT {
       assertThatThrownBy(() -> loads.finishRestore(0, interrupted))
           .hasMessageContainingAll("409", "exactly the batch ids");
       assertThat(loads.listOpen(OptionalInt.of(0))).hasSize(1);
+
+      new PartitionClient(connection).save(1, "later", REPEATED);
+      Question partial = Question.of(1, 0).withAllowPartial(true);
+      assertThat(new PlanClient(connection).ask(partial).await(_ -> {}).id())
+          .as("though the restore only opened a load")
+          .isGreaterThan(1L << 34);
     }
   }
 
