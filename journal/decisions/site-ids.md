@@ -43,7 +43,7 @@ The old numbers are in bodies that may be unreadable, deleted or expired, so rea
 The first draft of this missed that an old series also counted on from a user's id above that: the same file would have led to the same numbers. The counter therefore leaves 2^24 ids after such an id.
 Once the counter has begun, the chain refuses a plan with an old subject, which a planner that has not heard of the new level would send.
 
-While a cluster is still at level 4, new nodes number as old ones do, but keep no note of a deleted plan's ids.
+While a cluster is still at level 4, new nodes number as old ones do, and read and write the same notes on deleted plans' ids (`DeletedSiteIds`).
 
 ## Series
 

@@ -121,8 +121,22 @@ public final class PlanArchive {
     String request = listing.header().request();
     boolean scheduled = request.startsWith(Requester.SCHEDULED_ID_PREFIX);
     closeForGood(request, PLAN_DELETED.formatted(scheduled ? "schedule" : "user"));
+    if (!hasNumbering() && listing.header().complete()) {
+      rememberSiteIds(listing);
+    }
     chain.submit(new PlanChainCommand.Delete(id), Timing.CLIENT_COMMIT);
     unlisted.deleteEverywhere(listing);
+  }
+
+  /// A plan that cannot be read is deleted all the same.
+  private void rememberSiteIds(PlanListing listing) throws ArchiveUnavailableException {
+    long nextSiteId;
+    try {
+      nextSiteId = readWithoutRows(listing, Timing.CLIENT_READ).nextSiteId();
+    } catch (ArchiveUnavailableException _) {
+      return;
+    }
+    new DeletedSiteIds(listing.id(), nextSiteId).addTo(chain, listing.header().subject());
   }
 
   /// Whether the catalog counts site ids and names series: see [Numbering].
@@ -338,6 +352,14 @@ public final class PlanArchive {
       }
       others.add(found.get().id());
     }
+  }
+
+  /// Above the site ids of the question's deleted plans; or 0 once the catalog counts the ids.
+  public long leastNewSiteId(Question question, Duration timeout)
+      throws ArchiveUnavailableException {
+    return hasNumbering()
+        ? 0
+        : DeletedSiteIds.read(chain, Level4Subject.of(question), timeout).nextSiteId();
   }
 
   private Optional<Plan> readFound(PlanChainCommand search, Duration timeout)

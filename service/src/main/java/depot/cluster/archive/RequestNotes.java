@@ -83,6 +83,7 @@ final class RequestNotes {
 
   /// Each note becomes like that of a large question, which the catalog never has.
   void forgetQuestions(Set<String> except) {
+    removeLevel4SiteIds();
     rewrite((request, text) ->
         except.contains(request)
             ? text
@@ -104,7 +105,7 @@ final class RequestNotes {
 
   /// Level 4 kept the next site id of deleted plans as a note, under their [Level4Subject].
   void removeLevel4SiteIds() {
-    Predicate<String> isSuch = request -> request.startsWith("\0site ids of ");
+    Predicate<String> isSuch = request -> request.startsWith(DeletedSiteIds.KEY_PREFIX);
     open.keySet().removeIf(isSuch);
     closed.forEach(
         (request, note) -> closedChars -= isSuch.test(request) ? chars(request, note) : 0);

@@ -229,6 +229,16 @@ class PlanJobRunnerTest {
         .allMatch(label -> label.id() >= second.nextSiteId());
   }
 
+  @Test
+  void norDoTheyDuringAnUpgrade() throws Exception {
+    network.setFormatLevel(FormatLevels.FULLER_RECORDS);
+    Plan first = planOf(answer("first", QUICK));
+    archives.getLast().delete(first.id());
+
+    assertThat(planOf(answer("a", QUICK)).labels())
+        .allMatch(label -> label.id() >= first.nextSiteId());
+  }
+
   private void loseFirstPlan() throws Exception {
     String body = ((RequestState.Published) answer("first", QUICK)).plan().header().body();
     for (Member member : network.members()) {
