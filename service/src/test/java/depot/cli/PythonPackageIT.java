@@ -33,6 +33,7 @@ class PythonPackageIT {
                   "URL", cluster.url().toString(),
                   "DEPOT", String.join("\n", TestCluster.command()),
                   "PYTHON", python));
+      String tests = shell.run("cat \"$ROOT\"/python/tests/*.py | grep -c 'def test_'").strip();
       assertThat(
               shell.run(
                   """
@@ -40,7 +41,7 @@ class PythonPackageIT {
                   $PYTHON -m pip install --no-index --no-build-isolation --no-deps --target installed ./source
                   PYTHONPATH=installed $PYTHON -m unittest discover source/tests
                   """))
-          .contains("Ran 18 tests");
+          .contains("Ran %s tests".formatted(tests));
     }
   }
 }

@@ -25,6 +25,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /// Each question, put to real nodes and verified against their drops.
 class QuestionsIT {
@@ -91,9 +92,16 @@ class QuestionsIT {
     assertThat(first.labels().getFirst()).isEqualTo(new SiteLabel(500, Map.of("name", "x")));
     String question =
         "{\"k\": 9, \"seconds\": 0, \"fixed\": [{\"lat\": 40, \"lon\": -100, \"name\": \"y\"}]}";
-    assertThat(cluster.send(node, "POST", "/v1/plans", question).body())
-        .contains("{\"id\":500,\"name\":\"y\"", "{\"id\":509,")
-        .doesNotContain("{\"id\":510,");
+    String second = cluster.send(node, "POST", "/v1/plans", question).body();
+    assertThat(second).contains("{\"id\":500,\"name\":\"y\"");
+    assertThat(
+            JsonMapper.shared()
+                .readTree(second)
+                .path("sites")
+                .valueStream()
+                .map(site -> site.path("id").asLong()))
+        .hasSize(10)
+        .containsExactlyInAnyOrderElementsOf(first.labels().stream().map(SiteLabel::id).toList());
   }
 
   /// @param earlier the cluster's last plan for 40 sites
