@@ -21,7 +21,8 @@ class Strangers:
         node, batch = random.choice(self.cluster.nodes).id, csv(self.drops.axes, [self.drops.far(random)])
         what_ifs = ["/v1/plans/latest?name=what-if", "/v1/plans/1", "/v1/plans/1/certificate.csv", "/v1/plans/1/sites.csv",
                     "/v1/plans/1/sites.geojson", "/v1/plans/1/candidate-sites.csv"]
-        reads = ["/v1/plans", "/v1/requests/a", "/v1/density"]
+        what_ifs.append("/v1/requests/a")
+        reads = ["/v1/plans", "/v1/density"]
         return [("PUT", "/v1/partitions/0/batches/stranger", batch, ["ingest"]),
                 ("PUT", "/v1/partitions/0/loads/stranger", b"{}", ["ingest"]),
                 ("POST", "/v1/partitions/0/loads/stranger/close", b"", ["ingest"]),

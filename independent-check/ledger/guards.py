@@ -77,10 +77,14 @@ def peeker(rng: random.Random) -> None:
     """Has only the read token. Each reply is kept as the plans that it shows."""
     if STOP.wait(0.2):
         return
+    token = {"Authorization": f"Bearer {READ_TOKEN}"}
+    if rng.random() < 0.1:
+        reply, body = call(None, "GET", "/v1/requests", headers=token, timeout=5)
+        expect(reply["status"] != 200 or not body["requests"], 309, f"with no schedule, the read token was shown the requests {body}")
     number, name = rng.choice(list(PLANS)[-12:] or [1]), rng.choice(["", "?name=a", "?name=b"])
     file = rng.choice(["", "", "/sites.csv", "/sites.geojson", "/certificate.csv", "/candidate-sites.csv", "/curve.csv", "?k=5"])
     path = rng.choice([f"/v1/plans/{number}{file}"] * 3 + [f"/v1/plans{name}", f"/v1/plans/latest{name}", f"/v1/plans/latest/sites.csv{name}"])
-    reply, body = call(None, "GET", path, headers={"Authorization": f"Bearer {READ_TOKEN}"}, timeout=5, keep=len)
+    reply, body = call(None, "GET", path, headers=token, timeout=5, keep=len)
     located = reply["headers"].get("Content-Location", path).split("?")[0].split("/")[3:4]
     shown = [] if reply["status"] != 200 else [plan["id"] for plan in body["plans"]] if not located else [
         body["id"] if located == ["latest"] else int(located[0])]

@@ -99,11 +99,20 @@ class Purges:
             self.known[key] = counts
         return self.known[key]
 
+    def may_be_gone(self, number: int, purge: Event) -> bool:
+        """By the end of this purge. The sites of a plan that started from it then count as given."""
+        judge = self.judge
+        return (any(event["id"] == number and event["start"] < purge["end"] for event in judge.of["delete"])
+                or any(number in event["ids"] and event["by"] < purge["end"] for event in judge.of["withdrawn"])
+                or any(number in earlier.get("withdrew", []) and earlier["start"] < purge["end"] for earlier in self.commands))
+
     def counts_in(self, number: int, rows: np.ndarray, purge: Event) -> bool:
         judge = self.judge
         drops, occupied = self.drops(purge["start"], purge["end"], surely=True)
         rows = self.bare(rows, occupied)
         given = rows[np.isin(keys_of(rows), keys_of(self.places(number)[0]))]
+        if (source := judge.plans[number].get("movement", {}).get("fromPlan")) and self.may_be_gone(source, purge):
+            given = rows
         versions = {entry["partition"]: entry["version"] for entry in judge.plans[number]["partitions"]}
         for ledger, version, op in (removal for removal in self.removals if judge.sent[removal[2]["key"]] < purge["end"]):
             if len(given) and judge.sent[op["key"]] < judge.released and not any(

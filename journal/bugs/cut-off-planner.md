@@ -38,6 +38,10 @@ A planner that hears no other planner has no witness. It is marked too, but work
 - The mark of an isolated planner lasted one round. Polls missed it for 51 and 81 s in a test with a slow clock. It now lasts 10 s.
 - A planner that could not fetch the earlier plan waited for it without pinning, so nothing stalled. That wait now puts every partition in doubt.
 
+**A planner that can call nobody, and is asked itself.** The independent check (`guards` 4803) dropped all of one planner's API calls, and asked that node. It had no witness and could not pass the question on, so its 503 named four healthy partitions.
+To name none whenever all peers are silent would be wrong for two dead nodes of three. Incoming calls are no evidence either, since an idle cluster makes none. Its replicas are: one that has a leader in a group of several proves that peers are up.
+Such a planner now counts as cut off from all that it cannot pin.
+
 **Left.** An asker of 0.1.0 does not move a question that has begun: it gets the refusal that names the planner, and its next question goes elsewhere. Nodes of 0.1.0 are no witnesses.
 A fault that lets pins through and loses large replies is not detected, since witnesses only pin. A cut in the last 2 s before the refusal is not judged in time.
 

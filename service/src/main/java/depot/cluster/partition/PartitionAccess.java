@@ -44,6 +44,12 @@ public interface PartitionAccess {
     return Optional.empty();
   }
 
+  /// Whether a replica here has a leader, in a group of several. Replication has its own port, so
+  /// this shows that other nodes are up even if none can be called.
+  default boolean hearsPeers() {
+    return false;
+  }
+
   /// After a read has failed: whether this node's replica is past the version, rather than behind
   /// or damaged.
   default boolean hasCompacted(int partition, long version) {

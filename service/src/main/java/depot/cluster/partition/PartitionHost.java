@@ -561,6 +561,13 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   }
 
   @Override
+  public boolean hearsPeers() {
+    return hosted.values().stream()
+        .map(here -> here.replica().status())
+        .anyMatch(it -> it.phase().running() && it.leader().isPresent() && it.members().size() > 1);
+  }
+
+  @Override
   public boolean hasCompacted(int partition, long version) {
     return find(partition)
         .filter(here -> here.replica().status().phase().running())

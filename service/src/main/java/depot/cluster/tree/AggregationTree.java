@@ -114,7 +114,7 @@ public final class AggregationTree {
             replies);
     this.fanIn = fanIn;
     this.nanoClock = nanoClock;
-    this.cutOffDetector = new CutOffDetector(topology, peers, outages, this::probe);
+    this.cutOffDetector = new CutOffDetector(topology, peers, outages, this::probe, partitions::hearsPeers);
     peers.serve(
         BranchCaller.GATHER,
         (request, deadline) -> answerParent(TreeRequest.unpack(request), deadline));

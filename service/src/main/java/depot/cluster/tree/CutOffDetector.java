@@ -18,6 +18,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -29,6 +30,9 @@ import org.slf4j.LoggerFactory;
 /// The planner is cut off from a partition if a witness pins it both before and after a pin of its
 /// own that fails. So neither a partition that comes back nor one that goes down meanwhile is
 /// blamed on the planner. No call is made until a partition is in doubt.
+///
+/// A planner that can call nobody has no witness. If its replicas still hear their peers, the fault
+/// is its own, and it counts as cut off from every partition that it cannot pin.
 final class CutOffDetector {
   /// Returns those of the partitions that the witness could pin.
   static final RpcMethod<int[], int[]> WITNESS_PIN =
@@ -60,6 +64,7 @@ final class CutOffDetector {
   private final FailureDetector failures;
   private final PartitionOutages outages;
   private final BiFunction<SortedSet<Integer>, Deadline, Set<Integer>> pin;
+  private final BooleanSupplier hearsPeers;
   private final Set<Integer> stalled = ConcurrentHashMap.newKeySet();
   private Set<Integer> downInLastRound = Set.of();
   private Deadline lackedLately = Timeouts.after(Duration.ZERO);
@@ -70,12 +75,14 @@ final class CutOffDetector {
       Topology topology,
       Peers peers,
       PartitionOutages outages,
-      BiFunction<SortedSet<Integer>, Deadline, Set<Integer>> pin) {
+      BiFunction<SortedSet<Integer>, Deadline, Set<Integer>> pin,
+      BooleanSupplier hearsPeers) {
     this.topology = topology;
     this.peers = peers;
     this.failures = peers.detector();
     this.outages = outages;
     this.pin = pin;
+    this.hearsPeers = hearsPeers;
     peers.serve(
         WITNESS_PIN,
         (partitions, _) ->
@@ -117,10 +124,15 @@ final class CutOffDetector {
     // Otherwise the next partial plan would omit them without a wait.
     outages.end(up);
     var lacking = new TreeSet<>(doubted);
-    if (!up.isEmpty()) {
+    boolean mute = !doubted.isEmpty() && isMute();
+    if (!up.isEmpty() || mute) {
       Duration timeout =
           Timeouts.within(Timeouts.after(MAX_OWN_PIN_TIMEOUT), failures.stretch(OWN_PIN_TIMEOUT));
       lacking.removeAll(pin.apply(doubted, Timeouts.after(timeout)));
+    }
+    if (mute && isMute()) {
+      lackedLately = lacking.isEmpty() ? lackedLately : Timeouts.after(ISOLATION_MEMORY);
+      return new Reach(List.copyOf(lacking), List.of(), !lackedLately.passed());
     }
     var down = new TreeSet<>(lacking);
     down.removeAll(up);
@@ -137,6 +149,11 @@ final class CutOffDetector {
         unreached,
         stillDown,
         !lackedLately.passed() && !others.isEmpty() && failures.unsuspected(others).isEmpty());
+  }
+
+  private boolean isMute() {
+    return others(topology.map().members()).allMatch(node -> failures.isSuspected(node.id()))
+        && hearsPeers.getAsBoolean();
   }
 
   /// Returns as soon as all the partitions are pinned.

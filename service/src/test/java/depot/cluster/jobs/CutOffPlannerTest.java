@@ -82,6 +82,7 @@ class CutOffPlannerTest {
   private final AtomicInteger roundsOfFirst = new AtomicInteger();
   private FakeNetwork network = new FakeNetwork(NODES, PARTITIONS);
   private final AtomicLong skippedNanosOnPlanners = new AtomicLong();
+  private volatile boolean hearsPeers;
 
   @ParameterizedTest
   @CsvSource({"USER,false", "USER,true", "SCHEDULE,false"})
@@ -114,6 +115,26 @@ class CutOffPlannerTest {
     network.members().stream().skip(1).map(Member::id).forEach(hiddenFromFirst::add);
 
     assertThat(planOf(ask(QUICK, USER).get()).missing()).isEmpty();
+  }
+
+  /// Asked there, the question cannot move. With no sign of the others, they may all be down.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatCanCallNobodyNamesItselfIfItsReplicasHearTheirPeers(boolean heard) throws Exception {
+    hearsPeers = heard;
+    startNodes();
+    network.members().stream().skip(1).map(Member::id).forEach(hiddenFromFirst::add);
+    Future<RequestState> end =
+        threads.submit(
+            () -> nodes.getFirst().answer(submission(Question.of(3, 30), USER), () -> false).state());
+    awaitUntil(() -> reachOfFirst().isolated());
+    int before = roundsOfFirst.get();
+    awaitUntil(() -> roundsOfFirst.get() >= before + 2 * NODES);
+
+    RequestState.Unavailable refusal = refusalWhenDue(end);
+
+    assertThat(refusal.missing().isEmpty()).as(refusal.reason()).isEqualTo(heard);
+    assertThat(refusal.reason().startsWith("planner n0 cannot reach")).isEqualTo(heard);
   }
 
   /// A limit on moves makes it wait for the earlier plan before it pins anything.
@@ -295,6 +316,11 @@ class CutOffPlannerTest {
 
   /// Every partition has one batch.
   private final class Partitions implements PartitionAccess {
+    @Override
+    public boolean hearsPeers() {
+      return hearsPeers;
+    }
+
     @Override
     public Optional<Coverage> pin(int partition, Duration timeout) {
       return read(partition, 1, snapshot -> Coverage.of(snapshot.entry()));
