@@ -30,11 +30,11 @@ import org.jspecify.annotations.Nullable;
 ///
 /// - A *drop*: a row of the certificate, the farthest drop, or the drop under a site. It counts if
 ///   it is gone, whatever took it.
-/// - A *given* place: a fixed depot, a candidate, or a site to start from. It counts in an erased
-///   polygon, and on a retracted row. So does every site of a plan that started from one which is
-///   gone, since that may have been given the site.
-/// - Any other: a new site, a disc's centre, or a vertex of the question's area. The same, but not
-///   in a polygon that has drops again, if the plan came after its erasure.
+/// - A *given* place: a fixed depot, a candidate, a site to start from, or a vertex of the
+///   question's area. It counts in an erased polygon, and on a retracted row. So does every site of
+///   a plan that started from one which is gone, since that may have been given the site.
+/// - Any other: a new site, or a disc's centre. The same, but not in a polygon that has drops
+///   again, if the plan came after its erasure.
 final class PlanInspector {
   private static final int PLACES_PER_QUERY = 10_000;
   private static final int VERTICES_PER_QUERY = 50_000;
@@ -74,7 +74,6 @@ final class PlanInspector {
             .anyMatch(moved -> moved.fromPlan() != 0 && !examined.contains(moved.fromPlan()));
     Points sites = Points.of(space);
     boolean shows = given(plan.question()).anyMatch(it -> anyVacant(it, i -> isRemoved(it, i)));
-    shows |= showsOther(plan, vertices(plan.question()));
     boolean mayLackDrops = !cuts.get().descendsFrom(plan.coverage());
     for (Plan one : plan.forEachK()) {
       sites = sites.concat(removedSites(one, known, originUnknown));
@@ -88,9 +87,10 @@ final class PlanInspector {
     return shows || !sites.isEmpty() ? Optional.of(sites) : Optional.empty();
   }
 
-  private static Stream<Points> given(Question question) {
+  private Stream<Points> given(Question question) {
     Points candidates = question.siting() instanceof Siting.Among among ? among.candidates() : null;
-    return Stream.of(question.fixed(), question.from(), candidates).flatMap(Stream::ofNullable);
+    return Stream.of(question.fixed(), question.from(), candidates, vertices(question))
+        .flatMap(Stream::ofNullable);
   }
 
   /// A polygon that was itself erased tells nothing that the partitions do not keep.

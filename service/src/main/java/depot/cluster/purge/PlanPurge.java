@@ -114,20 +114,27 @@ final class PlanPurge {
       seals = cluster.removals().seal(removals);
     }
     var _ = withdrawNew(this::inspect);
+    // A request that lost its planner begins again from its note, whenever someone asks about it.
+    forgetQuestions();
     awaitOpenRequests();
     for (boolean mayHaveHeirs = withdrawNew(this::inspect);
         mayHaveHeirs;
         mayHaveHeirs = withdrawNew(() -> this::inherited)) {
       awaitOpenRequests();
     }
+    forgetQuestions();
+    long index = cluster.catalog().closeFile();
+    cluster.removals().forget(seals);
+    return new Outcome(List.copyOf(withdrawn.values()), seals, index);
+  }
+
+  /// Of all requests but the open ones.
+  private void forgetQuestions() throws IOException {
     activity = "the catalog's notes on requests";
     cluster
         .archive()
         .forgetQuestions(
             cluster.planners().openRequests(removedSites).stream().map(OpenRequest::id).toList());
-    long index = cluster.catalog().closeFile();
-    cluster.removals().forget(seals);
-    return new Outcome(List.copyOf(withdrawn.values()), seals, index);
   }
 
   /// Gives a test of plans, whose result is as for [PlanInspector#inspect].

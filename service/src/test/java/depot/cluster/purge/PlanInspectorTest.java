@@ -185,6 +185,18 @@ class PlanInspectorTest {
     }
   }
 
+  @Test
+  void soItDoesWhereThereAreDropsAgainOrTheRetractedRowsAreNotKnown() {
+    Polygon fromHome = Polygon.rectangle(-101.584318, 30, -90, 39.967686);
+    var scope = new Scope(List.of(), List.of(), List.of(fromHome));
+    Plan plan = plan(Question.of(2, 0).withScope(scope), NEIGHBOUR, NEIGHBOUR, 1);
+
+    assertThat(isWithdrawn(plan, FAR.concat(NEIGHBOUR), erased(TOWN, 2))).isTrue();
+    assertThat(isWithdrawn(plan, FAR.concat(NEIGHBOUR), retracted(PlaceFilter.EVERYTHING)))
+        .isTrue();
+    assertThat(isWithdrawn(plan, FAR.concat(NEIGHBOUR))).isFalse();
+  }
+
   private static RemovedPlaces erased(Polygon polygon, long version) {
     return new RemovedPlaces(PlaceFilter.EMPTY, Map.of(polygon, version));
   }

@@ -227,6 +227,19 @@ class PlanPurgeTest {
         .doesNotContain("61.2", "2702");
   }
 
+  /// Or it could begin again just after the wait, and its plan would not be examined.
+  @Test
+  void aRequestWithoutAPlannerLosesItsQuestionBeforeTheWait() throws Exception {
+    String note = "{\"question\":{\"json\":\"%s\",\"seconds\":600.0}}";
+    archive.trace("orphan", note.formatted("eyJrIjoxfQ=="));
+    var seen = new ArrayList<String>();
+    atPause = _ -> seen.add(archive.tryTrace("orphan", Timing.CLIENT_COMMIT).orElseThrow().note());
+
+    purge.run();
+
+    assertThat(seen).containsOnly(note.formatted(""));
+  }
+
   @Test
   void nothingIsForgottenWhileAPlanCannotBeReadAndTheNextRunSealsNothingMore() throws Exception {
     publish(QUESTION, HOME, 0);
