@@ -22,6 +22,8 @@ public final class SiteCodes {
   /// Such a program may write it with a fraction of zero.
   private static final Pattern NUMBER = Pattern.compile("(0*)(0|[1-9][0-9]{0,14})(\\.0+)?");
 
+  private static final Pattern FORMULA_START = Pattern.compile("[\t\r]|\\s*[=+@-]");
+
   /// The other names for a column of codes, the likeliest first. The Python client has them too.
   private static final List<Pattern> CODE_HEADERS =
       Stream.of("depot|site", "warehouse|facility|hub|dc|branch|store|location")
@@ -89,6 +91,11 @@ public final class SiteCodes {
   public static boolean isPlainNumber(String text) {
     Matcher number = NUMBER.matcher(text);
     return number.matches() && number.group(1).isEmpty();
+  }
+
+  /// Whether a spreadsheet would run a text as a formula, unless it is a number.
+  public static boolean startsLikeAFormula(String text) {
+    return FORMULA_START.matcher(text).lookingAt();
   }
 
   private String value(String column, int site) {

@@ -159,6 +159,19 @@ class SiteIdsTest {
     assertThat(ids(plan(only(1)))).allMatch(it -> it > id);
   }
 
+  /// Whoever asks next gets a `sites.csv` that is written as if every text were their own.
+  @Test
+  void aCodeThatIsAFormulaIsNotHandedOnToAnotherQuestion() throws IOException {
+    var codes = new SiteColumns(Map.of("code", List.of("=1+1", "DEP-7")));
+    Question given =
+        only(0)
+            .withFrom(Points.of(Space.EUCLIDEAN_2, 0, 0, 0, 1))
+            .withColumns(new SiteColumns.Given(SiteColumns.NONE, SiteColumns.NONE, codes));
+
+    assertThat(plan(given).labels()).map(SiteLabel::code).containsOnly("=1+1", "DEP-7");
+    assertThat(plan(only(0)).labels()).map(SiteLabel::code).containsOnly("", "DEP-7");
+  }
+
   @Test
   void butAHugeOneDoesNotUseTheCounterUp() throws IOException {
     assertThat(ids(plan(scoreWithId("999999999999999")))).containsExactly(999_999_999_999_999L);
