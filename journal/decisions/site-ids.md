@@ -28,6 +28,7 @@ Giving the unused ids back was dropped: commands may apply twice, and a late cop
 
 The counter moves past the ids in a question. Without a limit, one what-if with the id 999,999,999,999,999 would push every later id beyond a spreadsheet's 15 digits.
 So it passes only those below the ceiling of the next section, and those that it is about to reach. Nothing can stop a user from giving an id that the cluster gave before.
+The map did just that: it gave an added site the greatest id on show plus one. It now leaves the id to the cluster.
 
 ## After a restore
 

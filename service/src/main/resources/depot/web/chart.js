@@ -128,7 +128,7 @@ class Chart {
     const given = plan.sites.filter((site) => isGiven(plan, site)).length;
     const [givenPixels, newPixels] = [dotSize(plan.sites.length), dotSize(plan.sites.length - given)];
     return sites.map((site) => feature('Point', this.projection.toMap(site.at), {
-      id: site.id, label: site.name ?? `#${site.id}`, rank: -(site.drops ?? 0), given: isGiven(plan, site),
+      id: site.id, label: site.name ?? (site.id < 0 ? '' : `#${site.id}`), rank: -(site.drops ?? 0), given: isGiven(plan, site),
       size: demandSize(plan, site) * (isGiven(plan, site) ? GIVEN_SCALE : 1), pixels: isGiven(plan, site) ? givenPixels : newPixels,
     }));
   }

@@ -48,7 +48,7 @@ class Scorer {
   }
 
   async score(plan, sites) {
-    this.waiting = {score: sites.map((site) => depotOf(plan.space, site)), ...scopeOf(plan)};
+    this.waiting = {score: sites.map((site) => depotOf(plan.space, site.id < 0 ? {at: site.at} : site)), ...scopeOf(plan)};
     if (this.running) return;
     this.running = true;
     $('scoring').hidden = false;

@@ -126,7 +126,12 @@ async function openingPlan() {
   const unlessAbsent = (failure) => {
     if (failure.status !== 404 && failure.status !== 410) throw failure;
   };
-  return await getJson(`/v1/plans/latest?name=${encodeURIComponent(name)}`).catch(unlessAbsent) ?? getJson('/v1/plans/latest').catch(unlessAbsent);
+  // The read token may be allowed other names, and not the usual one.
+  const named = await getJson(`/v1/plans/latest?name=${encodeURIComponent(name)}`).catch((failure) => {
+    if (failure.status === 403) $('login').hidden = true;
+    else unlessAbsent(failure);
+  });
+  return named ?? getJson('/v1/plans/latest').catch(unlessAbsent);
 }
 
 /** Makes the page what its address says. */
@@ -184,12 +189,21 @@ async function whatIf() {
 /** The sites that were moved or added since the plan that is shown. They are pinned with the step to their score, so that Back unpins them. */
 const edited = [];
 
+/** The sites of the score that is awaited. One that was added has a negative id until the cluster numbers it. */
+let lastEdit = [];
+
 /** A run of edits is compared with the plan from which it began. */
-const scorer = new Scorer((plan) => attempt(() => step(plan, [...address.pins, ...edited.splice(0)], shown.kind === 'score' && compared ? compared : shown))());
+const scorer = new Scorer(attempt((plan) => {
+  // A score has its sites in the order in which they were given.
+  const ids = new Map(lastEdit.map((site, index) => [site.id, plan.sites[index].id]));
+  const pins = [...address.pins, ...edited.splice(0)].map((id) => ids.get(id) ?? id);
+  return step(plan, pins, shown.kind === 'score' && compared ? compared : shown);
+}));
 
 /** Shows edited sites at once, and their score when it comes. */
 async function score(sites, pin) {
   if (pin !== undefined) edited.push(pin);
+  lastEdit = sites;
   choose(null);
   chart.drawSites(sites);
   await scorer.score(shown, sites).catch((failure) => {
@@ -221,7 +235,7 @@ async function clickMap(event) {
   }
   const site = shown && chart.siteNear(event.point);
   if (site || tool === 'look' || !shown || !isFlat(shown) || chart.popup.isOpen()) return choose(site);
-  const id = 1 + [...chart.sites, ...(compared ?? shown).sites].reduce((most, it) => Math.max(most, it.id), 0);
+  const id = [...edited, ...chart.sites.map((it) => it.id)].reduce((least, it) => Math.min(least, it), 0) - 1;
   await score([...chart.sites, {id, at: chart.pointAt(event)}], id);
 }
 

@@ -95,6 +95,46 @@ class MapIT {
   }
 
   @Test
+  void theReadTokenOpensOnAReadablePlanThoughThereIsNoSchedule() throws IOException {
+    Path tokens = LocalCredentials.directory(directory);
+    try (var cluster =
+        TestCluster.up(
+            directory, 1, 1, "--single-copy", "--secure", "--", "--readable-name=weekly")) {
+      String url = cluster.url().toString();
+      Path drops = Files.writeString(directory.resolve("drops.csv"), "lat,lon\n40,-74\n34,-118\n");
+      TestCluster.succeed(
+          "ingest",
+          drops.toString(),
+          "--partition=0",
+          "--url=" + url,
+          "--token-file=" + tokens.resolve("ingest-token"),
+          "--ca-file=" + tokens.resolve("ca.crt"));
+      for (String name : new String[] {"weekly", "what-if"}) {
+        TestCluster.succeed(
+            "plan",
+            "-k=1",
+            "--seconds=0",
+            "--name=" + name,
+            "--out=" + directory.resolve(name),
+            "--url=" + url,
+            "--token-file=" + tokens.resolve("plan-token"),
+            "--ca-file=" + tokens.resolve("ca.crt"));
+      }
+      browse(
+          url,
+          page -> {
+            signIn(page, Files.readString(tokens.resolve("read-token")).strip());
+            assertThat(page.locator("#plan-title")).hasText("Plan 1 “weekly”");
+            assertThat(page.locator("#archive")).containsText("1 weekly");
+            assertThat(page.locator("#archive")).not().containsText("what-if");
+            assertThat(page.locator("#login")).isHidden();
+            assertThat(page.locator("#trouble")).isHidden();
+            page.waitForDownload(() -> click(page, "certificate.csv"));
+          });
+    }
+  }
+
+  @Test
   void onlyThePlanTokenSignsInAndAFailureShowsInTheHealthAndInThePlan() throws IOException {
     Path tokens = LocalCredentials.directory(directory);
     try (var cluster =
@@ -252,6 +292,11 @@ class MapIT {
 
     page.mouse().click(x + 200, y);
     assertThat(page.locator("#comparison-note")).containsText("1 opened and 0 closed");
+    String added = "fetch('/v1/plans/3').then(r => r.json()).then(plan => plan.sites[2].%s)";
+    Assertions.assertThat((Integer) page.evaluate(added.formatted("id")))
+        .as("the added site's id: plans 1 and 2 have taken those up to 3")
+        .isGreaterThan(3);
+    Assertions.assertThat(page.evaluate(added.formatted("columns"))).isNull();
     page.reload();
     screenshot(page, 3, "reloaded");
     assertThat(page.locator("#comparison-note")).containsText("1 opened and 0 closed");
