@@ -20,6 +20,9 @@ so nothing depends on the format level. The question was where the identity come
 Half is also enough if nothing listens at the others: an address of a removed node, or a proxy that is down, is in no list. So a list that works while everything is up
 does not choose another cluster when something is down, since its stale addresses are fewer than half.
 
+At first any listed address counted that had named no cluster. But a new cluster often takes over the old one's addresses. With two of three URLs taken over, and their nodes starting or 300 ms slow,
+the old cluster won all three votes from the third. So an address where something answers now counts for none, and a silent one only after 3 s. Those still break a tie, since half is no minority.
+
 **Removed.** The recheck of the user's URL once a second, the difference between given and learned addresses in requests, and following a URL into another cluster.
 That last was a feature: a client outlived a restore. But it then compared the new cluster's plan ids and versions with the old one's.
 
@@ -29,6 +32,6 @@ and behind a proxy it would wait for addresses that lead nowhere.
 **Cost.** One request to each URL before a connection's first.
 
 **What remains.** A single stale URL looks like a right one, and so does one beside a single dead address. So does an old cluster that still serves, and lists the addresses that the new one took over,
-while all of those are down. Only a given identity tells them apart. A client whose URL is pointed elsewhere goes on saving at the leaders that it knows, until a request needs that URL.
+while all of those are down or silent. Only a given identity tells them apart. A client whose URL is pointed elsewhere goes on saving at the leaders that it knows, until a request needs that URL.
 
 **Tests.** `ClusterIdentityTest`, Python's `test_identity.py`, and `DoubtfulBatchesIT.aCommandKeepsToTheClusterThatItIsGiven`.

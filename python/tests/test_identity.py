@@ -3,6 +3,7 @@
 import http.server
 import json
 import threading
+import time
 import unittest
 import warnings
 
@@ -18,9 +19,11 @@ class Node(http.server.BaseHTTPRequestHandler):
         node = self.server
         if node.kind == "paused":
             node.ended.wait()
+        if node.kind == "slow":
+            time.sleep(1)
         if node.kind in ("paused", "dead", "unlisted"):
             return
-        identity = OTHER if node.kind == "stale" else OWN
+        identity = OTHER if node.kind in ("stale", "former") else OWN
         status = 200 if self.headers.get("Depot-Identity", identity) == identity else 421
         if node.kind == "starting":
             status = 503
@@ -30,7 +33,8 @@ class Node(http.server.BaseHTTPRequestHandler):
         if status != 503:
             self.send_header("Depot-Identity", identity)
         self.end_headers()
-        peers = [it for it in node.all if (it.kind == "stale") == (identity == OTHER)]
+        # A former cluster lists every address, though the own one has taken the others over.
+        peers = [it for it in node.all if node.kind == "former" or (it.kind == "stale") == (identity == OTHER)]
         self.wfile.write(json.dumps({"nodes": [{"url": it.url} for it in peers if it.kind != "unlisted"]}).encode())
 
     do_GET = do_PUT = answer
@@ -59,13 +63,13 @@ class IdentityTest(unittest.TestCase):
             connection.json("PUT", "/v1/partitions/0/batches/a", timeout=2)
 
     def test_a_batch_goes_to_the_cluster_of_most_urls(self):
-        for kinds in ["own", "stale own own", "paused own", "starting own", "dead dead own", "unlisted own", "stale dead own own"]:
+        for kinds in ["own", "stale own own", "paused own", "starting own", "dead dead own", "unlisted own", "stale dead own own", "former slow slow", "paused paused own"]:
             with self.subTest(kinds):
                 self.save(Connection(self.urls(kinds), None, None, 60, None))
                 self.assertEqual(set(self.saved), {OWN})
 
     def test_in_doubt_nothing_is_saved(self):
-        for kinds in ["stale own", "stale paused", "stale starting", "stale dead dead", "stale dead own"]:
+        for kinds in ["stale own", "stale paused", "stale starting", "stale dead dead", "stale dead own", "former starting starting"]:
             with self.subTest(kinds):
                 with self.assertRaisesRegex(depot.DepotError, "no one cluster"):
                     self.save(Connection(self.urls(kinds), None, None, 0, None))

@@ -20,6 +20,8 @@ HEADER = "Depot-Identity"
 _BALLOT_PATH = "/v1/partitions"
 # The list of nodes is costly, so it is fetched only if the URLs have not decided by then.
 _NODE_LIST_DELAY_SECONDS = 0.3
+# For this long, a silent URL may be a slow node of another cluster than the one that lists it.
+_SILENCE_GRACE_SECONDS = 3.0
 
 # The identity that a URL states, or why it has stated none.
 _Ballot = Union[str, DepotError]
@@ -37,9 +39,10 @@ def parse(identity: str) -> str:
 def vote(urls: list[str], get: Callable[[str, str], tuple[str, bytes]]) -> tuple[str, str]:
     """The identity of the cluster that wins, and the first URL that stated it.
 
-    A cluster wins with more than half of the URLs, or with half if nothing listens at the others. A
-    URL that states no identity counts for the cluster that most others state, if that lists it as a
-    node. `get` requests a path from a URL, and returns the reply's identity and body.
+    A cluster wins with more than half of the URLs, or with half if the others are dead or its nodes.
+    A URL that is dead, or stays silent, counts for the cluster that most others state, if that lists
+    it as a node. One that is starting does not: a new cluster may have taken it over.
+    `get` requests a path from a URL, and returns the reply's identity and body.
     """
     ballots: dict[str, _Ballot] = {url: NoReply(f"{url} did not answer") for url in urls}
     listed: dict[str, set[str]] = {}
@@ -61,12 +64,14 @@ def vote(urls: list[str], get: Callable[[str, str], tuple[str, bytes]]) -> tuple
         start(url, _BALLOT_PATH)
     awaited = len(urls)
     list_at = time.monotonic() + _NODE_LIST_DELAY_SECONDS
+    grace_ends = time.monotonic() + _SILENCE_GRACE_SECONDS
     while True:
         early = list_at - time.monotonic() if awaited else 0
+        grace = grace_ends - time.monotonic() if awaited else 0
         leading = _leading(ballots)
         if leading:
             source = next(url for url in urls if ballots[url] == leading)
-            if _wins(leading, ballots, listed.get(leading, set())):
+            if _wins(leading, ballots, listed.get(leading, set()), grace <= 0 and replies.empty()):
                 for url, ballot in ballots.items():
                     if isinstance(ballot, str) and ballot != leading:
                         warnings.warn(f"{url} leads to another cluster, and is not used", stacklevel=2)
@@ -78,7 +83,7 @@ def vote(urls: list[str], get: Callable[[str, str], tuple[str, bytes]]) -> tuple
         if not awaited:
             raise _undecided(ballots)
         try:
-            url, path, ballot, body = replies.get(timeout=early if early > 0 else None)
+            url, path, ballot, body = replies.get(timeout=min((it for it in (early, grace) if it > 0), default=None))
         except queue.Empty:
             continue
         awaited -= 1
@@ -94,14 +99,17 @@ def _leading(ballots: dict[str, _Ballot]) -> Optional[str]:
     return best[0][0] if best and (len(best) == 1 or best[0][1] > best[1][1]) else None
 
 
-def _wins(identity: str, ballots: dict[str, _Ballot], nodes: set[str]) -> bool:
-    others = [
-        ballot
-        for url, ballot in ballots.items()
-        if (ballot != identity if isinstance(ballot, str) else url not in nodes)
-    ]
-    half = 2 * len(others) == len(ballots)
-    return 2 * len(others) < len(ballots) or (half and all(map(_is_dead, others)))
+def _wins(identity: str, ballots: dict[str, _Ballot], nodes: set[str], grace_over: bool) -> bool:
+    votes, contested = 0, False
+    for url, ballot in ballots.items():
+        if isinstance(ballot, str):
+            votes += ballot == identity
+            contested |= ballot != identity
+        elif url in nodes:
+            votes += _is_dead(ballot) or (grace_over and isinstance(ballot, NoReply))
+        else:
+            contested |= not _is_dead(ballot)
+    return 2 * votes > len(ballots) or (2 * votes == len(ballots) and not contested)
 
 
 def _is_dead(ballot: _Ballot) -> bool:

@@ -13,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,10 +31,11 @@ import tools.jackson.databind.JsonNode;
 
 /// One round of asking the user's URLs which cluster they lead to.
 ///
-/// A cluster wins with more than half of the URLs, or with half if nothing listens at the others. A
-/// URL that states no identity counts for the cluster that most others state, if that lists it as a
-/// node. So nodes may be down, and yet a minority of stale URLs never wins by answering first or
-/// alone. See journal/bugs/one-cluster-identity.md.
+/// A cluster wins with more than half of the URLs, or with half if the others are dead or its
+/// nodes. A URL that is dead, or stays silent, counts for the cluster that most others state, if
+/// that lists it as a node. One that is starting does not: a new cluster may have taken it over. So
+/// nodes may be down, and yet a minority of stale URLs never wins by answering first. See
+/// journal/bugs/one-cluster-identity.md.
 final class IdentityVote {
   /// Every token may read it, and a node that has not found its cluster yet says so.
   static final String BALLOT_PATH = "/v1/partitions";
@@ -41,12 +43,19 @@ final class IdentityVote {
   /// The list of nodes is costly, so it is fetched only if the URLs have not decided by then.
   private static final Duration NODE_LIST_DELAY = Duration.ofMillis(300);
 
+  /// For this long, a silent URL may be a slow node of another cluster than the one that lists it.
+  private static final Duration SILENCE_GRACE = Duration.ofSeconds(3);
+
   private sealed interface Ballot {}
 
   private record Stated(String identity) implements Ballot {}
 
   /// @param dead nothing listens there, as opposed to something that is slow, starting or refusing
-  private record Blank(IOException reason, boolean dead) implements Ballot {}
+  private record Blank(IOException reason, boolean dead) implements Ballot {
+    boolean isAbsent(boolean graceOver) {
+      return dead || (graceOver && !(reason instanceof ClusterException));
+    }
+  }
 
   private final BiFunction<URI, String, CompletableFuture<HttpResponse<byte[]>>> get;
   private final Map<URI, Ballot> ballots = new LinkedHashMap<>();
@@ -79,12 +88,14 @@ final class IdentityVote {
                   replies.add(
                       () -> ballots.put(url, failure == null ? of(reply) : of(url, failure))));
     }
+    Duration grace = Collections.min(List.of(SILENCE_GRACE, timeout));
     while (true) {
+      long spentNanos = System.nanoTime() - startNanos;
+      boolean graceOver = spentNanos >= grace.toNanos() && replies.isEmpty();
       Optional<String> leading = leading();
-      if (leading.filter(this::wins).isPresent()) {
+      if (leading.filter(it -> wins(it, graceOver)).isPresent()) {
         return leading.get();
       }
-      long spentNanos = System.nanoTime() - startNanos;
       boolean early = awaited > 0 && spentNanos < NODE_LIST_DELAY.toNanos();
       if (!early && blanks().findAny().isPresent()) {
         leading.filter(it -> !listed.containsKey(it)).ifPresent(this::askForNodes);
@@ -92,7 +103,7 @@ final class IdentityVote {
       if (awaited == 0 || spentNanos >= timeout.toNanos()) {
         throw undecided();
       }
-      Duration until = early ? NODE_LIST_DELAY : timeout;
+      Duration until = early ? NODE_LIST_DELAY : (graceOver ? timeout : grace);
       Runnable reply = replies.poll(until.toNanos() - spentNanos, NANOSECONDS);
       if (reply != null) {
         awaited--;
@@ -137,17 +148,20 @@ final class IdentityVote {
     return best.size() == 1 ? Optional.of(best.getFirst()) : Optional.empty();
   }
 
-  private boolean wins(String identity) {
+  private boolean wins(String identity, boolean graceOver) {
     Set<URI> nodes = listed.getOrDefault(identity, Set.of());
-    List<Ballot> others =
-        ballots.entrySet().stream()
-            .filter(it -> !(it.getValue() instanceof Blank && nodes.contains(it.getKey())))
-            .map(Map.Entry::getValue)
-            .filter(ballot -> !ballot.equals(new Stated(identity)))
-            .toList();
-    return 2 * others.size() < ballots.size()
-        || (2 * others.size() == ballots.size()
-            && others.stream().allMatch(it -> it instanceof Blank blank && blank.dead()));
+    int votes = 0;
+    boolean contested = false;
+    for (Map.Entry<URI, Ballot> entry : ballots.entrySet()) {
+      boolean isNode = nodes.contains(entry.getKey());
+      switch (entry.getValue()) {
+        case Stated(String stated) when stated.equals(identity) -> votes++;
+        case Stated _ -> contested = true;
+        case Blank blank when isNode && blank.isAbsent(graceOver) -> votes++;
+        case Blank blank -> contested |= !isNode && !blank.dead();
+      }
+    }
+    return 2 * votes > ballots.size() || (2 * votes == ballots.size() && !contested);
   }
 
   private void askForNodes(String identity) {

@@ -23,11 +23,13 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// All that a connection saves or reads is of one cluster, and stale URLs do not choose it.
@@ -40,6 +42,7 @@ class ClusterIdentityTest {
 
   private enum State {
     SERVING,
+    SLOW,
     PAUSED,
     STARTING,
     DEAD
@@ -66,6 +69,7 @@ class ClusterIdentityTest {
         "paused own",
         "starting own",
         "dead dead own",
+        "paused paused own",
         "dead paused starting own",
         "unlisted-dead own",
         "stale dead own own",
@@ -100,6 +104,24 @@ class ClusterIdentityTest {
       var saving = new FutureTask<>(() -> new PartitionClient(connection).save(0, "a", DROP));
       Thread.startVirtualThread(saving);
       await().atMost(PATIENCE).until(() -> nodes.getFirst().requests.get() >= 4);
+      nodes.forEach(node -> node.state = State.SERVING);
+      saving.get();
+    }
+    assertThat(saved).containsOnly(OWN);
+  }
+
+  /// The old cluster still serves at one URL, and lists the other two as its nodes.
+  @ParameterizedTest
+  @EnumSource(names = {"STARTING", "SLOW"})
+  void anOldClusterGetsNoVoteFromAddressesThatANewOneTookOver(State state) throws Exception {
+    List<URI> urls = urls("stale own own");
+    Node old = nodes.getFirst();
+    old.formerPeers = nodes.subList(1, 3);
+    old.formerPeers.forEach(node -> node.state = state);
+    try (var connection = connect(PATIENCE, urls)) {
+      var saving = new FutureTask<>(() -> new PartitionClient(connection).save(0, "a", DROP));
+      Thread.startVirtualThread(saving);
+      await().atMost(PATIENCE).until(() -> old.requests.get() >= 3 || saving.isDone());
       nodes.forEach(node -> node.state = State.SERVING);
       saving.get();
     }
@@ -199,6 +221,7 @@ class ClusterIdentityTest {
     final URI url;
     final boolean listed;
     final AtomicInteger requests = new AtomicInteger();
+    volatile List<Node> formerPeers = List.of();
     volatile String identity;
     volatile State state = State.SERVING;
 
@@ -214,6 +237,10 @@ class ClusterIdentityTest {
     private void answer(HttpExchange exchange) throws IOException {
       requests.incrementAndGet();
       switch (state) {
+        case SLOW -> {
+          LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+          serve(exchange);
+        }
         case PAUSED -> {}
         case DEAD -> exchange.close();
         case STARTING -> reply(exchange, 503, "{}");
@@ -235,7 +262,7 @@ class ClusterIdentityTest {
       } else {
         String members =
             nodes.stream()
-                .filter(node -> node.listed && node.identity.equals(identity))
+                .filter(node -> (node.listed && node.identity.equals(identity)) || formerPeers.contains(node))
                 .map(node -> "{\"url\": \"%s\"}".formatted(node.url))
                 .collect(joining(",", "{\"nodes\": [", "]}"));
         reply(exchange, path.startsWith("/v1/plans") ? 404 : 200, members);
