@@ -59,7 +59,7 @@ A declared loss marked up to eight plans, whose bodies the status read and compa
 ## What remains
 
 - Changes since the last record, up to about a minute's, can still be lost without notice. So can those of a time in which the catalog had no leader.
-- An export goes on if the catalog does not answer, since that is when drops must be rescued. It is then not compared.
+- An export goes on if the catalog does not answer, since that is when drops must be rescued. It is then not compared, and says so. At first a backup exited 0 all the same, so two seconds without a catalog let one with a loss pass for whole. It now exits 1, and is kept.
 - If the catalog's own disks are put back with the partition's, as they are on three machines, the record goes with them.
 
 **Tests.** `RecordedCutsTest`, `PartitionRecordsTest`, `LostBatchesIT`, `BackupRestoreIT.anInterruptedRestoreLeavesItsPartitionsMissingUntilItIsResumedOrAbandoned`, `NightlySchedulerTest.theDayOfARestoreGetsItsPlanWhenThatEndsHoweverLate`.

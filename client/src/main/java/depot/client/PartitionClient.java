@@ -29,6 +29,9 @@ public final class PartitionClient {
   /// On the reply to a batch: the URL of the partition's leader, where the next is best sent.
   public static final String LEADER_HEADER = "Depot-Leader";
 
+  /// On the first page of an export: the catalog did not answer, so a loss would go unnoticed.
+  public static final String UNCHECKED_HEADER = "Depot-Unchecked";
+
   /// On a batch: the space of its drops, which the binary form does not tell.
   public static final String SPACE_HEADER = "Depot-Space";
 
@@ -145,23 +148,32 @@ public final class PartitionClient {
   ///
   /// @throws ClusterException with status 410 if the version is no longer kept
   public void export(int partition, long version, Consumer<Segment> pages) throws IOException {
-    var _ = export("/v1/partitions/%s/drops?version=%s".formatted(partition, version), pages);
+    var _ =
+        export("/v1/partitions/%s/drops?version=%s".formatted(partition, version), pages, () -> {});
   }
 
   /// Passes on the drops of a partition, with every batch acknowledged before this call, and
   /// returns their version.
   public long exportCurrent(int partition, Consumer<Segment> pages) throws IOException {
-    return export("/v1/partitions/%s/drops".formatted(partition), pages);
+    return exportCurrent(partition, pages, () -> {});
+  }
+
+  /// @param onUnchecked is run if the catalog could not say whether the partition has lost changes
+  public long exportCurrent(int partition, Consumer<Segment> pages, Runnable onUnchecked)
+      throws IOException {
+    return export("/v1/partitions/%s/drops".formatted(partition), pages, onUnchecked);
   }
 
   /// Each page's link names the version of the first.
-  private long export(String firstPage, Consumer<Segment> pages) throws IOException {
+  private long export(String firstPage, Consumer<Segment> pages, Runnable onUnchecked)
+      throws IOException {
     long version = 0;
     var next = Optional.of(firstPage);
     while (next.isPresent()) {
       HttpResponse<byte[]> page =
           connection.send(ApiRequest.get(next.get()).withHeader("Accept", SEGMENT_MEDIA_TYPE));
       Segment places = Segment.open(MemorySegment.ofArray(page.body()));
+      page.headers().firstValue(UNCHECKED_HEADER).ifPresent(_ -> onUnchecked.run());
       pages.accept(places);
       next = nextPage(page);
       version = page.headers().firstValueAsLong("Depot-Version").orElse(-1);

@@ -262,7 +262,8 @@ class ClusterIdentityTest {
       } else {
         String members =
             nodes.stream()
-                .filter(node -> (node.listed && node.identity.equals(identity)) || formerPeers.contains(node))
+                .filter(node ->
+                    (node.listed && node.identity.equals(identity)) || formerPeers.contains(node))
                 .map(node -> "{\"url\": \"%s\"}".formatted(node.url))
                 .collect(joining(",", "{\"nodes\": [", "]}"));
         reply(exchange, path.startsWith("/v1/plans") ? 404 : 200, members);

@@ -88,6 +88,27 @@ class LostBatchesIT {
     }
   }
 
+  /// Nothing then shows whether a batch was lost, and yet the drops must be rescued.
+  @Test
+  void aBackupWithoutTheCatalogIsKeptButIsNoSuccess() throws IOException {
+    try (var cluster =
+        TestCluster.up(root.resolve("rescued"), 5, 1, "--", "--repair-after", "3600")) {
+      save(cluster, "kept", 0);
+      cluster.awaitHealthy();
+      List<String> left = cluster.replicas(0).subList(0, 2);
+      cluster.kill(
+          cluster.nodes().stream().filter(it -> !left.contains(it)).toArray(String[]::new));
+
+      Path backup = root.resolve("rescue");
+      CommandRun run =
+          CommandRun.depot("backup", "--url", cluster.url(left.getFirst()), "--out", backup);
+
+      assertThat(run.exits(1).err()).contains("the catalog did not answer");
+      assertThat(backup.resolve("backup.json")).exists();
+      assertThat(Files.readAllLines(backup.resolve("0.csv"))).hasSize(1 + 100);
+    }
+  }
+
   /// Returns the partition's first replicas, of which the last is lost.
   private List<String> loseTheSecondBatchOfAPlan(TestCluster cluster) throws IOException {
     List<String> replicas = cluster.replicas(0);

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -52,7 +53,8 @@ import picocli.CommandLine.Spec;
     name = "backup",
     description = {
       "Copies a cut of a running cluster, with every batch saved so far, into files.",
-      "If it cannot get a partition's erased polygons, it exits with 1 but keeps the backup, which has all the drops and ids."
+      "If it cannot get a partition's erased polygons, it exits with 1 but keeps the backup, which has all the drops and ids.",
+      "It does the same if the catalog cannot say whether a partition has lost changes."
     },
     mixinStandardHelpOptions = true)
 public final class BackupCommand implements Callable<Integer> {
@@ -63,7 +65,8 @@ public final class BackupCommand implements Callable<Integer> {
   private static final int MAX_COPIES = 4;
 
   /// @param partial whether drops were erased there, and their history is not in the backup
-  private record Copy(BackupManifest.Part part, boolean partial) {}
+  /// @param unchecked whether the partition was not compared with the catalog's record
+  private record Copy(BackupManifest.Part part, boolean partial, boolean unchecked) {}
 
   @Spec private CommandSpec command;
   @Mixin private ClusterOptions cluster;
@@ -133,7 +136,15 @@ public final class BackupCommand implements Callable<Integer> {
           new BackupManifest(shape.space().toString(), copies.stream().map(Copy::part).toList());
       backup.write(directory);
       terminal.result("Backed up %,d drops to %s".formatted(backup.drops(), directory));
-      return copies.stream().anyMatch(Copy::partial) ? ExitCode.FAILED : ExitCode.DONE;
+      long unchecked = copies.stream().filter(Copy::unchecked).count();
+      if (unchecked > 0) {
+        terminal.warn(
+            "the catalog did not answer, so %s of %s partitions may lack changes that they have lost. The backup can be restored, but keep the one before it, and take another once the catalog has a leader"
+                .formatted(unchecked, copies.size()));
+      }
+      return unchecked > 0 || copies.stream().anyMatch(Copy::partial)
+          ? ExitCode.FAILED
+          : ExitCode.DONE;
     }
   }
 
@@ -181,6 +192,7 @@ public final class BackupCommand implements Callable<Integer> {
     List<Load> restores = restores(loads, partition);
     DraftFile draft = draftOf(partition);
     var drops = new LongAdder();
+    var unchecked = new AtomicBoolean();
     long version;
     try (Writer rows = new BufferedWriter(new OutputStreamWriter(draft.open(), UTF_8))) {
       rows.write(String.join(",", space.axisNames()) + "\n");
@@ -190,7 +202,8 @@ public final class BackupCommand implements Callable<Integer> {
               page -> {
                 write(page, rows);
                 drops.add(page.drops());
-              });
+              },
+              () -> unchecked.set(true));
     }
     DurableFiles.sync(draft.path());
     // A restore that began meanwhile would leave drops here without their batch ids.
@@ -211,7 +224,7 @@ public final class BackupCommand implements Callable<Integer> {
             BackupManifest.sha256(receipts),
             BackupManifest.sha256(copyLoads(loads, partition)),
             erased ? copyErasures(loads, partition, version) : null);
-    return new Copy(part, erased && part.erasuresSha256() == null);
+    return new Copy(part, erased && part.erasuresSha256() == null, unchecked.get());
   }
 
   /// @throws IOException if one of them is unfinished

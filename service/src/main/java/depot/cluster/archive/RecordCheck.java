@@ -129,7 +129,10 @@ public final class RecordCheck {
 
   /// Why a pinned partition must not be exported as whole, if it must not. Without a catalog there
   /// is no objection: that is when drops must be rescued.
-  public Optional<String> objectionTo(Coverage pinned) throws ArchiveUnavailableException {
+  ///
+  /// @param onUnchecked is run if the catalog does not answer
+  public Optional<String> objectionTo(Coverage pinned, Runnable onUnchecked)
+      throws ArchiveUnavailableException {
     Snapshot records = Snapshot.NONE;
     try {
       if (isActive()) {
@@ -137,6 +140,7 @@ public final class RecordCheck {
       }
     } catch (ArchiveUnavailableException e) {
       log.warn("An export was not compared with the catalog's record: {}", e.getMessage());
+      onUnchecked.run();
     }
     Comparison found = compare(pinned, records, Timeouts.after(Timing.CLIENT_READ));
     if (found.compared().entries().isEmpty()) {

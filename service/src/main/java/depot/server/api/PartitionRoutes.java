@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -49,7 +50,8 @@ public final class PartitionRoutes {
 
   /// Says why plans treat a pinned partition as missing, if they do.
   public interface ExportCheck {
-    Optional<String> objectionTo(Coverage pinned) throws ArchiveUnavailableException;
+    Optional<String> objectionTo(Coverage pinned, Runnable onUnchecked)
+        throws ArchiveUnavailableException;
   }
 
   private final Semaphore pagesInFlight = new Semaphore(MAX_PAGES_IN_FLIGHT, true);
@@ -298,11 +300,17 @@ public final class PartitionRoutes {
         call.query("after")
             .map(text -> DropPages.cursor(topology.map().space(), text))
             .orElse(new double[0]);
+    var unchecked = new AtomicBoolean();
     long version =
-        call.query("version").map(PartitionRoutes::version).orElseGet(() -> pinWhole(partition));
+        call.query("version")
+            .map(PartitionRoutes::version)
+            .orElseGet(() -> pinWhole(partition, () -> unchecked.set(true)));
     return switch (exporter.page(partition, version, after)) {
-      case DropExporter.Outcome.Page(Segment page) ->
-          DropPages.reply(partition, version, page, call.header("Accept").orElse(""));
+      case DropExporter.Outcome.Page(Segment page) -> {
+        HttpReply reply =
+            DropPages.reply(partition, version, page, call.header("Accept").orElse(""));
+        yield unchecked.get() ? reply.withHeader(PartitionClient.UNCHECKED_HEADER, "true") : reply;
+      }
       case DropExporter.Outcome.Gone() ->
           throw new ProblemException(
               410,
@@ -322,11 +330,11 @@ public final class PartitionRoutes {
   }
 
   /// An export that names no version promises every batch that was acknowledged before it.
-  private long pinWhole(int partition) {
+  private long pinWhole(int partition, Runnable onUnchecked) {
     Coverage pinned = cutOf(partition);
     Optional<String> reason;
     try {
-      reason = exportCheck.objectionTo(pinned);
+      reason = exportCheck.objectionTo(pinned, onUnchecked);
     } catch (ArchiveUnavailableException e) {
       throw new ProblemException(503, String.valueOf(e.getMessage()));
     }

@@ -140,8 +140,8 @@ class RecordedCutsTest {
     assertThat(partial.missing()).containsExactly(0);
     assertThat(partial.coverage().drops()).isEqualTo(2);
     assertThat(missing()).singleElement().returns(List.of(0), MissingPartitions::partitions);
-    assertThat(records().objectionTo(pin(0))).get().asString().contains("accept-loss");
-    assertThat(records().objectionTo(pin(1))).isEmpty();
+    assertThat(records().objectionTo(pin(0), () -> {})).get().asString().contains("accept-loss");
+    assertThat(records().objectionTo(pin(1), () -> {})).isEmpty();
 
     assertThat(administration().acceptLosses(Set.of(0, 1))).containsExactly(0);
     assertThat(missing()).isEmpty();
