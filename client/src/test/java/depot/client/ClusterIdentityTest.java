@@ -40,7 +40,7 @@ class ClusterIdentityTest {
   private static final Points DROP = Points.of(Space.GEO, 1, 2);
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
-  private enum State {
+  enum State {
     SERVING,
     SLOW,
     PAUSED,

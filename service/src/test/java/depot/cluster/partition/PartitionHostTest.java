@@ -370,7 +370,7 @@ class PartitionHostTest {
             network.topologyOf("n3"),
             outsider(),
             exporters.get(3),
-            _ -> Optional.empty(),
+            (_, _) -> Optional.empty(),
             _ -> "",
             List.of());
     try (var node = new RouteFixture(routes::addTo)) {
