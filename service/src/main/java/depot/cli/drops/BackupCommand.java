@@ -135,13 +135,13 @@ public final class BackupCommand implements Callable<Integer> {
       var backup =
           new BackupManifest(shape.space().toString(), copies.stream().map(Copy::part).toList());
       backup.write(directory);
-      terminal.result("Backed up %,d drops to %s".formatted(backup.drops(), directory));
       long unchecked = copies.stream().filter(Copy::unchecked).count();
       if (unchecked > 0) {
         terminal.warn(
             "the catalog did not answer, so %s of %s partitions may lack changes that they have lost. The backup can be restored, but keep the one before it, and take another once the catalog has a leader"
                 .formatted(unchecked, copies.size()));
       }
+      terminal.result("Backed up %,d drops to %s".formatted(backup.drops(), directory));
       return unchecked > 0 || copies.stream().anyMatch(Copy::partial)
           ? ExitCode.FAILED
           : ExitCode.DONE;
