@@ -63,7 +63,8 @@ class IdentityTest(unittest.TestCase):
             connection.json("PUT", "/v1/partitions/0/batches/a", timeout=2)
 
     def test_a_batch_goes_to_the_cluster_of_most_urls(self):
-        for kinds in ["own", "stale own own", "paused own", "starting own", "dead dead own", "unlisted own", "stale dead own own", "former slow slow", "paused paused own"]:
+        at_once = ["own", "stale own own", "paused own", "starting own", "dead dead own", "unlisted own", "stale dead own own"]
+        for kinds in [*at_once, "former slow slow", "paused paused own"]:
             with self.subTest(kinds):
                 self.save(Connection(self.urls(kinds), None, None, 60, None))
                 self.assertEqual(set(self.saved), {OWN})
