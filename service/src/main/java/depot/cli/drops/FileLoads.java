@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -45,6 +46,7 @@ final class FileLoads {
   private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
   private final DropFiles files;
+  private final LiteralLoads earlier;
   private final FileOptions reading;
   private final Function<DropFiles.Chunk, SortedMap<Integer, Points>> router;
   private final Consumer<DropFiles.Chunk> inspector;
@@ -65,12 +67,13 @@ final class FileLoads {
       Terminal terminal)
       throws IOException {
     this.files = earlier.files();
+    this.earlier = earlier;
     this.reading = reading;
     this.router = earlier.router();
     this.inspector = inspector;
     this.givenId = earlier.givenId();
     this.terminal = terminal;
-    scanAsSaved(earlier);
+    scanAsSaved();
     reading.report(terminal);
   }
 
@@ -165,6 +168,20 @@ final class FileLoads {
         });
   }
 
+  /// The same as release 0.1 read them, for those of the parts whose files read otherwise now.
+  void readAsBefore(Set<FilePart> parts, BiConsumer<FilePart, Points> sink) {
+    for (DropFile file : filesOf(parts)) {
+      if (reading.tally().of(file).interpreted()) {
+        earlier.read(
+            file,
+            THREADS,
+            (_, byPartition) ->
+                byPartition.forEach(
+                    (partition, rows) -> sink.accept(new FilePart(file, partition), rows)));
+      }
+    }
+  }
+
   LoadManifest manifestOf(FilePart part) {
     return Objects.requireNonNull(manifests.get(part));
   }
@@ -174,7 +191,7 @@ final class FileLoads {
   }
 
   /// A file that the cluster has as it reads literally is read that way, so that it keeps its load.
-  private void scanAsSaved(LiteralLoads earlier) throws IOException {
+  private void scanAsSaved() throws IOException {
     String reason;
     Set<DropFile> literal;
     try {
@@ -238,15 +255,15 @@ final class FileLoads {
       ofFile.forEach((partition, manifest) -> {
         var part = new FilePart(file, partition);
         manifests.put(part, manifest);
-        FilePart earlier = byLoad.putIfAbsent(new LoadKey(partition, manifest.id()), part);
-        if (earlier == null) {
+        FilePart first = byLoad.putIfAbsent(new LoadKey(partition, manifest.id()), part);
+        if (first == null) {
           distinct.add(part);
         } else if (givenId.isPresent()) {
           throw new IllegalArgumentException(
               "%s and %s both have rows for partition %s, and a load is one file's rows; ingest them one at a time, each with its own --load"
-                  .formatted(earlier.file(), file, partition));
+                  .formatted(first.file(), file, partition));
         } else {
-          copies.put(file, earlier.file());
+          copies.put(file, first.file());
         }
       });
     }

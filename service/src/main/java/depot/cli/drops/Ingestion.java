@@ -8,6 +8,7 @@ import depot.client.ClusterException;
 import depot.client.LoadClient;
 import depot.client.RowHasher;
 import depot.files.DropFile;
+import depot.geometry.Points;
 import depot.load.Load;
 import java.io.IOException;
 import java.util.Comparator;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /// One run of `depot ingest`. It reads every file to make its manifests, checks them against the
@@ -92,7 +94,8 @@ final class Ingestion {
         part ->
             checks.put(
                 part, LoadCheck.of(part.file(), part.partition(), files.manifestOf(part), client)));
-    Map<FilePart, Load> prefixes = findPrefixes(checks);
+    Map<FilePart, Load> prefixes = findPrefixes(checks, files::readAsBefore);
+    prefixes.putAll(findPrefixes(checks, (wanted, sink) -> files.readAgain(wanted, sink::accept)));
     Set<DropFile> unfinished =
         checks.values().stream()
             .filter(LoadCheck::isUnfinished)
@@ -128,14 +131,16 @@ final class Ingestion {
 
   /// For each part that begins with all the rows of an earlier load, the longest such load. This
   /// takes another reading, but only of files that may overlap an open load or a used id.
-  private Map<FilePart, Load> findPrefixes(Map<FilePart, LoadCheck> checks) {
+  private Map<FilePart, Load> findPrefixes(
+      Map<FilePart, LoadCheck> checks,
+      BiConsumer<Set<FilePart>, BiConsumer<FilePart, Points>> reading) {
     var candidates = new HashMap<FilePart, Map<Load, RowHasher>>();
     checks.forEach((part, check) -> {
       for (Load load : check.possiblePrefixes(files.hasGivenId())) {
         candidates.computeIfAbsent(part, _ -> new HashMap<>()).put(load, new RowHasher());
       }
     });
-    files.readAgain(
+    reading.accept(
         candidates.keySet(),
         (part, rows) ->
             candidates

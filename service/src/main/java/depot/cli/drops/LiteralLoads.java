@@ -6,8 +6,10 @@ import depot.files.DropFiles;
 import depot.files.ReadOptions;
 import depot.formats.BadInputException;
 import depot.geometry.Points;
+import depot.load.Load;
 import depot.load.LoadManifest;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /// Finds the files that are saved already as [RowRules#literal] reads them, which is how release
@@ -30,41 +33,49 @@ record LiteralLoads(
     LoadClient client) {
   Set<DropFile> savedAmong(Collection<DropFile> candidates, int threads) throws IOException {
     var saved = new HashSet<DropFile>();
-    for (Map.Entry<Integer, DropFile> file : files.byPartition().entrySet()) {
-      if (candidates.contains(file.getValue()) && isSaved(manifests(file, threads), client)) {
-        saved.add(file.getValue());
+    for (DropFile file : candidates) {
+      var scan = new FileScan(file);
+      if (read(file, threads, scan::add) && isSaved(scan.finish(givenId), client)) {
+        saved.add(file);
       }
     }
     return saved;
   }
 
-  /// Whether any of a file's loads has been opened with these rows.
+  /// Whether a file's loads have been opened with these rows. One of them does not show it, since
+  /// two readings may agree in some partitions. All are opened before a row is sent, so some may be
+  /// absent only while none has a row.
   static boolean isSaved(Map<Integer, LoadManifest> byPartition, LoadClient client)
       throws IOException {
+    var opened = new ArrayList<Load>();
     for (Map.Entry<Integer, LoadManifest> part : byPartition.entrySet()) {
-      if (client
-          .find(part.getKey(), part.getValue().id())
-          .filter(load -> load.manifest().hasSameRowsAs(part.getValue()))
-          .isPresent()) {
-        return true;
+      Optional<Load> load = client.find(part.getKey(), part.getValue().id());
+      if (load.isPresent() && !load.get().manifest().hasSameRowsAs(part.getValue())) {
+        return false;
       }
+      load.ifPresent(opened::add);
     }
-    return false;
+    return !opened.isEmpty()
+        && (opened.size() == byPartition.size()
+            || opened.stream().allMatch(load -> load.savedRows() == 0));
   }
 
-  /// Bad rows are passed over, since the load may have been made with `--rejects`.
-  private Map<Integer, LoadManifest> manifests(Map.Entry<Integer, DropFile> file, int threads) {
-    var scan = new FileScan(file.getValue());
+  /// Passes a file's chunks to the sink in order, each with its rows by partition. Bad rows are
+  /// passed over, since the load may have been made with `--rejects`.
+  ///
+  /// @return false if the file has no such reading, and so cannot have been saved in that way
+  boolean read(DropFile file, int threads, BiConsumer<Long, SortedMap<Integer, Points>> sink) {
+    var only = new TreeMap<>(files.byPartition());
+    only.values().retainAll(Set.of(file));
     try {
-      new DropFiles(new TreeMap<>(Map.ofEntries(file)), files.columns(), true)
+      new DropFiles(only, files.columns(), true)
           .read(
               threads,
-              chunk -> scan.add(chunk.number(), router.apply(chunk)),
+              chunk -> sink.accept(chunk.number(), router.apply(chunk)),
               new ReadOptions(true, _ -> true, () -> planar, _ -> {}, (_, _) -> {}));
+      return true;
     } catch (BadInputException _) {
-      // So it cannot have been saved in that way.
-      return Map.of();
+      return false;
     }
-    return scan.finish(givenId);
   }
 }

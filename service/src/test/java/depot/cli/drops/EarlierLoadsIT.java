@@ -4,7 +4,13 @@ import static depot.cli.CommandRun.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cli.CommandRun;
+import depot.client.ClusterConnection;
+import depot.client.LoadClient;
+import depot.client.RowHasher;
 import depot.cluster.TestCluster;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.load.LoadManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +59,45 @@ class EarlierLoadsIT {
           .contains("Retracted 3 drops");
       assertThat(send(grouped, to, counts, "--load=again")).contains("Saved 1,503 new rows");
       assertThat(send(grouped, to, counts, "--load=again")).contains(NOTHING_NEW);
+    }
+  }
+
+  @Test
+  void aFileThatGrewIsComparedWithItsOpenLoadAsThatWasRead() throws IOException {
+    String before = "lat,lon,n\n1.5,2,1\n5,6,\"1,500\"\n3,4,1\n";
+    var hasher = new RowHasher();
+    hasher.add(Points.of(Space.GEO, 1.5, 2, 3, 4));
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 1, 1, "--single-copy");
+        ClusterConnection connection = cluster.connect()) {
+      new LoadClient(connection).open(0, new LoadManifest("old", 2, 1, hasher.finish(), false));
+      String[] to = {"--url=" + cluster.url(), "--partition=0"};
+      String counts = "--count-column=n";
+
+      Path grown = write("grown.csv", before + "7,8,1\n");
+      assertThat(depot("ingest", grown, counts, to[0], to[1]).exits(1).err())
+          .contains("begins with the 2 rows of load 'old'");
+      String rejects = "--rejects=" + directory.resolve("bad.csv");
+      assertThat(send(write("before.csv", before), to, counts, rejects, "--load=old"))
+          .contains("Saved 2 new rows");
+    }
+  }
+
+  /// In partition 0 both readings give the same rows.
+  @Test
+  void aFileOfManyPartitionsKeepsItsReceiptIfOnlyOneReadsOtherwise() throws IOException {
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 1, 2, "--single-copy")) {
+      String[] to = {"--url=" + cluster.url(), "--partition-column=p"};
+      String counts = "--count-column=n";
+      String rejects = "--rejects=" + directory.resolve("bad.csv");
+      for (String good : List.of("1.5,2,0,1\n", "1.5,2,0,1\n3,4,1,1\n")) {
+        String id = "--load=of" + good.length();
+        send(write("as-read.csv", "lat,lon,p,n\n" + good), to, counts, id);
+        Path file = write("grouped.csv", "lat,lon,p,n\n" + good + "5,6,1,\"1,500\"\n");
+
+        assertThat(send(file, to, counts, rejects, id)).contains(NOTHING_NEW, "Set 1 bad row");
+        assertThat(depot("retract", file, counts, rejects, id, to[0], to[1]).exits(0).out())
+            .contains("Retracted %s drop".formatted(good.lines().count()));
+      }
     }
   }
 
