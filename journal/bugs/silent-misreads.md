@@ -6,7 +6,7 @@ An analyst's review found them; its files are in `service/src/test/resources/pla
 
 | Fault | Now | Not chosen |
 |---|---|---|
-| `X,Y,Z` in degrees was grouped by height | Refused, unless a point is near the origin, where made-up data lies and the Earth has sea | Refusing all that fit degrees: our own planted workloads do. Asking the list of towns: it would pass deserts and seas |
+| `X,Y,Z` in degrees was grouped by height | Refused, unless the points begin at the origin, where made-up data lies and the Earth has sea | Passing on any one point there: a failed geocode excused a whole file. Refusing all that fit degrees: our own planted workloads do. Asking the list of towns: it would pass deserts and seas |
 | Stale `lat,lon` beat the geometry | Refused in every format, and in Python | Preferring the geometry: either may be the stale one. Comparing every geometry column of CSV: `depot_point` is another place |
 | `--rejects` dropped 97% of rows without a trace | Over 1% is refused, and the plan has `rejectedRows` | |
 | `82,872` was a bad count | Read, where the file's first coordinates show the other mark to be the decimal one | Deciding row by row, which fails on whole degrees |

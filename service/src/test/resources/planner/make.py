@@ -43,3 +43,4 @@ pair.to_crs(25832).assign(lat=[60, 60], lon=[10, 11]).to_parquet("agreeing.parqu
 pair.to_crs("+proj=laea +lat_0=60 +lon_0=10 +units=ft").to_parquet("custom-feet.parquet")
 ewkb = shapely.to_wkb(shapely.set_srid(pair.to_crs(3857).geometry.to_numpy(), 3857), include_srid=True)
 pq.write_table(pa.table({"geom": pa.array(ewkb, pa.binary())}), "ewkb.parquet", store_schema=False)
+pair.translate(0.5).to_frame("geometry").assign(x=[10.5, 13.5], y=[60, 60]).to_parquet("moved-xy.parquet")

@@ -26,6 +26,7 @@ public final class BadInputException extends IllegalArgumentException {
   private final long line;
   private final String reason;
   private final Fault fault;
+  private final long headerLine;
 
   public BadInputException(String source, String reason) {
     this(source, 0, reason);
@@ -36,19 +37,33 @@ public final class BadInputException extends IllegalArgumentException {
   }
 
   public BadInputException(String source, long line, String reason, Fault fault) {
+    this(source, line, reason, fault, Long.MAX_VALUE);
+  }
+
+  private BadInputException(String source, long line, String reason, Fault fault, long headerLine) {
     super(source + (line > 0 ? ":" + line : "") + ": " + reason);
     this.source = source;
     this.fault = fault;
     this.line = line;
     this.reason = reason;
+    this.headerLine = headerLine;
   }
 
   public BadInputException withAdvice(String advice) {
-    return new BadInputException(source, line, reason + "; " + advice, fault);
+    return new BadInputException(source, line, reason + "; " + advice, fault, headerLine);
   }
 
   BadInputException atLine(long number) {
     return new BadInputException(source, number, reason, fault);
+  }
+
+  BadInputException below(ColumnHeader header) {
+    return new BadInputException(source, line, reason, fault, header.layout().headerLine());
+  }
+
+  /// From 1 for the line after the header, or 0 if the fault is not known to be below that.
+  public long row() {
+    return Math.max(0, line - headerLine);
   }
 
   public Fault fault() {

@@ -27,6 +27,8 @@ record CsvGeometryColumns(String source, List<String> names, List<List<String>> 
       Pattern.compile(
           "(the|wkb|wkt|ogr)?(e?wk[tb]|geom|geometry|geog|geography|shape)(wkt)?|\\.?geo(json)?|point|location|stas.*");
 
+  private static final Pattern LATITUDE = Pattern.compile("^lat|latitude|lat\\d*$");
+  private static final Pattern LONGITUDE = Pattern.compile("^(lon|lng)|longitude|(long?|lng)\\d*$");
   private static final Pattern NULL = Pattern.compile("(?i)\\s*(null|\\\\N|na|none)?\\s*");
   private static final List<String> ORDINATES = List.of(".x", ".y", ".z");
 
@@ -59,9 +61,36 @@ record CsvGeometryColumns(String source, List<String> names, List<List<String>> 
             && GeometryText.parse(firstValue(column), false) instanceof GeometryValue.Point point
             && (point.fitsDegrees() || !point.system().isEmpty())
             && !planar.getAsBoolean();
-    return onEarth
-        ? read(column, asked.withAxes(axesOf(column, false)), false)
-        : new Choice(ColumnHeader.of(source, names, asked), column, List.of());
+    if (!onEarth) {
+      return new Choice(ColumnHeader.of(source, names, asked), column, List.of());
+    }
+    return xyInDegrees(column)
+        .map(axes ->
+            ColumnHeader.of(source, names, asked.withAxes(axes)).narrowedTo(names.size(), false))
+        .map(header -> new Choice(header, column, List.of()))
+        .orElseGet(() -> read(column, asked.withAxes(axesOf(column, false)), false));
+  }
+
+  /// If `x,y` are degrees too, they are read as `lat,lon` would be, and so compared with the
+  /// geometry. Surveyors call the latitude `x`.
+  private Optional<TreeMap<String, String>> xyInDegrees(int geometry) {
+    List<String> canonical = names.stream().map(ColumnHeader::canonicalName).toList();
+    double x = firstNumber(canonical.indexOf("x"));
+    double y = firstNumber(canonical.indexOf("y"));
+    if (!(GeometryText.parse(firstValue(geometry), false) instanceof GeometryValue.Point point)
+        || !point.fitsDegrees()
+        || !PositionResolver.lookLikeDegrees(x, y)) {
+      return Optional.empty();
+    }
+    boolean swapped =
+        Math.hypot(y - point.x(), x - point.y()) < Math.hypot(x - point.x(), y - point.y());
+    return Optional.of(
+        new TreeMap<>(Map.of("lon", swapped ? "y" : "x", "lat", swapped ? "x" : "y")));
+  }
+
+  private double firstNumber(int column) {
+    char[] text = firstValue(column).replace(',', '.').toCharArray();
+    return CsvRowParser.parseDecimal(text, 0, text.length);
   }
 
   private Choice withoutNumbers(List<Integer> usual, ColumnMapping asked, BooleanSupplier planar) {
@@ -81,6 +110,11 @@ record CsvGeometryColumns(String source, List<String> names, List<List<String>> 
     }
     if (found.size() == 1) {
       int column = found.getFirst();
+      if (!hasUsualName(column) && hasName(LATITUDE) && hasName(LONGITUDE)) {
+        throw refusal(
+            "it has latitudes and longitudes, and also places in %s; choose with --columns lat=NAME,lon=NAME, or lon=NAME.x,lat=NAME.y for the geometry"
+                .formatted(quote(names.get(column))));
+      }
       return read(column, asked.withAxes(axesOf(column, planar.getAsBoolean())), false);
     } else if (!found.isEmpty()) {
       throw refusal(
@@ -120,6 +154,10 @@ record CsvGeometryColumns(String source, List<String> names, List<List<String>> 
   private boolean isOf(int column, String ordinate) {
     return ORDINATES.stream().anyMatch(suffix -> ordinate.equals(names.get(column) + suffix))
         && !names.contains(ordinate);
+  }
+
+  private boolean hasName(Pattern pattern) {
+    return names.stream().map(ColumnHeader::canonicalName).anyMatch(pattern.asPredicate());
   }
 
   private boolean hasUsualName(int column) {

@@ -56,7 +56,9 @@ final class CsvHeaderReader {
     List<Character> separators = hint.matches() ? List.of(hint.group(1).charAt(0)) : SEPARATORS;
     int lastLine = rules.literal() ? 1 : MAX_TITLE_LINES + 1;
     for (int line = 1, offset = 0; line <= lastLine && offset < start.length; line++) {
-      ColumnHeader header = headerAt(line, offset, separators);
+      // The parser passes over empty lines, and would give the header the number of the first.
+      boolean empty = line < lastLine && (start[offset] == '\n' || start[offset] == '\r');
+      ColumnHeader header = empty ? null : headerAt(line, offset, separators);
       if (header != null) {
         requireNoRowAbove(header);
         return header;
@@ -70,6 +72,7 @@ final class CsvHeaderReader {
     String text = textFrom(offset);
     // A line of two names or more is a likelier header than any row below it.
     boolean mayBeHeader = mostNames < 2;
+    ColumnHeader widest = null;
     for (char separator : separators) {
       List<CsvRecord> rows = firstRows(text, separator);
       if (rows.isEmpty()) {
@@ -82,7 +85,11 @@ final class CsvHeaderReader {
       }
       List<List<String>> fields = rows.stream().map(CsvRecord::getFields).toList();
       try {
-        return headerOf(fields, separator, line, offset);
+        // Split at the wrong separator, a row that begins with a geometry can pass for one.
+        ColumnHeader header = headerOf(fields, separator, line, offset);
+        if (widest == null || header.names().size() > widest.names().size()) {
+          widest = header;
+        }
       } catch (BadInputException bad) {
         long names = fields.getFirst().stream().filter(name -> !name.isBlank()).count();
         if (mayBeHeader && names > mostNames) {
@@ -91,7 +98,7 @@ final class CsvHeaderReader {
         }
       }
     }
-    return null;
+    return widest;
   }
 
   private ColumnHeader headerOf(List<List<String>> rows, char separator, int line, int offset) {

@@ -41,12 +41,16 @@ public final class DropCsv {
       ColumnHeader header = blocks.header().requireSpace(space, "the cluster");
       var buffer = new byte[Math.min(csv.length + 1, CsvBlockReader.BLOCK_BYTES)];
       var ambiguity = new AmbiguityCheck();
-      for (var block = blocks.next(buffer); block.isPresent(); block = blocks.next(buffer)) {
-        block.get().unwrittenPart(source).ifPresent(ambiguity::noteSwallowedRow);
-        sink.accept(CsvRowParser.parse(header, block.get(), rules, ambiguity).drops());
-        DropCounts.requireOnes(header, block.get());
+      try {
+        for (var block = blocks.next(buffer); block.isPresent(); block = blocks.next(buffer)) {
+          block.get().unwrittenPart(source).ifPresent(ambiguity::noteSwallowedRow);
+          sink.accept(CsvRowParser.parse(header, block.get(), rules, ambiguity).drops());
+          DropCounts.requireOnes(header, block.get());
+        }
+      } catch (BadInputException bad) {
+        throw bad.below(header);
       }
-      return ambiguity.fault(source);
+      return ambiguity.fault(source).map(fault -> fault.below(header));
     } catch (IOException e) {
       throw BadInputException.unreadable(source, e);
     }

@@ -92,6 +92,22 @@ public final class PositionResolver {
         : Optional.of(conflict(line, columns, new double[] {lonLat[1], lonLat[0]}));
   }
 
+  /// The same for columns `x,y` beside a geometry in degrees. They may be in either order, and are
+  /// not compared unless they [#lookLikeDegrees].
+  public Optional<BadInputException> disagreementOfXy(
+      long line, double x, double y, GeometryValue.Point point) {
+    return lookLikeDegrees(x, y) && disagreement(line, new double[] {x, y}, point).isPresent()
+        ? disagreement(line, new double[] {y, x}, point)
+        : Optional.empty();
+  }
+
+  /// Whole numbers may be a tile's, or a cell's.
+  static boolean lookLikeDegrees(double x, double y) {
+    return Math.max(Math.abs(x), Math.abs(y)) <= 180
+        && Math.min(Math.abs(x), Math.abs(y)) <= 90
+        && (x != Math.rint(x) || y != Math.rint(y));
+  }
+
   private static boolean isSame(double column, double exact, double scale) {
     double steps = column / COARSE_STEP_DEGREES;
     double rounding = Math.abs(steps - Math.rint(steps)) < 1e-6 ? COARSE_STEP_DEGREES / 2 : 0;
@@ -114,7 +130,12 @@ public final class PositionResolver {
                 choice,
                 geometry.isEmpty()
                     ? ""
-                    : ", or the columns with --columns " + (geo ? "lat=lat,lon=lon" : "x=x,y=y")),
+                    : ", or the columns with --columns "
+                        + (!geo
+                            ? "x=x,y=y"
+                            : ColumnHeader.inferSpace(header.names()).equals(Optional.of(Space.GEO))
+                                ? "lat=lat,lon=lon"
+                                : "lon=x,lat=y")),
         Fault.DOUBT);
   }
 

@@ -7,6 +7,7 @@ import depot.formats.CsvBlock;
 import depot.formats.CsvBlockReader;
 import depot.formats.CsvRowParser;
 import depot.formats.ParsedRows;
+import depot.formats.SecondHeaderCheck;
 import depot.formats.TruncationCheck;
 import java.io.IOException;
 import java.util.Optional;
@@ -54,6 +55,9 @@ final class CsvChunkReader implements ChunkReader {
     Optional<BadInputException> fault = ambiguity.fault(header().source());
     if (fault.isPresent()) {
       throw fault.get();
+    }
+    if (!options.rules().literal()) {
+      SecondHeaderCheck.check(header(), rows.rejects());
     }
     rows.warnings().forEach(options.warnings());
     TruncationCheck.check(header(), block, rows.rejects(), options.warnings());

@@ -172,6 +172,9 @@ final class ParquetChunkReader implements ChunkReader {
     for (int slot = 0; slot < slots.length; slot++) {
       slots[slot] = ParquetField.number(schema.fields().get(slot).valueIn(row));
     }
+    if (schema.xyColumns().size() == 2) {
+      requireAgreementWithXy(row, slots, positions);
+    }
     if (schema.compared().isEmpty() && !Double.isNaN(slots[0] + slots[1])) {
       positions.resolve(systemOf(schema.fields().getFirst(), row), slots);
     }
@@ -210,6 +213,19 @@ final class ParquetChunkReader implements ChunkReader {
             Double.NaN,
             systemOf(schema.compared().getFirst(), row));
     Optional<BadInputException> conflict = positions.disagreement(rowsRead, slots, point);
+    if (conflict.isPresent()) {
+      throw conflict.get();
+    }
+  }
+
+  /// Before any conversion, since columns that were made from the geometry are in its system.
+  private void requireAgreementWithXy(RowReader row, double[] slots, PositionResolver positions) {
+    Optional<BadInputException> conflict =
+        positions.disagreementOfXy(
+            rowsRead,
+            ParquetField.number(schema.xyColumns().getFirst().valueIn(row)),
+            ParquetField.number(schema.xyColumns().getLast().valueIn(row)),
+            new GeometryValue.Point(slots[1], slots[0], Double.NaN, ""));
     if (conflict.isPresent()) {
       throw conflict.get();
     }

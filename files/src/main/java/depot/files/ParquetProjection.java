@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 /// @param fields one for each of the header's slots
 /// @param geometry the declared one that `fields` are of, or that `compared` are of
 /// @param compared the x and y of a geometry that must agree with the columns `lat,lon`, or none
+/// @param xyColumns the columns `x,y`, if `fields` are of a geometry in degrees that they must not
+///   contradict; or none
 /// @param textFields those whose text is kept, if any: all but lists and unused geometries
 /// @param decodedColumns those that the projection makes Hardwood decode
 record ParquetProjection(
@@ -31,6 +33,7 @@ record ParquetProjection(
     List<ParquetField> fields,
     Optional<GeoParquet> geometry,
     List<ParquetField> compared,
+    List<ParquetField> xyColumns,
     List<ParquetField> textFields,
     ColumnProjection projection,
     List<ColumnSchema> decodedColumns) {
@@ -66,6 +69,16 @@ record ParquetProjection(
             .filter(_ -> columnsKnown && !rules.literal())
             .map(it -> ordinates(it, all))
             .orElse(List.of());
+    List<ParquetField> xyColumns =
+        !columnsKnown && !rules.literal() && primary.filter(GeoParquet::angular).isPresent()
+            ? Stream.of("x", "y")
+                .flatMap(axis ->
+                    all.stream()
+                        .filter(it ->
+                            it.isNumeric() && ColumnHeader.canonicalName(it.name()).equals(axis))
+                        .limit(1))
+                .toList()
+            : List.of();
 
     List<ParquetField> fields =
         IntStream.range(0, all.size())
@@ -83,7 +96,8 @@ record ParquetProjection(
     List<ParquetField> textFields = keepText ? textFields(file, all, fields) : List.of();
     List<ColumnSchema> every = file.getFileSchema().getColumns();
     List<ColumnSchema> wanted =
-        Stream.concat((keepText ? textFields : fields).stream(), compared.stream())
+        Stream.of(keepText ? textFields : fields, compared, xyColumns)
+            .flatMap(List::stream)
             .map(ParquetField::column)
             .distinct()
             .toList();
@@ -106,7 +120,7 @@ record ParquetProjection(
     Optional<GeoParquet> geometry =
         compared.isEmpty() ? GeoParquet.of(file, fields.getFirst().column()) : primary;
     return new ParquetProjection(
-        header, fields, geometry, compared, textFields, projection, decoded);
+        header, fields, geometry, compared, xyColumns, textFields, projection, decoded);
   }
 
   /// None if its native encoding is that of lines or polygons.

@@ -42,6 +42,9 @@ class OrdinaryCsvTest {
         "\uFEFFsep=;\r~lat;lon\r~60;10\r~60,5;11\r~",
         "\"sep=^\"~lat^lon~60^10~60.5^11~",
         "stop,WKT~a,POINT (10 60)~b,point(11 60.5)~",
+        "WKT;lat;lon~MULTIPOINT ((10 60));60;10~MULTIPOINT ((11 60.5));60.5;11~",
+        "WKT\tstop~POINT (10 60)\t~POINT (11 60.5)\tb~",
+        "x,y,WKT~3,4,POINT (10 60)~3,5,POINT (11 60.5)~",
         "Stops~stop,where~a,POINT (10 60)~b,POINT (11 60.5)",
         "WKT;n~POINT Z (10 60 5);a~POINT ZM (11 60.5 5 1);b~",
         "WKT,n~\"MULTIPOINT ((10 60))\",a~MULTIPOINT (11 60.5),b~",
@@ -77,6 +80,8 @@ class OrdinaryCsvTest {
           WKT~SRID=4807;POINT (0.1 54)~                     @ 'EPSG:4807' is not one that depot can convert
           lat,lon,WKT~60,10,POINT (10 60)~60,10,POINT (10.01 60)~ @ :3: its columns say 60.0,10.0 but its geometry says 60.0,10.01
           x,y,WKT~500000,6000000,POINT (500900 6000000)~    @ its columns say
+          X,Y,WKT~10.5,60,POINT (10.5 60)~11.5,61,POINT (11.5 60)~ @ :3: its columns say 61.0,11.5
+          from_lat,from_lng,depot~60,10,POINT (5 5)~        @ also places in 'depot'
           WKT,n~POINT (10 60),"Big~POINT (11 60),5"~        @ stray quote
           lat,lon,a,b~1,1,x,"Big~2,2,x~pipe 5"~             @ stray quote
           a,lat,lon,b~x,1,1,"Big~2,2~pipe 5"~               @ stray quote
@@ -166,6 +171,13 @@ class OrdinaryCsvTest {
     assertThat(DropCsv.read("batch", stale, Space.GEO, read::add)).isPresent();
     assertThat(read)
         .containsExactly(Points.of(Space.EUCLIDEAN_2, 1, 2), Points.of(Space.GEO, 1, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"X,Y", "Y,X"})
+  void columnsInDegreesMayAgreeWithTheGeometryInEitherOrder(String names) throws IOException {
+    assertThat(read(names + ",WKT~11,60.5,POINT (11 60.5)~", ColumnMapping.DEFAULT))
+        .isEqualTo(Points.of(Space.GEO, 60.5, 11));
   }
 
   @Test

@@ -2,27 +2,35 @@ package depot.cli.common;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 
 /// Notices columns `x,y` or `x,y,z` that hold longitudes and latitudes, as GIS tools write them.
 /// Read as a plane, they give distances in degrees, which overstate those from east to west, and a
 /// height in metres outweighs both. Safe for any number of threads.
 ///
-/// Whole numbers are taken to be planar. So are points that reach the origin, as made-up ones do:
-/// on the Earth that is open sea.
+/// Whole numbers are taken to be planar. So are points that begin at the origin, as made-up ones
+/// do: on the Earth that is open sea. A few strays there, such as failed geocodes, prove nothing.
 final class DegreesOnPlaneCheck {
-  /// The nearest land is over four degrees from the origin.
-  private static final double NEAR_ORIGIN = 4;
+  /// The nearest land is 4.7 degrees from the origin.
+  private static final double NEAR_ORIGIN = 4.5;
 
-  /// Geocoders write `0,0` or `1,1` for an address that they cannot find, but seldom this often.
-  private static final int PLACEHOLDER_ONE_IN = 10;
+  /// Geocoders write the same one or two places for every address that they cannot find.
+  private static final int MIN_PLACES_NEAR_ORIGIN = 3;
+
+  /// Made-up points that go on beyond the sea do so within this distance of the origin.
+  private static final double MAX_RESUMPTION = 12;
+
+  private record Place(double x, double y) {}
+
+  private final Set<Place> nearOrigin = new HashSet<>();
 
   private double maxX;
   private double maxY;
   private boolean hasFractions;
-  private boolean hasFractionNearOrigin;
-  private long wholeNearOrigin;
-  private long count;
+  private boolean hasFractionsBeyond;
+  private double nearestBeyond = Double.POSITIVE_INFINITY;
   private Space space = Space.EUCLIDEAN_2;
   private volatile boolean ruledOut;
 
@@ -50,8 +58,9 @@ final class DegreesOnPlaneCheck {
         .filter(_ -> !ruledOut && hasFractions && Math.max(maxX, maxY) > 1);
   }
 
-  synchronized boolean reachesOrigin() {
-    return hasFractionNearOrigin || wholeNearOrigin * PLACEHOLDER_ONE_IN >= count;
+  synchronized boolean beginsAtOrigin() {
+    return !hasFractionsBeyond
+        || (nearOrigin.size() >= MIN_PLACES_NEAR_ORIGIN && nearestBeyond <= MAX_RESUMPTION);
   }
 
   private void add(double x, double y) {
@@ -59,9 +68,11 @@ final class DegreesOnPlaneCheck {
     maxX = Math.max(maxX, x);
     maxY = Math.max(maxY, y);
     hasFractions |= fraction;
-    if (x <= NEAR_ORIGIN && y <= NEAR_ORIGIN) {
-      hasFractionNearOrigin |= fraction;
-      wholeNearOrigin += fraction ? 0 : 1;
+    if (Math.max(x, y) > NEAR_ORIGIN) {
+      hasFractionsBeyond |= fraction;
+      nearestBeyond = Math.min(nearestBeyond, Math.max(x, y));
+    } else if (nearOrigin.size() < MIN_PLACES_NEAR_ORIGIN) {
+      nearOrigin.add(new Place(x, y));
     }
   }
 
@@ -69,9 +80,11 @@ final class DegreesOnPlaneCheck {
     maxX = Math.max(maxX, part.maxX);
     maxY = Math.max(maxY, part.maxY);
     hasFractions |= part.hasFractions;
-    hasFractionNearOrigin |= part.hasFractionNearOrigin;
-    wholeNearOrigin += part.wholeNearOrigin;
-    count += drops.size();
+    hasFractionsBeyond |= part.hasFractionsBeyond;
+    nearestBeyond = Math.min(nearestBeyond, part.nearestBeyond);
+    if (nearOrigin.size() < MIN_PLACES_NEAR_ORIGIN) {
+      nearOrigin.addAll(part.nearOrigin);
+    }
     space = drops.space();
     ruledOut = Math.max(maxX, maxY) > 180 || Math.min(maxX, maxY) > 90;
   }

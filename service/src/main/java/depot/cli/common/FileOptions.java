@@ -349,7 +349,7 @@ public final class FileOptions {
     limits.requireStatedRows(tally.total());
     // A cluster or a plan that is Euclidean says that a plane is meant, as --columns does.
     Optional<String> suspicion = degrees.suspicion().filter(_ -> coordinates.isEmpty());
-    if (dropsDecideSpace && suspicion.isPresent() && !degrees.reachesOrigin()) {
+    if (dropsDecideSpace && suspicion.isPresent() && !degrees.beginsAtOrigin()) {
       throw new BadInputException(
           files.byPartition().firstEntry().getValue().toString(), suspicion.get());
     } else if (dropsDecideSpace) {

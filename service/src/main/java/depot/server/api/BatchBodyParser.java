@@ -131,12 +131,11 @@ final class BatchBodyParser {
 
   /// Rows count from the one after the header, as they do in the other formats.
   private static ProblemException refusalOfCsv(BadInputException bad) {
-    long line = bad.line();
-    return line < 2
+    return bad.row() == 0
         ? refusal(bad.reason())
-        : refusal("row %s (line %s): %s".formatted(line - 1, line, bad.reason()))
-            .with("row", line - 1)
-            .with("line", line);
+        : refusal("row %s (line %s): %s".formatted(bad.row(), bad.line(), bad.reason()))
+            .with("row", bad.row())
+            .with("line", bad.line());
   }
 
   private static ProblemException refusal(@Nullable String reason) {

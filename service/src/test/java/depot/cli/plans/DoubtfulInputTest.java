@@ -42,15 +42,35 @@ class DoubtfulInputTest {
   }
 
   @Test
-  void columnsXAndYThatLookLikeDegreesAreRefusedUnlessTheyReachTheOrigin() throws IOException {
+  void columnsXAndYThatLookLikeDegreesAreRefusedUnlessTheyBeginAtTheOrigin() throws IOException {
     String degrees = "X,Y\n-74.01,40.71\n-118.24,34.05\n";
     plan(degrees).complains("look like degrees", "--columns lon=x,lat=y");
     plan(degrees + "-74.5,40.5\n".repeat(9) + "0,0\n").complains("look like degrees");
-    assertThat(warnings(degrees + "0.5,1.5\n")).contains("look like degrees");
+    String scattered = "0.5,1.5\n1.5,0.5\n0.1,0.2\n";
+    String lagos = "3.38,6.52\n";
+    for (String strays :
+        List.of("0.5,1.5\n", "0,0\n".repeat(9), scattered, lagos + "0.001,0.001\n".repeat(9))) {
+      plan(degrees + strays).complains("look like degrees");
+    }
+    assertThat(warnings("x,y\n" + scattered)).contains("look like degrees");
+    assertThat(warnings("x,y\n" + scattered + "7.5,1.5\n20.5,30\n")).contains("look like degrees");
     assertThat(warnings(degrees, "--columns=lon=x,lat=y")).isEmpty();
     assertThat(warnings(degrees, "--columns=x=X,y=Y")).isEmpty();
     assertThat(warnings("x,y\n583960.5,4507523.5\n1.5,2.5\n")).isEmpty();
     assertThat(warnings("x,y\n0.25,0.5\n0.75,0.5\n")).isEmpty();
+  }
+
+  /// As when two exports are joined, or a title lists the columns.
+  @Test
+  void aSecondHeaderInAnotherOrderIsNotSetAside() throws IOException {
+    String rejects = "--rejects=" + root.resolve("bad.csv");
+    String rows = "a,10,20\n".repeat(100);
+    plan("id,lat,lon\n" + rows + "id,Longitude,Latitude\n" + rows, rejects)
+        .complains("drops.csv:102", "another order");
+    plan("Columns: id, lat, lon\nid,lon,lat\n" + rows, rejects)
+        .complains("drops.csv:2", "another order");
+    assertThat(plan("id,lat,lon\n" + rows + "id,lat,lon\n" + rows, rejects).exits(0).out())
+        .contains("Set 1 bad row", "200 drops");
   }
 
   @Test

@@ -62,6 +62,7 @@ class PlannerInputsTest {
           geography-grads.parquet | EPSG:4807
           custom-feet.parquet     | --columns x=geometry.x,y=geometry.y
           moved-depot.parquet     | but its geometry says
+          moved-xy.parquet        | but its geometry says
           pair.xlsx               | it is a workbook
           """)
   void whatCouldBeMisreadIsRefusedAsDropsAndAsSites(String name, String complaint) {

@@ -78,6 +78,8 @@ class BatchBodyParserTest {
         "[[1,2],{\"lat\":1,\"lat\":2,\"lon\":3}] | '2'",
         "[[1,2],[1, | JSON",
         "lat,lon,count;1,2,1;3,4,40 | '40'",
+        "Deliveries;lat,lon;1,2;91,2 | line 4",
+        "Deliveries;;lat,lon,count;1,2,1;3,4,40 | line 5",
         "Drop Count,lat,lon;,1,2;0,3,4 | '0'",
         "[{\"lat\":1,\"lon\":2,\"count\":1},{\"lat\":1,\"lon\":2,\"count\":40}] | '40'",
         "{\"counts\":[1,40],\"drops\":[[1,2],[3,4]]} | '40'",
