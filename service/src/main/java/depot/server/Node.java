@@ -2,7 +2,6 @@ package depot.server;
 
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogState;
-import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
@@ -27,6 +26,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Deque;
 import java.util.Optional;
@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
 /// Assembles one node: opens its ports, finds its cluster, and then starts its [NodeServices].
 public final class Node implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Node.class);
+  private static final Duration LEVEL_POLL_PERIOD = Duration.ofMillis(100);
 
   /// What a node gets from its process: its two ports, and the care of its heap. The lab's
   /// simulation replaces these, and runs the rest unchanged.
@@ -122,17 +123,22 @@ public final class Node implements AutoCloseable {
                 () -> parts.replicas().get(GroupAssignment.CATALOG),
                 settings.directory(),
                 settings.policy()));
-    if (self.has(NodeRole.PLANNER)) {
-      services.startSchedule(settings.schedule()).ifPresent(probes::measure);
-    }
+
     MembershipTasks membership =
         open(new MembershipTasks(parts, services, settings.directory(), settings.repairDelay()));
     var _ = membership.displaced().thenAccept(displaced::complete);
     new ClusterRoutes(parts.cache(), membership).addTo(router);
-    services.addTo(router, settings.maxSeconds());
+
     services.addMetricsTo(probes);
     probes.measure(parts.cache(), membership.reports());
     problem = membership.reports()::problem;
+    if (!awaitServedLevel(parts.cache())) {
+      return;
+    }
+    if (self.has(NodeRole.PLANNER)) {
+      services.startSchedule(settings.schedule()).ifPresent(probes::measure);
+    }
+    services.addTo(router, settings.maxSeconds());
     open(environment.trimHeap(!self.has(NodeRole.PLANNER)));
     assembled = true;
     log.info(
@@ -140,6 +146,19 @@ public final class Node implements AutoCloseable {
         self.id(),
         parts.cache().map().epoch(),
         parts.cache().map().config());
+  }
+
+  /// Below [FormatLevels#OLDEST_SERVED] a node only runs its replicas and the routes of the
+  /// cluster, with which the level is raised. Returns false if it is displaced or closed meanwhile.
+  private boolean awaitServedLevel(MapCache cache) throws InterruptedException {
+    FormatLevels.notServed(cache.map().formatLevel()).ifPresent(log::info);
+    while (cache.map().formatLevel() < FormatLevels.OLDEST_SERVED) {
+      if (displaced.isDone() || opened.isEmpty()) {
+        return false;
+      }
+      Thread.sleep(LEVEL_POLL_PERIOD);
+    }
+    return true;
   }
 
   /// Returns only if another process takes this node's name, with the reason. This one must end.
@@ -160,8 +179,6 @@ public final class Node implements AutoCloseable {
   private MembershipTasks.Parts findCluster(
       HttpRpcTransport transport, NodeDirectory directory, Optional<SSLContext> tls)
       throws IOException, InterruptedException {
-    Optional<Boolean> byStoredMap = directory.storedMap().map(Node::mayHaveEarlierMembers);
-    transport.setMembers(() -> byStoredMap);
     var bootstrap =
         new Bootstrap(
             transport,
@@ -176,10 +193,10 @@ public final class Node implements AutoCloseable {
     directory.claim(cluster, settings.seeds());
     transport.setIdentity(cluster);
 
-    Replication replication = open(replication(cluster, directory.groups(), tls, transport));
+    Replication replication = open(replication(cluster, directory.groups(), tls));
     var replicas = new LocalReplicas(replication);
     var cache = new MapCache(settings.self(), transport, directory.mapFile());
-    transport.setMembers(() -> cache.known().map(Node::mayHaveEarlierMembers));
+
     var state = new CatalogState(NodeServices.CATALOG_TABLES, cache::adopt);
     var announcements = new AddressAnnouncements(transport, cache, replicas, settings.seeds());
     bootstrap.findMap(cluster, cache, replicas, state, announcements);
@@ -204,12 +221,7 @@ public final class Node implements AutoCloseable {
         transport, peers, cache, replicas, state, catalog, announcements);
   }
 
-  private static boolean mayHaveEarlierMembers(ClusterMap map) {
-    return map.formatLevel() < FormatLevels.FULLER_RECORDS;
-  }
-
-  private Replication replication(
-      UUID cluster, Path groups, Optional<SSLContext> tls, HttpRpcTransport transport)
+  private Replication replication(UUID cluster, Path groups, Optional<SSLContext> tls)
       throws IOException {
     return environment.replicate(
         new Replication.Settings(
@@ -219,8 +231,7 @@ public final class Node implements AutoCloseable {
             new InetSocketAddress(settings.bindHost(), settings.self().replicationPort()),
             groups,
             settings.credentials().secret(),
-            tls,
-            transport::mustShowSecret));
+            tls));
   }
 
   private <T extends AutoCloseable> T open(T part) {

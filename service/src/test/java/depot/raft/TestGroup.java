@@ -78,14 +78,7 @@ public final class TestGroup implements AutoCloseable {
           replication =
               RatisReplication.start(
                   new Replication.Settings(
-                      cluster,
-                      peer,
-                      machineLabel,
-                      bind,
-                      directory,
-                      secret,
-                      Optional.empty(),
-                      () -> false));
+                      cluster, peer, machineLabel, bind, directory, secret, Optional.empty()));
         } catch (IOException portTaken) {
           assertThat(attempt).as("%s", portTaken).isLessThan(3);
         }

@@ -344,22 +344,14 @@ class TwoProcessesTest {
     }
   }
 
-  /// The first process is of a release that states no start.
   @Test
-  void anEarlierProcessOfAnEarlierReleaseIsRefused() throws Exception {
+  void aCallerThatStatesNoStartIsRefused() throws Exception {
     TestGroup group = open(new TestGroup(root, 3, 3));
     Node a = group.node("a");
     Node b = group.node("b");
     a.stop();
-    assertThat(UnnumberedCall.isAnswered(a.peer, b.id(), b.bind, a.secret)).isTrue();
 
-    startAndStopNamesakes(group, 1);
-
-    boolean answered = UnnumberedCall.isAnswered(a.peer, b.id(), b.bind, a.secret);
-    KnownBug.expectFailure(
-        "KL1",
-        "the first process is answered",
-        () -> assertThat(answered).as("the first process is answered").isFalse());
+    assertThat(UnnumberedCall.isAnswered(a.peer, b.id(), b.bind, a.secret)).isFalse();
   }
 
   /// The second process has the first one's start, as a copy of its memory would.

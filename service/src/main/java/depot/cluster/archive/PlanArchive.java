@@ -151,13 +151,9 @@ public final class PlanArchive {
     return expired;
   }
 
-  private boolean isAtLevel3() {
-    return topology.map().formatLevel() >= FormatLevels.STRICT_ENTRIES;
-  }
-
   /// Tells the chain once that the cluster is at that level, if it is. Returns whether it knows.
   public boolean beginLevel3IfReached() throws ArchiveUnavailableException {
-    if (!level3Begun && isAtLevel3()) {
+    if (!level3Begun && topology.map().formatLevel() >= FormatLevels.STRICT_ENTRIES) {
       chain.submit(new PlanChainCommand.BeginLevel3(), Timing.CLIENT_COMMIT);
       level3Begun = true;
     }
@@ -227,30 +223,16 @@ public final class PlanArchive {
     return chain.submit(new PlanChainCommand.Close(request, note), Timing.CLIENT_COMMIT);
   }
 
-  /// The same as [#close], unless the request has another note than the one that was seen. Below
-  /// format level 4 that is looked up first, and a note that comes in between is missed.
+  /// The same as [#close], unless the request has another note than the one that was seen.
   public PlanChainReply closeAsNoted(String request, @Nullable String seen, String note)
       throws ArchiveUnavailableException {
-    if (topology.map().formatLevel() >= FormatLevels.FULLER_RECORDS) {
-      var close = new PlanChainCommand.CloseAsNoted(request, seen, note);
-      return chain.submit(close, Timing.CLIENT_COMMIT);
-    }
-    PlanChainReply now =
-        chain.submit(new PlanChainCommand.Trace(request, null), Timing.CLIENT_COMMIT);
-    return now.note() == null || now.note().equals(seen) ? close(request, note) : now;
+    return chain.submit(
+        new PlanChainCommand.CloseAsNoted(request, seen, note), Timing.CLIENT_COMMIT);
   }
 
   /// The same as [#close], but this note of a withdrawal replaces that of a refusal.
   public void closeForGood(String request, String note) throws ArchiveUnavailableException {
-    if (isAtLevel3()) {
-      chain.submit(new PlanChainCommand.Withdraw(request, note), Timing.CLIENT_COMMIT);
-      return;
-    }
-    for (String last = close(request, note).note();
-        last != null && !last.equals(note) && !last.contains(WITHDRAWN);
-        last = close(request, note).note()) {
-      reopen(request, last);
-    }
+    chain.submit(new PlanChainCommand.Withdraw(request, note), Timing.CLIENT_COMMIT);
   }
 
   /// Reads the clock of the catalog's leader, without a commit. Every node does so regularly, to be

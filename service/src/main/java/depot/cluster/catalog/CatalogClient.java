@@ -31,7 +31,7 @@ public final class CatalogClient implements Catalog {
   private static final RpcMethod<RpcMethod.Empty, Answer> READ_CLOCK =
       RpcMethod.of("catalog.read-clock", Answer.class);
 
-  /// These ask a member to pass the call above on to its leader. One of an earlier release refuses.
+  /// These ask a member to pass the call above on to its leader.
   private static final RpcMethod<byte[], Answer> RELAY_SUBMIT =
       new RpcMethod<>("catalog.relay-submit", SUBMIT.request(), SUBMIT.reply());
 

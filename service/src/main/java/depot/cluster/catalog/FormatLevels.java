@@ -22,14 +22,17 @@ public record FormatLevels(int oldest, int newest) {
   /// Adds the entries, files and messages of release 0.2.0. docs/operate/upgrades.md lists them.
   public static final int RELEASE_0_2 = 5;
 
+  /// A cluster at a lower level is opened and raised, and takes no request for its data until then.
+  public static final int OLDEST_SERVED = FULLER_RECORDS;
+
   public FormatLevels {
     if (oldest < FIRST || newest < oldest) {
       throw new IllegalArgumentException("format levels %s to %s".formatted(oldest, newest));
     }
   }
 
-  /// The levels that this program supports. A version that adds a level must still support the one
-  /// before it.
+  /// The levels whose data this program opens. A version that adds a level must still serve at the
+  /// one before it.
   public static FormatLevels supported() {
     return new FormatLevels(FIRST, RELEASE_0_2);
   }
@@ -56,6 +59,16 @@ public record FormatLevels(int oldest, int newest) {
     if (objection.isPresent()) {
       throw new IllegalArgumentException(objection.get());
     }
+  }
+
+  /// Why a cluster at that level does not serve yet, if it does not.
+  public static Optional<String> notServed(int clusterLevel) {
+    return clusterLevel >= OLDEST_SERVED
+        ? Optional.empty()
+        : Optional.of(
+            ("the cluster is at format level %s, and serves once that has been raised. Start every"
+                    + " node with this version, or use 'depot admin lost' for one that cannot start")
+                .formatted(clusterLevel));
   }
 
   /// Why something that needs a higher level than the cluster's is refused.

@@ -45,8 +45,7 @@ public final class ClusterCalendar implements InstantSource {
   private final LongSupplier nanoClock;
   private volatile @Nullable Reading median;
 
-  /// @param leadersTime that of the catalog's leader, for when no other machine answers, as those
-  ///   of an earlier release do not
+  /// @param leadersTime that of the catalog's leader, for when no other machine answers
   public ClusterCalendar(
       Topology topology,
       Peers peers,

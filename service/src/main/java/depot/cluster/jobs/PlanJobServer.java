@@ -106,8 +106,8 @@ public final class PlanJobServer {
   /// @param secondsElapsed since the request was asked, from which its refusal is counted
   /// @param client the caller's unique id
   /// @param detached the request goes on whether or not the caller calls again
-  /// @param knownJob from the caller's last reply, or empty if it has had none. Absent if the
-  ///   caller is of an earlier release, which does not [confirm][Job#confirm]
+  /// @param knownJob from the caller's last reply, or empty if it has had none. Without it a poll
+  ///   [confirms][Job#confirm] nothing
   /// @param ofAdministrator true or absent. Such a what-if queues ahead of users', and pre-empts
   ///   none
   record Poll(
@@ -217,15 +217,13 @@ public final class PlanJobServer {
             untilClosedOrOverdue(
                 new Deadline(nanoClock, startNanos, asked.endNanos(), asked.cancelled()));
         confirmed.countDown();
-      } else if (poll.knownJob() == null) {
-        confirmed.countDown();
       }
     }
 
     /// A job outlives its clients only once it is confirmed. Until then, its client may have been
     /// refused long ago.
     boolean detaches(Poll poll) {
-      return poll.detached() && (poll.knownJob() == null || id.equals(poll.knownJob()));
+      return poll.detached() && id.equals(poll.knownJob());
     }
 
     /// Returns early if the job is no longer open.

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.ClusterConfig;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
@@ -21,7 +22,9 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -72,6 +75,9 @@ public final class Bootstrap {
   private final boolean seedsChanged;
   private final boolean hasStoredMap;
   private volatile Optional<Survivor> survivor = Optional.empty();
+
+  /// The addresses at which a version below [FormatLevels#OLDEST_SERVED] has answered.
+  private final Set<String> outdatedPeers = new ConcurrentSkipListSet<>();
 
   /// When all the seeds first answered, and none with a map.
   private Optional<Long> seedsBlankSinceNanos = Optional.empty();
@@ -166,11 +172,13 @@ public final class Bootstrap {
   /// Returns the identity of this node's cluster, however long that takes. If the disk has another
   /// identity, it is foreign.
   ///
-  /// @throws IllegalArgumentException if this program does not support that cluster's format level
+  /// @throws IllegalArgumentException if this program does not support that cluster's format level,
+  ///   or its nodes run a version that this one cannot work beside
   public UUID identify() throws InterruptedException {
     for (int round = 0; ; round++) {
       if (worthPolling(round)) {
         IdentityPoll poll = poll();
+        refuseRollingUpgrade(poll);
         switch (seedsChanged ? poll.decideWithNewSeeds() : poll.decide()) {
           case IdentityPoll.Join(UUID cluster) -> {
             poll.newestMap(cluster)
@@ -188,6 +196,23 @@ public final class Bootstrap {
         }
       }
       pause(round);
+    }
+  }
+
+  /// At a higher level it is the outdated node that stays out, so it cannot stop this one.
+  private void refuseRollingUpgrade(IdentityPoll poll) {
+    Optional<Integer> level =
+        Stream.concat(Stream.of(poll.own()), poll.others().stream())
+            .flatMap(node -> node.map().stream())
+            .map(BootstrapMessage.MapSummary::formatLevel)
+            .max(Comparator.naturalOrder())
+            .filter(newest -> newest < FormatLevels.OLDEST_SERVED);
+    if (level.isPresent() && !outdatedPeers.isEmpty()) {
+      throw new IllegalArgumentException(
+          ("the cluster is at format level %s, and a version of depot from before 0.1.0 still runs"
+                  + " at %s. This version cannot run beside it, and has changed nothing. Stop every"
+                  + " node, and then start them all with this version")
+              .formatted(level.get(), String.join(", ", outdatedPeers)));
     }
   }
 
@@ -396,8 +421,15 @@ public final class Bootstrap {
   private Optional<BootstrapMessage> hello(RpcEndpoint node) {
     try {
       Optional<Greeting> greeting = Greeting.from(self, hasStoredMap && !seedsChanged);
-      return Optional.of(transport.call(node, HELLO, greeting, Timeouts.CALL));
+      BootstrapMessage answer = transport.call(node, HELLO, greeting, Timeouts.CALL);
+      if (answer.member().formatLevels().newest() < FormatLevels.OLDEST_SERVED) {
+        outdatedPeers.add(node.address());
+      }
+      return Optional.of(answer);
     } catch (RpcException e) {
+      if (e instanceof RpcException.NoProofs) {
+        outdatedPeers.add(node.address());
+      }
       log.debug("no hello: {}", e.getMessage());
       return Optional.empty();
     }

@@ -1,6 +1,7 @@
 package depot.cluster.membership;
 
 import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
@@ -101,7 +102,12 @@ public final class NodeReporter {
     CatalogMap map = cache.map();
     String self = cache.self().id();
     Optional<NodeRecord> record = map.nodeRecord(self);
-    Optional<String> unsupported = cache.self().formatLevels().objection(map.formatLevel(), self);
+    Optional<String> unsupported =
+        cache
+            .self()
+            .formatLevels()
+            .objection(map.formatLevel(), self)
+            .or(() -> FormatLevels.notServed(map.formatLevel()));
     if (unsupported.isPresent()) {
       return unsupported;
     }

@@ -28,7 +28,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
@@ -96,8 +95,6 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   private final Optional<SecretProof> proofs;
 
   private final Map<String, String> challengeByAddress = new ConcurrentHashMap<>();
-  private volatile Supplier<Optional<Boolean>> hasEarlierMembers = Optional::empty;
-  private volatile boolean calledWithSecret;
 
   public HttpRpcTransport(
       String cluster, String self, Optional<String> secret, Optional<SSLContext> tls) {
@@ -132,23 +129,6 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   /// From now on every call, in either direction, must carry this identity, except [#HELLO].
   public void setIdentity(UUID clusterIdentity) {
     identity = clusterIdentity.toString();
-  }
-
-  /// @param hasEarlierMembers whether the cluster may have nodes that know no proofs; empty while
-  ///   this node has no map
-  public void setMembers(Supplier<Optional<Boolean>> hasEarlierMembers) {
-    this.hasEarlierMembers = hasEarlierMembers;
-  }
-
-  /// Notes that a node has called with the secret itself.
-  public void noteCallWithSecret() {
-    calledWithSecret = true;
-  }
-
-  /// Whether calls without TLS must carry the secret itself, for the sake of earlier versions. No
-  /// refusal can bring that about, since a stranger could send one.
-  public boolean mustShowSecret() {
-    return hasEarlierMembers.get().orElse(calledWithSecret);
   }
 
   /// @param digest the call's [#DIGEST_HEADER]
@@ -222,7 +202,14 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
     }
     // The request's own timeout would not cover a reply that stalls half way.
     Future<HttpResponse<byte[]>> sent = threads.submit(() -> post(node, method, request, timeout));
-    return bodyOf(call, await(call, sent, timeout, Kind.NO_REPLY));
+    HttpResponse<byte[]> response = await(call, sent, timeout, Kind.NO_REPLY);
+    if (proofs.isPresent()
+        && response.statusCode() == 401
+        && response.headers().firstValue(CHALLENGE_HEADER).isEmpty()) {
+      rejectedPeers.note(node, RpcException.NoProofs.REASON);
+      throw new RpcException.NoProofs(call);
+    }
+    return bodyOf(call, response);
   }
 
   private HttpResponse<byte[]> post(RpcEndpoint node, String method, byte[] body, Duration timeout)
@@ -234,7 +221,7 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
     request.header(TIMEOUT_HEADER, Long.toString(timeout.toMillis()));
     try {
       HttpResponse<byte[]> response =
-          proofs.isEmpty() || mustShowSecret()
+          proofs.isEmpty()
               ? sendWithSecret(request)
               : sendWithProof(node, request, uri.getRawPath(), body);
       if (REJECTED_CALLER.contains(response.statusCode())) {
@@ -277,11 +264,6 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
         throw new IOException("the reply is not from a node that knows the secret");
       }
       Optional<String> demanded = response.headers().firstValue(CHALLENGE_HEADER);
-      if (response.statusCode() == 401 && demanded.isEmpty()) {
-        rejectedPeers.note(
-            node,
-            "it may run an earlier version, which wants the secret itself. To join its cluster without TLS, upgrade the seeds first, or start this node with that version");
-      }
       if (!mayRepeat
           || response.statusCode() != 401
           || demanded.orElse(challenge).equals(challenge)) {

@@ -32,7 +32,7 @@ record TreeResponse<R>(
   /// All but the result.
   ///
   /// @param failed nodes of the request that the responding node has found to be down
-  /// @param gone absent if there are none, and from the response of an earlier release
+  /// @param gone absent if there are none
   record Header(
       List<Served> partitions,
       List<OpenLoad> openLoads,

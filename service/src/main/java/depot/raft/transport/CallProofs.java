@@ -4,7 +4,6 @@ import depot.raft.Replication;
 import depot.raft.SecretProof;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.Channel;
 import org.apache.ratis.thirdparty.io.grpc.ClientCall;
@@ -25,14 +24,13 @@ final class CallProofs implements ClientInterceptor {
   private final String peer;
   private final byte[] credential;
   private final Optional<SecretProof> proofs;
-  private final BooleanSupplier mustShowSecret;
+
   private volatile String challenge = "";
 
   CallProofs(Replication.Settings settings, String peer) {
     this.peer = peer;
     this.credential = ReplicationMethod.credential(settings.secret());
     this.proofs = settings.secret().filter(_ -> settings.tls().isEmpty()).map(SecretProof::new);
-    this.mustShowSecret = settings.mustShowSecret();
   }
 
   String challenge() {
@@ -50,7 +48,7 @@ final class CallProofs implements ClientInterceptor {
     return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
       @Override
       public void start(Listener<R> listener, Metadata headers) {
-        if (proofs.isEmpty() || mustShowSecret.getAsBoolean()) {
+        if (proofs.isEmpty()) {
           headers.put(ReplicationMethod.CREDENTIAL, credential);
           super.start(listener, headers);
         } else {

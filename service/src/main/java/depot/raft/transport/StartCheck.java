@@ -30,7 +30,7 @@ final class StartCheck {
   private final String peer;
   private volatile ProcessStart own;
 
-  /// Absent if the peer runs an earlier release.
+  /// Absent until the peer has stated it.
   private volatile Optional<ProcessStart> theirs = Optional.empty();
 
   private StartCheck(StartTable table, String peer) {
@@ -63,7 +63,7 @@ final class StartCheck {
   }
 
   boolean passes() {
-    return table.isOwn(own) && theirs.map(start -> table.isLatest(peer, start)).orElse(true);
+    return table.isOwn(own) && theirs.map(start -> table.isLatest(peer, start)).orElse(false);
   }
 
   /// A request may have been carried out after a later start was told what this node holds. Its

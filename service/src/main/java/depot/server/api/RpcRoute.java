@@ -28,10 +28,6 @@ public final class RpcRoute {
   private static HttpReply answer(HttpRpcTransport transport, HttpCall call) {
     String node = call.path("node");
     String method = call.path("method");
-    if (call.header(HttpRpcTransport.CHECKSUM_HEADER).isPresent()
-        && call.header("Authorization").filter(it -> it.startsWith("Bearer ")).isPresent()) {
-      transport.noteCallWithSecret();
-    }
     RpcTransport.Handler<byte[], byte[]> handler;
     try {
       handler = transport.handler(node, call.header(HttpRpcTransport.CLUSTER_HEADER), method);

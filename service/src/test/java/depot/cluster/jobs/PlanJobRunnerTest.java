@@ -17,7 +17,6 @@ import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.CatalogOnNetwork;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionAccess;
@@ -181,17 +180,6 @@ class PlanJobRunnerTest {
     archives.getLast().close("a", JsonMapper.shared().writeValueAsString(note));
 
     assertThat(answer("a", QUICK)).isInstanceOf(RequestState.Unavailable.class);
-  }
-
-  /// The first cancellation has been answered, so the request must not be open for a moment.
-  @Test
-  void belowLevel3ASecondCancellationDoesNotReopenTheRequest() throws Exception {
-    network.setFormatLevel(FormatLevels.REMOVALS);
-    withdraw();
-    log = command -> is("reopen-request", command) ? Optional.empty() : commit(command);
-    var later = new RequestNotes.Note(PlanJob.of(QUICK, USER), 1, new RequestState.Withdrawn());
-
-    archives.getFirst().closeForGood("a", JsonMapper.shared().writeValueAsString(later));
   }
 
   @Test

@@ -1,10 +1,12 @@
 package depot.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.ClusterConfig;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
@@ -79,16 +81,40 @@ class BootstrapTest {
     assertThat(located.getLast()).isEqualTo(LocalReplicas.peer(joiner));
   }
 
-  private void answerGreetings(Member node, CatalogMap stored) {
-    var _ =
-        new Bootstrap(
-            network.transportOf(node.id()),
-            node,
-            List.of(seed.endpoint()),
-            Optional.empty(),
-            Optional.of(cluster),
-            Optional.of(stored),
-            false);
+  @Test
+  void aNodeDoesNotStartBesideOneThatServesBelowLevel4() {
+    answerGreetings(earlier(seed), mapAtLevel3());
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(answerGreetings(joiner, mapAtLevel3())::identify)
+        .withMessageContainingAll("format level 3", seed.endpoint().address(), "Stop every node");
+  }
+
+  @Test
+  void suchANodeStopsNoOtherOnceTheLevelHasRisen() throws InterruptedException {
+    answerGreetings(earlier(seed), mapAtLevel3());
+
+    assertThat(answerGreetings(joiner, map).identify()).isEqualTo(cluster);
+  }
+
+  private CatalogMap mapAtLevel3() {
+    List<Member> founders = network.members().stream().map(BootstrapTest::earlier).toList();
+    return new MapChange.Found(cluster.toString(), map.config(), founders).firstMap();
+  }
+
+  private static Member earlier(Member node) {
+    return UpgradeWhileFormingTest.earlier(node, FormatLevels.STRICT_ENTRIES);
+  }
+
+  private Bootstrap answerGreetings(Member node, CatalogMap stored) {
+    return new Bootstrap(
+        network.transportOf(node.id()),
+        node,
+        List.of(seed.endpoint()),
+        Optional.empty(),
+        Optional.of(cluster),
+        Optional.of(stored),
+        false);
   }
 
   private AddressAnnouncements announcements(Member node) {

@@ -81,7 +81,7 @@ class UpgradeWhileFormingTest {
     assertThat(node.cache.map().formatLevel()).isEqualTo(FormatLevels.supported().newest());
   }
 
-  private static Member earlier(Member now, int level) {
+  static Member earlier(Member now, int level) {
     return new Member(
         now.id(),
         now.host(),

@@ -64,7 +64,7 @@ class CallProofsTest {
   private static final ReplicationMethod.LeaderNotice NOTICE =
       new ReplicationMethod.LeaderNotice("group", "a");
 
-  private final AtomicBoolean hasEarlierMembers = new AtomicBoolean();
+  
   private final NettyResources network = NettyResources.create();
   private final ReplicationClient client = new ReplicationClient(settings("a", SECRET), network);
 
@@ -82,7 +82,7 @@ class CallProofsTest {
       assertThat(invite("b")).isTrue();
       assertThat(stream.ask(new byte[] {7}, TIMEOUT)).containsExactly(7);
 
-      hasEarlierMembers.set(true);
+      
       assertThat(invite("b")).isTrue();
     }
   }
@@ -136,11 +136,7 @@ class CallProofsTest {
           .hasSize(2)
           .noneMatch(it -> it.containsKey(ReplicationMethod.CREDENTIAL));
 
-      hasEarlierMembers.set(true);
-      assertThat(invite("b")).as("as an earlier version answers").isTrue();
-      assertThat(overheard.getLast().get(ReplicationMethod.CREDENTIAL))
-          .isEqualTo(ReplicationMethod.credential(SECRET));
-    } finally {
+      } finally {
       stranger.shutdownNow();
     }
   }
@@ -171,7 +167,7 @@ class CallProofsTest {
       assertThat(client.starts().isOwn(own)).isTrue();
       assertThat(client.starts().displaced()).isNotDone();
 
-      hasEarlierMembers.set(true);
+      
       assertThatIOException().isThrownBy(() -> invite("b"));
       assertThat(client.starts().displaced()).as("where nothing is proved").isDone();
     } finally {
@@ -375,7 +371,6 @@ class CallProofsTest {
         new InetSocketAddress(InetAddress.ofLiteral(HOST), 0),
         Path.of(""),
         secret,
-        Optional.empty(),
-        hasEarlierMembers::get);
+        Optional.empty());
   }
 }

@@ -72,32 +72,12 @@ class PeerProofsTest {
   }
 
   @Test
-  void aStrangerThatAnswersAsAnEarlierVersionIsSentTheSecretOnlyIfTheClusterMayHaveOne()
-      throws IOException {
+  void aStrangerThatAsksForTheSecretItselfIsNotSentIt() throws IOException {
     int port = stranger(401, Map.of());
 
     assertThatThrownBy(() -> call("b", port)).hasMessageContaining("401");
-    caller.setMembers(() -> Optional.of(false));
-    caller.noteCallWithSecret();
-    assertThatThrownBy(() -> call("b", port)).hasMessageContaining("401");
+    assertThatThrownBy(() -> call("b", port)).isInstanceOf(RpcException.NoProofs.class);
     assertThat(overheard).hasSize(2).noneMatch(PeerProofsTest::showsSecret);
-
-    caller.setMembers(() -> Optional.of(true));
-    assertThatThrownBy(() -> call("b", port)).hasMessageContaining("401");
-    assertThat(overheard.getLast()).matches(PeerProofsTest::showsSecret);
-  }
-
-  @Test
-  void aNodeWithNoMapShowsTheSecretOnceAnEarlierVersionHasCalledIt() throws IOException {
-    HttpRpcTransport emptied = transport("b");
-    int port = serve(emptied);
-
-    call("b", port);
-    assertThat(emptied.mustShowSecret()).isFalse();
-
-    caller.setMembers(() -> Optional.of(true));
-    call("b", port);
-    assertThat(emptied.mustShowSecret()).isTrue();
   }
 
   /// It could otherwise send a map of a lower format level.
