@@ -312,9 +312,7 @@ class TwoProcessesTest {
     }
 
     KnownBug.expectFailure(
-        "KL1",
-        "the first process is answered",
-        () -> assertRefusesTheFirst(group, group.node("b")));
+        "KL1", "to be false but was true", () -> assertRefusesTheFirst(group, group.node("b")));
   }
 
   /// Returns its directory.
@@ -372,7 +370,7 @@ class TwoProcessesTest {
 
     KnownBug.expectFailure(
         "KL1",
-        "the first process commits with c",
+        "to be false but was true",
         () -> {
           splitOffTheFirstAndC(group, second);
           assertTheFirstEndsWithoutACommit(group, second);

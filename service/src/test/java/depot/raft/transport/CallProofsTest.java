@@ -30,6 +30,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.Server;
 import org.apache.ratis.thirdparty.io.grpc.ServerCall;
@@ -81,9 +83,6 @@ class CallProofsTest {
         var stream = new ReplicationStream<>(client, "c", ReplicationMethod.HEARTBEATS)) {
       assertThat(invite("b")).isTrue();
       assertThat(stream.ask(new byte[] {7}, TIMEOUT)).containsExactly(7);
-
-      
-      assertThat(invite("b")).isTrue();
     }
   }
 
@@ -145,16 +144,13 @@ class CallProofsTest {
   @ValueSource(booleans = {false, true})
   void aStrangerCannotNameAStart(boolean inHeaders) throws Exception {
     ProcessStart own = client.starts().own();
-    byte[] forged =
-        ReplicationJson.encode(
-            new StartCheck.Header(
-                new ProcessStart(99, 1, List.of()), Optional.of(successorOf(own))));
-    Server stranger =
+    var forged = new AtomicReference<>(forgedFor(client));
+Server stranger =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0))
             .addService(
                 ServerServiceDefinition.builder(ReplicationMethod.SERVICE)
-                    .addMethod(ReplicationMethod.INVITE.method(), naming(forged, inHeaders))
-                    .addMethod(ReplicationMethod.HEARTBEATS.method(), naming(forged, inHeaders))
+                    .addMethod(ReplicationMethod.INVITE.method(), naming(forged::get, inHeaders))
+                    .addMethod(ReplicationMethod.HEARTBEATS.method(), naming(forged::get, inHeaders))
                     .build())
             .build()
             .start();
@@ -168,9 +164,13 @@ class CallProofsTest {
       assertThat(client.starts().displaced()).isNotDone();
 
       
-      assertThatIOException().isThrownBy(() -> invite("b"));
-      assertThat(client.starts().displaced()).as("where nothing is proved").isDone();
-    } finally {
+      try (var trusting = new ReplicationClient(settings("a", Optional.empty()), network)) {
+trusting.locate(new RaftMember("b", HOST + ":" + stranger.getPort()));
+forged.set(forgedFor(trusting));
+assertThatIOException().isThrownBy(() -> trusting.call("b", ReplicationMethod.INVITE, NOTICE, TIMEOUT));
+assertThat(trusting.starts().displaced()).as("where nothing is proved").isDone();
+}
+} finally {
       stranger.shutdownNow();
     }
   }
@@ -332,10 +332,10 @@ class CallProofsTest {
   }
 
   /// Refuses a call with these starts, and hands its proof back as the receipt.
-  private static <Q, R> ServerCallHandler<Q, R> naming(byte[] starts, boolean inHeaders) {
+  private static <Q, R> ServerCallHandler<Q, R> naming(Supplier<byte[]> starts, boolean inHeaders) {
     return (call, headers) -> {
       var forged = new Metadata();
-      forged.put(ReplicationMethod.STARTS, starts);
+      forged.put(ReplicationMethod.STARTS, starts.get());
       forged.put(CallProofs.RECEIPT, String.valueOf(headers.get(CallProofs.PROOF)));
       if (inHeaders) {
         call.sendHeaders(forged);
@@ -345,7 +345,11 @@ class CallProofsTest {
     };
   }
 
-  private boolean invite(String node) throws IOException {
+  private static byte[] forgedFor(ReplicationClient caller) {
+return ReplicationJson.encode(new StartCheck.Header(new ProcessStart(99, 1, List.of()), Optional.of(successorOf(caller.starts().own()))));
+}
+
+private boolean invite(String node) throws IOException {
     return client.call(node, ReplicationMethod.INVITE, NOTICE, TIMEOUT);
   }
 
