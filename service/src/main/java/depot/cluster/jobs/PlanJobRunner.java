@@ -106,7 +106,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
       long heapBytes,
       Consumer<PlanProgress> progress,
       DraftHandover handover) {
-    // A node of an earlier release has not checked this.
+    // A scheduled question has passed no route that checks this.
     Optional<String> tooLarge = PlanSize.objection(question);
     if (tooLarge.isPresent()) {
       return () -> Optional.of(new RequestState.Unanswerable(tooLarge.get()));

@@ -203,10 +203,7 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
     // The request's own timeout would not cover a reply that stalls half way.
     Future<HttpResponse<byte[]>> sent = threads.submit(() -> post(node, method, request, timeout));
     HttpResponse<byte[]> response = await(call, sent, timeout, Kind.NO_REPLY);
-    if (proofs.isPresent()
-        && response.statusCode() == 401
-        && response.headers().firstValue(CHALLENGE_HEADER).isEmpty()) {
-      rejectedPeers.note(node, RpcException.NoProofs.REASON);
+    if (knowsNoProofs(response)) {
       throw new RpcException.NoProofs(call);
     }
     return bodyOf(call, response);
@@ -224,7 +221,9 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
           proofs.isEmpty()
               ? sendWithSecret(request)
               : sendWithProof(node, request, uri.getRawPath(), body);
-      if (REJECTED_CALLER.contains(response.statusCode())) {
+      if (knowsNoProofs(response)) {
+        rejectedPeers.note(node, RpcException.NoProofs.REASON);
+      } else if (REJECTED_CALLER.contains(response.statusCode())) {
         rejectedPeers.note(node, "it answers " + reason(response));
       }
       return response;
@@ -232,6 +231,12 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
       TlsErrorMessages.explain(e).ifPresent(reason -> rejectedPeers.note(node, reason));
       throw e;
     }
+  }
+
+  private boolean knowsNoProofs(HttpResponse<byte[]> response) {
+    return proofs.isPresent()
+        && response.statusCode() == 401
+        && response.headers().firstValue(CHALLENGE_HEADER).isEmpty();
   }
 
   private HttpResponse<byte[]> sendWithSecret(HttpRequest.Builder request)

@@ -29,7 +29,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
@@ -66,7 +65,6 @@ class CallProofsTest {
   private static final ReplicationMethod.LeaderNotice NOTICE =
       new ReplicationMethod.LeaderNotice("group", "a");
 
-  
   private final NettyResources network = NettyResources.create();
   private final ReplicationClient client = new ReplicationClient(settings("a", SECRET), network);
 
@@ -135,7 +133,7 @@ class CallProofsTest {
           .hasSize(2)
           .noneMatch(it -> it.containsKey(ReplicationMethod.CREDENTIAL));
 
-      } finally {
+    } finally {
       stranger.shutdownNow();
     }
   }
@@ -145,12 +143,13 @@ class CallProofsTest {
   void aStrangerCannotNameAStart(boolean inHeaders) throws Exception {
     ProcessStart own = client.starts().own();
     var forged = new AtomicReference<>(forgedFor(client));
-Server stranger =
+    Server stranger =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0))
             .addService(
                 ServerServiceDefinition.builder(ReplicationMethod.SERVICE)
                     .addMethod(ReplicationMethod.INVITE.method(), naming(forged::get, inHeaders))
-                    .addMethod(ReplicationMethod.HEARTBEATS.method(), naming(forged::get, inHeaders))
+                    .addMethod(
+                        ReplicationMethod.HEARTBEATS.method(), naming(forged::get, inHeaders))
                     .build())
             .build()
             .start();
@@ -163,14 +162,14 @@ Server stranger =
       assertThat(client.starts().isOwn(own)).isTrue();
       assertThat(client.starts().displaced()).isNotDone();
 
-      
       try (var trusting = new ReplicationClient(settings("a", Optional.empty()), network)) {
-trusting.locate(new RaftMember("b", HOST + ":" + stranger.getPort()));
-forged.set(forgedFor(trusting));
-assertThatIOException().isThrownBy(() -> trusting.call("b", ReplicationMethod.INVITE, NOTICE, TIMEOUT));
-assertThat(trusting.starts().displaced()).as("where nothing is proved").isDone();
-}
-} finally {
+        trusting.locate(new RaftMember("b", HOST + ":" + stranger.getPort()));
+        forged.set(forgedFor(trusting));
+        assertThatIOException()
+            .isThrownBy(() -> trusting.call("b", ReplicationMethod.INVITE, NOTICE, TIMEOUT));
+        assertThat(trusting.starts().displaced()).as("where nothing is proved").isDone();
+      }
+    } finally {
       stranger.shutdownNow();
     }
   }
@@ -346,10 +345,12 @@ assertThat(trusting.starts().displaced()).as("where nothing is proved").isDone()
   }
 
   private static byte[] forgedFor(ReplicationClient caller) {
-return ReplicationJson.encode(new StartCheck.Header(new ProcessStart(99, 1, List.of()), Optional.of(successorOf(caller.starts().own()))));
-}
+    return ReplicationJson.encode(
+        new StartCheck.Header(
+            new ProcessStart(99, 1, List.of()), Optional.of(successorOf(caller.starts().own()))));
+  }
 
-private boolean invite(String node) throws IOException {
+  private boolean invite(String node) throws IOException {
     return client.call(node, ReplicationMethod.INVITE, NOTICE, TIMEOUT);
   }
 
