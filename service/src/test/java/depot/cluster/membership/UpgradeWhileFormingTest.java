@@ -73,7 +73,7 @@ class UpgradeWhileFormingTest {
     driver.place();
     assertThat(fences.confirmsUnfounded(DELAY)).isFalse();
     assertThat(node.cache.map().formatLevel()).isEqualTo(FormatLevels.STRICT_ENTRIES);
-assertThat(node.reports.problem().orElseThrow()).contains("format level 3", "admin lost");
+    assertThat(node.reports.problem().orElseThrow()).contains("format level 3", "admin lost");
     node.catalog.change(new MapChange.RaiseFormatLevel(FormatLevels.FULLER_RECORDS), DELAY);
     assertThat(fences.confirmsUnfounded(DELAY)).isFalse();
 
