@@ -17,6 +17,7 @@ import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.CatalogOnNetwork;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionAccess;
