@@ -114,7 +114,8 @@ public final class AggregationTree {
             replies);
     this.fanIn = fanIn;
     this.nanoClock = nanoClock;
-    this.cutOffDetector = new CutOffDetector(topology, peers, outages, this::probe, partitions::hearsPeers);
+    this.cutOffDetector =
+        new CutOffDetector(topology, peers, outages, this::probe, partitions::hearsPeers);
     peers.serve(
         BranchCaller.GATHER,
         (request, deadline) -> answerParent(TreeRequest.unpack(request), deadline));

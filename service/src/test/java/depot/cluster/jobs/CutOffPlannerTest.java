@@ -125,8 +125,8 @@ class CutOffPlannerTest {
     startNodes();
     network.members().stream().skip(1).map(Member::id).forEach(hiddenFromFirst::add);
     Future<RequestState> end =
-        threads.submit(
-            () -> nodes.getFirst().answer(submission(Question.of(3, 30), USER), () -> false).state());
+        threads.submit(() ->
+            nodes.getFirst().answer(submission(Question.of(3, 30), USER), () -> false).state());
     awaitUntil(() -> reachOfFirst().isolated());
     int before = roundsOfFirst.get();
     awaitUntil(() -> roundsOfFirst.get() >= before + 2 * NODES);
