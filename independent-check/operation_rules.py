@@ -69,7 +69,8 @@ def plans_name_their_open_loads(history):
 def backups_are_cuts(history):
     for backup in history.kinds["backup"]:
         where, entries = f"the backup that ended at {backup['end']}", backup["partitions"]
-        if (backup["code"] == 0) != (entries is not None):
+        unchecked = backup["code"] == 1 and "the catalog did not answer" in backup["output"] and any(fault["at"] < backup["end"] for fault in history.kinds["fault"])
+        if (backup["code"] == 0 or unchecked) != (entries is not None):
             yield "K1", f"{where} exited with {backup['code']}, and has {'a' if entries else 'no'} backup.json"
         if entries is None:
             continue

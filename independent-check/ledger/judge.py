@@ -210,7 +210,9 @@ class Judge:
     def check_reads(self):
         cuts = [{**event, "promise": 22} for event in self.of["export"]]
         for event in self.of["backup"]:
-            self.expect((event["code"] == 0) == bool(event["cut"]) or event["code"] is None, 23, "backup.json and the exit code disagree", event)
+            unchecked = event["code"] == 1 and event.get("unchecked") and any(fault["start"] < event["end"] for fault in self.of["fault"]) and not any(
+                span["start"] < event["start"] and event["end"] < span["end"] for span in self.of["calm"])  # It is kept, and must be a cut all the same.
+            self.expect((event["code"] == 0 or bool(unchecked)) == bool(event["cut"]) or event["code"] is None, 23, "backup.json and the exit code disagree", event)
             self.expect(event["cut"] is None or [entry["partition"] for entry in event["cut"]] == list(range(len(self.ledgers))), 23, "a backup lacks a partition", event)
             cuts += [{**event, **entry, "p": entry["partition"], "asked": None, "promise": 23} for entry in event["cut"] or []]
         for cut in cuts:

@@ -25,14 +25,14 @@ class Purges:
         self.known: dict[tuple[Any, ...], Any] = {}
 
     def places(self, number: int) -> tuple[np.ndarray, np.ndarray]:
-        """Those that the plan was given; and its other sites, discs and vertices."""
+        """Those that the plan was given, vertices too; and its other sites and discs."""
         if number not in self.shown:
             plan = self.judge.plans[number]
             question = self.judge.asked.get(plan["question"]["epsilon"], {})
             given = [at for field in ("fixed", "score", "from", "sites") if isinstance(question.get(field), list) for at in question[field]]
             other = [site["at"] for part in [plan, *plan.get("smallerPlans", [])] for site in part["sites"]]
             for field in {"within", "exclude"} & set(question):
-                other += [corner[::-1] if self.judge.geo else corner for corner in question[field]["coordinates"][0]]
+                given += [corner[::-1] if self.judge.geo else corner for corner in question[field]["coordinates"][0]]
             for name, text in self.judge.files.get(number, {}).items():
                 other += [[float(x) for x in line.split(",")] for line in text.splitlines()[1:] if name.endswith("discs.csv")]
             self.shown[number] = np.array([at[:2] for at in given]).reshape(-1, 2), np.array([at[:2] for at in other]).reshape(-1, 2)

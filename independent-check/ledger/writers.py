@@ -232,7 +232,7 @@ def take_backup():
     listing = json.loads((folder / "backup.json").read_text())["partitions"] if (folder / "backup.json").exists() else None
     cut = listing and [{**entry, "print": fingerprint(judge.table((folder / f"{entry['partition']}.csv").read_text()))} for entry in listing]
     loads = [json.loads(line) for file in folder.glob("*.loads") for line in file.read_text().splitlines()] if cut else []
-    return note("backup", start=done["start"], code=done["code"], folder=folder.name, cut=cut, loads=loads)
+    return note("backup", start=done["start"], code=done["code"], unchecked="the catalog did not answer" in done["output"], folder=folder.name, cut=cut, loads=loads)
 
 
 def backer(rng):
