@@ -251,7 +251,14 @@ class Judge:
             for name, load in loads.items():
                 saved, rows = self.saved_rows(load, None), load["manifest"]["rows"]
                 if saved or self.retracted[load["key"]] < NEVER:
-                    self.expect((name in listed) == (0 < saved < rows), 79, f"load {name} has {saved} of {rows} rows; listed as open: {name in listed}")
+                    self.expect((name in listed) == (0 < saved < rows and not self.closed_late(load)), 79, f"load {name} has {saved} of {rows} rows; listed as open: {name in listed}")
+
+    def closed_late(self, load: dict) -> bool:
+        """A closing that got no answer may take effect after the next opening. The load must then say so, and have refused a batch since."""
+        opened = max((event["end"] for event in self.of["open"] if event["key"] == load["key"] and event["status"] == 200), default=NEVER)
+        return (any(event["key"] == load["key"] and event["status"] in (0, 503) for event in self.of["close"])
+                and any(self.ops[event["key"]].get("load") == load["key"] and event["status"] == 409 and event["start"] > opened for event in self.of["write"])
+                and any((entry["id"], entry["state"]) == (load["name"], "complete") for event in self.of["final loads"] if event["status"] == 200 for entry in event["body"]["loads"]))
 
     def check_restore(self):
         for restored in self.of["restored"]:
