@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 
@@ -19,14 +20,19 @@ record Counterexample(
   private static final int DRAWS_BETWEEN_PARTITIONS = 60;
   private static final int TRIES_PER_DRAW = 6;
 
+  /// A forgotten reply harms only if its holder is cut off during a start, and then returns. So the
+  /// search of the [QuorumModel] also changes the links after these.
+  private static final Set<Action> TURNING_POINTS =
+      Set.of(Action.CRASH_TO_OLD_DISK, Action.CRASH_TO_EMPTY_DISK, Action.END_WAIT, Action.WIN);
+
   /// Takes those of the steps that are possible, and then checks that the group makes progress.
   static Optional<Counterexample> replay(
       Weakening weakening, ModelScenario scenario, List<ModelStep> steps) {
     var taken = new ArrayList<ModelStep>();
     try {
-      GroupModel model = scenario.begin(weakening);
+      Model model = scenario.begin(weakening);
       steps.forEach(step -> attempt(model, step, taken));
-      ProgressCheck.run(model);
+      model.checkProgress();
       return Optional.empty();
     } catch (ModelViolation e) {
       return Optional.of(new Counterexample(weakening, scenario, taken, e.what));
@@ -37,11 +43,28 @@ record Counterexample(
   /// for some is never. Links between nodes are cut and restored at random.
   static Optional<Counterexample> search(Weakening weakening, long seed) {
     var random = new SplittableRandom(seed);
-    ModelScenario scenario = ModelScenario.values()[random.nextInt(ModelScenario.values().length)];
-    List<Action> actions = drawActions(random);
+    List<ModelScenario> scenarios = ModelScenario.of(weakening.unweakened());
+    ModelScenario scenario = scenarios.get(random.nextInt(scenarios.size()));
+    return search(weakening, scenario, List.of(), random);
+  }
+
+  /// A random schedule of the unweakened protocol that begins like this one, and so near a loss.
+  Optional<Counterexample> searchNearby(long seed) {
+    var random = new SplittableRandom(seed);
+    List<ModelStep> prefix = steps.subList(0, 1 + random.nextInt(steps.size()));
+    return search(weakening.unweakened(), scenario, prefix, random);
+  }
+
+  private static Optional<Counterexample> search(
+      Weakening weakening,
+      ModelScenario scenario,
+      List<ModelStep> prefix,
+      SplittableRandom random) {
+    List<Action> actions = drawActions(scenario, random);
     var taken = new ArrayList<ModelStep>();
     try {
-      GroupModel model = scenario.begin(weakening);
+      Model model = scenario.begin(weakening);
+      prefix.forEach(step -> attempt(model, step, taken));
       long cutLinks = 0;
       for (int draw = 0; draw < DRAWS_PER_RUN; draw++) {
         if (random.nextInt(DRAWS_BETWEEN_PARTITIONS) == 0) {
@@ -54,22 +77,33 @@ record Counterexample(
           var step = new ModelStep(action, NodeName.values()[node], NodeName.values()[peer]);
           boolean cut = node != peer && (cutLinks >> (Byte.SIZE * node + peer) & 1) != 0;
           if (!cut && attempt(model, step, taken)) {
+            if (!scenario.isOfGroupModel() && TURNING_POINTS.contains(action)) {
+              cutLinks = isolating(random.nextInt(2 * scenario.nodes), random);
+            }
             break;
           }
         }
       }
-      ProgressCheck.run(model);
+      model.checkProgress();
       return Optional.empty();
     } catch (ModelViolation e) {
       return Optional.of(new Counterexample(weakening, scenario, taken, e.what));
     }
   }
 
+  /// Cuts this node off, if there is one, or else a quarter of the links.
+  private static long isolating(int node, SplittableRandom random) {
+    long half = random.nextLong();
+    return node < NodeName.values().length
+        ? (0xFFL << (Byte.SIZE * node)) | (0x0101010101010101L << node)
+        : half & random.nextLong();
+  }
+
   /// Each action appears in proportion to how often it is tried.
-  private static List<Action> drawActions(SplittableRandom random) {
+  private static List<Action> drawActions(ModelScenario scenario, SplittableRandom random) {
     var actions = new ArrayList<Action>();
-    for (Action action : Action.values()) {
-      boolean omitted = action.weight <= 1 && random.nextInt(3) == 0;
+    for (Action action : scenario.actions()) {
+      boolean omitted = scenario.mayOmit(action) && random.nextInt(3) == 0;
       double copies = omitted ? 0 : 10 * action.weight * Math.exp(random.nextDouble(-1.7, 1.7));
       for (int copy = 0; copy < copies; copy++) {
         actions.add(action);
@@ -79,7 +113,7 @@ record Counterexample(
   }
 
   /// The step is noted first, since it may throw.
-  private static boolean attempt(GroupModel model, ModelStep step, List<ModelStep> taken) {
+  private static boolean attempt(Model model, ModelStep step, List<ModelStep> taken) {
     taken.add(step);
     boolean possible = model.take(step);
     if (!possible) {

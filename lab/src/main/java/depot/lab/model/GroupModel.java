@@ -1,5 +1,6 @@
 package depot.lab.model;
 
+import static depot.lab.model.Model.now;
 import static depot.lab.model.ModelViolation.require;
 
 import depot.lab.model.ModelNode.Answer;
@@ -22,9 +23,7 @@ import org.jspecify.annotations.Nullable;
 /// they can be arbitrarily late. Requests can be delayed and repeated. The catalog is a
 /// linearizable register with stale copies. One disk at a time may be put back or emptied. There is
 /// no time: a pause is a node that takes no step.
-final class GroupModel {
-  private static final int MAX_DELAYED = NodeName.values().length;
-
+final class GroupModel implements Model {
   /// One replica's answer to a pin.
   ///
   /// @param required the commands that had been acknowledged when the pin began
@@ -38,7 +37,7 @@ final class GroupModel {
 
   private final Weakening weakening;
   private final List<ModelRecord> records = new ArrayList<>(List.of(ModelRecord.FIRST));
-  private final List<Runnable> delayed = new ArrayList<>();
+  private final DelayedMessages delayed = new DelayedMessages();
   private ModelLog acknowledged;
   private @Nullable PinAnswer pin;
   private @Nullable NodeName formerlyLost;
@@ -86,10 +85,13 @@ final class GroupModel {
     return names;
   }
 
-  /// Takes a step if it is possible now, and returns whether it was.
-  ///
-  /// @throws ModelViolation if an invariant no longer holds
-  boolean take(ModelStep step) {
+  @Override
+  public void checkProgress() {
+    ProgressCheck.run(this);
+  }
+
+  @Override
+  public boolean take(ModelStep step) {
     ModelNode x = node(step.node());
     ModelNode y = node(step.peer());
     int number = step.peer().ordinal();
@@ -109,11 +111,11 @@ final class GroupModel {
           case CHECKPOINT -> checkpoint(x);
           case BEGIN_CHANGE -> beginChange(x);
           case ADD_OR_REMOVE -> addOrRemove(x, y);
-          case DELAY_VOTE -> stands && later(voteRequest(x, y));
-          case DELAY_APPEND -> leads && later(append(x, y, x.log));
-          case DELAY_PROMISE -> leads && x.awaitsPromise && later(promiseRequest(x, y));
-          case DELIVER -> number < delayed.size() && now(delayed.remove(number));
-          case DELIVER_AND_REPEAT -> number < delayed.size() && now(delayed.get(number));
+          case DELAY_VOTE -> stands && delayed.add(voteRequest(x, y));
+          case DELAY_APPEND -> leads && delayed.add(append(x, y, x.log));
+          case DELAY_PROMISE -> leads && x.awaitsPromise && delayed.add(promiseRequest(x, y));
+          case DELIVER -> delayed.deliver(number);
+          case DELIVER_AND_REPEAT -> delayed.deliverAndRepeat(number);
           case CRASH -> x.up() && now(() -> x.crash(x.disk()));
           case CRASH_LOSING_TAIL -> crashLosingTail(x);
           case CRASH_TO_OLD_DISK -> crashTo(x, x.backup);
@@ -136,24 +138,13 @@ final class GroupModel {
           case READ_CACHED_RECORD -> x.running() && now(() -> learn(x, cached(number)));
           case REBUILD -> rebuild(x);
           case BEGIN_PIN -> x.running() && now(() -> pin = pinAnswer(x));
+          case DELAY_VOTE_REPLY, DELAY_APPEND_REPLY, DELAY_FENCE, DELAY_PERMIT -> false;
+          case SEAL, REPLACE, SWITCH_RULE, ADOPT -> false;
         };
     if (taken) {
       checkPins();
     }
     return taken;
-  }
-
-  private static boolean now(Runnable effect) {
-    effect.run();
-    return true;
-  }
-
-  /// The oldest of too many delayed messages is lost.
-  private boolean later(Runnable message) {
-    if (delayed.size() == MAX_DELAYED) {
-      delayed.removeFirst();
-    }
-    return delayed.add(message);
   }
 
   void loseDelayedMessages() {
@@ -640,7 +631,7 @@ final class GroupModel {
     int epoch = x.epoch;
     NodeName peer = x.ignored;
     Set<NodeName> holders = names(it -> x.log.members.contains(it.name) && it.name != peer);
-    later(() -> {
+    delayed.add(() -> {
       if (record().epoch() == epoch) {
         records.add(record().fencing(peer, holders));
       }
@@ -671,7 +662,7 @@ final class GroupModel {
     ModelLog floor = seed.withList(term, members, Set.of()).withCommand(term);
     x.stop();
     x.rebuildUndecided = true;
-    return later(() -> {
+    return delayed.add(() -> {
       if (record().epoch() == read.epoch()) {
         require(seed.contains(acknowledged), "a rebuild lost an acknowledged entry");
         records.add(new ModelRecord(read.epoch() + 1, null, Set.of(), seed, floor));

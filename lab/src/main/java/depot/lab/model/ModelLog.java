@@ -1,13 +1,15 @@
 package depot.lab.model;
 
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// An immutable Raft log, represented by its last entry. An entry is a command or a list of
 /// members. Entries are compared by identity, so two leaders of one term write different ones.
 final class ModelLog {
-  static final ModelLog EMPTY = new ModelLog(null, 0, false, Set.of(), Set.of());
+  static final ModelLog EMPTY = new ModelLog(null, 0, false, Set.of(), Set.of(), false);
 
   final int length;
   final int term;
@@ -20,6 +22,9 @@ final class ModelLog {
   /// The length of the log at its last list.
   final int listLength;
 
+  /// For the [QuorumModel]: whether the log has switched to quorums of three disks.
+  final boolean threeDisks;
+
   private final ModelLog before;
   private final boolean command;
 
@@ -28,7 +33,9 @@ final class ModelLog {
       int term,
       boolean command,
       Set<NodeName> members,
-      Set<NodeName> previous) {
+      Set<NodeName> previous,
+      boolean threeDisks) {
+    this.threeDisks = threeDisks;
     this.before = before == null ? this : before;
     this.term = term;
     this.command = command;
@@ -40,11 +47,15 @@ final class ModelLog {
   }
 
   ModelLog withCommand(int term) {
-    return new ModelLog(this, term, true, members, previous);
+    return new ModelLog(this, term, true, members, previous, threeDisks);
+  }
+
+  ModelLog withSwitch(int term) {
+    return new ModelLog(this, term, true, members, previous, true);
   }
 
   ModelLog withList(int term, Set<NodeName> list, Set<NodeName> leaving) {
-    return new ModelLog(this, term, false, list, leaving);
+    return new ModelLog(this, term, false, list, leaving, threeDisks);
   }
 
   ModelLog prefix(int count) {
@@ -71,18 +82,27 @@ final class ModelLog {
     return isMajority(nodes, members) && (previous.isEmpty() || isMajority(nodes, previous));
   }
 
-  private static boolean isMajority(Set<NodeName> nodes, Set<NodeName> list) {
+  static boolean isMajority(Set<NodeName> nodes, Set<NodeName> list) {
     return 2 * list.stream().filter(nodes::contains).count() > list.size();
   }
 
   /// Everyone who is listed at the last command or later. Entries before the checkpoint are gone.
   Set<NodeName> voters(int checkpointLength) {
     Set<NodeName> voters = EnumSet.noneOf(NodeName.class);
+    lists(checkpointLength).forEach(voters::addAll);
+    return voters;
+  }
+
+  /// The lists that were in force at the last command or later, but not before this length.
+  List<Set<NodeName>> lists(int fromLength) {
+    var lists = new ArrayList<Set<NodeName>>();
     for (ModelLog log = this; ; log = log.before) {
-      voters.addAll(log.members);
-      voters.addAll(log.previous);
-      if (log.command || log.length <= checkpointLength) {
-        return voters;
+      lists.add(log.members);
+      if (!log.previous.isEmpty()) {
+        lists.add(log.previous);
+      }
+      if (log.command || log.length <= fromLength) {
+        return lists;
       }
     }
   }

@@ -1,5 +1,10 @@
 package depot.lab.model;
 
+import depot.lab.model.ModelStep.Action;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
 /// Where a schedule begins: a group, and the steps that it has already taken.
 enum ModelScenario {
   THREE_NODES(3, 3, ""),
@@ -15,7 +20,28 @@ enum ModelScenario {
       4,
       "BEGIN_CHANGE A, ADD_OR_REMOVE A C, RESTART_IN_PROCESS A, END_WAIT A, CAMPAIGN A,"
           + " REQUEST_VOTE A B, REQUEST_VOTE A D, WIN A"),
-  CATALOG(5, 5, "");
+  CATALOG(5, 5, ""),
+
+  // The QuorumModel. Until its switch, a group follows the rules of format level 4.
+  BEFORE_THE_SWITCH(3, 4, ""),
+  IN_SYNC_THREE(3, 3, ModelScenario.ADOPTED),
+  IN_SYNC_SPARES(3, 5, ModelScenario.ADOPTED),
+
+  /// A alone knows that B has acknowledged its last entry.
+  IN_SYNC_HALF_ACKNOWLEDGED(3, 4, ModelScenario.ADOPTED + ", WRITE A, APPEND A B"),
+  CATALOG_OF_THREE(3, 3, ""),
+  CATALOG_OF_FOUR(4, 4, ModelScenario.SWITCHED),
+  CATALOG_OF_FIVE(5, 5, ModelScenario.SWITCHED),
+  CATALOG_HALF_ACKNOWLEDGED(4, 5, ModelScenario.SWITCHED + ", WRITE A, APPEND A B"),
+  CATALOG_GROWING(3, 5, ""),
+
+  /// D is the witness.
+  WITNESSED(4, 4, ModelScenario.SWITCHED),
+  WITNESSED_SPARE(4, 5, ModelScenario.SWITCHED);
+
+  private static final String SWITCHED =
+      "SWITCH_RULE A, APPEND A B, APPEND A C, APPEND A D, APPEND A E, COMMIT A";
+  private static final String ADOPTED = SWITCHED + ", ADOPT A, DELIVER A";
 
   private static final String C_IS_FENCED =
       "PROPOSE_FENCE A C, REQUEST_PROMISE A B, APPEND A B, COMMIT A, DELIVER A";
@@ -31,9 +57,54 @@ enum ModelScenario {
     this.steps = steps;
   }
 
-  GroupModel begin(Weakening weakening) {
-    var model = new GroupModel(weakening, members, nodes, this == CATALOG);
-    ModelStep.parse(steps).forEach(model::take);
+  /// Those in which a protocol is searched.
+  static List<ModelScenario> of(Weakening protocol) {
+    return List.copyOf(
+        protocol == Weakening.NONE
+            ? EnumSet.range(THREE_NODES, CATALOG)
+            : protocol == Weakening.IN_SYNC
+                ? EnumSet.range(BEFORE_THE_SWITCH, CATALOG_GROWING)
+                : EnumSet.range(WITNESSED, WITNESSED_SPARE));
+  }
+
+  boolean isOfGroupModel() {
+    return compareTo(CATALOG) <= 0;
+  }
+
+  Set<Action> actions() {
+    return isOfGroupModel()
+        ? EnumSet.range(Action.CAMPAIGN, Action.BEGIN_PIN)
+        : EnumSet.complementOf(EnumSet.copyOf(QuorumModel.OMITTED));
+  }
+
+  /// Whether some schedules never try it.
+  boolean mayOmit(Action action) {
+    return action.weight <= 1
+        || (!isOfGroupModel()
+            && Set.of(
+                    Action.CAMPAIGN,
+                    Action.PROPOSE_FENCE,
+                    Action.ADD_OR_REMOVE,
+                    Action.COPY_AS_OUTSIDER)
+                .contains(action));
+  }
+
+  Model begin(Weakening weakening) {
+    return isOfGroupModel()
+        ? prepared(new GroupModel(weakening, members, nodes, this == CATALOG))
+        : beginQuorumModel(weakening);
+  }
+
+  QuorumModel beginQuorumModel(Weakening weakening) {
+    QuorumModel.Kind kind =
+        compareTo(CATALOG_OF_THREE) < 0
+            ? QuorumModel.Kind.PARTITION
+            : compareTo(WITNESSED) < 0 ? QuorumModel.Kind.CATALOG : QuorumModel.Kind.WITNESSED;
+    return prepared(new QuorumModel(weakening, members, nodes, kind));
+  }
+
+  private <M extends Model> M prepared(M model) {
+    ModelStep.parse(steps).stream().filter(it -> it.peer().ordinal() < nodes).forEach(model::take);
     return model;
   }
 }

@@ -49,7 +49,17 @@ record ModelStep(Action action, NodeName node, NodeName peer) {
     READ_RECORD(2),
     READ_CACHED_RECORD(0.7),
     REBUILD(0.6),
-    BEGIN_PIN(1);
+    BEGIN_PIN(1),
+
+    // Only in the QuorumModel.
+    DELAY_VOTE_REPLY(0.7),
+    DELAY_APPEND_REPLY(0.7),
+    DELAY_FENCE(0.4),
+    DELAY_PERMIT(0.4),
+    SEAL(0.4),
+    REPLACE(0.6),
+    SWITCH_RULE(1),
+    ADOPT(2);
 
     /// How often a random schedule tries it.
     final double weight;

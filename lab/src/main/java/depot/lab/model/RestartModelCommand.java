@@ -9,12 +9,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/// `lab/run restart-model`: the long search of the [GroupModel].
+/// `lab/run restart-model`: the long search of the [GroupModel] and the [QuorumModel].
 @Command(
     name = "restart-model",
     description =
-        "Searches random schedules of restarts, fencing and rebuilding. Fails if the protocol"
-            + " (NONE) breaks, or if a weakened variant breaks neither on those nor on its recorded schedule.",
+        "Searches random schedules of restarts, fencing and rebuilding. Fails if a protocol"
+            + " (NONE, IN_SYNC or WITNESS) breaks, or if a weakened variant breaks neither on those nor on its recorded schedule.",
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 public final class RestartModelCommand implements Callable<Integer> {
@@ -27,14 +27,26 @@ public final class RestartModelCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Of the first schedule.")
   private long firstSeed = 0;
 
+  @Option(
+      names = "--nearby",
+      description = "Begins each schedule of a protocol like one that breaks a variant of it.")
+  private boolean nearby;
+
   @Override
   public Integer call() throws IOException {
     int unexpected = 0;
     for (Weakening weakening : weakenings) {
+      List<Counterexample> nearMisses =
+          Counterexample.recorded().stream()
+              .filter(it -> nearby && it.weakening().unweakened() == weakening)
+              .toList();
       Optional<Counterexample> found =
           LongStream.range(firstSeed, firstSeed + runs)
               .parallel()
-              .mapToObj(seed -> Counterexample.search(weakening, seed))
+              .mapToObj(seed ->
+                  nearMisses.isEmpty()
+                      ? Counterexample.search(weakening, seed)
+                      : nearMisses.get(Math.floorMod(seed, nearMisses.size())).searchNearby(seed))
               .filter(Optional::isPresent)
               .map(Optional::get)
               .findAny();
@@ -47,7 +59,7 @@ public final class RestartModelCommand implements Callable<Integer> {
                 .flatMap(it -> it.with(it.steps()));
       }
       found.map(Counterexample::shortened).ifPresent(System.out::println);
-      unexpected += found.isPresent() == (weakening == Weakening.NONE) ? 1 : 0;
+      unexpected += found.isPresent() == (weakening == weakening.unweakened()) ? 1 : 0;
     }
     return unexpected == 0 ? 0 : 1;
   }

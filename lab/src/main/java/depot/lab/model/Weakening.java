@@ -1,7 +1,7 @@
 package depot.lab.model;
 
-/// One change to the protocol. Each but [#NONE] must lead to a violation, which shows both that the
-/// rule is needed and that the model can tell.
+/// One change to the protocol. Each but [#NONE], [#IN_SYNC] and [#WITNESS] must lead to a
+/// violation, which shows both that the rule is needed and that the model can tell.
 enum Weakening {
   NONE,
 
@@ -49,5 +49,57 @@ enum Weakening {
   PIN_IGNORES_PROMISES,
 
   /// Not a change, but a fault outside the fault model: all the catalog's disks are put back.
-  CATALOG_ROLLS_BACK
+  CATALOG_ROLLS_BACK,
+
+  /// The design of `journal/decisions/three-disks.md`, unweakened. Its weakenings follow.
+  IN_SYNC,
+
+  // Quorums.
+  COMMITS_ON_A_MAJORITY,
+  ELECTS_ON_A_MAJORITY,
+  QUORUM_DROPS_THE_OLD_LIST,
+  REPLIES_CARRY_NO_STARTS,
+  PERMIT_CARRIES_NO_STARTS,
+
+  // Starts.
+  START_NUMBER_COMES_FROM_ITS_DISK,
+  STARTS_ARE_NOT_SYNCED,
+  START_INHERITS_NO_STARTS,
+  START_TRUSTS_ITS_DISK,
+  START_TRUSTS_THE_FENCED_PEER,
+  START_RAISES_NO_EPOCH,
+  START_IGNORES_THE_FLOOR,
+  CATALOG_START_MISSES_TWO,
+  CATALOG_OF_THREE_MISSES_ONE,
+
+  // Fences.
+  SECOND_FENCE_REPLACES_THE_FIRST,
+  FORMER_MEMBERS_MAY_FENCE,
+  PERMIT_OUTLIVES_ITS_TERM,
+  LATE_PERMIT_IS_USED,
+  LIFT_KEEPS_THE_PERMIT,
+  LIFT_COMMITS_NO_ENTRY,
+  LIFT_IGNORES_THE_EPOCH,
+
+  // Seals, and plans from one survivor.
+  SEAL_BY_THE_FENCED_REPLICA,
+  SEAL_BY_A_RESTARTED_REPLICA,
+  SEAL_WITHOUT_STOPPING,
+  SEAL_KEEPS_THE_TERM,
+  SEAL_DROPS_THE_TAIL,
+  TAIL_STAYS_ON_THE_SURVIVOR,
+  SEALED_TAIL_COUNTS_AS_BASE,
+  NEWCOMERS_COPY_AFTER_THE_SEAL,
+  PLAN_COVERS_AN_UNSEALED_TAIL,
+
+  // The switch between the rules.
+  ADOPTS_AN_UNCOMMITTED_SWITCH,
+
+  /// The design that was not chosen, unweakened.
+  WITNESS;
+
+  /// The protocol that this changes.
+  Weakening unweakened() {
+    return this == WITNESS ? WITNESS : compareTo(IN_SYNC) < 0 ? NONE : IN_SYNC;
+  }
 }

@@ -30,7 +30,9 @@ class GroupModelTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"NONE", "IN_SYNC", "WITNESS"})
   void eachWeakeningBreaksOnAScheduleThatTheProtocolSurvives(Weakening weakening)
       throws IOException {
     assertThat(Counterexample.recorded())
@@ -38,7 +40,9 @@ class GroupModelTest {
         .singleElement()
         .satisfies(recorded -> {
           assertThat(recorded.with(recorded.steps())).isPresent();
-          assertThat(Counterexample.replay(Weakening.NONE, recorded.scenario(), recorded.steps()))
+          assertThat(
+                  Counterexample.replay(
+                      weakening.unweakened(), recorded.scenario(), recorded.steps()))
               .isEmpty();
         });
   }

@@ -1,0 +1,236 @@
+package depot.lab.model;
+
+import static depot.lab.model.ModelViolation.require;
+
+import depot.lab.model.ModelStep.Action;
+import depot.lab.model.QuorumModel.Kind;
+import java.util.List;
+import java.util.Optional;
+
+/// The liveness of the [QuorumModel]: outages, after each of which the nodes that are up act fairly
+/// and no operator does.
+final class Outages {
+  private static final int ROUNDS = 4;
+
+  /// Each has a first and a second victim. The second restarts in some, perhaps on a faulty disk.
+  enum Outage {
+    /// All lose power, and the first never returns.
+    POWER_CUT,
+
+    /// The first dies and is fenced or dropped. Then the second restarts.
+    RESTART_BESIDE_A_DEATH,
+
+    /// The same while the first is being replaced, when Ratis would list one member more.
+    RESTART_DURING_A_REPAIR,
+
+    /// The first dies and is fenced or dropped. Then the second dies.
+    TWO_DEATHS_IN_TURN,
+
+    /// Both die at once, as do a machine and a zone, or two that share a zone.
+    TWO_DEATHS_AT_ONCE,
+
+    /// The first and a third die at once. Once the group has reacted, the second restarts.
+    ZONE_AND_THEN_A_RESTART,
+
+    /// The first is down long enough to be fenced or dropped. Then all lose power, and the second
+    /// never returns.
+    STAGGERED_POWER_CUT
+  }
+
+  private final QuorumModel model;
+
+  Outages(QuorumModel model) {
+    this.model = model;
+  }
+
+  /// After any schedule the group commits again. It then outlives a power cut, unless it is a
+  /// catalog of three. The state of the log picks the victims.
+  void checkProgress() {
+    model.delayed.clear();
+    all(Action.START);
+    Optional<QuorumNode> leader = recover();
+    require(leader.isPresent(), "the group never recovered");
+    List<QuorumNode> members = makeWhole(leader.orElseThrow());
+    int pick = model.acknowledged().length;
+    int first = pick % members.size();
+    int second = (first + 1 + pick / members.size() % (members.size() - 1)) % members.size();
+    Action restart = pick % 2 == 0 ? Action.CRASH_TO_OLD_DISK : Action.CRASH_TO_EMPTY_DISK;
+    require(
+        (model.kind == Kind.CATALOG && members.size() == 3)
+            || outlives(Outage.POWER_CUT, members.get(first), members.get(second), restart),
+        "a power cut stopped the group");
+  }
+
+  /// Switches to the new rule, and lifts any fence. Returns the members.
+  private List<QuorumNode> makeWhole(QuorumNode leader) {
+    if (model.kind == Kind.PARTITION) {
+      // Before its switch it may have more than three.
+      members(leader.log).forEach(member -> change(leader, member));
+    }
+    if (!leader.log.threeDisks) {
+      take(Action.SWITCH_RULE, leader, leader);
+      write(leader);
+    }
+    take(Action.ADOPT, leader, leader);
+    deliver();
+    NodeName fenced = model.registry.record().fenced();
+    if (fenced != null) {
+      QuorumNode lifter = fenced == leader.name ? handOver(leader) : leader;
+      take(Action.PROPOSE_FENCE, lifter, model.node(fenced));
+      take(Action.LIFT_FENCE, lifter, lifter);
+      write(lifter);
+      deliver();
+    }
+    return members(model.acknowledged());
+  }
+
+  private QuorumNode handOver(QuorumNode leader) {
+    return model.nodes.stream()
+        .filter(it -> !it.equals(leader) && elect(it))
+        .findFirst()
+        .orElse(leader);
+  }
+
+  private List<QuorumNode> members(ModelLog log) {
+    return model.nodes.stream().filter(node -> log.members.contains(node.name)).toList();
+  }
+
+  /// Whether the group commits again.
+  ///
+  /// @param restart how the second victim goes down, if it is to start again
+  boolean outlives(Outage outage, QuorumNode first, QuorumNode second, Action restart) {
+    take(Action.CRASH, first, first);
+    switch (outage) {
+      case POWER_CUT -> cutPower(first, second, restart);
+      case RESTART_BESIDE_A_DEATH -> {
+        recover().ifPresent(leader -> drop(leader, first));
+        restart(second, restart);
+      }
+      case RESTART_DURING_A_REPAIR -> {
+        recover().ifPresent(leader -> beginRepair(leader, first));
+        restart(second, restart);
+      }
+      case TWO_DEATHS_IN_TURN -> {
+        recover().ifPresent(leader -> drop(leader, first));
+        take(Action.CRASH, second, second);
+      }
+      case TWO_DEATHS_AT_ONCE -> take(Action.CRASH, second, second);
+      case ZONE_AND_THEN_A_RESTART -> {
+        members(model.acknowledged()).reversed().stream()
+            .filter(it -> it.up() && !it.equals(second))
+            .findFirst()
+            .ifPresent(third -> take(Action.CRASH, third, third));
+        recoverOrRebuild().ifPresent(leader -> drop(leader, first));
+        restart(second, restart);
+      }
+      case STAGGERED_POWER_CUT -> {
+        recover().ifPresent(leader -> drop(leader, first));
+        cutPower(second, first, restart);
+      }
+    }
+    return recoverOrRebuild().isPresent();
+  }
+
+  private void cutPower(QuorumNode gone, QuorumNode victim, Action restart) {
+    all(Action.CRASH);
+    take(restart, victim, victim);
+    model.nodes.stream().filter(it -> !it.equals(gone)).forEach(it -> take(Action.START, it, it));
+  }
+
+  private void restart(QuorumNode node, Action restart) {
+    take(restart, node, node);
+    take(Action.START, node, node);
+  }
+
+  private void beginRepair(QuorumNode leader, QuorumNode dead) {
+    all(Action.COPY_AS_OUTSIDER);
+    take(Action.REPLACE, leader, dead);
+    deliver();
+    model.nodes.stream()
+        .filter(spare -> !leader.log.members.contains(spare.name))
+        .forEach(spare -> change(leader, spare));
+  }
+
+  /// The catalog drops a silent member while four remain.
+  private void drop(QuorumNode leader, QuorumNode silent) {
+    if (leader.log.members.size() > 4) {
+      change(leader, silent);
+    }
+  }
+
+  private void change(QuorumNode leader, QuorumNode peer) {
+    take(Action.ADD_OR_REMOVE, leader, peer);
+    replicate(leader);
+    write(leader);
+  }
+
+  private Optional<QuorumNode> recoverOrRebuild() {
+    return recover()
+        .or(() -> {
+          all(Action.COPY_AS_OUTSIDER, Action.REBUILD);
+          deliver();
+          return recover();
+        });
+  }
+
+  /// Returns a leader that has committed a new command.
+  private Optional<QuorumNode> recover() {
+    Optional<QuorumNode> leader = Optional.empty();
+    for (int round = 0; round < ROUNDS; round++) {
+      // Replicas that have no leader restart, and so copy the most advanced log.
+      model.nodes.forEach(node -> take(Action.RESTART_IN_PROCESS, node, node));
+      model.nodes.forEach(node -> take(Action.ASK_CATALOG, node, node));
+      all(Action.ASK_PEER);
+      model.nodes.forEach(node -> take(Action.END_WAIT, node, node));
+      leader = model.nodes.stream().filter(this::elect).findFirst();
+    }
+    return leader;
+  }
+
+  private boolean elect(QuorumNode node) {
+    int highestTerm = model.nodes.stream().mapToInt(it -> it.term).max().orElseThrow();
+    boolean stands = true;
+    while (stands && node.term <= highestTerm) {
+      stands = take(Action.CAMPAIGN, node, node);
+    }
+    for (QuorumNode peer : members(node.log)) {
+      take(peer.up() ? Action.REQUEST_VOTE : Action.PROPOSE_FENCE, node, peer);
+    }
+    model.nodes.forEach(peer -> take(Action.REQUEST_VOTE, node, peer));
+    take(Action.WIN, node, node);
+    replicate(node);
+    return write(node);
+  }
+
+  private boolean write(QuorumNode leader) {
+    boolean written = take(Action.WRITE, leader, leader);
+    replicate(leader);
+    return written && model.acknowledged().equals(leader.log);
+  }
+
+  /// Again for the witness, and again for the second entry of a joint change.
+  private void replicate(QuorumNode leader) {
+    for (int round = 0; round < 4 && leader.role == ModelNode.Role.LEADER; round++) {
+      model.nodes.forEach(peer -> take(Action.APPEND, leader, peer));
+      take(Action.COMMIT, leader, leader);
+    }
+  }
+
+  private void deliver() {
+    QuorumNode first = model.nodes.getFirst();
+    boolean delivered = true;
+    while (delivered) {
+      delivered = take(Action.DELIVER, first, first);
+    }
+  }
+
+  private void all(Action... actions) {
+    for (Action action : actions) {
+      model.nodes.forEach(node -> model.nodes.forEach(peer -> take(action, node, peer)));
+    }
+  }
+
+  private boolean take(Action action, QuorumNode node, QuorumNode peer) {
+    return model.take(new ModelStep(action, node.name, peer.name));
+  }
+}

@@ -1,0 +1,74 @@
+package depot.lab.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.lab.model.ModelStep.Action;
+import depot.lab.model.Outages.Outage;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/// `lab/run restart-model IN_SYNC WITNESS` is the long form. [GroupModelTest] replays the schedule
+/// of each weakening.
+class QuorumModelTest {
+  private static final int RUNS = 1000;
+
+  @ParameterizedTest
+  @EnumSource(names = {"IN_SYNC", "WITNESS"})
+  void noRandomScheduleBreaksTheProtocol(Weakening protocol) {
+    assertThat(
+            LongStream.range(0, RUNS)
+                .mapToObj(seed -> Counterexample.search(protocol, seed))
+                .flatMap(found -> found.map(Counterexample::shortened).stream())
+                .findFirst())
+        .isEmpty();
+  }
+
+  @Test
+  void theSearchCanFindAViolation() {
+    assertThat(LongStream.range(0, RUNS))
+        .anyMatch(seed -> Counterexample.search(Weakening.LIFT_COMMITS_NO_ENTRY, seed).isPresent());
+  }
+
+  /// The table of `journal/decisions/three-disks.md`, for every choice of victims and disks. To a
+  /// partition the catalog is always up, so a cluster outlives only what both of them do.
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          IN_SYNC_SPARES   | STAGGERED_POWER_CUT
+          IN_SYNC_THREE    | STAGGERED_POWER_CUT TWO_DEATHS_IN_TURN TWO_DEATHS_AT_ONCE ZONE_AND_THEN_A_RESTART
+          WITNESSED_SPARE  | TWO_DEATHS_IN_TURN TWO_DEATHS_AT_ONCE ZONE_AND_THEN_A_RESTART
+          CATALOG_OF_FIVE  | none
+          CATALOG_OF_FOUR  | TWO_DEATHS_IN_TURN TWO_DEATHS_AT_ONCE ZONE_AND_THEN_A_RESTART
+          CATALOG_OF_THREE | all
+          """)
+  void aGroupWaitsAfterTheseOutagesAndOutlivesTheOthers(ModelScenario scenario, String waits) {
+    Weakening protocol =
+        ModelScenario.of(Weakening.WITNESS).contains(scenario)
+            ? Weakening.WITNESS
+            : Weakening.IN_SYNC;
+    Set<NodeName> members = scenario.beginQuorumModel(protocol).acknowledged().members;
+    for (Outage outage : Outage.values()) {
+      for (NodeName first : members) {
+        for (NodeName second : members.stream().filter(it -> it != first).toList()) {
+          for (Action restart :
+              List.of(Action.CRASH, Action.CRASH_TO_OLD_DISK, Action.CRASH_TO_EMPTY_DISK)) {
+            QuorumModel model = scenario.beginQuorumModel(protocol);
+            assertThat(
+                    new Outages(model)
+                        .outlives(outage, model.node(first), model.node(second), restart))
+                .as("%s of %s and %s, with %s", outage, first, second, restart)
+                .isEqualTo(
+                    !waits.equals("all") && !List.of(waits.split(" ")).contains(outage.name()));
+          }
+        }
+      }
+    }
+  }
+}
