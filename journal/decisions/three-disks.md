@@ -132,7 +132,7 @@ A partition that has not switched still needs today's rules, so they can be dele
 
 ## The model
 
-`lab/run restart-model IN_SYNC` found no violation in RUNS_PLAIN random schedules. With `--nearby`, which begins each like one of the recorded counterexamples, it found none in RUNS_NEAR. `WITNESS` held in RUNS_WITNESS.
+`lab/run restart-model IN_SYNC` found no violation in 1,000,000 random schedules. With `--nearby`, which begins each like one of the recorded counterexamples, it found none in 1,500,000. `WITNESS` held in 200,000.
 Each schedule has up to 1,500 steps, and ends with a recovery and a power cut in which one member is gone and another's disk is faulty.
 
 Each of 31 weakened variants fails on a recorded schedule that the real rules survive: 28 lose or omit a committed entry, and three leave the group waiting for ever.

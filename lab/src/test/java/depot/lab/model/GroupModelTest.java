@@ -14,9 +14,13 @@ class GroupModelTest {
 
   @Test
   void noRandomScheduleBreaksTheProtocol() {
+    assertNoViolation(Weakening.NONE, RUNS);
+  }
+
+  static void assertNoViolation(Weakening protocol, int runs) {
     assertThat(
-            LongStream.range(0, RUNS)
-                .mapToObj(seed -> Counterexample.search(Weakening.NONE, seed))
+            LongStream.range(0, runs)
+                .mapToObj(seed -> Counterexample.search(protocol, seed))
                 .flatMap(found -> found.map(Counterexample::shortened).stream())
                 .findFirst())
         .isEmpty();

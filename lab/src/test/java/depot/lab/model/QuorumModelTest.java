@@ -20,12 +20,7 @@ class QuorumModelTest {
   @ParameterizedTest
   @EnumSource(names = {"IN_SYNC", "WITNESS"})
   void noRandomScheduleBreaksTheProtocol(Weakening protocol) {
-    assertThat(
-            LongStream.range(0, RUNS)
-                .mapToObj(seed -> Counterexample.search(protocol, seed))
-                .flatMap(found -> found.map(Counterexample::shortened).stream())
-                .findFirst())
-        .isEmpty();
+    GroupModelTest.assertNoViolation(protocol, RUNS);
   }
 
   @Test
