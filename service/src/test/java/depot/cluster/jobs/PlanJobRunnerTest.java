@@ -183,17 +183,6 @@ class PlanJobRunnerTest {
     assertThat(answer("a", QUICK)).isInstanceOf(RequestState.Unavailable.class);
   }
 
-  /// The first cancellation has been answered, so the request must not be open for a moment.
-  @Test
-  void belowLevel3ASecondCancellationDoesNotReopenTheRequest() throws Exception {
-    network.setFormatLevel(FormatLevels.REMOVALS);
-    withdraw();
-    log = command -> is("reopen-request", command) ? Optional.empty() : commit(command);
-    var later = new RequestNotes.Note(PlanJob.of(QUICK, USER), 1, new RequestState.Withdrawn());
-
-    archives.getFirst().closeForGood("a", JsonMapper.shared().writeValueAsString(later));
-  }
-
   @Test
   void anEarlierPlanThatIsLostForGoodIsNotWaitedFor() throws Exception {
     loseFirstPlan();

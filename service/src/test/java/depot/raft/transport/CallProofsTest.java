@@ -29,7 +29,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.Server;
 import org.apache.ratis.thirdparty.io.grpc.ServerCall;
@@ -64,7 +65,6 @@ class CallProofsTest {
   private static final ReplicationMethod.LeaderNotice NOTICE =
       new ReplicationMethod.LeaderNotice("group", "a");
 
-  private final AtomicBoolean hasEarlierMembers = new AtomicBoolean();
   private final NettyResources network = NettyResources.create();
   private final ReplicationClient client = new ReplicationClient(settings("a", SECRET), network);
 
@@ -81,9 +81,6 @@ class CallProofsTest {
         var stream = new ReplicationStream<>(client, "c", ReplicationMethod.HEARTBEATS)) {
       assertThat(invite("b")).isTrue();
       assertThat(stream.ask(new byte[] {7}, TIMEOUT)).containsExactly(7);
-
-      hasEarlierMembers.set(true);
-      assertThat(invite("b")).isTrue();
     }
   }
 
@@ -136,10 +133,6 @@ class CallProofsTest {
           .hasSize(2)
           .noneMatch(it -> it.containsKey(ReplicationMethod.CREDENTIAL));
 
-      hasEarlierMembers.set(true);
-      assertThat(invite("b")).as("as an earlier version answers").isTrue();
-      assertThat(overheard.getLast().get(ReplicationMethod.CREDENTIAL))
-          .isEqualTo(ReplicationMethod.credential(SECRET));
     } finally {
       stranger.shutdownNow();
     }
@@ -149,16 +142,14 @@ class CallProofsTest {
   @ValueSource(booleans = {false, true})
   void aStrangerCannotNameAStart(boolean inHeaders) throws Exception {
     ProcessStart own = client.starts().own();
-    byte[] forged =
-        ReplicationJson.encode(
-            new StartCheck.Header(
-                new ProcessStart(99, 1, List.of()), Optional.of(successorOf(own))));
+    var forged = new AtomicReference<>(forgedFor(client));
     Server stranger =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0))
             .addService(
                 ServerServiceDefinition.builder(ReplicationMethod.SERVICE)
-                    .addMethod(ReplicationMethod.INVITE.method(), naming(forged, inHeaders))
-                    .addMethod(ReplicationMethod.HEARTBEATS.method(), naming(forged, inHeaders))
+                    .addMethod(ReplicationMethod.INVITE.method(), naming(forged::get, inHeaders))
+                    .addMethod(
+                        ReplicationMethod.HEARTBEATS.method(), naming(forged::get, inHeaders))
                     .build())
             .build()
             .start();
@@ -171,9 +162,13 @@ class CallProofsTest {
       assertThat(client.starts().isOwn(own)).isTrue();
       assertThat(client.starts().displaced()).isNotDone();
 
-      hasEarlierMembers.set(true);
-      assertThatIOException().isThrownBy(() -> invite("b"));
-      assertThat(client.starts().displaced()).as("where nothing is proved").isDone();
+      try (var trusting = new ReplicationClient(settings("a", Optional.empty()), network)) {
+        trusting.locate(new RaftMember("b", HOST + ":" + stranger.getPort()));
+        forged.set(forgedFor(trusting));
+        assertThatIOException()
+            .isThrownBy(() -> trusting.call("b", ReplicationMethod.INVITE, NOTICE, TIMEOUT));
+        assertThat(trusting.starts().displaced()).as("where nothing is proved").isDone();
+      }
     } finally {
       stranger.shutdownNow();
     }
@@ -336,10 +331,10 @@ class CallProofsTest {
   }
 
   /// Refuses a call with these starts, and hands its proof back as the receipt.
-  private static <Q, R> ServerCallHandler<Q, R> naming(byte[] starts, boolean inHeaders) {
+  private static <Q, R> ServerCallHandler<Q, R> naming(Supplier<byte[]> starts, boolean inHeaders) {
     return (call, headers) -> {
       var forged = new Metadata();
-      forged.put(ReplicationMethod.STARTS, starts);
+      forged.put(ReplicationMethod.STARTS, starts.get());
       forged.put(CallProofs.RECEIPT, String.valueOf(headers.get(CallProofs.PROOF)));
       if (inHeaders) {
         call.sendHeaders(forged);
@@ -347,6 +342,12 @@ class CallProofsTest {
       call.close(Status.PERMISSION_DENIED, inHeaders ? new Metadata() : forged);
       return new ServerCall.Listener<>() {};
     };
+  }
+
+  private static byte[] forgedFor(ReplicationClient caller) {
+    return ReplicationJson.encode(
+        new StartCheck.Header(
+            new ProcessStart(99, 1, List.of()), Optional.of(successorOf(caller.starts().own()))));
   }
 
   private boolean invite(String node) throws IOException {
@@ -375,7 +376,6 @@ class CallProofsTest {
         new InetSocketAddress(InetAddress.ofLiteral(HOST), 0),
         Path.of(""),
         secret,
-        Optional.empty(),
-        hasEarlierMembers::get);
+        Optional.empty());
   }
 }
