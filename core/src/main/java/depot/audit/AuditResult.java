@@ -24,6 +24,7 @@ public record AuditResult(List<Finding> findings, double[] sample) {
   ///
   /// @param drops in a counting audit, which has one sector, all the drops nearest to the site;
   ///   otherwise 0
+  /// @param weight of those, in thousandths
   /// @param nearest the distance to the nearest of those
   public record Finding(
       int site,
@@ -31,11 +32,10 @@ public record AuditResult(List<Finding> findings, double[] sample) {
       double distance,
       double[] drop,
       int partition,
-      long drops,
-      double nearest) {
+      long drops, long weight, double nearest) {
     /// A finding that counts no drops.
     Finding(int site, int sector, double distance, double[] drop, int partition) {
-      this(site, sector, distance, drop, partition, 0, 0);
+      this(site, sector, distance, drop, partition, 0, 0, 0);
     }
 
     /// Orders findings; there are at most 256 sectors.
@@ -90,7 +90,7 @@ public record AuditResult(List<Finding> findings, double[] sample) {
         far.distance(),
         far.drop(),
         far.partition(),
-        a.drops() + b.drops(),
+        a.drops() + b.drops(), a.weight() + b.weight(),
         Math.min(a.nearest(), b.nearest()));
   }
 }

@@ -14,30 +14,32 @@ import java.util.stream.IntStream;
 public final class DropLookup {
   private final Points points;
   private final int axes;
-  private final long[] counts;
+  private final long[] counts; private final long[] weights;
 
   private DropLookup(Points points) {
     this.points = points;
     this.axes = points.space().axes();
-    this.counts = new long[points.size()];
+    this.counts = new long[points.size()]; this.weights = new long[points.size()];
   }
 
   public static BitSet of(Points points, List<Segment> segments) {
-    long[] counts = counts(points, segments);
+    long[] counts = at(points, segments).counts();
     var present = new BitSet();
     IntStream.range(0, counts.length).filter(point -> counts[point] > 0).forEach(present::set);
     return present;
   }
 
-  /// How many drops are at each of the points.
-  public static long[] counts(Points points, List<Segment> segments) {
+  /// How many drops are at each of some points, and their weight in thousandths.
+  public record Found(long[] counts, long[] weights) {}
+
+  public static Found at(Points points, List<Segment> segments) {
     var lookup = new DropLookup(points);
     int[] all = IntStream.range(0, points.size()).toArray();
     for (Segment segment : segments) {
       SegmentReader reader = segment.reader();
       reader.root().ifPresent(root -> lookup.visit(reader, root, all));
     }
-    return lookup.counts;
+    return new Found(lookup.counts, lookup.weights);
   }
 
   private void visit(SegmentReader reader, SegmentNode node, int[] candidates) {
@@ -52,12 +54,12 @@ public final class DropLookup {
     }
     SegmentLeaf leaf = reader.places(node);
     for (int point : inside) {
-      counts[point] += countAt(point, leaf);
+      addFrom(leaf, point);
     }
   }
 
   /// A binary search, since a leaf's places are in Z-order.
-  private long countAt(int point, SegmentLeaf leaf) {
+  private void addFrom(SegmentLeaf leaf, int point) {
     int low = 0;
     int high = leaf.size();
     while (low < high) {
@@ -66,15 +68,13 @@ public final class DropLookup {
           NestedGrid.compare(
               points.coordinates(), points.offset(point), leaf.coordinates(), middle * axes, axes);
       if (order == 0) {
-        return leaf.count(middle);
+        counts[point] += leaf.count(middle); weights[point] += leaf.weight(middle); return;
       } else if (order < 0) {
         high = middle;
       } else {
         low = middle + 1;
       }
-    }
-    return 0;
-  }
+    } }
 
   private boolean isInBox(int point, SegmentNode node) {
     for (int axis = 0; axis < axes; axis++) {

@@ -31,7 +31,7 @@ final class FarthestDrops {
   /// For each site that has any: per sector, a squared chord and then the drop's coordinates.
   private final double[] @Nullable [] farthestBySite;
 
-  private final long[] drops;
+  private final long[] drops; private final long[] weights;
 
   FarthestDrops(AuditRequest audit) {
     sites = audit.sites();
@@ -41,7 +41,7 @@ final class FarthestDrops {
     joinedBits = Integer.numberOfTrailingZeros(finestSectors(axes) / sectors);
     threshold = audit.counts() ? -1 : Math.pow(space.toChord(audit.beyond()), 2);
     farthestBySite = new double[sites.size()][];
-    drops = new long[audit.counts() ? sites.size() : 0];
+    drops = new long[audit.counts() ? sites.size() : 0]; weights = new long[drops.length];
   }
 
   static int sectors(AuditRequest audit) {
@@ -100,9 +100,9 @@ final class FarthestDrops {
         > space.distance(ofSite, at + 1, centre, sites.offset(site));
   }
 
-  void count(int site, long more) {
+  void count(int site, long more, long weight) {
     if (drops.length > 0) {
-      drops[site] += more;
+      drops[site] += more; weights[site] += weight;
     }
   }
 
@@ -122,8 +122,7 @@ final class FarthestDrops {
                   distance,
                   drop,
                   partition,
-                  survey == null ? 0 : drops[site],
-                  survey == null ? 0 : survey.nearest(site)));
+                  survey == null ? 0 : drops[site], survey == null ? 0 : weights[site], survey == null ? 0 : survey.nearest(site)));
         }
       }
     }

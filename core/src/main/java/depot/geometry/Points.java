@@ -150,9 +150,14 @@ public record Points(Space space, double[] coordinates) {
 
     /// Adds all of some points.
     public Builder addAll(Points points) {
-      reserve(points.coordinates.length);
-      System.arraycopy(points.coordinates, 0, coordinates, length, points.coordinates.length);
-      length += points.coordinates.length;
+      return addAll(points, 0, points.size());
+    }
+
+    Builder addAll(Points points, int from, int to) {
+      int more = points.offset(to - from);
+      reserve(more);
+      System.arraycopy(points.coordinates, points.offset(from), coordinates, length, more);
+      length += more;
       return this;
     }
 

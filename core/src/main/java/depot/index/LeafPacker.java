@@ -37,8 +37,20 @@ final class LeafPacker {
       put(columns[axis], places, base, SegmentLeaf.width(node, axis));
     }
     put(leaf.counts, places, 1, SegmentLeaf.countWidth(node));
+    if (node.weightCoding() != 0) {
+      putWeights(places, node.weightCoding());
+    }
     SegmentFormat.LONG.set(leaf.bytes, bits / Long.SIZE * Long.BYTES, pending);
     return node;
+  }
+
+  private void putWeights(int places, int coding) {
+    // The first axis has been packed, so its column is free.
+    long[] codes = columns[0];
+    for (int place = 0; place < places; place++) {
+      codes[place] = leaf.weights[place] / SegmentLeaf.weightStep(coding);
+    }
+    put(codes, places, 0, SegmentLeaf.weightWidth(coding));
   }
 
   private SegmentNode describe(int places) {
@@ -61,12 +73,12 @@ final class LeafPacker {
       box[axis] = requireAllowed(axis, SegmentLeaf.value(low, decimal));
       box[axes + axis] = requireAllowed(axis, SegmentLeaf.value(high, decimal));
     }
-    long drops = 0;
+    long drops = 0; long weight = 0;
     for (int place = 0; place < places; place++) {
-      drops += leaf.counts[place];
+      drops += leaf.counts[place]; weight += leaf.weight(place);
     }
     int splitLevel = NestedGrid.splitLevel(box, 0, box, axes, axes);
-    return new SegmentNode(0, 0, splitLevel, places, decimalAxes, drops, 0, box);
+    return new SegmentNode(0, 0, splitLevel, places, decimalAxes, drops, weight, leaf.weightCoding(places), 0, box);
   }
 
   /// Codes a column in decimal, and returns whether that lost nothing.

@@ -66,4 +66,9 @@ public final class PlaceCursor {
   public long count() {
     return leaf.count(place);
   }
+
+  /// What they weigh, in thousandths.
+  public long weight() {
+    return leaf.weight(place);
+  }
 }

@@ -1,4 +1,6 @@
 package depot.index;
+import depot.geometry.Weights;
+import depot.geometry.Drops;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -13,7 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/// An immutable multiset of drops: distinct *places* with their counts, in Z-order, under the
+/// An immutable multiset of drops: distinct *places* with their counts and weights, in Z-order, under the
 /// binary tree of the [NestedGrid]'s cells. The same bytes serve on the heap and in a mapped file.
 ///
 /// Coordinates are kept without loss, except that -0.0 becomes 0.0. Whatever is read is checked
@@ -25,8 +27,7 @@ public final class Segment {
   }
 
   private final MemorySegment bytes;
-  private final Space space;
-  private final long drops;
+  private final SegmentFormat.Layout layout; private final Space space; private final long drops; private final long weight;
   private final @Nullable SegmentClipper clipping;
   private final Runnable yieldPoint;
 
@@ -34,8 +35,11 @@ public final class Segment {
     this.bytes = bytes;
     this.clipping = clipping;
     this.yieldPoint = yieldPoint;
-    this.space = SegmentFormat.readTrailer(bytes);
-    this.drops = reader().root().map(SegmentNode::drops).orElse(0L);
+    this.layout = SegmentFormat.readTrailer(bytes);
+    this.space = layout.space();
+    Optional<SegmentNode> root = reader().root();
+    this.drops = root.map(SegmentNode::drops).orElse(0L);
+    this.weight = root.map(SegmentNode::weight).orElse(0L);
   }
 
   /// Reads only the end of the bytes; [#check] reads all of them.
@@ -45,6 +49,11 @@ public final class Segment {
 
   /// A segment on the heap.
   public static Segment of(Points drops) {
+    return of(Drops.of(drops));
+  }
+
+  /// A segment on the heap.
+  public static Segment of(Drops drops) {
     var sink = new HeapSink();
     write(drops, sink);
     return sink.segment();
@@ -57,11 +66,12 @@ public final class Segment {
     return sink.segment();
   }
 
-  /// Sorts the drops, which takes 12 bytes of heap for each.
-  public static void write(Points drops, Sink sink) {
-    var writer = new SegmentWriter(drops.space(), sink);
-    for (int drop : ZOrder.of(drops)) {
-      writer.add(drops.coordinates(), drops.offset(drop), 1);
+  /// Sorts the drops, which takes 12 bytes of heap for each row.
+  public static void write(Drops drops, Sink sink) {
+    var writer = new SegmentWriter(drops.space(), drops.isWeighted(), sink);
+    Points places = drops.places();
+    for (int row : ZOrder.of(places)) {
+      writer.add(places.coordinates(), places.offset(row), drops.count(row), drops.weight(row));
     }
     writer.finish();
   }
@@ -79,34 +89,49 @@ public final class Segment {
       Space space, List<Segment> parts, Optional<double[]> after, int maxPlaces) {
     var sink = new HeapSink();
     merge(space, parts, after, maxPlaces, sink);
-    return sink.segment();
+    Segment page = sink.segment();
+    // A part may have a column of weights that no drop of this page needs.
+    return page.hasWeights() ? of(page.toDrops()) : page;
   }
 
   /// Streams the drops of some parts, less those of others, into one segment.
   ///
-  /// @throws IllegalArgumentException if more drops are taken from a place than it has
+  /// @throws IllegalArgumentException if a place does not have what is taken from it
   public static void difference(Space space, List<Segment> parts, List<Segment> taken, Sink sink) {
     List<PlaceCursor> cursors = start(space, taken, Optional.empty());
     Set<PlaceCursor> negative = Set.copyOf(cursors);
     cursors.addAll(start(space, parts, Optional.empty()));
-    var writer = new SegmentWriter(space, sink);
-    var place = new double[space.axes()];
+    var writer = new SegmentWriter(space, anyHasWeights(parts) || anyHasWeights(taken), sink); var place = new double[space.axes()];
     for (var merged = new LoserTree(cursors, space.axes()); !merged.isExhausted(); ) {
       Points.copy(merged.least().coordinates(), merged.least().offset(), place, 0, space.axes());
       long count = 0;
+      long weight = 0;
       do {
-        count +=
-            negative.contains(merged.least()) ? -merged.least().count() : merged.least().count();
+        int sign = negative.contains(merged.least()) ? -1 : 1;
+        count += sign * merged.least().count();
+        weight += sign * merged.least().weight();
         merged.advance();
       } while (merged.splitBefore() == NestedGrid.NEVER);
       if (count < 0) {
         throw new IllegalArgumentException(
             "%s more drops are taken from a place than it has".formatted(-count));
+      } else if (!canWeigh(count, weight)) {
+        throw new IllegalArgumentException(
+            "%s drops are left at a place, with a weight of %s".formatted(count, Weights.decimal(weight)));
       } else if (count > 0) {
-        writer.add(place, 0, count);
+        writer.add(place, 0, count, weight);
       }
     }
     writer.finish();
+  }
+
+  /// Whether so many drops can have a weight of so many thousandths.
+  public static boolean canWeigh(long drops, long weight) {
+    return drops == 0 ? weight == 0 : weight >= drops;
+  }
+
+  private static boolean anyHasWeights(List<Segment> parts) {
+    return parts.stream().anyMatch(Segment::hasWeights);
   }
 
   /// A cursor at the first place, after a given one, of each part that has such a place.
@@ -128,7 +153,7 @@ public final class Segment {
 
   private static void merge(
       Space space, List<Segment> parts, Optional<double[]> after, long maxPlaces, Sink sink) {
-    var writer = new SegmentWriter(space, sink);
+    var writer = new SegmentWriter(space, anyHasWeights(parts), sink);
     long remaining = maxPlaces;
     for (var merged = new LoserTree(start(space, parts, after), space.axes());
         !merged.isExhausted();
@@ -137,7 +162,7 @@ public final class Segment {
         break;
       }
       PlaceCursor least = merged.least();
-      writer.add(least.coordinates(), least.offset(), least.count(), merged.splitBefore());
+      writer.add(least.coordinates(), least.offset(), least.count(), least.weight(), merged.splitBefore());
     }
     writer.finish();
   }
@@ -150,18 +175,37 @@ public final class Segment {
     return drops;
   }
 
+  /// What the drops weigh, in thousandths.
+  public long weight() {
+    return weight;
+  }
+
+  /// Whether it has room for weights. If not, every drop weighs 1.
+  public boolean hasWeights() {
+    return layout.weighted();
+  }
+
+  /// A row for each place, on the heap.
+  public Drops toDrops() {
+    var rows = new Drops.Builder(space, 16);
+    for (PlaceCursor places = places(); places.next(); ) {
+      rows.add(places.coordinates(), places.offset(), places.count(), places.weight());
+    }
+    return rows.build();
+  }
+
   public MemorySegment bytes() {
     return bytes;
   }
 
   /// A reader of the tree, for one thread.
   public SegmentReader reader() {
-    return clipping == null ? new SegmentReader(bytes, space, yieldPoint) : clipping.reader();
+    return clipping == null ? new SegmentReader(bytes, layout, yieldPoint) : clipping.reader();
   }
 
   /// A view of the drops in an area, for reading: its [#bytes] are still those of the whole.
   public Segment clippedTo(Area area) {
-    return new Segment(bytes, new SegmentClipper(bytes, area, yieldPoint), yieldPoint);
+    return new Segment(bytes, new SegmentClipper(bytes, layout, area, yieldPoint), yieldPoint);
   }
 
   /// A view whose readers call `yieldPoint` before each small piece of work. It may block to pause
@@ -178,10 +222,10 @@ public final class Segment {
     return new PlaceCursor(reader(), space.axes());
   }
 
-  /// Reads every byte against its checksum, and checks the order and the total count of the places.
+  /// Reads every byte against its checksum, and checks the order and the totals of the places.
   public void check() {
     SegmentFormat.readTrailer(bytes);
-    long counted = 0;
+    long counted = 0; long weighed = 0;
     double[] last = null;
     int axes = space.axes();
     for (PlaceCursor places = places(); places.next(); ) {
@@ -195,10 +239,14 @@ public final class Segment {
             "a place of %s drops in a segment of %s".formatted(places.count(), drops));
       }
       last = Arrays.copyOfRange(places.coordinates(), at, at + axes);
+      if (!canWeigh(places.count(), places.weight()) || places.weight() > weight - weighed) {
+        throw new DamagedSegmentException("a place of %s drops has an impossible weight".formatted(places.count()));
+      }
       counted += places.count();
+      weighed += places.weight();
     }
-    if (counted != drops) {
-      throw new DamagedSegmentException("%s drops in a segment of %s".formatted(counted, drops));
+    if (counted != drops || weighed != weight) {
+      throw new DamagedSegmentException("%s drops in a segment of %s, weighing %s of its %s".formatted(counted, drops, Weights.decimal(weighed), Weights.decimal(weight)));
     }
   }
 

@@ -18,17 +18,17 @@ final class SegmentClipper {
   private record ClippedLeaf(SegmentNode whole, BitSet kept) {}
 
   private final MemorySegment bytes;
-  private final Area area;
+  private final SegmentFormat.Layout layout; private final Area area;
   private final Runnable yieldPoint;
   private final IdentityHashMap<SegmentNode, Branch> branches = new IdentityHashMap<>();
   private final IdentityHashMap<SegmentNode, ClippedLeaf> clippedLeaves = new IdentityHashMap<>();
   private final Optional<SegmentNode> root;
 
-  SegmentClipper(MemorySegment bytes, Area area, Runnable yieldPoint) {
+  SegmentClipper(MemorySegment bytes, SegmentFormat.Layout layout, Area area, Runnable yieldPoint) { this.layout = layout;
     this.bytes = bytes;
     this.area = area;
     this.yieldPoint = yieldPoint;
-    var reader = new SegmentReader(bytes, area.space(), yieldPoint);
+    var reader = new SegmentReader(bytes, layout, yieldPoint);
     this.root = reader.root().flatMap(node -> clip(reader, node));
   }
 
@@ -51,7 +51,7 @@ final class SegmentClipper {
       return left.or(() -> right);
     }
     SegmentNode branch =
-        replace(node, node.splitLevel(), 0, left.get().drops() + right.get().drops());
+        replace(node, node.splitLevel(), 0, left.get().drops() + right.get().drops(), left.get().weight() + right.get().weight());
     branches.put(branch, new Branch(left.get(), right.get()));
     return Optional.of(branch);
   }
@@ -60,13 +60,13 @@ final class SegmentClipper {
     int axes = node.axes();
     double[] places = leaf.coordinates();
     var kept = new BitSet();
-    long drops = 0;
+    long drops = 0; long weight = 0;
     for (int place = 0; place < leaf.size(); place++) {
       // One place may have to be tested against every edge.
       yieldPoint.run();
       if (area.contains(places, place * axes)) {
         kept.set(place);
-        drops += leaf.count(place);
+        drops += leaf.count(place); weight += leaf.weight(place);
       }
     }
     if (kept.isEmpty()) {
@@ -74,20 +74,20 @@ final class SegmentClipper {
     }
     int first = kept.nextSetBit(0) * axes;
     int splitLevel = NestedGrid.splitLevel(places, first, places, (kept.length() - 1) * axes, axes);
-    SegmentNode clipped = replace(node, splitLevel, kept.cardinality(), drops);
+    SegmentNode clipped = replace(node, splitLevel, kept.cardinality(), drops, weight);
     clippedLeaves.put(clipped, new ClippedLeaf(node, kept));
     return Optional.of(clipped);
   }
 
   /// The box stays as it was, which costs an audit a little time and nothing else.
-  private static SegmentNode replace(SegmentNode node, int splitLevel, int places, long drops) {
+  private static SegmentNode replace(SegmentNode node, int splitLevel, int places, long drops, long weight) {
     return new SegmentNode(
-        node.start(), node.offset(), splitLevel, places, 0, drops, 0, node.box());
+        node.start(), node.offset(), splitLevel, places, 0, drops, weight, 0, 0, node.box());
   }
 
   private final class Reader extends SegmentReader {
     Reader() {
-      super(bytes, area.space(), yieldPoint);
+      super(bytes, layout, yieldPoint);
     }
 
     @Override
@@ -119,7 +119,7 @@ final class SegmentClipper {
       for (int to = 0, from = -1; to < places; to++) {
         from = clipped.kept().nextSetBit(from + 1);
         System.arraycopy(leaf.coordinates, from * axes, leaf.coordinates, to * axes, axes);
-        leaf.counts[to] = leaf.counts[from];
+        leaf.counts[to] = leaf.counts[from]; leaf.weights[to] = leaf.weights[from];
       }
       leaf.size = places;
       return leaf;

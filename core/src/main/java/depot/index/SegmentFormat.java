@@ -1,4 +1,5 @@
 package depot.index;
+import depot.geometry.Weights;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
@@ -15,9 +16,13 @@ import java.util.zip.CRC32C;
 /// ```
 /// segment = subtree? trailer
 /// subtree = places record | subtree subtree record          places: see SegmentLeaf
-/// record  = checksum:4 splitLevel:2 places:1 decimalAxes:1 drops:8 link:8 box:16·axes
-/// trailer = checksum:4 "DSEG" version:1 space:1
+/// record  = checksum:4 splitLevel:2 places:1 decimalAxes:1 drops:8 link:8 box:16·axes weights?
+/// weights = weight:8 coding:2                               in each record, or in none
+/// trailer = checksum:4 "DSEG" version:1 (space + 16·columns):1
 /// ```
+///
+/// `columns` has a bit for each optional column, and the weights' is the lowest. The version is 1
+/// with none of them, and otherwise 2.
 ///
 /// A checksum is the CRC-32C of the rest, plus the offset, so that a misplaced write fails too.
 final class SegmentFormat {
@@ -30,11 +35,21 @@ final class SegmentFormat {
       MethodHandles.byteArrayViewVarHandle(short[].class, LITTLE_ENDIAN);
   private static final int MAGIC = 'D' | 'S' << 8 | 'E' << 16 | 'G' << 24;
   private static final byte VERSION = 1;
+  private static final byte VERSION_WITH_COLUMNS = 2;
+  private static final int WEIGHTS_COLUMN = 1 << 4;
   private static final int BOX_OFFSET = 24;
+  private static final int WEIGHTS_BYTES = Long.BYTES + Short.BYTES;
+
+  /// What a trailer says of the rest.
+  record Layout(Space space, boolean weighted) {
+    int recordBytes() {
+      return weightsOffset(space.axes()) + (weighted ? WEIGHTS_BYTES : 0);
+    }
+  }
 
   private SegmentFormat() {}
 
-  static int recordBytes(int axes) {
+  private static int weightsOffset(int axes) {
     return BOX_OFFSET + 2 * axes * Double.BYTES;
   }
 
@@ -47,48 +62,58 @@ final class SegmentFormat {
     for (int i = 0; i < node.box().length; i++) {
       LONG.set(record, BOX_OFFSET + i * Double.BYTES, Double.doubleToRawLongBits(node.box()[i]));
     }
+    int weights = weightsOffset(node.axes());
+    if (record.length > weights) {
+      LONG.set(record, weights, node.weight());
+      SHORT.set(record, weights + Long.BYTES, (short) node.weightCoding());
+    }
     writeChecksum(record, node.offset());
   }
 
   /// Reads the record that ends the subtree in `[start, end)`, through the scratch array `record`.
-  static SegmentNode readRecord(MemorySegment segment, long start, long end, byte[] record) {
+  static SegmentNode readRecord(MemorySegment segment, long start, long end, int axes, byte[] record) {
     long offset = end - record.length;
     readChecked(segment, start, offset, record);
-    var box = new double[(record.length - BOX_OFFSET) / Double.BYTES];
+    var box = new double[2 * axes];
     for (int i = 0; i < box.length; i++) {
       box[i] = Double.longBitsToDouble((long) LONG.get(record, BOX_OFFSET + i * Double.BYTES));
     }
+    long drops = (long) LONG.get(record, 8);
+    int weights = weightsOffset(axes);
+    boolean weighted = record.length > weights;
     return new SegmentNode(
         start,
         offset,
         (short) SHORT.get(record, 4),
         Byte.toUnsignedInt(record[6]),
-        record[7],
-        (long) LONG.get(record, 8),
+        record[7], drops,
+        weighted ? (long) LONG.get(record, weights) : drops * Weights.UNIT,
+        weighted ? Short.toUnsignedInt((short) SHORT.get(record, weights + Long.BYTES)) : 0,
         (long) LONG.get(record, 16),
         box);
   }
 
-  static byte[] trailer(Space space, long offset) {
+  static byte[] trailer(Layout layout, long offset) {
     var trailer = new byte[TRAILER_BYTES];
     INT.set(trailer, 4, MAGIC);
-    trailer[8] = VERSION;
-    trailer[9] = (byte) space.ordinal();
+    trailer[8] = layout.weighted ? VERSION_WITH_COLUMNS : VERSION;
+    trailer[9] = (byte) (layout.space.ordinal() + (layout.weighted ? WEIGHTS_COLUMN : 0));
     writeChecksum(trailer, offset);
     return trailer;
   }
 
-  static Space readTrailer(MemorySegment segment) {
+  static Layout readTrailer(MemorySegment segment) {
     var trailer = new byte[TRAILER_BYTES];
     readChecked(segment, 0, segment.byteSize() - TRAILER_BYTES, trailer);
-    int space = Byte.toUnsignedInt(trailer[9]);
+    boolean weighted = trailer[8] == VERSION_WITH_COLUMNS;
+    int space = Byte.toUnsignedInt(trailer[9]) ^ (weighted ? WEIGHTS_COLUMN : 0);
     if ((int) INT.get(trailer, 4) != MAGIC
-        || trailer[8] != VERSION
+        || (trailer[8] != VERSION && !weighted)
         || space >= Space.values().length) {
       throw new DamagedSegmentException(
-          "not a segment of format %s: format %s, space %s".formatted(VERSION, trailer[8], space));
+          "not a segment of format 1 or 2: format %s, space %s".formatted(trailer[8], space));
     }
-    return Space.values()[space];
+    return new Layout(Space.values()[space], weighted);
   }
 
   static int checksum(byte[] bytes, int from, int to) {

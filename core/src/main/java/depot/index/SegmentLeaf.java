@@ -1,4 +1,5 @@
 package depot.index;
+import depot.geometry.Weights;
 
 import java.util.Arrays;
 
@@ -6,20 +7,31 @@ import java.util.Arrays;
 ///
 /// Each axis is a column of integer codes, less the code of the box's low edge, in as few bits as
 /// the box's width needs. A code is the coordinate in units of 1e-7 if that is lossless for the
-/// whole column, and otherwise the double's own bits. A last column holds each count less one.
+/// whole column, and otherwise the double's own bits. The next column holds each count less one.
+///
+/// A last column holds each place's weight, unless every drop weighs 1. The low byte of the node's
+/// `weightCoding` is that column's width, or 0, and the high byte says by which power of ten its
+/// thousandths were divided.
 public final class SegmentLeaf {
   /// An audit's work grows with the square root of this; the tree's share of the bytes falls with
   /// it.
   static final int CAPACITY = 128;
 
-  /// Five columns of 64 bits, and room for the last access to overhang.
-  static final int MAX_BYTES = (5 * CAPACITY + 2) * Long.BYTES;
+  /// Six columns of 64 bits, and room for the last access to overhang.
+  static final int MAX_BYTES = (6 * CAPACITY + 2) * Long.BYTES;
 
   private static final double DECIMAL_UNITS = 1e7;
+
+  private static final long[] WEIGHT_STEPS = {1, 10, 100, Weights.UNIT};
 
   private final int axes;
   final double[] coordinates;
   final long[] counts = new long[CAPACITY + 1];
+  final long[] weights = new long[CAPACITY + 1];
+
+  /// False if every drop weighs 1, and the [#weights] are not filled in.
+  boolean weighted;
+
   final byte[] bytes = new byte[MAX_BYTES];
   int size;
 
@@ -41,8 +53,13 @@ public final class SegmentLeaf {
     return counts[place];
   }
 
+  /// What the drops at a place weigh, in thousandths.
+  public long weight(int place) {
+    return weighted ? weights[place] : counts[place] * Weights.UNIT;
+  }
+
   static int packedBytes(SegmentNode leaf) {
-    int bitsEach = countWidth(leaf);
+    int bitsEach = countWidth(leaf) + weightWidth(leaf.weightCoding());
     for (int axis = 0; axis < leaf.axes(); axis++) {
       bitsEach += width(leaf, axis);
     }
@@ -68,6 +85,12 @@ public final class SegmentLeaf {
     }
     for (int place = 0; width > 0 && place < places; place++) {
       counts[place] = 1 + get(column + place * width, width);
+    }
+    column += width * leaf.places();
+    width = weightWidth(leaf.weightCoding());
+    weighted = width > 0;
+    for (int place = 0; weighted && place < places; place++) {
+      weights[place] = get(column + place * width, width) * weightStep(leaf.weightCoding());
     }
     return inBox;
   }
@@ -115,6 +138,37 @@ public final class SegmentLeaf {
 
   static int countWidth(SegmentNode leaf) {
     return Long.SIZE - Long.numberOfLeadingZeros(leaf.drops() - leaf.places());
+  }
+
+  /// The most compact coding for the weights of the first places.
+  int weightCoding(int places) {
+    if (!weighted) {
+      return 0;
+    }
+    boolean plain = true;
+    int power = WEIGHT_STEPS.length - 1;
+    long greatest = 0;
+    for (int place = 0; place < places; place++) {
+      plain &= weights[place] == counts[place] * Weights.UNIT;
+      greatest = Math.max(greatest, weights[place]);
+      while (weights[place] % WEIGHT_STEPS[power] != 0) {
+        power--;
+      }
+    }
+    int width = Long.SIZE - Long.numberOfLeadingZeros(greatest / WEIGHT_STEPS[power]);
+    return plain ? 0 : power << Byte.SIZE | width;
+  }
+
+  static boolean isWeightCoding(int coding) {
+    return weightWidth(coding) < Long.SIZE && coding >> Byte.SIZE < WEIGHT_STEPS.length;
+  }
+
+  static int weightWidth(int coding) {
+    return coding & 0xFF;
+  }
+
+  static long weightStep(int coding) {
+    return WEIGHT_STEPS[coding >> Byte.SIZE];
   }
 
   static long code(double value, boolean decimal) {

@@ -7,6 +7,8 @@ package depot.index;
 /// @param splitLevel the coarsest level that separates its places
 /// @param places how many a leaf has; 0 for an inner node
 /// @param decimalAxes one bit for each axis that a leaf codes in decimal
+/// @param weight of its drops, in thousandths
+/// @param weightCoding how a leaf packs its places' weights; see [SegmentLeaf]
 /// @param link an inner node's left child, or the checksum of a leaf's places
 /// @param box the least coordinate on each axis, then the greatest
 public record SegmentNode(
@@ -15,7 +17,7 @@ public record SegmentNode(
     int splitLevel,
     int places,
     int decimalAxes,
-    long drops,
+    long drops, long weight, int weightCoding,
     long link,
     double[] box) {
   public boolean isLeaf() {

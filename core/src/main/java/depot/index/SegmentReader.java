@@ -20,11 +20,11 @@ public class SegmentReader {
   private final byte[] record;
   private final SegmentLeaf leaf;
 
-  SegmentReader(MemorySegment bytes, Space space, Runnable yieldPoint) {
+  SegmentReader(MemorySegment bytes, SegmentFormat.Layout layout, Runnable yieldPoint) {
     this.bytes = bytes;
-    this.space = space;
+    this.space = layout.space();
     this.yieldPoint = yieldPoint;
-    this.record = new byte[SegmentFormat.recordBytes(space.axes())];
+    this.record = new byte[layout.recordBytes()];
     this.leaf = new SegmentLeaf(space.axes());
   }
 
@@ -118,7 +118,7 @@ public class SegmentReader {
 
   private SegmentNode read(long start, long end, int parentLevel) {
     yieldPoint.run();
-    SegmentNode node = SegmentFormat.readRecord(bytes, start, end, record);
+    SegmentNode node = SegmentFormat.readRecord(bytes, start, end, space.axes(), record);
     require(
         node.splitLevel() > parentLevel && node.splitLevel() <= NestedGrid.NEVER,
         node,
@@ -127,6 +127,7 @@ public class SegmentReader {
         node.places() <= SegmentLeaf.CAPACITY && node.drops() >= node.places(),
         node,
         "has impossible counts");
+    require(SegmentLeaf.isWeightCoding(node.weightCoding()), node, "has impossible weights");
     require(
         node.isLeaf() || (node.link() >= start && node.link() < node.offset() - record.length),
         node,

@@ -12,7 +12,7 @@ import java.util.ArrayDeque;
 final class SegmentWriter {
   private record Subtree(SegmentNode root, int splitBefore) {}
 
-  private final Space space;
+  private final SegmentFormat.Layout layout;
   private final int axes;
   private final Segment.Sink sink;
   private final byte[] record;
@@ -22,32 +22,33 @@ final class SegmentWriter {
   private final ArrayDeque<Subtree> path = new ArrayDeque<>();
   private long written;
 
-  SegmentWriter(Space space, Segment.Sink sink) {
-    this.space = space;
+  /// @param weighted false if every drop will weigh 1
+  SegmentWriter(Space space, boolean weighted, Segment.Sink sink) {
+    this.layout = new SegmentFormat.Layout(space, weighted);
     this.axes = space.axes();
     this.sink = sink;
-    this.record = new byte[SegmentFormat.recordBytes(axes)];
+    this.record = new byte[layout.recordBytes()];
     this.buffered = new SegmentLeaf(axes);
-    this.packer = new LeafPacker(space, buffered);
+    this.buffered.weighted = weighted; this.packer = new LeafPacker(space, buffered);
   }
 
-  void add(double[] coordinates, int offset, long count) {
+  void add(double[] coordinates, int offset, long count, long weight) {
     int last = buffered.size - 1;
     int split =
         last < 0
             ? 0
             : NestedGrid.splitLevel(buffered.coordinates, last * axes, coordinates, offset, axes);
-    add(coordinates, offset, count, split);
+    add(coordinates, offset, count, weight, split);
   }
 
   /// For a caller that knows the level that separates this place from the last.
-  void add(double[] coordinates, int offset, long count, int split) {
+  void add(double[] coordinates, int offset, long count, long weight, int split) {
     if (split == NestedGrid.NEVER) {
-      buffered.counts[buffered.size - 1] += count;
+      buffered.counts[buffered.size - 1] += count; buffered.weights[buffered.size - 1] += weight;
       return;
     }
     Points.copy(coordinates, offset, buffered.coordinates, buffered.size * axes, axes);
-    buffered.counts[buffered.size] = count;
+    buffered.counts[buffered.size] = count; buffered.weights[buffered.size] = weight;
     splitBefore[buffered.size++] = split;
     if (buffered.size > SegmentLeaf.CAPACITY) {
       writeLeaf();
@@ -59,7 +60,7 @@ final class SegmentWriter {
       writeLeaf();
     }
     joinFinerThan(0);
-    sink.append(SegmentFormat.trailer(space, written), SegmentFormat.TRAILER_BYTES);
+    sink.append(SegmentFormat.trailer(layout, written), SegmentFormat.TRAILER_BYTES);
   }
 
   private void writeLeaf() {
@@ -76,7 +77,7 @@ final class SegmentWriter {
             shape.splitLevel(),
             places,
             shape.decimalAxes(),
-            shape.drops(),
+            shape.drops(), shape.weight(), shape.weightCoding(),
             checksum,
             shape.box()),
         splitBefore[0]);
@@ -84,7 +85,7 @@ final class SegmentWriter {
     System.arraycopy(
         buffered.coordinates, places * axes, buffered.coordinates, 0, buffered.size * axes);
     System.arraycopy(buffered.counts, places, buffered.counts, 0, buffered.size);
-    System.arraycopy(splitBefore, places, splitBefore, 0, buffered.size);
+    System.arraycopy(buffered.weights, places, buffered.weights, 0, buffered.size); System.arraycopy(splitBefore, places, splitBefore, 0, buffered.size);
   }
 
   /// How many places lie in the largest cell that starts at the first of them and fits a leaf.
@@ -115,9 +116,7 @@ final class SegmentWriter {
               written,
               right.splitBefore(),
               0,
-              0,
-              drops,
-              left.root().offset(),
+              0, drops, left.root().weight() + right.root().weight(), 0, left.root().offset(),
               box),
           left.splitBefore());
     }

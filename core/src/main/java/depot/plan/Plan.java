@@ -1,4 +1,7 @@
 package depot.plan;
+import java.util.Arrays;
+import java.math.BigDecimal;
+import depot.geometry.Weights;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -87,18 +90,36 @@ public record Plan(
   /// @param nearest for each site, the distance to the nearest of them, or 0 if it has none; null
   ///   if the plan does not say
   /// @param distances null if the plan does not say
+  /// @param thousandths for each site, the [weight][Weights] of its drops; null if that is their
+  ///   count at every site
   public record SiteStatistics(
       double[] farthestDrop,
       int farthestPartition,
       long[] drops,
       double[] radii,
       double @Nullable [] nearest,
-      @Nullable Distances distances)
-      implements ServiceRule.Details {
+      @Nullable Distances distances, long @Nullable [] thousandths) implements ServiceRule.Details {
+    /// Leaves out weights that say no more than the counts.
+    public SiteStatistics {
+      if (Arrays.equals(thousandths, Arrays.stream(drops).map(it -> it * Weights.UNIT).toArray())) {
+        thousandths = null;
+      }
+    }
+
+    /// For drops that each weigh 1.
+    public SiteStatistics(double[] farthestDrop, int farthestPartition, long[] drops, double[] radii, double @Nullable [] nearest, @Nullable Distances distances) {
+      this(farthestDrop, farthestPartition, drops, radii, nearest, distances, null);
+    }
+
     /// Only the figures that every exact plan must have.
     public SiteStatistics(
         double[] farthestDrop, int farthestPartition, long[] drops, double[] radii) {
       this(farthestDrop, farthestPartition, drops, radii, null, null);
+    }
+
+    /// For each site, the weight of its drops in thousandths, whether or not they were given any.
+    public long[] weightsInThousandths() {
+      return thousandths != null ? thousandths : Arrays.stream(drops).map(it -> it * Weights.UNIT).toArray();
     }
   }
 
@@ -263,6 +284,21 @@ public record Plan(
     return question.goal() instanceof Goal.MinRadius goal
         ? goal.k()
         : sites().size() - fixedSites();
+  }
+
+  /// What the covered drops weigh. Empty if each site's drops weigh as much as they number, and for
+  /// a one-round plan.
+  public Optional<BigDecimal> weight() {
+    return weights().map(all -> Weights.decimal(Arrays.stream(all).sum()));
+  }
+
+  /// The same for the drops of one site.
+  public Optional<BigDecimal> weight(int site) {
+    return weights().map(all -> Weights.decimal(all[site]));
+  }
+
+  private Optional<long[]> weights() {
+    return details(SiteStatistics.class).map(SiteStatistics::thousandths);
   }
 
   /// How many drops lie outside the question's area.

@@ -1,4 +1,6 @@
 package depot.query;
+import depot.geometry.Weights;
+import depot.index.Segment;
 
 import static depot.query.QueryFields.allocate;
 import static depot.query.QueryFields.points;
@@ -15,29 +17,31 @@ import java.util.ArrayList;
 ///
 /// ```
 /// result = count:4 (sampledDistance:8)* (site:4 sector:1 partition:4 distance:8 drops:8
-///          nearest:8? point)*, with nearest only if there are drops
+///          weight:8? nearest:8? point)*, with nearest only if there are drops
 /// ```
+///
+/// The weight is there, and the sector's highest bit is set, only if it differs from the count of
+/// drops. That cannot be below format level 5.
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 final class AuditResultCodec {
-  private static final int FINDING_BYTES = 25;
+  private static final int FINDING_BYTES = 25; private static final int HAS_WEIGHT = 0x80;
 
   private AuditResultCodec() {}
 
   static byte[] encode(AuditResult result, Space space) {
     int counting = (int) result.findings().stream().filter(it -> it.drops() > 0).count();
-    ByteBuffer bytes =
-        allocate(
+    int weighted = (int) result.findings().stream().filter(AuditResultCodec::hasWeight).count(); ByteBuffer bytes = allocate(
             Integer.BYTES
-                + Double.BYTES * (result.sample().length + counting)
+                + Double.BYTES * (result.sample().length + counting) + Long.BYTES * weighted
                 + result.findings().size() * (FINDING_BYTES + space.axes() * Double.BYTES));
     bytes.putInt(result.sample().length);
     for (double distance : result.sample()) {
       bytes.putDouble(distance);
     }
     for (AuditResult.Finding finding : result.findings()) {
-      bytes.putInt(finding.site()).put((byte) finding.sector()).putInt(finding.partition());
+      int flags = hasWeight(finding) ? HAS_WEIGHT : 0; bytes.putInt(finding.site()).put((byte) (finding.sector() | flags)).putInt(finding.partition());
       bytes.putDouble(finding.distance()).putLong(finding.drops());
-      if (finding.drops() > 0) {
+      if (hasWeight(finding)) { bytes.putLong(finding.weight()); } if (finding.drops() > 0) {
         bytes.putDouble(finding.nearest());
       }
       for (double coordinate : finding.drop()) {
@@ -45,6 +49,10 @@ final class AuditResultCodec {
       }
     }
     return bytes.array();
+  }
+
+  private static boolean hasWeight(AuditResult.Finding finding) {
+    return finding.weight() != finding.drops() * Weights.UNIT;
   }
 
   static AuditResult decode(ByteBuffer source, Points sites) {
@@ -67,22 +75,22 @@ final class AuditResultCodec {
           var findings = new ArrayList<AuditResult.Finding>();
           while (bytes.hasRemaining()) {
             int site = bytes.getInt();
-            int sector = Byte.toUnsignedInt(bytes.get());
+            int flagged = Byte.toUnsignedInt(bytes.get()); int sector = flagged & ~HAS_WEIGHT;
             int partition = bytes.getInt();
             double distance = bytes.getDouble();
             long drops = bytes.getLong();
-            double nearest = drops > 0 ? bytes.getDouble() : 0;
+            long weight = flagged == sector ? drops * Weights.UNIT : bytes.getLong(); double nearest = drops > 0 ? bytes.getDouble() : 0;
             double[] drop =
                 points(bytes, sites.space(), sites.space().axes() * Double.BYTES).coordinates();
             var finding =
-                new AuditResult.Finding(site, sector, distance, drop, partition, drops, nearest);
+                new AuditResult.Finding(site, sector, distance, drop, partition, drops, weight, nearest);
             boolean inOrder = findings.isEmpty() || findings.getLast().slot() < finding.slot();
             require(
                 inOrder
                     && site >= 0
                     && site < sites.size()
                     && distance >= 0
-                    && drops >= 0
+                    && drops >= 0 && (flagged == sector || (hasWeight(finding) && Segment.canWeigh(drops, weight)))
                     && nearest >= 0,
                 "a finding of site %s at distance %s",
                 site,

@@ -49,7 +49,7 @@ final class NearestSiteCheck implements RuleCheck {
     for (int place = 0; place < places.size(); place++) {
       int[] nearest = search.nearest(place, -1);
       toSite[place] = minDistance(places, place, nearest);
-      counter.add(nearest, toSite[place], counts[place]);
+      counter.add(nearest, toSite[place], counts[place], drops.weights()[place]);
     }
     distances.add(toSite, counts);
     idleCounters.add(counter);
@@ -74,7 +74,7 @@ final class NearestSiteCheck implements RuleCheck {
         .map(it ->
             new PartialVerification.NearestSiteGroup(
                 it.getKey(),
-                it.getValue().drops(),
+                it.getValue().drops(), it.getValue().weight(),
                 it.getValue().radius(),
                 it.getValue().nearest()))
         .toList();
@@ -101,7 +101,7 @@ final class NearestSiteCheck implements RuleCheck {
     if (statistics != null && !plan.sites().isEmpty()) {
       errors.require(
           statistics.drops().length == plan.sites().size()
-              && statistics.radii().length == plan.sites().size()
+              && statistics.weightsInThousandths().length == plan.sites().size() && statistics.radii().length == plan.sites().size()
               && (statistics.nearest() == null
                   || statistics.nearest().length == plan.sites().size()),
           "there are figures for more or fewer than the %s sites",

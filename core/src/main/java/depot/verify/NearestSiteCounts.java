@@ -9,47 +9,49 @@ import java.util.Map;
 /// sites. For one thread.
 final class NearestSiteCounts {
   /// Drops that have the same nearest sites, and the distances of the farthest and the nearest.
-  record Group(long drops, double radius, double nearest) {
+  ///
+  /// @param weight in thousandths
+  record Group(long drops, long weight, double radius, double nearest) {
     Group plus(Group other) {
       return new Group(
-          drops + other.drops, Math.max(radius, other.radius), Math.min(nearest, other.nearest));
+          drops + other.drops, weight + other.weight, Math.max(radius, other.radius), Math.min(nearest, other.nearest));
     }
   }
 
-  private final long[] drops;
+  private final long[] drops; private final long[] weights;
   private final double[] radii;
   private final double[] nearest;
   private final Map<List<Integer>, Group> ties = new HashMap<>();
 
   NearestSiteCounts(int sites) {
-    drops = new long[sites];
+    drops = new long[sites]; weights = new long[sites];
     radii = new double[sites];
     nearest = new double[sites];
     Arrays.fill(nearest, Double.POSITIVE_INFINITY);
   }
 
-  void add(int[] nearestSites, double distance, long count) {
+  void add(int[] nearestSites, double distance, long count, long weight) {
     if (nearestSites.length == 1) {
       int site = nearestSites[0];
-      drops[site] += count;
+      drops[site] += count; weights[site] += weight;
       radii[site] = Math.max(radii[site], distance);
       nearest[site] = Math.min(nearest[site], distance);
     } else {
       List<Integer> sites = Arrays.stream(nearestSites).sorted().boxed().toList();
-      ties.merge(sites, new Group(count, distance, distance), Group::plus);
+      ties.merge(sites, new Group(count, weight, distance, distance), Group::plus);
     }
   }
 
   void add(PartialVerification.NearestSiteGroup served) {
     ties.merge(
-        served.sites(), new Group(served.drops(), served.radius(), served.nearest()), Group::plus);
+        served.sites(), new Group(served.drops(), served.weight(), served.radius(), served.nearest()), Group::plus);
   }
 
   void addTo(Map<List<Integer>, Group> groups) {
     for (int site = 0; site < drops.length; site++) {
       if (drops[site] > 0) {
         groups.merge(
-            List.of(site), new Group(drops[site], radii[site], nearest[site]), Group::plus);
+            List.of(site), new Group(drops[site], weights[site], radii[site], nearest[site]), Group::plus);
       }
     }
     ties.forEach((sites, group) -> groups.merge(sites, group, Group::plus));

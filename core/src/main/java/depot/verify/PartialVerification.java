@@ -25,7 +25,9 @@ public record PartialVerification(
     @Nullable String heavyBall,
     DistanceCounts distances) {
   /// Drops that have the same nearest sites, and the distances of the farthest and the nearest.
-  public record NearestSiteGroup(List<Integer> sites, long drops, double radius, double nearest) {}
+  ///
+  /// @param weight in thousandths
+  public record NearestSiteGroup(List<Integer> sites, long drops, long weight, double radius, double nearest) {}
 
   /// @param sum of the drops' distances to their sites
   /// @param below for each end of the intervals that the plan gives its percentiles, how many drops

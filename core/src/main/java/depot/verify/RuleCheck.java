@@ -15,7 +15,8 @@ interface RuleCheck {
   ///
   /// @param vectors of the places, as [ReferenceGeometry#vectors] gives them
   /// @param counts how many drops are at each place
-  record DropsInScope(int partition, Points places, double[] vectors, long[] counts) {}
+  /// @param weights what they weigh there, in thousandths
+  record DropsInScope(int partition, Points places, double[] vectors, long[] counts, long[] weights) {}
 
   static RuleCheck of(ServiceRule rule, Plan plan) {
     return switch (rule) {

@@ -1,4 +1,7 @@
 package depot.verify;
+import java.util.Optional;
+import depot.geometry.Weights;
+import java.util.function.ToLongFunction;
 
 import depot.plan.Plan;
 import java.util.Arrays;
@@ -6,7 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
-/// Checks each site's count of drops, its radius and its nearest drop, whichever way ties were
+/// Checks each site's count of drops, their weight, its radius and its nearest drop, whichever way ties were
 /// broken.
 ///
 /// @param groups the drops, by their set of nearest sites
@@ -15,7 +18,7 @@ record SiteStatisticsCheck(
   private static final double NEAREST_TOLERANCE_RADII = 1e-6;
 
   void report(VerificationErrors errors) {
-    checkCounts(errors);
+    if (checkCounts(errors)) { checkWeights(errors); }
     checkRadii(errors);
     double[] nearest = stated.nearest();
     if (nearest != null) {
@@ -48,28 +51,80 @@ record SiteStatisticsCheck(
     }
   }
 
-  private void checkCounts(VerificationErrors errors) {
-    long seen = groups.values().stream().mapToLong(NearestSiteCounts.Group::drops).sum();
-    errors.require(
-        Arrays.stream(stated.drops()).allMatch(drops -> drops >= 0 && drops <= seen)
-            && Arrays.stream(stated.drops()).sum() == seen,
-        "the sites' drops do not add up to %s",
-        seen);
-    var assignment = new TieAssignment(stated.drops());
-    // Drops with no choice go first, so that they never have to displace others.
-    groups.entrySet().stream()
-        .sorted(
-            Map.Entry.comparingByKey(
-                Comparator.<List<Integer>>comparingInt(List::size).thenComparing(List::toString)))
-        .filter(group -> !assignment.place(group.getKey(), group.getValue().drops()))
-        .findFirst()
+  /// Says whether they are right. If not, the weights are wrong for the same reason.
+  private boolean checkCounts(VerificationErrors errors) {
+    long seen = total(NearestSiteCounts.Group::drops);
+    boolean addUp = addUpTo(stated.drops(), seen);
+    errors.require(addUp, "the sites' drops do not add up to %s", seen);
+    Optional<Map.Entry<List<Integer>, NearestSiteCounts.Group>> unplaced =
+        firstWithoutRoom(stated.drops(), NearestSiteCounts.Group::drops);
+    unplaced.ifPresent(group ->
+        errors.require(
+            false,
+            "%s drops are nearest to the sites numbered %s, whose counts %s have no room for them",
+            group.getValue().drops(),
+            group.getKey(),
+            group.getKey().stream().map(site -> stated.drops()[site]).toList()));
+    return addUp && unplaced.isEmpty();
+  }
+
+  /// A plan that gives no weights says that each site's drops weigh as much as they number.
+  private void checkWeights(VerificationErrors errors) {
+    long[] weights = stated.weightsInThousandths();
+    long seen = total(NearestSiteCounts.Group::weight);
+    if (!addUpTo(weights, seen)) {
+      errors.require(
+          false,
+          "the drops weigh %s, but %s",
+          Weights.decimal(seen),
+          stated.thousandths() == null ? "the plan gives them no weights" : "the sites' weights do not add up to that");
+      return;
+    }
+    for (int site = 0; site < weights.length; site++) {
+      long drops = stated.drops()[site];
+      errors.require(
+          drops == 0 ? weights[site] == 0 : weights[site] >= drops,
+          "the %s drops of site %s cannot weigh %s",
+          drops,
+          site,
+          Weights.decimal(weights[site]));
+    }
+    firstWithoutRoom(weights, NearestSiteCounts.Group::weight)
         .ifPresent(group ->
             errors.require(
                 false,
-                "%s drops are nearest to the sites numbered %s, whose counts %s have no room for them",
-                group.getValue().drops(),
+                "drops that weigh %s are nearest to the sites numbered %s, whose weights %s have no room for them",
+                Weights.decimal(group.getValue().weight()),
                 group.getKey(),
-                group.getKey().stream().map(site -> stated.drops()[site]).toList()));
+                group.getKey().stream().map(site -> Weights.decimal(weights[site])).toList()));
+  }
+
+  private long total(ToLongFunction<NearestSiteCounts.Group> amount) {
+    return groups.values().stream().mapToLong(amount).sum();
+  }
+
+  /// It subtracts, so that no forged amounts can overflow into the right sum.
+  private static boolean addUpTo(long[] amounts, long total) {
+    long left = total;
+    for (long amount : amounts) {
+      if (amount < 0 || amount > left) {
+        return false;
+      }
+      left -= amount;
+    }
+    return left == 0;
+  }
+
+  private Optional<Map.Entry<List<Integer>, NearestSiteCounts.Group>> firstWithoutRoom(
+      long[] bySite, ToLongFunction<NearestSiteCounts.Group> amount) {
+    var assignment = new TieAssignment(bySite);
+    // Drops with no choice go first, so that they never have to displace others.
+    return groups.entrySet().stream()
+        .sorted(
+            Map.Entry.comparingByKey(
+                Comparator.<List<Integer>>comparingInt(List::size).thenComparing(List::toString)))
+        .filter(group -> !assignment.place(group.getKey(), amount.applyAsLong(group.getValue())))
+        .findFirst();
   }
 
   /// A site's radius must reach every drop that has no other nearest site, and must not exceed the

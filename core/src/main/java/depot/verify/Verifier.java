@@ -1,4 +1,5 @@
 package depot.verify;
+import depot.geometry.Drops;
 
 import depot.geometry.Points;
 import depot.plan.Certificate;
@@ -86,16 +87,30 @@ public final class Verifier {
 
   /// Takes some drops of a partition, one at each point.
   public void accept(int partition, Points drops) {
-    accept(partition, drops, _ -> 1);
+    accept(partition, Drops.of(drops));
   }
 
-  /// Takes some drops of a partition, `counts[i]` of them at point i.
-  public void accept(int partition, Points places, long[] counts) {
-    if (counts.length != places.size() || Arrays.stream(counts).anyMatch(count -> count < 1)) {
-      throw new IllegalArgumentException(
-          "%s places need as many positive counts, not %s".formatted(places.size(), counts.length));
+  /// Takes some drops of a partition.
+  public void accept(int partition, Drops rows) {
+    smaller.forEach(one -> one.accept(partition, rows));
+    Points places = rows.places();
+    if (!includes(partition, places)) {
+      return;
     }
-    accept(partition, places, place -> counts[place]);
+    if (!inFirstPass) {
+      if (discsNeedPass) {
+        certificate.acceptForDiscs(geometry.vectors(places.select(scope.select(places))));
+      }
+      return;
+    }
+    int[] inScope = scope.select(places);
+    long[] counts = IntStream.of(inScope).mapToLong(rows::count).toArray();
+    long[] weights = IntStream.of(inScope).mapToLong(rows::weight).toArray();
+    long drops = Arrays.stream(counts).sum();
+    coverage.addLeftOut(partition, rows.count() - drops);
+    coverage.addDrops(partition, drops);
+    Points selected = places.select(inScope);
+    acceptInScope(new RuleCheck.DropsInScope(partition, selected, geometry.vectors(selected), counts, weights));
   }
 
   /// Takes the drops that another verifier of the same plan has seen. They do not count towards
@@ -205,28 +220,7 @@ public final class Verifier {
     return Arrays.toString(points.at(point));
   }
 
-  private void accept(int partition, Points places, IntToLongFunction counts) {
-    smaller.forEach(one -> one.accept(partition, places, counts));
-    if (!includes(partition, places)) {
-      return;
-    }
-    if (!inFirstPass) {
-      if (discsNeedPass) {
-        certificate.acceptForDiscs(geometry.vectors(places.select(scope.select(places))));
-      }
-      return;
-    }
-    int[] inScope = scope.select(places);
-    long[] kept = IntStream.of(inScope).mapToLong(counts).toArray();
-    long drops = Arrays.stream(kept).sum();
-    coverage.addLeftOut(
-        partition, IntStream.range(0, places.size()).mapToLong(counts).sum() - drops);
-    coverage.addDrops(partition, drops);
-    Points selected = places.select(inScope);
-    accept(new RuleCheck.DropsInScope(partition, selected, geometry.vectors(selected), kept));
-  }
-
-  private void accept(RuleCheck.DropsInScope drops) {
+  private void acceptInScope(RuleCheck.DropsInScope drops) {
     certificate.acceptAsCentres(drops.places());
     if (checksDiscs) {
       certificate.acceptForDiscs(drops.vectors());

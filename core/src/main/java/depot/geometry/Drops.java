@@ -1,0 +1,241 @@
+package depot.geometry;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/// Rows of drops: each has a place, a count of the drops there, and their weight together. The
+/// arrays are shared, not copied, so do not change them.
+///
+/// An array that says nothing becomes null, so the same drops are always equal.
+///
+/// @param places one for each row; they may repeat
+/// @param counts null if each row is one drop
+/// @param thousandths each row's [weight][Weights], at least one for each of its drops; null if
+///   every drop weighs 1
+@SuppressWarnings("exports") // Users need not have the nullness annotations.
+public record Drops(Points places, long @Nullable [] counts, long @Nullable [] thousandths) {
+  private static final int MAX_SINGLE_ROWS = 1 << 16;
+
+  /// Checks the counts and the weights.
+  public Drops {
+    int rows = places.size();
+    if ((counts != null && counts.length != rows)
+        || (thousandths != null && thousandths.length != rows)) {
+      throw new IllegalArgumentException(
+          "%s places need as many counts and weights, if they have any".formatted(rows));
+    }
+    boolean counted = false;
+    boolean weighted = false;
+    long total = 0;
+    for (int row = 0; (counts != null || thousandths != null) && row < rows; row++) {
+      long count = counts == null ? 1 : counts[row];
+      long weight = thousandths == null ? count * Weights.UNIT : thousandths[row];
+      if (count < 1 || count > Weights.MAX_TOTAL / Weights.UNIT || weight < count) {
+        throw new IllegalArgumentException(
+            "row %s has %s drops that weigh %s; it needs a drop, and 0.001 for each"
+                .formatted(row, count, Weights.decimal(weight)));
+      }
+      counted |= count != 1;
+      weighted |= weight != count * Weights.UNIT;
+      total = Weights.add(total, Math.max(weight, count * Weights.UNIT));
+    }
+    counts = counted ? counts : null;
+    thousandths = weighted ? thousandths : null;
+  }
+
+  /// One drop of weight 1 at each point.
+  public static Drops of(Points places) {
+    return new Drops(places, null, null);
+  }
+
+  /// One drop at each point, with its weight.
+  ///
+  /// @throws IllegalArgumentException unless each weight is positive, and exact to a thousandth
+  public static Drops weighted(Points places, double... weights) {
+    long[] thousandths = Arrays.stream(weights).mapToLong(Weights::thousandths).toArray();
+    for (int row = 0; row < weights.length; row++) {
+      if (thousandths[row] == 0) {
+        throw new IllegalArgumentException(
+            "the weight of row %s, %s, is not %s".formatted(row, weights[row], Weights.RULE));
+      }
+    }
+    return new Drops(places, null, thousandths);
+  }
+
+  /// The space of the places.
+  public Space space() {
+    return places.space();
+  }
+
+  /// The number of rows.
+  public int size() {
+    return places.size();
+  }
+
+  /// Whether some row weighs other than its count.
+  public boolean isWeighted() {
+    return thousandths != null;
+  }
+
+  /// How many drops a row stands for.
+  public long count(int row) {
+    return counts == null ? 1 : counts[row];
+  }
+
+  /// What a row's drops weigh together, in thousandths.
+  public long weight(int row) {
+    return thousandths == null ? count(row) * Weights.UNIT : thousandths[row];
+  }
+
+  /// How many drops there are.
+  public long count() {
+    return counts == null ? size() : Arrays.stream(counts).sum();
+  }
+
+  /// What all the drops weigh, in thousandths.
+  public long weight() {
+    return thousandths == null ? count() * Weights.UNIT : Arrays.stream(thousandths).sum();
+  }
+
+  /// A copy of the rows in `[from, to)`.
+  public Drops slice(int from, int to) {
+    return new Builder(space(), to - from).add(this, from, to).build();
+  }
+
+  /// The same drops in order, with one to a row and a bounded number at a time. The drops of a row
+  /// share its weight evenly, and the first of them get any thousandths that are left.
+  public Iterable<Drops> singly() {
+    if (counts == null) {
+      return List.of(this);
+    }
+    return () -> {
+      var cursor = new SingleDrops(this);
+      return Stream.generate(cursor::next).takeWhile(part -> part.size() > 0).iterator();
+    };
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Drops that
+        && places.equals(that.places)
+        && Arrays.equals(counts, that.counts)
+        && Arrays.equals(thousandths, that.thousandths);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(places, Arrays.hashCode(counts), Arrays.hashCode(thousandths));
+  }
+
+  @Override
+  public String toString() {
+    return "%s drops of weight %s at %s".formatted(count(), Weights.decimal(weight()), places);
+  }
+
+  private static final class SingleDrops {
+    private final Drops rows;
+    private int row;
+    private long taken;
+
+    SingleDrops(Drops rows) {
+      this.rows = rows;
+    }
+
+    /// Empty after the last.
+    Drops next() {
+      var part = new Builder(rows.space(), 16);
+      for (int room = MAX_SINGLE_ROWS; room > 0 && row < rows.size(); ) {
+        long count = rows.count(row);
+        long each = rows.weight(row) / count;
+        long heavier = rows.weight(row) % count;
+        int offset = rows.places.offset(row);
+        for (; room > 0 && taken < count; room--, taken++) {
+          part.add(rows.places.coordinates(), offset, 1, taken < heavier ? each + 1 : each);
+        }
+        if (taken == count) {
+          row++;
+          taken = 0;
+        }
+      }
+      return part.build();
+    }
+  }
+
+  /// Collects rows, growing as needed. It keeps no counts or weights until a row has one.
+  public static final class Builder {
+    private final Points.Builder places;
+    private long @Nullable [] counts;
+    private long @Nullable [] thousandths;
+    private int size;
+
+    /// Starts with no rows, and room for this many.
+    public Builder(Space space, int expectedSize) {
+      places = new Points.Builder(space, expectedSize);
+    }
+
+    /// Adds the row whose coordinates start at an offset in an array.
+    ///
+    /// @param weight in thousandths
+    public Builder add(double[] source, int offset, long count, long weight) {
+      places.add(source, offset);
+      if (counts != null || count != 1) {
+        counts = withRoom(counts, 1);
+        counts[size] = count;
+      }
+      if (thousandths != null || weight != Weights.UNIT) {
+        thousandths = withRoom(thousandths, Weights.UNIT);
+        thousandths[size] = weight;
+      }
+      size++;
+      return this;
+    }
+
+    /// Adds the rows in `[from, to)` of some drops.
+    public Builder add(Drops drops, int from, int to) {
+      if (counts == null && thousandths == null && drops.counts == null && !drops.isWeighted()) {
+        places.addAll(drops.places, from, to);
+        size += to - from;
+        return this;
+      }
+      for (int row = from; row < to; row++) {
+        add(drops.places.coordinates(), drops.places.offset(row), drops.count(row), drops.weight(row));
+      }
+      return this;
+    }
+
+    /// The number of rows so far.
+    public int size() {
+      return size;
+    }
+
+    /// Removes all rows.
+    public void clear() {
+      places.clear();
+      counts = null;
+      thousandths = null;
+      size = 0;
+    }
+
+    /// A copy of the rows so far.
+    public Drops build() {
+      return new Drops(
+          places.build(),
+          counts == null ? null : Arrays.copyOf(counts, size),
+          thousandths == null ? null : Arrays.copyOf(thousandths, size));
+    }
+
+    /// @param earlier the value of the rows so far, if there is no column yet
+    private long[] withRoom(long @Nullable [] column, long earlier) {
+      int length = size + size / 2 + 16;
+      if (column != null) {
+        return size < column.length ? column : Arrays.copyOf(column, length);
+      }
+      var begun = new long[length];
+      Arrays.fill(begun, 0, size, earlier);
+      return begun;
+    }
+  }
+}

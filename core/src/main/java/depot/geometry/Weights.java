@@ -1,0 +1,57 @@
+package depot.geometry;
+import java.math.BigDecimal;
+
+/// The weights of drops, such as parcels or kilograms. They are held as whole numbers of
+/// thousandths, so that sums are exact in any order.
+public final class Weights {
+  /// The thousandths of a drop that was given no weight.
+  public static final long UNIT = 1_000;
+
+  /// The most thousandths in one row, and in one partition of a cluster. A double holds them
+  /// exactly, and a long the sum over the 20,000 partitions that a cluster may have.
+  public static final long MAX = 400_000_000_000L * UNIT;
+
+  /// The most thousandths in the drops of one question over files or arrays.
+  public static final long MAX_TOTAL = 1_000_000_000_000_000L * UNIT;
+
+  /// What a weight must be, for messages.
+  public static final String RULE =
+      "a number from 0.001 to 400,000,000,000 with at most three decimals";
+
+  /// In thousandths: far above the error of a few operations, as in 0.1 + 0.2.
+  private static final double ROUNDING_ERROR = 1e-6;
+
+  private Weights() {}
+
+  /// A weight in thousandths, or 0 if it is not one: see [#RULE]. The rounding errors of doubles
+  /// and floats do not count as decimals.
+  public static long thousandths(double weight) {
+    if (!isWholeThousandths(weight) && (float) weight == weight) {
+      weight = Double.parseDouble(Float.toString((float) weight));
+    }
+    long rounded = Math.round(weight * UNIT);
+    return isWholeThousandths(weight) && rounded > 0 && rounded <= MAX ? rounded : 0;
+  }
+
+  private static boolean isWholeThousandths(double weight) {
+    double scaled = weight * UNIT;
+    return Math.abs(scaled - Math.rint(scaled)) <= Math.max(ROUNDING_ERROR, 2 * Math.ulp(scaled));
+  }
+
+  /// The weight of so many thousandths. It prints with no exponent and no trailing zero.
+  public static BigDecimal decimal(long thousandths) {
+    BigDecimal weight = BigDecimal.valueOf(thousandths, 3).stripTrailingZeros();
+    return weight.setScale(Math.max(0, weight.scale()));
+  }
+
+  /// Adds thousandths to a total.
+  ///
+  /// @throws IllegalArgumentException if that passes [#MAX_TOTAL]
+  public static long add(long total, long more) {
+    if (more > MAX_TOTAL - total) {
+      throw new IllegalArgumentException(
+          "the drops number or weigh over 1,000,000,000,000,000 in all; use a larger unit");
+    }
+    return total + more;
+  }
+}
