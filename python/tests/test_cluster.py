@@ -66,6 +66,24 @@ class ClusterTest(unittest.TestCase):
         grown = self.cluster.plan(6, seconds=0, only=[1], from_=after_closures)
         self.assertGreaterEqual(max(grown.to_frame()["id"]), 90)
 
+    def test_weights_are_saved_as_the_command_line_saves_them(self):
+        frame = pandas.DataFrame(random_drops(4, seed=9), columns=["lat", "lon"])
+        frame["count"] = [0.1 + 0.2, None, 3e9, float(np.float32(12.3))]
+        self.assertEqual(self.cluster.ingest(frame, 0, weights="count"), 4)
+        with tempfile.TemporaryDirectory() as directory:
+            file = pathlib.Path(directory, "0.csv")
+            frame.to_csv(file, index=False)
+            plan = self.cluster.plan(2, seconds=0, only=[0])
+            self.assertAlmostEqual(plan.weight - plan.drops, 3e9 + 13.6 - 4, places=4)
+            self.assertAlmostEqual(plan.to_frame()["weight"].sum(), plan.weight, places=4)
+            with self.assertRaises(depot.DepotError):
+                self.cluster.ingest(frame[["lat", "lon"]], 0)
+            retract = [*DEPOT, "retract", str(file), "--weight-column=count", "--url", URL]
+            self.assertIn("Retracted 4 drops", subprocess.check_output(retract, text=True))
+        for bad in (0, -1, 0.0005, 1.2345, 1e12, float("inf")):
+            with self.assertRaisesRegex(ValueError, "weight of row 0"):
+                self.cluster.ingest([[1.0, 2.0]], 0, weights=[bad])
+
     def test_depots_keep_their_codes_and_a_swapped_one_draws_a_warning(self):
         self.cluster.ingest([[60.0, 10.0], [60.0, 11.0]], 0, load="pair")
         pair = {"type": "Polygon", "coordinates": [[[9.99, 59.99], [11.01, 59.99], [11.01, 60.01], [9.99, 60.01], [9.99, 59.99]]]}

@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import hashlib
 import os
 import re
 import threading
@@ -27,6 +26,7 @@ _CODE_HEADER = re.compile(
 _BATCH_ROWS = 65_536
 _BATCHES_IN_FLIGHT = 8
 _LOAD_ID_HEX_DIGITS = 32
+_FORMAT_LEVEL_OF_WEIGHTS = 5
 _BULK_TIMEOUT_SECONDS = 60.0
 # A node answers a poll within a quarter of a second, unless it is paused.
 _POLL_TIMEOUT_SECONDS = 3.0
@@ -66,20 +66,23 @@ class Cluster:
     def status(self):
         return self._connection.json("GET", "/v1/status")
 
-    def ingest(self, drops, partition, load=None, columns=None, progress=None):
+    def ingest(self, drops, partition, load=None, columns=None, progress=None, weights=None):
         """Saves drops as one load of a partition, and returns how many rows were new.
 
         A load counts once, so after any failure call this again. `load` is its id, by default a
         hash of the rows, the same that `depot ingest` gives a file of them. `columns` names a data
         frame's coordinates, latitude first. `progress` gets the rows saved and the rows in all.
+        `weights` names a frame's column of weights, or has one for each row.
         """
         objections = []
         array = _points.to_array(drops, self.space, columns, objections.append)
-        sha256 = hashlib.sha256(array.astype(">f8", order="C")).hexdigest()
+        thousandths = _points.to_thousandths(drops, weights, len(array))
+        sha256 = _points.hash_rows(array, thousandths)
         load = sha256[:_LOAD_ID_HEX_DIGITS] if load is None else load
         path = f"/v1/partitions/{partition:d}/loads/{quote(load, safe='')}"
         manifest = {"rows": len(array), "batchRows": _BATCH_ROWS, "sha256": sha256}
-        count = _points.count_column(drops, columns)
+        named = [*(columns or []), *([weights] if isinstance(weights, str) else [])]
+        count = _points.count_column(drops, named)
         if count is not None:
             objections.append(
                 f"the column {count!r} would be ignored, since each row is one drop. Repeat the rows,"
@@ -87,6 +90,8 @@ class Cluster:
             )
         if objections and not self._has_load(partition, load, sha256):
             raise ValueError(objections[0])
+        if _points.is_weighted(thousandths):
+            self._require_weights()
         own = {"partition": partition, "id": load, "rows": len(array), "savedRows": int}
         opened = self._connection.json("PUT", path, manifest, expect=own)
         if opened["savedRows"] == len(array):
@@ -99,7 +104,7 @@ class Cluster:
             self._connection.json(
                 "PUT",
                 f"{path}/batches/{start // batch_rows}?sender={sender}",
-                _points.encode(rows),
+                _points.encode(rows, thousandths[start : start + batch_rows]),
                 {"Content-Type": _points.MEDIA_TYPE},
                 _BULK_TIMEOUT_SECONDS,
                 expect={"partition": partition, "version": int, "drops": len(rows)},
@@ -121,6 +126,16 @@ class Cluster:
             )
             raise DepotError(detail, 409, {"detail": detail})
         return saved["rowsBySender"].get(sender, 0)
+
+    def _require_weights(self) -> None:
+        """Otherwise a load would be opened, and every batch of it refused."""
+        shape = self._connection.json("GET", "/v1/partitions", expect={"space": str})
+        if shape.get("formatLevel", 0) < _FORMAT_LEVEL_OF_WEIGHTS:
+            detail = (
+                f"weights need format level {_FORMAT_LEVEL_OF_WEIGHTS}, and the cluster is below it;"
+                " nothing was sent. Upgrade or remove the nodes that 'depot status' shows at a lower level"
+            )
+            raise DepotError(detail, 409, {"detail": detail})
 
     def _has_load(self, partition: int, load: str, sha256: str) -> bool:
         """A load that the cluster has taken keeps its answer, whatever is refused of new ones."""

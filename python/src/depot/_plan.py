@@ -29,6 +29,7 @@ class Plan:
         self.lower_bound = json.get("lowerBound")
         self.factor = json.get("factor")
         self.drops = json["drops"]
+        self.weight = json.get("weight")
         self.complete = json["complete"]
         self.missing = json["missing"]
 

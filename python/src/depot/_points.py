@@ -1,5 +1,6 @@
 """Arrays and data frames as points of a space."""
 
+import hashlib
 import re
 import struct
 from collections.abc import Mapping
@@ -14,6 +15,12 @@ _COUNT_NAMES = {"count", "counts", "dropcount"}
 _MAX_DEGREES = (90, 180)
 _MIN_MAGNITUDE = 1e-100
 _MAX_MAGNITUDE = 1e18
+
+# Weights are whole thousandths.
+_UNIT = 1000
+_MAX_THOUSANDTHS = 400_000_000_000 * _UNIT
+_WEIGHT_ROUNDING_ERROR = 1e-6
+_PLACES_HEX_DIGITS = 32
 
 MEDIA_TYPE = "application/vnd.depot.drops"
 
@@ -97,7 +104,53 @@ def _column_for(axis, names):
     return found[0]
 
 
-def encode(array):
+def to_thousandths(drops: Any, weights: Any, rows: int) -> np.ndarray:
+    """Each drop's weight, from a frame's column of that name or from a sequence. A gap weighs 1."""
+    if weights is None:
+        return np.broadcast_to(np.int64(_UNIT), rows)
+    if isinstance(weights, str):
+        if weights not in list(getattr(drops, "columns", [])):
+            raise ValueError(f"the drops have no column {weights!r}")
+        weights = drops[weights]
+    given = _floats(weights.astype(float) if hasattr(weights, "isna") else weights)
+    if given.shape != (rows,):
+        raise ValueError(f"expected a weight for each of {rows} rows, not the shape {given.shape}")
+    given = np.clip(np.where(np.isnan(given), 1.0, given), 0, _MAX_THOUSANDTHS)
+    # As in depot's files, a float stands for its shortest decimal.
+    single = ~_is_whole(given * _UNIT) & (given.astype(np.float32) == given)
+    given[single] = given[single].astype(np.float32).astype(str).astype(float)
+    scaled = np.rint(given * _UNIT)
+    allowed = _is_whole(given * _UNIT) & (scaled > 0) & (scaled <= _MAX_THOUSANDTHS)
+    if not allowed.all():
+        raise ValueError(
+            f"the weight of row {int(np.argmin(allowed))} is not a number from 0.001 to"
+            " 400,000,000,000 with at most three decimals"
+        )
+    return scaled.astype(np.int64)
+
+
+def _is_whole(values: np.ndarray) -> np.ndarray:
+    error = np.maximum(_WEIGHT_ROUNDING_ERROR, 2 * np.spacing(values))
+    return np.less_equal(np.abs(values - np.rint(values)), error)
+
+
+def is_weighted(thousandths: np.ndarray) -> bool:
+    return bool((thousandths != _UNIT).any())
+
+
+def hash_rows(array: np.ndarray, thousandths: np.ndarray) -> str:
+    """The hash of a load, whose first half depends on the places alone."""
+    places = hashlib.sha256(array.astype(">f8", order="C").data).hexdigest()
+    rows = np.flatnonzero(thousandths != _UNIT)
+    if len(rows) == 0:
+        return places
+    pairs = np.column_stack([rows, thousandths[rows]]).astype(">i8", order="C")
+    weights = hashlib.sha256(pairs.data).hexdigest()
+    return places[:_PLACES_HEX_DIGITS] + weights[:_PLACES_HEX_DIGITS]
+
+
+def encode(array: np.ndarray, thousandths: np.ndarray) -> bytes:
     """The binary form of a batch."""
-    header = struct.pack("<3sBBBI", b"DRP", 1, array.shape[1], 8, len(array))
-    return header + array.astype("<f8").tobytes()
+    column = b"W\x08" + thousandths.astype("<i8").tobytes() if is_weighted(thousandths) else b""
+    header = struct.pack("<3sBBBI", b"DRP", 2 if column else 1, array.shape[1], 8, len(array))
+    return header + array.astype("<f8").tobytes() + column

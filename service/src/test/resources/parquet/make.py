@@ -53,3 +53,8 @@ geopandas.GeoDataFrame(geometry=shapes, crs="OGC:CRS84").to_parquet("geo-dirty.p
 same = pa.DictionaryArray.from_arrays(pa.repeat(pa.scalar(0, pa.int8()), 40_000_000), [1.5])
 pq.write_table(pa.table({"x": same, "y": same, "z": same, "w": same}), "huge-page.parquet", row_group_size=1 << 26,
                data_page_size=1 << 30, max_rows_per_page=1 << 26, store_schema=False)
+
+pq.write_table(pa.table({"lat": [1, 2, 3], "lon": [4, 5, 6], "double": [0.1, None, 12.3],
+                         "single": pa.array([0.1, None, 12.3], pa.float32()),
+                         "decimal": pa.array(["0.1", None, "12.3"]).cast(pa.decimal128(9, 3)),
+                         "text": ["0.1", "", "12.3"]}), "weights.parquet")

@@ -1,4 +1,5 @@
 package depot.client;
+import depot.geometry.Drops;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -48,8 +49,12 @@ public final class LoadClient {
   }
 
   /// Saves one batch of an open load, exactly once. The last one to arrive completes the load.
-  public BatchAcknowledgment save(int partition, String id, int index, Points drops)
-      throws IOException {
+  public BatchAcknowledgment save(int partition, String id, int index, Points drops) throws IOException {
+    return save(partition, id, index, Drops.of(drops));
+  }
+
+  /// The same for drops that may have weights, with one drop to a row.
+  public BatchAcknowledgment save(int partition, String id, int index, Drops drops) throws IOException {
     return partitions.put(
         partition, "%s/batches/%s?sender=%s".formatted(path(partition, id), index, sender), drops);
   }

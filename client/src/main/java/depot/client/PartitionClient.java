@@ -1,4 +1,6 @@
 package depot.client;
+import depot.geometry.Drops;
+import depot.plan.FormatLevel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -79,6 +81,18 @@ public final class PartitionClient {
             polygons -> new Area(Space.named(shape.path("space").asString()), polygons, List.of()));
   }
 
+  /// Call it before opening a load of weighted drops, which would otherwise stay open and empty.
+  ///
+  /// @throws IOException unless the cluster can store weights
+  public void requireWeights() throws IOException {
+    // A node of release 0.1 does not state the level.
+    if (shapeJson().path("formatLevel").asInt(0) < FormatLevel.RELEASE_0_2) {
+      throw new IOException(
+          "weights need format level %s, and the cluster is below it; nothing was sent. Upgrade or remove the nodes that 'depot status' shows at a lower level"
+              .formatted(FormatLevel.RELEASE_0_2));
+    }
+  }
+
   private JsonNode shapeJson() throws IOException {
     return ClusterConnection.json(
         connection.send(ApiRequest.get("/v1/partitions")), "space", "partitions");
@@ -91,11 +105,19 @@ public final class PartitionClient {
   ///   are not of the cluster's space
   /// @throws IOException otherwise, the batch may or may not be saved: call again with the same id
   public BatchAcknowledgment save(int partition, String id, Points drops) throws IOException {
+    return save(partition, id, Drops.of(drops));
+  }
+
+  /// The same for drops that may have weights, with one drop to a row. Other weights under the same
+  /// id are other drops.
+  ///
+  /// @throws ClusterException also with status 409 if the cluster is too old for weights
+  public BatchAcknowledgment save(int partition, String id, Drops drops) throws IOException {
     return put(
         partition, "/v1/partitions/%s/batches/%s".formatted(partition, pathSegment(id)), drops);
   }
 
-  BatchAcknowledgment put(int partition, String path, Points drops) throws IOException {
+  BatchAcknowledgment put(int partition, String path, Drops drops) throws IOException {
     byte[] block = DropBinary.encode(drops);
     ApiRequest request =
         ApiRequest.of("PUT", path, DropBinary.MEDIA_TYPE, block)

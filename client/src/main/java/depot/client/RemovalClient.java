@@ -1,4 +1,5 @@
 package depot.client;
+import depot.geometry.Drops;
 
 import depot.formats.DropBinary;
 import depot.formats.GeoJsonPolygons;
@@ -19,8 +20,12 @@ public record RemovalClient(ClusterConnection connection, boolean dryRun) {
   ///
   /// @param drops exactly those that were saved, in the same order
   /// @throws ClusterException with status 404 if it was never saved, or 409 if with other drops
-  public RemovalAcknowledgment retract(int partition, String batchId, Points drops)
-      throws IOException {
+  public RemovalAcknowledgment retract(int partition, String batchId, Points drops) throws IOException {
+    return retract(partition, batchId, Drops.of(drops));
+  }
+
+  /// The same for a batch that may have weights, which must be those that were saved.
+  public RemovalAcknowledgment retract(int partition, String batchId, Drops drops) throws IOException {
     String path =
         "/v1/partitions/%s/batches/%s".formatted(partition, PartitionClient.pathSegment(batchId));
     return send(
@@ -30,6 +35,11 @@ public record RemovalClient(ClusterConnection connection, boolean dryRun) {
   /// The same for a batch of a load, which need not have been saved. The load takes no more
   /// batches.
   public RemovalAcknowledgment retract(Load load, int index, Points drops) throws IOException {
+    return retract(load, index, Drops.of(drops));
+  }
+
+  /// The same for a batch that may have weights.
+  public RemovalAcknowledgment retract(Load load, int index, Drops drops) throws IOException {
     String path =
         "%s/batches/%s/retract".formatted(LoadClient.path(load.partition(), load.id()), index);
     return send(load.partition(), "POST", path, DropBinary.MEDIA_TYPE, DropBinary.encode(drops));

@@ -1,4 +1,8 @@
 package depot.client;
+import org.jspecify.annotations.Nullable;
+import depot.geometry.Weights;
+import depot.geometry.Drops;
+import depot.load.LoadManifest;
 
 import depot.geometry.Points;
 import java.nio.ByteBuffer;
@@ -8,26 +12,62 @@ import java.util.HexFormat;
 
 /// The SHA-256 of a load's rows: every coordinate in order, as a big-endian IEEE double, with -0.0
 /// as 0.0. Nothing else of the file counts. Not thread-safe.
+///
+/// If any drop weighs other than 1, the hash's second half is instead the first half of another
+/// SHA-256: that of each such drop's number, from 0, and its thousandths, as big-endian longs. So
+/// the first half always says whether two loads have the same places.
 public final class RowHasher {
   private static final int BUFFER_BYTES = 4096;
 
-  private final MessageDigest sha256;
+  private final MessageDigest sha256 = newSha256();
+  private @Nullable MessageDigest weights;
   private long rows;
 
-  public RowHasher() {
-    try {
-      sha256 = MessageDigest.getInstance("SHA-256");
+  /// The hashes of some rows, in hexadecimal.
+  ///
+  /// @param ofPlaces what `whole` would be if every drop weighed 1
+  public record Hashes(String whole, String ofPlaces) {}
+
+  private static MessageDigest newSha256() { try { return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every Java platform has SHA-256", e);
     }
   }
 
   public void add(Points drops) {
-    add(drops, drops.size());
+    add(Drops.of(drops));
   }
 
-  /// Adds the first `count` drops.
-  public void add(Points drops, int count) {
+  /// Adds each drop as a row of its own, as [Drops#singly] gives them.
+  public void add(Drops drops) {
+    addUpTo(drops, Long.MAX_VALUE);
+  }
+
+  /// The same, but stops once there are so many rows in all.
+  public void addUpTo(Drops drops, long maxRows) {
+    for (Drops single : drops.singly()) {
+      if (rows >= maxRows) {
+        return;
+      }
+      int count = (int) Math.min(single.size(), maxRows - rows);
+      addWeights(single, count);
+      addPlaces(single.places(), count);
+      rows += count;
+    }
+  }
+
+  private void addWeights(Drops drops, int count) {
+    var pair = new byte[2 * Long.BYTES];
+    for (int row = 0; drops.isWeighted() && row < count; row++) {
+      if (drops.weight(row) != Weights.UNIT) {
+        weights = weights == null ? newSha256() : weights;
+        ByteBuffer.wrap(pair).putLong(rows + row).putLong(drops.weight(row));
+        weights.update(pair);
+      }
+    }
+  }
+
+  private void addPlaces(Points drops, int count) {
     double[] coordinates = drops.coordinates();
     var buffer = ByteBuffer.allocate(BUFFER_BYTES);
     for (int i = 0, end = drops.offset(count); i < end; i++) {
@@ -37,7 +77,6 @@ public final class RowHasher {
       }
     }
     sha256.update(buffer.flip());
-    rows += count;
   }
 
   public long rows() {
@@ -46,6 +85,15 @@ public final class RowHasher {
 
   /// The hash in hexadecimal. Call it once, after the last row.
   public String finish() {
-    return HexFormat.of().formatHex(sha256.digest());
+    return finishBoth().whole();
+  }
+
+  /// In place of [#finish].
+  public Hashes finishBoth() {
+    String places = HexFormat.of().formatHex(sha256.digest());
+    int half = LoadManifest.PLACES_HEX_DIGITS;
+    return new Hashes(
+        weights == null ? places : places.substring(0, half) + HexFormat.of().formatHex(weights.digest()).substring(0, half),
+        places);
   }
 }

@@ -1,4 +1,7 @@
 package depot.formats;
+import org.jspecify.annotations.Nullable;
+import depot.geometry.Weights;
+import depot.index.Segment;
 
 import static depot.formats.BadInputException.quote;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -17,12 +20,14 @@ import java.util.stream.IntStream;
 /// The names of a file's columns, which say what space its points are in and where their
 /// coordinates are.
 ///
-/// A row is read into *slots*: one for each axis, and then those of its partition and its count.
+/// A row is read into *slots*: one for each axis, and then those of its partition, its count
+/// and its weight.
 ///
 /// @param names each column's name as it is written, made distinct
 /// @param slotByColumn -1 for a column that fills no slot
 /// @param partitionSlot -1 if rows name no partition
 /// @param countSlot -1 if each row is one drop
+/// @param weightSlot -1 if each drop weighs 1
 /// @param namedByUser whether the coordinates' columns were given, and not inferred
 public record ColumnHeader(
     String source,
@@ -30,9 +35,11 @@ public record ColumnHeader(
     List<String> names,
     int[] slotByColumn,
     int partitionSlot,
-    int countSlot,
-    boolean namedByUser,
+    int countSlot, int weightSlot, boolean namedByUser,
     CsvLayout layout) {
+  /// In the weight's slot: the row has none, so each of its drops weighs 1.
+  public static final double NO_WEIGHT = -Double.MIN_VALUE;
+
   private static final int MAX_PARTITION = 999_999;
   private static final int MAX_COUNT = 1_000_000_000;
 
@@ -60,7 +67,7 @@ public record ColumnHeader(
     int partitionSlot = columns.partition().isPresent() ? wanted.size() : -1;
     columns.partition().ifPresent(wanted::add);
     int countSlot = columns.count().isPresent() ? wanted.size() : -1;
-    columns.count().ifPresent(wanted::add);
+    columns.count().ifPresent(wanted::add); int weightSlot = columns.weight().isPresent() ? wanted.size() : -1; columns.weight().ifPresent(wanted::add);
     var slotByColumn = new int[names.size()];
     Arrays.fill(slotByColumn, -1);
     for (int slot = 0; slot < wanted.size(); slot++) {
@@ -91,15 +98,14 @@ public record ColumnHeader(
         space,
         RowText.distinctNames(written),
         slotByColumn,
-        partitionSlot,
-        countSlot,
+        partitionSlot, countSlot, weightSlot,
         columns.space().isPresent(),
         CsvLayout.PLAIN);
   }
 
   ColumnHeader with(CsvLayout other) {
     return new ColumnHeader(
-        source, space, names, slotByColumn, partitionSlot, countSlot, namedByUser, other);
+        source, space, names, slotByColumn, partitionSlot, countSlot, weightSlot, namedByUser, other);
   }
 
   /// The same with only its first columns.
@@ -109,8 +115,7 @@ public record ColumnHeader(
         space,
         names.subList(0, columns),
         Arrays.copyOf(slotByColumn, columns),
-        partitionSlot,
-        countSlot,
+        partitionSlot, countSlot, weightSlot,
         named,
         layout);
   }
@@ -150,7 +155,11 @@ public record ColumnHeader(
     return Math.max(space.axes(), Arrays.stream(slotByColumn).max().orElseThrow() + 1);
   }
 
+  /// A weight of 0 suits only a row of no drops, which [#errorIn] checks.
   public boolean allows(int slot, double value) {
+    if (slot == weightSlot) {
+      return value == NO_WEIGHT || (value == 0 && countSlot >= 0) || Weights.thousandths(value) > 0;
+    }
     return slot < space.axes()
         ? space.allows(slot, value)
         : value >= 0 && value <= maxWholeNumber(slot) && value == Math.rint(value);
@@ -171,9 +180,25 @@ public record ColumnHeader(
     return slot >= space.axes() && separator() == ';';
   }
 
+  /// The count of a row whose slots are allowed.
+  long count(double[] slots) {
+    return countSlot < 0 ? 1 : (long) slots[countSlot];
+  }
+
+  /// Its weight in thousandths.
+  long weight(double[] slots) {
+    return weightSlot < 0 || slots[weightSlot] == NO_WEIGHT ? count(slots) * Weights.UNIT : Weights.thousandths(slots[weightSlot]);
+  }
+
+  /// Why slots that are each allowed do not make a row, if they do not.
+  public @Nullable String errorIn(double[] slots) {
+    return weightSlot < 0 || countSlot < 0 || Segment.canWeigh(count(slots), weight(slots))
+        ? null
+        : "%s drops cannot weigh %s together; each weighs at least 0.001".formatted(count(slots), Weights.decimal(weight(slots)));
+  }
+
   /// Why a slot does not take a value, which the file gave as `text`.
-  public String describeError(int slot, double value, String text) {
-    if (slot >= space.axes()) {
+  public String describeError(int slot, double value, String text) { if (slot == weightSlot) { return WeightText.error(text, layout); } else if (slot >= space.axes()) {
       return "%s %s is not a whole number from 0 to %s"
           .formatted(
               slot == partitionSlot ? "partition" : "count", quote(text), maxWholeNumber(slot));

@@ -15,8 +15,9 @@ import java.util.TreeMap;
 /// @param byAxis the column of each of a space's axes; empty to go by the usual names
 /// @param partition the column that gives each row's partition, if a file is not one partition
 /// @param count the column that says how many drops a row stands for, if that is not one
+/// @param weight the column that says what the drops of a row weigh together
 public record ColumnMapping(
-    SortedMap<String, String> byAxis, Optional<String> partition, Optional<String> count) {
+    SortedMap<String, String> byAxis, Optional<String> partition, Optional<String> count, Optional<String> weight) {
   public static final ColumnMapping DEFAULT = parse("", Optional.empty());
 
   public ColumnMapping {
@@ -38,19 +39,23 @@ public record ColumnMapping(
             "name each axis's column once, as in lat=north,lon=east, not " + quote(coordinates));
       }
     }
-    return new ColumnMapping(byAxis, partition, Optional.empty());
+    return new ColumnMapping(byAxis, partition, Optional.empty(), Optional.empty());
   }
 
   public ColumnMapping withAxes(SortedMap<String, String> columns) {
-    return new ColumnMapping(columns, partition, count);
+    return new ColumnMapping(columns, partition, count, weight);
   }
 
   public ColumnMapping withoutPartition() {
-    return new ColumnMapping(byAxis, Optional.empty(), count);
+    return new ColumnMapping(byAxis, Optional.empty(), count, weight);
   }
 
   public ColumnMapping withCount(Optional<String> column) {
-    return new ColumnMapping(byAxis, partition, column);
+    return new ColumnMapping(byAxis, partition, column, weight);
+  }
+
+  public ColumnMapping withWeight(Optional<String> column) {
+    return new ColumnMapping(byAxis, partition, count, column);
   }
 
   /// Empty if no coordinates are named.

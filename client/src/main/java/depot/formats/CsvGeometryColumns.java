@@ -142,9 +142,14 @@ record CsvGeometryColumns(String source, List<String> names, List<List<String>> 
     return !GeometryText.parse(field, false).equals(GeometryValue.NonPoint.MALFORMED);
   }
 
+  /// Whether a field is blank, or is how some tool writes that.
+  static boolean isNull(String field) {
+    return NULL.matcher(field).matches();
+  }
+
   private String firstValue(int column) {
     return sample.stream()
-        .filter(row -> column < row.size() && !NULL.matcher(row.get(column)).matches())
+        .filter(row -> column < row.size() && !isNull(row.get(column)))
         .map(row -> row.get(column))
         .findFirst()
         .orElse("");

@@ -113,7 +113,7 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     var parser =
         new CsvRowParser(
             header, block, RowRules.OWN_FILES, extraColumn, extras, new AmbiguityCheck());
-    return parse(parser, block).drops();
+    return parse(parser, block).drops().places();
   }
 
   private static ParsedRows parse(CsvRowParser rows, CsvBlock block) {
@@ -195,7 +195,7 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
         && fields == header.slotByColumn().length) {
       applyGeometry();
     }
-    if (error != null || fields != header.slotByColumn().length) {
+    if (error == null && !inHeader && fields == header.slotByColumn().length) { error = header.errorIn(slots); } if (error != null || fields != header.slotByColumn().length) {
       rejectUnlessBlank();
 
     } else if (!inHeader) {
@@ -325,8 +325,7 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     return breaks;
   }
 
-  private double parseSlot(int slot, char[] text, int offset, int length) {
-    if (slot == header.countSlot() && !rules.literal() && mayHaveGroups(text, offset, length)) {
+  private double parseSlot(int slot, char[] text, int offset, int length) { if (slot == header.weightSlot()) { return WeightText.parse(text, offset, length, header.layout()); } if (slot == header.countSlot() && !rules.literal() && mayHaveGroups(text, offset, length)) {
       String written = new String(text, offset, length);
       double count = GroupedCount.parse(written, header.layout());
       if (!Double.isNaN(count)) {

@@ -1,4 +1,7 @@
 package depot.formats;
+import java.util.Arrays;
+import depot.geometry.Weights;
+import depot.geometry.Drops;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
@@ -9,23 +12,34 @@ import java.nio.ByteBuffer;
 /// The compact binary form of a batch, little-endian.
 ///
 /// ```
-/// block = "DRP" format:1 axes:1 width:1 drops:4 (coordinate:width)*       format is 1
+/// block   = "DRP" format:1 axes:1 width:1 drops:4 (coordinate:width)* columns
+/// columns = nothing in format 1; in format 2, `weights`
+/// weights = 'W' width:1 (thousandths:width)*
 /// ```
 ///
 /// Coordinates go drop by drop, latitude first. Width 8 is an IEEE double, and width 4 a signed
-/// number of ten-millionths.
+/// number of ten-millionths. A weight is a signed integer of either width.
 public final class DropBinary {
   public static final String MEDIA_TYPE = "application/vnd.depot.drops";
   public static final int HEADER_BYTES = 10;
 
-  private static final int MAGIC_AND_FORMAT = 'D' | 'R' << 8 | 'P' << 16 | 1 << 24;
+  private static final int MAGIC = 'D' | 'R' << 8 | 'P' << 16;
+  private static final int FORMAT_OFFSET = 3;
+  private static final int PLAIN = MAGIC | 1 << 24;
+  private static final int WITH_COLUMNS = MAGIC | 2 << 24;
+  private static final byte WEIGHTS = 'W';
+  private static final int COLUMN_HEADER_BYTES = 2;
   private static final double UNITS_PER_ONE = 1e7;
 
   private final Space space;
   private final ByteBuffer values;
   private final int width;
 
-  private DropBinary(Space space, ByteBuffer values, int width) {
+  /// Empty if every drop weighs 1.
+  private final ByteBuffer weights;
+
+  private DropBinary(Space space, ByteBuffer values, int width, ByteBuffer weights) {
+    this.weights = weights;
     this.space = space;
     this.values = values;
     this.width = width;
@@ -36,8 +50,9 @@ public final class DropBinary {
   /// @throws IllegalArgumentException if it is not a block of drops in this space
   public static DropBinary open(Space space, ByteBuffer block) {
     ByteBuffer bytes = block.slice().order(LITTLE_ENDIAN);
-    if (bytes.remaining() < HEADER_BYTES || bytes.getInt() != MAGIC_AND_FORMAT) {
-      throw new IllegalArgumentException("binary drops must begin with 'DRP' and the byte 1");
+    int start = bytes.remaining() < HEADER_BYTES ? 0 : bytes.getInt();
+    if (start != PLAIN && start != WITH_COLUMNS) {
+      throw new IllegalArgumentException("binary drops must begin with 'DRP' and the byte 1 or 2");
     }
     int axes = bytes.get();
     int width = bytes.get();
@@ -47,22 +62,59 @@ public final class DropBinary {
           "%s takes %s coordinates of 4 or 8 bytes, not %s of %s"
               .formatted(space, space.axes(), axes, width));
     }
-    if (drops * axes * width != bytes.remaining()) {
+    long coordinateBytes = drops * axes * width;
+    long length = coordinateBytes;
+    long weightBytes = 0;
+    if (start == WITH_COLUMNS) {
+      weightBytes = drops * widthOfWeights(bytes, HEADER_BYTES + coordinateBytes);
+      length += COLUMN_HEADER_BYTES + weightBytes;
+    }
+    if (length != bytes.remaining()) {
       throw new IllegalArgumentException(
           "%s drops take %s bytes after the header, not %s"
-              .formatted(drops, drops * axes * width, bytes.remaining()));
+              .formatted(drops, length, bytes.remaining()));
     }
-    return new DropBinary(space, bytes.slice().order(LITTLE_ENDIAN), width);
+    return new DropBinary(
+        space,
+        bytes.slice(HEADER_BYTES, (int) coordinateBytes).order(LITTLE_ENDIAN),
+        width,
+        bytes.slice(bytes.limit() - (int) weightBytes, (int) weightBytes).order(LITTLE_ENDIAN));
+  }
+
+  private static int widthOfWeights(ByteBuffer bytes, long at) {
+    boolean begins = at + COLUMN_HEADER_BYTES <= bytes.limit() && bytes.get((int) at) == WEIGHTS;
+    int width = begins ? bytes.get((int) at + 1) : 0;
+    if (width != Integer.BYTES && width != Long.BYTES) {
+      throw new IllegalArgumentException(
+          "in format 2, the coordinates are followed by 'W', a width of 4 or 8, and the weights");
+    }
+    return width;
+  }
+
+  /// Whether a block is of format 2, which release 0.1 cannot read.
+  public static boolean hasColumns(ByteBuffer block) {
+    return block.remaining() > FORMAT_OFFSET && block.get(block.position() + FORMAT_OFFSET) == 2;
   }
 
   /// Narrow if that loses nothing, so equal drops always give equal bytes. -0.0 becomes 0.0.
   public static byte[] encode(Points drops) {
-    double[] coordinates = drops.coordinates();
+    return encode(Drops.of(drops));
+  }
+
+  /// The same, in format 1 if every drop weighs 1.
+  ///
+  /// @throws IllegalArgumentException if a row stands for several drops
+  public static byte[] encode(Drops drops) {
+    if (drops.counts() != null) {
+      throw new IllegalArgumentException("a batch has one drop to a row; see Drops.singly");
+    }
+    double[] coordinates = drops.places().coordinates();
     boolean narrow = areTenMillionths(coordinates);
     int width = narrow ? Integer.BYTES : Double.BYTES;
-    var bytes = ByteBuffer.allocate(HEADER_BYTES + coordinates.length * width).order(LITTLE_ENDIAN);
-    bytes.putInt(MAGIC_AND_FORMAT).put((byte) drops.space().axes()).put((byte) width);
-    bytes.putInt(drops.size());
+    byte[] columns = columnsOf(drops);
+    var bytes = ByteBuffer.allocate(HEADER_BYTES + coordinates.length * width + columns.length).order(LITTLE_ENDIAN);
+    bytes.putInt(columns.length == 0 ? PLAIN : WITH_COLUMNS);
+    bytes.put((byte) drops.space().axes()).put((byte) width).putInt(drops.size());
     for (double coordinate : coordinates) {
       if (narrow) {
         bytes.putInt(units(coordinate));
@@ -70,7 +122,26 @@ public final class DropBinary {
         bytes.putDouble(coordinate + 0.0);
       }
     }
-    return bytes.array();
+    return bytes.put(columns).array();
+  }
+
+  private static byte[] columnsOf(Drops drops) {
+    long[] weights = drops.thousandths();
+    if (weights == null) {
+      return new byte[0];
+    }
+    boolean narrow = Arrays.stream(weights).allMatch(weight -> weight <= Integer.MAX_VALUE);
+    int width = narrow ? Integer.BYTES : Long.BYTES;
+    var column = new byte[COLUMN_HEADER_BYTES + weights.length * width];
+    ByteBuffer bytes = ByteBuffer.wrap(column).order(LITTLE_ENDIAN).put(WEIGHTS).put((byte) width);
+    for (long weight : weights) {
+      if (narrow) {
+        bytes.putInt((int) weight);
+      } else {
+        bytes.putLong(weight);
+      }
+    }
+    return column;
   }
 
   public int size() {
@@ -79,8 +150,8 @@ public final class DropBinary {
 
   /// Decodes the drops in `[from, to)`.
   ///
-  /// @throws BadRowException for the first that the space does not allow
-  public Points drops(int from, int to) {
+  /// @throws BadRowException for the first that the space does not allow, or whose weight is none
+  public Drops drops(int from, int to) {
     int axes = space.axes();
     var coordinates = new double[(to - from) * axes];
     for (int drop = from, next = 0; drop < to; drop++) {
@@ -96,7 +167,20 @@ public final class DropBinary {
         coordinates[next++] = value;
       }
     }
-    return new Points(space, coordinates);
+    return new Drops(new Points(space, coordinates), null, weights.hasRemaining() ? weights(from, to) : null);
+  }
+
+  private long[] weights(int from, int to) {
+    boolean narrow = weights.remaining() / size() == Integer.BYTES;
+    var read = new long[to - from];
+    for (int drop = from; drop < to; drop++) {
+      long weight = narrow ? weights.getInt(drop * Integer.BYTES) : weights.getLong(drop * Long.BYTES);
+      if (weight < 1 || weight > Weights.MAX) {
+        throw new BadRowException(drop + 1, WeightText.error(Weights.decimal(weight).toString()));
+      }
+      read[drop - from] = weight;
+    }
+    return read;
   }
 
   private static boolean areTenMillionths(double[] coordinates) {

@@ -22,7 +22,7 @@ final class DropCounts {
   static void requireOnes(ColumnHeader header, CsvBlock block) {
     for (int column = 0; column < header.names().size(); column++) {
       String name = header.names().get(column);
-      if (isCount(name)) {
+      if (isCount(name) && header.slotByColumn()[column] < 0) {
         var _ =
             CsvRowParser.parse(
                 header,

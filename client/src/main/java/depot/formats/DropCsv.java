@@ -1,4 +1,5 @@
 package depot.formats;
+import depot.geometry.Drops;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -25,19 +26,20 @@ public final class DropCsv {
   public static Points read(String source, byte[] csv) {
     CsvBlock block = CsvBlock.whole(csv);
     ColumnHeader header = ColumnHeader.parse(source, block.bytes(), ColumnMapping.DEFAULT);
-    return CsvRowParser.parse(header, block, RowRules.OWN_FILES, new AmbiguityCheck()).drops();
+    return CsvRowParser.parse(header, block, RowRules.OWN_FILES, new AmbiguityCheck()).drops().places();
   }
 
   /// Hands over the drops in order, a few megabytes at a time, however short the rows are.
   ///
+  /// @param weightColumn none if every drop weighs 1
   /// @return why the drops may not be those that were meant: see [AmbiguityCheck]
   /// @throws BadInputException also if the header is not of the cluster's space
   public static Optional<BadInputException> read(
-      String source, byte[] csv, Space space, Consumer<Points> sink) {
+      String source, byte[] csv, Space space, Optional<String> weightColumn, Consumer<Drops> sink) {
     var rules =
         new RowRules(false, false, () -> space != Space.GEO, Reprojection.Catalog.WGS84_ONLY);
     try (var blocks =
-        new CsvBlockReader(source, new ByteArrayInputStream(csv), ColumnMapping.DEFAULT, rules)) {
+        new CsvBlockReader(source, new ByteArrayInputStream(csv), ColumnMapping.DEFAULT.withWeight(weightColumn), rules)) {
       ColumnHeader header = blocks.header().requireSpace(space, "the cluster");
       var buffer = new byte[Math.min(csv.length + 1, CsvBlockReader.BLOCK_BYTES)];
       var ambiguity = new AmbiguityCheck();

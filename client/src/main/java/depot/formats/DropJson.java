@@ -1,4 +1,6 @@
 package depot.formats;
+import depot.geometry.Weights;
+import depot.geometry.Drops;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -12,7 +14,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// A batch as JSON: `{"drops": [...]}`, or the bare array. Each drop is an array of coordinates,
 /// latitude first, or an object such as `{"lat": 40.7, "lon": -74.0}`, whose other members are
-/// ignored, except for a [count][DropCounts].
+/// ignored, except for a [count][DropCounts]. If weights are named, an object may have that member,
+/// and an array a weight after its coordinates.
 public final class DropJson {
   private static final int CHUNK_DROPS = 4096;
 
@@ -20,10 +23,16 @@ public final class DropJson {
   private final JsonParser json;
   private final boolean literal;
   private final double[] drop;
+  private final Optional<String> weightName;
+
+  /// Of the current drop, in thousandths; 0 until it has been read.
+  private long weight;
+
+  private boolean sawWeight;
   private long row;
   private boolean inRows;
 
-  private DropJson(Space space, JsonParser json, boolean literal) {
+  private DropJson(Space space, JsonParser json, boolean literal, Optional<String> weightName) { this.weightName = weightName;
     this.literal = literal;
     this.space = space;
     this.json = json;
@@ -34,24 +43,23 @@ public final class DropJson {
   ///
   /// @throws BadRowException at the first bad drop
   /// @throws IllegalArgumentException if the document around the drops is bad
-  public static void read(Space space, byte[] document, Consumer<Points> sink) {
-    read(space, document, false, sink);
+  public static void read(Space space, byte[] document, Optional<String> weightName, Consumer<Drops> sink) { read(space, document, false, weightName, sink);
   }
 
   /// The same, as release 0.1.0 read it: see [LiteralCsv].
-  public static void readLiterally(Space space, byte[] document, Consumer<Points> sink) {
-    read(space, document, true, sink);
+  public static void readLiterally(Space space, byte[] document, Consumer<Drops> sink) {
+    read(space, document, true, Optional.empty(), sink);
   }
 
-  private static void read(Space space, byte[] document, boolean literal, Consumer<Points> sink) {
+  private static void read(Space space, byte[] document, boolean literal, Optional<String> weightName, Consumer<Drops> sink) {
     try (JsonParser json = JsonMapper.shared().createParser(document)) {
-      new DropJson(space, json, literal).readOrExplain(sink);
+      new DropJson(space, json, literal, weightName).readOrExplain(sink);
     } catch (JacksonException e) {
       throw new IllegalArgumentException("the body is not JSON: " + e.getOriginalMessage(), e);
     }
   }
 
-  private void readOrExplain(Consumer<Points> sink) {
+  private void readOrExplain(Consumer<Drops> sink) {
     try {
       readDocument(sink);
     } catch (JacksonException e) {
@@ -59,7 +67,7 @@ public final class DropJson {
     }
   }
 
-  private void readDocument(Consumer<Points> sink) {
+  private void readDocument(Consumer<Drops> sink) {
     int lists = 0;
     if (json.nextToken() == JsonToken.START_ARRAY) {
       readRows(sink);
@@ -83,11 +91,11 @@ public final class DropJson {
     }
   }
 
-  private void readRows(Consumer<Points> sink) {
-    var chunk = new Points.Builder(space);
+  private void readRows(Consumer<Drops> sink) {
+    var chunk = new Drops.Builder(space, 16);
     inRows = true;
     for (row = 1; json.nextToken() != JsonToken.END_ARRAY; row++) {
-      Arrays.fill(drop, Double.NaN);
+      Arrays.fill(drop, Double.NaN); weight = 0;
       if (json.isExpectedStartArrayToken()) {
         readArray();
       } else if (json.isExpectedStartObjectToken()) {
@@ -98,19 +106,21 @@ public final class DropJson {
           throw wrongShape();
         }
       }
-      if (chunk.add(drop, 0).size() == CHUNK_DROPS) {
+      if (chunk.add(drop, 0, 1, weight == 0 ? Weights.UNIT : weight).size() == CHUNK_DROPS) {
         sink.accept(chunk.build());
         chunk.clear();
       }
     }
     inRows = false;
+    if (weightName.isPresent() && !sawWeight && row > 1) {
+      throw new IllegalArgumentException(
+          "no drop has the member %s, or a weight after its coordinates".formatted(BadInputException.quote(weightName.get())));
+    }
     sink.accept(chunk.build());
   }
 
   private void readArray() {
-    for (int axis = 0; json.nextToken() != JsonToken.END_ARRAY; axis++) {
-      readCoordinate(axis);
-    }
+    for (int axis = 0; json.nextToken() != JsonToken.END_ARRAY; axis++) { if (axis == drop.length && weightName.isPresent()) { readWeight(); } else { readCoordinate(axis); } }
   }
 
   private void readObject() {
@@ -121,8 +131,7 @@ public final class DropJson {
       int axis = axisNames.indexOf(axisNames.contains(name) ? name : axisName(name));
       if (axis >= 0) {
         readCoordinate(axis);
-      } else if (!literal && DropCounts.isCount(name)) {
-        requireOne(name, row);
+      } else if (weightName.isPresent() && weightName.get().equals(name)) { readWeight(); } else if (!literal && DropCounts.isCount(name)) { requireOne(name, row);
       }
     }
   }
@@ -136,6 +145,21 @@ public final class DropJson {
     Optional<String> objection = DropCounts.objection(name, value);
     if (objection.isPresent()) {
       throw new BadRowException(counted, objection.get());
+    }
+  }
+
+  private void readWeight() {
+    if (weight != 0) {
+      throw new BadRowException(row, "it has two weights");
+    }
+    sawWeight = true;
+    if (json.hasToken(JsonToken.VALUE_NULL)) {
+      weight = Weights.UNIT;
+    } else if (json.currentToken().isNumeric()) {
+      weight = Weights.thousandths(json.getDoubleValue());
+    }
+    if (weight == 0) {
+      throw new BadRowException(row, WeightText.error(json.getString()));
     }
   }
 

@@ -1,4 +1,5 @@
 package depot.formats;
+import depot.geometry.Drops;
 
 import depot.geometry.Points;
 import java.util.ArrayList;
@@ -13,13 +14,13 @@ import java.util.stream.IntStream;
 
 /// The drops, rejected rows and warnings from consecutive rows of a file.
 public final class ParsedRows {
-  private static final int MAX_PART_DROPS = 1 << 19;
+  
 
   private final ColumnHeader header;
   private final boolean keepRejects;
-  private final Points.Builder drops;
+  private final Drops.Builder drops;
   private final List<Integer> partitions = new ArrayList<>();
-  private final IntStream.Builder counts = IntStream.builder();
+  
   private final List<RejectedRow> rejects = new ArrayList<>();
   private final List<RowText> texts = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
@@ -32,18 +33,19 @@ public final class ParsedRows {
   public ParsedRows(ColumnHeader header, int expectedRows, boolean keepRejects) {
     this.header = header;
     this.keepRejects = keepRejects;
-    this.drops = new Points.Builder(header.space(), expectedRows);
+    this.drops = new Drops.Builder(header.space(), expectedRows);
   }
 
-  /// @param slots all of which the header allows
+  /// @param slots all of which the header allows, also together
   public void add(double[] slots) {
-    drops.add(slots, 0);
     goodRows++;
+    long count = header.count(slots);
+    if (count == 0) {
+      return;
+    }
+    drops.add(slots, 0, count, header.weight(slots));
     if (header.partitionSlot() >= 0) {
       partitions.add((int) slots[header.partitionSlot()]);
-    }
-    if (header.countSlot() >= 0) {
-      counts.add((int) slots[header.countSlot()]);
     }
   }
 
@@ -102,8 +104,8 @@ public final class ParsedRows {
     return rejects;
   }
 
-  /// One for each good row, whatever its count.
-  public Points drops() {
+  /// The good rows, but for those whose count is 0.
+  public Drops drops() {
     return drops.build();
   }
 
@@ -111,44 +113,21 @@ public final class ParsedRows {
     return header.partitionSlot() < 0 ? defaultPartition : partitions.get(row);
   }
 
-  /// Hands over the drops in order, each as often as its row's count says. Call this once.
+  /// Splits the [#drops] by partition, each in their order.
   ///
   /// @param defaultPartition the partition of rows that name none
-  /// @param sink gets a bounded number of drops at a time, and the same split by partition
-  public void forEachPart(
-      int defaultPartition, BiConsumer<Points, SortedMap<Integer, Points>> sink) {
-    Points rows = drops.build();
-    if (header.slots() == header.space().axes()) {
-      if (!rows.isEmpty()) {
-        sink.accept(rows, new TreeMap<>(Map.of(defaultPartition, rows)));
-      }
-      return;
+  public SortedMap<Integer, Drops> byPartition(Drops rows, int defaultPartition) {
+    if (header.partitionSlot() < 0) {
+      return new TreeMap<>(Map.of(defaultPartition, rows));
     }
-    int[] countByRow = counts.build().toArray();
-    var part = new Points.Builder(rows.space(), rows.size());
-    var split = new HashMap<Integer, Points.Builder>();
+    var split = new HashMap<Integer, Drops.Builder>();
     for (int row = 0; row < rows.size(); row++) {
-      int partition = partitionOf(row, defaultPartition);
-      for (int left = header.countSlot() < 0 ? 1 : countByRow[row]; left > 0; left--) {
-        split.computeIfAbsent(partition, _ -> new Points.Builder(rows.space(), 1)).add(rows, row);
-        if (part.add(rows, row).size() == MAX_PART_DROPS) {
-          handOver(part, split, sink);
-        }
-      }
+      split
+          .computeIfAbsent(partitions.get(row), _ -> new Drops.Builder(rows.space(), 1))
+          .add(rows.places().coordinates(), rows.places().offset(row), rows.count(row), rows.weight(row));
     }
-    if (part.size() > 0) {
-      handOver(part, split, sink);
-    }
-  }
-
-  private static void handOver(
-      Points.Builder part,
-      Map<Integer, Points.Builder> split,
-      BiConsumer<Points, SortedMap<Integer, Points>> sink) {
-    var byPartition = new TreeMap<Integer, Points>();
+    var byPartition = new TreeMap<Integer, Drops>();
     split.forEach((partition, builder) -> byPartition.put(partition, builder.build()));
-    sink.accept(part.build(), byPartition);
-    part.clear();
-    split.clear();
+    return byPartition;
   }
 }

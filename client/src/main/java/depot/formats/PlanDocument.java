@@ -1,4 +1,6 @@
 package depot.formats;
+import depot.geometry.Weights;
+import java.math.BigDecimal;
 
 import static depot.formats.BadInputException.quote;
 
@@ -54,9 +56,7 @@ record PlanDocument(
     List<Integer> missing,
     Optional<List<OpenLoad>> openLoads,
     Optional<Boolean> exact,
-    long drops,
-    Optional<Long> leftOut,
-    Optional<Long> rejectedRows,
+    long drops, Optional<BigDecimal> weight, Optional<Long> leftOut, Optional<Long> rejectedRows,
     double radius,
     Optional<Double> lowerBound,
     Optional<Double> factor,
@@ -139,7 +139,7 @@ record PlanDocument(
       List<Double> at,
       Optional<Long> drops,
       Optional<Double> radius,
-      Optional<Boolean> fixed,
+      Optional<Boolean> fixed, Optional<BigDecimal> weight,
       Optional<Double> nearestDrop,
       Optional<String> town,
       Optional<Long> townDistance,
@@ -159,7 +159,7 @@ record PlanDocument(
           boxed(plan.sites().at(site)),
           statistics.map(all -> all.drops()[site]),
           statistics.map(all -> all.radii()[site]),
-          onlyIf(site < plan.fixedSites(), true),
+          onlyIf(site < plan.fixedSites(), true), plan.weight(site),
           statistics
               .filter(all -> all.drops()[site] > 0)
               .map(Plan.SiteStatistics::nearest)
@@ -170,7 +170,7 @@ record PlanDocument(
     }
 
     boolean hasStatistics() {
-      return drops.isPresent() || radius.isPresent() || nearestDrop.isPresent();
+      return drops.isPresent() || radius.isPresent() || weight.isPresent() || nearestDrop.isPresent();
     }
 
     SiteLabel toLabel(int site) {
@@ -197,8 +197,7 @@ record PlanDocument(
         plan.missing(),
         Optional.of(plan.coverage().openLoads()),
         Optional.of(plan.statistics() != null),
-        plan.coverage().drops(),
-        onlyIf(scope.hasArea(), plan.dropsLeftOut()),
+        plan.coverage().drops(), plan.weight(), onlyIf(scope.hasArea(), plan.dropsLeftOut()),
         plan.rejectedRows().stream().boxed().findAny(),
         plan.radius(),
         onlyIf(asked.kind() == Question.Kind.PLAN, plan.lowerBound()),
@@ -404,12 +403,28 @@ record PlanDocument(
         counts,
         radii,
         nearest,
-        distances.orElse(null));
+        distances.orElse(null),
+        weight.isEmpty() && sites.stream().allMatch(site -> site.weight().isEmpty())
+            ? null
+            : IntStream.range(0, sites.size()).mapToLong(site -> thousandths("sites[" + site + "].weight", sites.get(site).weight())).toArray());
+  }
+
+  private static long thousandths(String path, Optional<BigDecimal> weight) {
+    try {
+      return required(path, weight).scaleByPowerOfTen(3).longValueExact();
+    } catch (ArithmeticException _) {
+      throw mustBe(path, "a weight with at most three decimals", weight.orElseThrow());
+    }
   }
 
   private void compareDerivedFields(Plan plan) {
     requireEqual("k", k, plan.k(), "the question's ");
     requireEqual("drops", drops, plan.coverage().drops(), "the partitions' total of ");
+    Plan.SiteStatistics served = plan.statistics();
+    if (weight.isPresent() || plan.weight().isPresent()) {
+      long total = served == null ? 0 : Arrays.stream(served.weightsInThousandths()).sum();
+      requireEqual("weight", Weights.decimal(thousandths("weight", weight)), Weights.decimal(total), "the sites' total of ");
+    }
     if (complete != plan.complete()) {
       String expected = "%s when %s partitions are missing".formatted(!complete, missing.size());
       throw mustBe("complete", expected, complete);

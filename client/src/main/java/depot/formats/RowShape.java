@@ -71,6 +71,9 @@ record RowShape(ColumnHeader header, boolean lenient) {
     if (lenient && slot == header.countSlot() && GroupedCount.parse(value, header.layout()) >= 0) {
       return true;
     }
+    if (slot == header.weightSlot()) {
+      return header.allows(slot, WeightText.parse(value.toCharArray(), 0, value.length(), header.layout()));
+    }
     char[] number =
         (header.allowsDecimalComma(slot) ? value.replace(',', '.') : value).toCharArray();
     return header.allows(slot, CsvRowParser.parseDecimal(number, 0, number.length));

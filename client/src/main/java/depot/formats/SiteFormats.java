@@ -28,9 +28,11 @@ import tools.jackson.databind.node.ObjectNode;
 public final class SiteFormats {
   public static final String CURVE_HEADER = "k,radius,lowerBound,factor";
 
+  /// Only a plan with weights has this column. In any other, a user's column may have the name.
+  private static final String WEIGHT = "weight";
+
   private static final List<String> OWN_COLUMNS =
-      List.of(
-          "drops", "radius", "fixed", "id", "name", "nearestDrop", "town", "townDistance", "unit");
+      List.of("drops", "radius", "fixed", "id", "name", WEIGHT, "nearestDrop", "town", "townDistance", "unit");
 
   private static final Pattern FORMULA_START = Pattern.compile("[\t\r]|\\s*[=+@-]");
 
@@ -52,9 +54,13 @@ public final class SiteFormats {
         && Double.isNaN(CsvRowParser.parseDecimal(text.toCharArray(), 0, text.length()));
   }
 
+  private static List<String> ownColumns(boolean weighted) {
+    return OWN_COLUMNS.stream().filter(name -> weighted || !name.equals(WEIGHT)).toList();
+  }
+
   private static byte[] csv(Plan plan, UnaryOperator<String> escape) {
     List<ObjectNode> rows = properties(plan);
-    var names = new LinkedHashSet<>(OWN_COLUMNS);
+    var names = new LinkedHashSet<>(ownColumns(plan.weight().isPresent()));
     names.removeIf(name -> rows.stream().noneMatch(row -> row.has(name)));
     rows.forEach(row -> names.addAll(row.propertyNames()));
     var bytes = new ByteArrayOutputStream();
@@ -86,7 +92,7 @@ public final class SiteFormats {
             .toList();
     var given = new HashSet<String>();
     entries.forEach(entry -> given.addAll(entry.columns().orElse(Map.of()).keySet()));
-    var rows = new ArrayList<ObjectNode>();
+    List<String> own = ownColumns(plan.weight().isPresent()); var rows = new ArrayList<ObjectNode>();
     for (PlanDocument.SiteEntry entry : entries) {
       ObjectNode row = JsonValue.JSON.valueToTree(entry);
       row.remove(List.of("at", "columns"));
@@ -96,17 +102,17 @@ public final class SiteFormats {
       entry
           .columns()
           .orElse(Map.of())
-          .forEach((name, value) -> row.put(freeName(name, plan.space(), given), value));
+          .forEach((name, value) -> row.put(freeName(name, plan.space(), own, given), value));
       rows.add(row);
     }
     return rows;
   }
 
-  private static String freeName(String name, Space space, Set<String> given) {
+  private static String freeName(String name, Space space, List<String> own, Set<String> given) {
     // Any axis of any space would change what a table of a Euclidean space is read as.
     List<String> axes =
         space == Space.GEO ? space.axisNames() : List.of("x", "y", "z", "w", "lat", "lon");
-    boolean taken = OWN_COLUMNS.contains(name) || axes.contains(ColumnHeader.canonicalName(name));
+    boolean taken = own.contains(name) || axes.contains(ColumnHeader.canonicalName(name));
     String free = taken ? "input_" + name : name;
     while (taken && given.contains(free)) {
       free = "input_" + free;
@@ -116,8 +122,11 @@ public final class SiteFormats {
 
   /// Of a table that is a plan's own `sites.csv`, the columns that the next plan computes anew.
   public static List<String> computedColumns(Set<String> header) {
+    // A user's columns come after the plan's own.
+    List<String> names = List.copyOf(header);
+    boolean weighted = names.contains(WEIGHT) && names.indexOf(WEIGHT) < names.indexOf("nearestDrop");
     return header.containsAll(List.of("drops", "radius", "id"))
-        ? OWN_COLUMNS.stream().filter(name -> !name.equals("id") && !name.equals("name")).toList()
+        ? ownColumns(weighted).stream().filter(name -> !name.equals("id") && !name.equals("name")).toList()
         : List.of();
   }
 

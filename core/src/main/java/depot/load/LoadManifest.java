@@ -12,6 +12,9 @@ public record LoadManifest(String id, long rows, int batchRows, String sha256, b
   public static final int MAX_BATCH_ROWS = 65_536;
   public static final int MAX_BATCHES = 1 << 18;
 
+  /// So much of the hash, from its start, depends on the places alone and not on their weights.
+  public static final int PLACES_HEX_DIGITS = 32;
+
   public LoadManifest {
     requireValidId(id);
     if (batchRows < 1 || batchRows > MAX_BATCH_ROWS) {
@@ -46,6 +49,11 @@ public record LoadManifest(String id, long rows, int batchRows, String sha256, b
   /// 0 if there is no such batch.
   public int rowsOfBatch(int index) {
     return index < 0 ? 0 : Math.clamp(rows - (long) index * batchRows, 0, batchRows);
+  }
+
+  /// Whether the rows are the same, or differ only in their weights.
+  public boolean hasSamePlacesAs(LoadManifest other) {
+    return rows == other.rows && sha256.regionMatches(0, other.sha256, 0, PLACES_HEX_DIGITS) && restore == other.restore;
   }
 
   public boolean hasSameRowsAs(LoadManifest other) {

@@ -1,4 +1,5 @@
 package depot.index;
+import depot.geometry.Weights;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -117,9 +118,9 @@ class SegmentTest {
   void aMergeRefusesASegmentWhosePlacesAreOutOfOrder() {
     var bytes = new ByteArrayOutputStream();
     var writer =
-        new SegmentWriter(Space.EUCLIDEAN_2, (chunk, length) -> bytes.write(chunk, 0, length));
+        new SegmentWriter(Space.EUCLIDEAN_2, false, (chunk, length) -> bytes.write(chunk, 0, length));
     for (double x : new double[] {1, 3, 2, 4}) {
-      writer.add(new double[] {x, 1}, 0, 1);
+      writer.add(new double[] {x, 1}, 0, 1, Weights.UNIT);
     }
     writer.finish();
     Segment forged = Segment.open(MemorySegment.ofArray(bytes.toByteArray()));

@@ -1,4 +1,5 @@
 package depot.planner;
+import depot.geometry.Drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,7 +75,7 @@ class CurveTakeoverTest {
   private static Plan plan(double secondsLeft, DraftHandover handover) {
     var source =
         new LocalDropSource(
-            PLANE, LocalPlanner.of(List.of(DROPS)).partitions(), ForkJoinPool.commonPool());
+            PLANE, LocalPlanner.of(List.of(Drops.of(DROPS))).partitions(), ForkJoinPool.commonPool());
     var planner = new Planner(source, PlanPublisher.ALONE, InstantSource.system(), 1);
     Deadline deadline = Deadline.after(secondsLeft, new WorkClock());
     return Plans.issued(planner.answer(QUESTION, deadline, null, _ -> {}, handover));

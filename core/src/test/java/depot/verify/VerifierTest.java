@@ -1,4 +1,5 @@
 package depot.verify;
+import depot.geometry.Drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -156,7 +157,7 @@ class VerifierTest {
   @Test
   void aPlaceMayStandForManyDrops() {
     var verifier = new Verifier(new Draft().plan());
-    verifier.accept(0, line(0, 2, 4), new long[] {1, 3, 1});
+    verifier.accept(0, new Drops(line(0, 2, 4), new long[] {1, 3, 1}, null));
     verifier.accept(1, line(6, 8, 100, 103));
 
     assertThat(verifier.finish(Set.of(0, 1, 2), 1))

@@ -1,4 +1,5 @@
 package depot.files;
+import depot.geometry.Drops;
 
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
@@ -47,8 +48,7 @@ public record DropFiles(
   public record Chunk(
       DropFile file,
       long number,
-      Points drops,
-      SortedMap<Integer, Points> byPartition,
+      Drops drops, SortedMap<Integer, Drops> byPartition,
       long bytes,
       List<RowText> texts,
       int[] partitions,
@@ -142,9 +142,9 @@ public record DropFiles(
   }
 
   /// The same files read as tables: in order, with every field, and each row once whatever its
-  /// count.
+  /// count or its weight.
   public DropFiles asTables() {
-    return new DropFiles(byPartition, columns.withCount(Optional.empty()), true, true);
+    return new DropFiles(byPartition, columns.withCount(Optional.empty()).withWeight(Optional.empty()), true, true);
   }
 
   /// The size of all the files; a pipe counts as nothing.

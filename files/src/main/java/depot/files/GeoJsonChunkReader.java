@@ -62,7 +62,7 @@ final class GeoJsonChunkReader implements ChunkReader {
   private @Nullable PositionResolver positions;
   private boolean axesAreProperties;
   private boolean hasSeenFeature;
-  private long outerLine;
+  private boolean hasSeenWeight; private long outerLine;
   private String outerSystem = "";
   private boolean hasFeatures;
   private long nextChunkNumber;
@@ -72,7 +72,7 @@ final class GeoJsonChunkReader implements ChunkReader {
     this.text = text;
     this.options = options;
     ColumnMapping columns = options.columns();
-    properties = Stream.concat(columns.partition().stream(), columns.count().stream()).toList();
+    properties = Stream.of(columns.partition(), columns.count(), columns.weight()).flatMap(Optional::stream).toList();
     this.source = source;
     axesAreProperties = !GEOMETRY_COLUMNS.containsAll(columns.byAxis().values());
     namedAxes =
@@ -118,6 +118,10 @@ final class GeoJsonChunkReader implements ChunkReader {
       }
       throw refusal(
           "it is cut off or not JSON: " + quote(String.valueOf(bad.getOriginalMessage())));
+    }
+    if (header.weightSlot() >= 0 && rows.rowCount() > 0 && !hasSeenWeight) {
+      close();
+      throw refusal("none of its first %,d points has the property %s".formatted(rows.rowCount(), quote(properties.getLast())));
     }
     return Optional.of(new RawChunk(nextChunkNumber++, text.takeBytesRead(), () -> rows));
   }
@@ -263,7 +267,9 @@ final class GeoJsonChunkReader implements ChunkReader {
       JsonNode position, JsonNode feature, String system, long line, ParsedRows rows) {
     var slots = new double[header.names().size()];
     for (int column = 0; column < slots.length; column++) {
-      slots[header.slotByColumn()[column]] = number(valueOf(column, position, feature));
+      int slot = header.slotByColumn()[column];
+      JsonNode value = valueOf(column, position, feature);
+      slots[slot] = slot == header.weightSlot() ? weight(value) : number(value);
     }
     positions(rows).resolve(system, slots);
     for (int column = 0; column < slots.length; column++) {
@@ -274,10 +280,20 @@ final class GeoJsonChunkReader implements ChunkReader {
         return;
       }
     }
+    String error = header.errorIn(slots);
+    if (error != null) {
+      rows.reject(line, error, feature.toString());
+      return;
+    }
     rows.add(slots);
     if (options.keepText()) {
       rows.addText(textOf(position, feature, slots));
     }
+  }
+
+  private double weight(JsonNode value) {
+    hasSeenWeight |= !value.isMissingNode();
+    return value.isMissingNode() || value.isNull() || written(value).isBlank() ? ColumnHeader.NO_WEIGHT : number(value);
   }
 
   private JsonNode valueOf(int column, JsonNode position, JsonNode feature) {

@@ -1,4 +1,7 @@
 package depot.files;
+import depot.geometry.Weights;
+import depot.geometry.Drops;
+import java.util.SortedMap;
 
 import depot.files.DropFiles.Chunk;
 import depot.formats.BadInputException;
@@ -58,6 +61,10 @@ final class ParallelFileReader {
   private final ReadOptions options;
   private final Queue<OpenFile> open = new ConcurrentLinkedQueue<>();
   private final Queue<Failure> failures = new ConcurrentLinkedQueue<>();
+  
+  /// In thousandths. It is bounded, so that no sum of counts or weights can overflow.
+  private final AtomicLong totalWeight = new AtomicLong();
+
   private final boolean inOrder;
   private final OpenFile first;
   private boolean firstTaken;
@@ -176,36 +183,18 @@ final class ParallelFileReader {
     options.parsed().accept(file.file, rows);
     int partition =
         partitionInPath(file.file).orElse(file.file.partitionInName().orElse(file.partition));
-    var parts = new AtomicLong();
-    var dropsBefore = new AtomicLong();
-    rows.forEachPart(
-        partition,
-        (drops, byPartition) -> {
-          if (inOrder) {
-            previous.join();
-          }
-          long part = parts.getAndIncrement();
-          if (failures.isEmpty()) {
-            long number = chunk.number() << Integer.SIZE | part;
-            int from = files.keepText() ? (int) dropsBefore.getAndAdd(drops.size()) : 0;
-            int to = files.keepText() ? from + drops.size() : 0;
-            int[] partitions =
-                IntStream.range(from, to).map(row -> rows.partitionOf(row, partition)).toArray();
-            sink.accept(
-                new Chunk(
-                    file.file,
-                    number,
-                    drops,
-                    byPartition,
-                    part == 0 ? chunk.bytes() : 0,
-                    rows.texts().subList(from, to),
-                    partitions,
-                    rows.plane()));
-          }
-        });
-    // A chunk with no drops must not let the next one pass those before it.
+    Drops drops = rows.drops();
+    SortedMap<Integer, Drops> byPartition = rows.byPartition(drops, partition);
+    // A chunk with no drops must not let the next one pass those before it either.
     if (inOrder) {
       previous.join();
+    }
+    if (drops.size() > 0 && failures.isEmpty()) {
+      var _ = totalWeight.accumulateAndGet(Math.max(drops.weight(), drops.count() * Weights.UNIT), Weights::add);
+      int[] partitions =
+          IntStream.range(0, rows.texts().size()).map(row -> rows.partitionOf(row, partition)).toArray();
+      sink.accept(
+          new Chunk(file.file, chunk.number(), drops, byPartition, chunk.bytes(), rows.texts(), partitions, rows.plane()));
     }
   }
 }

@@ -170,7 +170,9 @@ final class ParquetChunkReader implements ChunkReader {
 
   private void add(RowReader row, double[] slots, ParsedRows parsed, PositionResolver positions) {
     for (int slot = 0; slot < slots.length; slot++) {
-      slots[slot] = ParquetField.number(schema.fields().get(slot).valueIn(row));
+      Object value = schema.fields().get(slot).valueIn(row);
+      boolean noWeight = slot == header().weightSlot() && (value == null || (value instanceof String text && text.isBlank()));
+      slots[slot] = noWeight ? ColumnHeader.NO_WEIGHT : ParquetField.number(value);
     }
     if (schema.compared().isEmpty() && !Double.isNaN(slots[0] + slots[1])) {
       positions.resolve(systemOf(schema.fields().getFirst(), row), slots);
@@ -183,14 +185,14 @@ final class ParquetChunkReader implements ChunkReader {
                 ? other.complaint()
                 : header().describeError(slot, slots[slot], String.valueOf(value));
 
-        parsed.reject(
-            rowsRead,
-            reason,
-            schema.fields().stream()
-                .map(field -> field.name() + "=" + field.valueIn(row))
-                .collect(Collectors.joining(" ")));
+        reject(row, reason, parsed);
         return;
       }
+    }
+    String error = header().errorIn(slots);
+    if (error != null) {
+      reject(row, error, parsed);
+      return;
     }
     if (schema.compared().size() == 2) {
       requireAgreement(row, slots, positions);
@@ -200,6 +202,15 @@ final class ParquetChunkReader implements ChunkReader {
       List<String> values = schema.textFields().stream().map(field -> field.textIn(row)).toList();
       parsed.addText(new RowText(textNames, values, coordinateNames));
     }
+  }
+
+  private void reject(RowReader row, String reason, ParsedRows parsed) {
+    parsed.reject(
+        rowsRead,
+        reason,
+        schema.fields().stream()
+            .map(field -> field.name() + "=" + field.valueIn(row))
+            .collect(Collectors.joining(" ")));
   }
 
   private void requireAgreement(RowReader row, double[] slots, PositionResolver positions) {

@@ -128,7 +128,7 @@ class DropFilesTest {
     var chunks = new ConcurrentSkipListMap<Long, Points>();
     Space space =
         DropFiles.of(List.of(file))
-            .read(4, chunk -> chunks.put(chunk.number(), chunk.drops()), warnings::add);
+            .read(4, chunk -> chunks.put(chunk.number(), chunk.drops().places()), warnings::add);
     return chunks.values().stream().reduce(Points.of(space), Points::concat);
   }
 }

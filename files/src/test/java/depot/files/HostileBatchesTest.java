@@ -1,4 +1,5 @@
 package depot.files;
+import java.util.Optional;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,7 +27,7 @@ class HostileBatchesTest {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
 
-    assertThat(DropCsv.read("batch", csv, Space.GEO, _ -> {})).isEmpty();
+    assertThat(DropCsv.read("batch", csv, Space.GEO, Optional.empty(), _ -> {})).isEmpty();
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(100 << 20);
     assertThat(RowText.distinctNames(List.of("a", "a_2", "a", "a", "a_2")))
@@ -38,7 +39,7 @@ class HostileBatchesTest {
   void aNewBatchIsRefusedIfRowsWereLostToZeros() {
     byte[] csv = ("lat,lon\n41.5,-7" + "\0".repeat(512) + "\n").getBytes(UTF_8);
 
-    assertThat(DropCsv.read("batch", csv, Space.GEO, _ -> {}))
+    assertThat(DropCsv.read("batch", csv, Space.GEO, Optional.empty(), _ -> {}))
         .hasValueSatisfying(fault -> assertThat(fault).hasMessageContaining("zero bytes"));
   }
 
@@ -48,7 +49,7 @@ class HostileBatchesTest {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
 
-    assertThat(DropCsv.read("batch", csv, Space.GEO, _ -> {})).isEmpty();
+    assertThat(DropCsv.read("batch", csv, Space.GEO, Optional.empty(), _ -> {})).isEmpty();
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(25L * csv.length);
   }

@@ -162,8 +162,8 @@ class OrdinaryCsvTest {
     byte[] stale = "lat,lon,WKT\n1,2,POINT (9 9)\n".getBytes(ISO_8859_1);
     var read = new ArrayList<Points>();
 
-    assertThat(DropCsv.read("batch", plane, Space.EUCLIDEAN_2, read::add)).isEmpty();
-    assertThat(DropCsv.read("batch", stale, Space.GEO, read::add)).isPresent();
+    assertThat(DropCsv.read("batch", plane, Space.EUCLIDEAN_2, Optional.empty(), drops -> read.add(drops.places()))).isEmpty();
+    assertThat(DropCsv.read("batch", stale, Space.GEO, Optional.empty(), drops -> read.add(drops.places()))).isPresent();
     assertThat(read)
         .containsExactly(Points.of(Space.EUCLIDEAN_2, 1, 2), Points.of(Space.GEO, 1, 2));
   }
@@ -199,7 +199,7 @@ class OrdinaryCsvTest {
     Path file = Files.writeString(directory.resolve("drops.csv"), csv.replace('~', '\n'));
     var chunks = new ArrayList<Points>();
     Space space =
-        DropFiles.of(List.of(file), columns).read(1, chunk -> chunks.add(chunk.drops()), _ -> {});
+        DropFiles.of(List.of(file), columns).read(1, chunk -> chunk.drops().singly().forEach(it -> chunks.add(it.places())), _ -> {});
     return chunks.stream().reduce(Points.of(space), Points::concat);
   }
 }

@@ -146,7 +146,7 @@ class ReferenceSystemsTest {
   private Points read(String text) throws IOException {
     var chunks = new ArrayList<Points>();
     DropFiles.of(List.of(Files.writeString(directory.resolve("drops"), text)))
-        .read(1, chunk -> chunks.add(chunk.drops()), _ -> {});
+        .read(1, chunk -> chunks.add(chunk.drops().places()), _ -> {});
     return chunks.getFirst();
   }
 }

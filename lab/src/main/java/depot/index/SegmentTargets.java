@@ -1,4 +1,6 @@
 package depot.index;
+import java.util.stream.IntStream;
+import depot.geometry.Drops;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
@@ -40,8 +42,9 @@ public final class SegmentTargets {
     int trailer = segment.length - SegmentFormat.TRAILER_BYTES;
     if (trailer >= 0) {
       seal(segment, trailer, segment.length);
-      int axes = FuzzSeeds.space(new byte[] {segment[segment.length - 1]}).axes();
-      resealSubtree(segment, 0, trailer, SegmentFormat.recordBytes(axes));
+      Space space = FuzzSeeds.space(new byte[] {(byte) (segment[segment.length - 1] & 0xF)});
+      boolean weighted = segment[segment.length - 2] == 2;
+      resealSubtree(segment, 0, trailer, new SegmentFormat.Layout(space, weighted));
       System.arraycopy(segment, 0, bytes, from, segment.length);
     }
   }
@@ -60,8 +63,9 @@ public final class SegmentTargets {
   private static List<byte[]> seeds() {
     Stream<Points> large =
         Stream.of(FuzzSeeds.drops(Space.GEO, 170), FuzzSeeds.drops(Space.EUCLIDEAN_3, 340));
-    return Stream.concat(FuzzSeeds.ofEverySpace().stream(), large)
-        .map(drops -> Segment.of(drops).bytes().toArray(JAVA_BYTE))
+    Points few = FuzzSeeds.drops(Space.GEO, 9);
+    Drops weighted = Drops.weighted(few, IntStream.rangeClosed(1, few.size()).mapToDouble(it -> it / 4.0).toArray());
+    return Stream.concat(Stream.concat(FuzzSeeds.ofEverySpace().stream(), large).map(Drops::of), Stream.of(weighted)).map(drops -> Segment.of(drops).bytes().toArray(JAVA_BYTE))
         .toList();
   }
 
@@ -96,14 +100,14 @@ public final class SegmentTargets {
     audits(segment.clippedTo(FuzzSeeds.area(segment.space())));
   }
 
-  private static void resealSubtree(byte[] segment, int start, int end, int recordBytes) {
+  private static void resealSubtree(byte[] segment, int start, int end, SegmentFormat.Layout layout) { int recordBytes = layout.recordBytes();
     int offset = end - recordBytes;
     if (offset < start) {
       return;
     }
     seal(segment, offset, end);
     var record = new byte[recordBytes];
-    SegmentNode node = SegmentFormat.readRecord(MemorySegment.ofArray(segment), start, end, record);
+    SegmentNode node = SegmentFormat.readRecord(MemorySegment.ofArray(segment), start, end, layout.space().axes(), record);
     if (node.isLeaf()) {
       long checksum = SegmentFormat.checksum(segment, start, offset);
       SegmentFormat.writeRecord(
@@ -113,15 +117,15 @@ public final class SegmentTargets {
               node.splitLevel(),
               node.places(),
               node.decimalAxes(),
-              node.drops(),
+              node.drops(), node.weight(), node.weightCoding(),
               checksum,
               node.box()),
           record);
       System.arraycopy(record, 0, segment, offset, recordBytes);
     } else if (node.link() >= start && node.link() < offset - recordBytes) {
       int middle = (int) node.link() + recordBytes;
-      resealSubtree(segment, start, middle, recordBytes);
-      resealSubtree(segment, middle, offset, recordBytes);
+      resealSubtree(segment, start, middle, layout);
+      resealSubtree(segment, middle, offset, layout);
     }
   }
 

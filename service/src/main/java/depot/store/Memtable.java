@@ -1,4 +1,6 @@
 package depot.store;
+import depot.geometry.Drops;
+import java.util.Objects;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -18,9 +20,9 @@ import java.util.stream.Stream;
 final class Memtable {
   private final Space space;
   private final long from;
-  private final List<Points> batches = new ArrayList<>();
+  private final List<Drops> batches = new ArrayList<>();
   private final SortedMap<Digest, BatchReceipt> receipts = new TreeMap<>();
-  private int drops;
+  private int drops; private long weight;
 
   /// An empty memtable for the batches after a version.
   Memtable(Space space, long from) {
@@ -36,14 +38,20 @@ final class Memtable {
     return drops;
   }
 
+  /// In thousandths.
+  long weight() {
+    return weight;
+  }
+
   Optional<BatchReceipt> find(Digest id) {
     return Optional.ofNullable(receipts.get(id));
   }
 
+  /// @param batch with one drop to a row
   /// @param batchReceipts its own, and any that it restores from a backup
-  void add(Points batch, List<BatchReceipt> batchReceipts) {
+  void add(Drops batch, List<BatchReceipt> batchReceipts) {
     batches.add(batch);
-    drops += batch.size();
+    drops += batch.size(); weight += batch.weight();
     batchReceipts.forEach(receipt -> receipts.put(receipt.id(), receipt));
   }
 
@@ -52,35 +60,35 @@ final class Memtable {
   }
 
   /// The drops up to a version, to be gathered later, on any thread.
-  Supplier<Points> upTo(long version) {
-    List<Points> wanted = List.copyOf(batches.subList(0, (int) (version - from)));
+  Supplier<Drops> upTo(long version) {
+    List<Drops> wanted = List.copyOf(batches.subList(0, (int) (version - from)));
     return () -> {
       if (wanted.size() == 1) {
         return wanted.getFirst();
       }
-      var all = new Points.Builder(space, wanted.stream().mapToInt(Points::size).sum());
-      wanted.forEach(all::addAll);
+      var all = new Drops.Builder(space, wanted.stream().mapToInt(Drops::size).sum());
+      wanted.forEach(batch -> all.add(batch, 0, batch.size()));
       return all.build();
     };
   }
 
   SortedRun writeTo(RunWriter writer, boolean withArrivals) throws IOException {
-    Points all = upTo(range().to()).get();
+    Drops all = upTo(range().to()).get();
     Segment.write(all, writer);
     receipts.values().forEach(writer::add);
     return withArrivals ? writer.finish(range(), arrivals(all)) : writer.finish(range());
   }
 
-  private byte[] arrivals(Points all) {
-    var bytes =
-        ByteBuffer.allocate(
-            batches.size() * Integer.BYTES + all.coordinates().length * Double.BYTES);
+  private byte[] arrivals(Drops all) {
+    double[] coordinates = all.places().coordinates();
+    long[] weights = Objects.requireNonNullElse(all.thousandths(), new long[0]);
+    var bytes = ByteBuffer.allocate(batches.size() * Integer.BYTES + coordinates.length * Double.BYTES + weights.length * Long.BYTES);
     int soFar = 0;
-    for (Points batch : batches) {
+    for (Drops batch : batches) {
       soFar += batch.size();
       bytes.putInt(soFar);
     }
-    bytes.asDoubleBuffer().put(all.coordinates());
+    bytes.asDoubleBuffer().put(coordinates); bytes.position(bytes.limit() - weights.length * Long.BYTES).asLongBuffer().put(weights);
     return bytes.array();
   }
 }

@@ -1,4 +1,6 @@
 package depot.store;
+import depot.geometry.Weights;
+import depot.geometry.Drops;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -105,7 +107,7 @@ final class PartitionContents {
   }
 
   /// The memtable's batches as they are now, for any thread.
-  Supplier<Points> memtableUpTo(long version) {
+  Supplier<Drops> memtableUpTo(long version) {
     return memtable.upTo(version);
   }
 
@@ -115,7 +117,7 @@ final class PartitionContents {
     return files;
   }
 
-  SaveResult save(BatchPart part, Optional<LoadBatch> inLoad, Points drops) throws IOException {
+  SaveResult save(BatchPart part, Optional<LoadBatch> inLoad, Drops drops) throws IOException {
     BatchKey batch = part.batch();
     inLoad.map(LoadBatch::loadId).ifPresent(loads::requireNotRetracted);
     Optional<BatchReceipt> earlier = find(batch.id());
@@ -176,7 +178,7 @@ final class PartitionContents {
     Digest hash = Digest.of(List.of(RESTORE_ID_PREFIX, BackupReceipt.encode(page)));
     var own = new BatchReceipt(new BatchKey(hash, hash), version, 0);
     receipts.put(own.id(), own);
-    memtable.add(Points.of(space), List.copyOf(receipts.values()));
+    memtable.add(Drops.of(Points.of(space)), List.copyOf(receipts.values()));
     digest += own.shareOfDigest();
     flush();
   }
@@ -198,7 +200,7 @@ final class PartitionContents {
   }
 
   /// Keeps a part, and returns all the parts of its batch once they have come.
-  Optional<List<Segment>> gather(BatchPart part, Points drops) throws IOException {
+  Optional<List<Segment>> gather(BatchPart part, Drops drops) throws IOException {
     if (pendingParts.hasDifferentPartCount(part)) {
       pendingParts.forget(part.batch().id());
     }
@@ -229,7 +231,7 @@ final class PartitionContents {
 
   /// Makes a version that changes no drop.
   void appendEmpty(BatchReceipt receipt) throws IOException {
-    append(receipt, Points.of(space));
+    append(receipt, Drops.of(Points.of(space)));
     pendingParts.forget(receipt.id());
   }
 
@@ -321,13 +323,25 @@ final class PartitionContents {
     return runs.retainedBytes() > Math.max(settings.allowedRetainedBytes(), runs.liveBytes() / 8);
   }
 
-  private SaveResult append(BatchKey batch, Points drops) throws IOException {
+  /// The runs of replicas differ, so a refusal depends only on the weight that they all agree on.
+  private void requireRoomFor(long weight) {
+    long room = Weights.MAX - memtable.weight() - weight;
+    if (runs.live().stream().mapToLong(run -> run.segment().weight()).sum() > room
+        && removals.netWeight(runs.live(), space) > room) {
+      throw new RefusedException(
+          "the drops of partition %s may weigh %,d in all, and this batch would take them past that, so it was not saved. Give weights in a larger unit, or use more partitions"
+              .formatted(partition, Weights.MAX / Weights.UNIT));
+    }
+  }
+
+  private SaveResult append(BatchKey batch, Drops drops) throws IOException {
+    requireRoomFor(drops.weight());
     var receipt = new BatchReceipt(batch, version() + 1, drops.size());
     append(receipt, drops);
     return receipt.answer(batch);
   }
 
-  private void append(BatchReceipt receipt, Points drops) throws IOException {
+  private void append(BatchReceipt receipt, Drops drops) throws IOException {
     // A large batch gets a run of its own, so that no pin makes us keep it twice, as arrivals.
     if (drops.size() >= settings.memtableDrops()) {
       flush();
@@ -340,12 +354,12 @@ final class PartitionContents {
     }
   }
 
-  private SaveResult savePart(BatchPart part, Points drops) throws IOException {
+  private SaveResult savePart(BatchPart part, Drops drops) throws IOException {
     Optional<List<Segment>> parts = gather(part, drops);
     if (parts.isEmpty()) {
       return new SaveResult.Incomplete();
     }
-    int total = Math.toIntExact(parts.get().stream().mapToLong(Segment::drops).sum());
+    requireRoomFor(parts.get().stream().mapToLong(Segment::weight).reduce(0, (a, b) -> Math.min(a + b, Weights.MAX + 1))); int total = Math.toIntExact(parts.get().stream().mapToLong(Segment::drops).sum());
     var receipt = new BatchReceipt(part.batch(), version() + 1, total);
     appendRun(parts.get(), List.of(receipt));
     return receipt.answer(part.batch());

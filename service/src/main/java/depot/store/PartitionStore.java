@@ -1,4 +1,5 @@
 package depot.store;
+import depot.geometry.Drops;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -111,12 +112,12 @@ public final class PartitionStore implements AutoCloseable {
 
   /// Saves a batch once all its parts have come, unless its id was used before.
   public SaveResult save(BatchPart part, Points drops) throws IOException {
-    return save(part, Optional.empty(), drops);
+    return save(part, Optional.empty(), Drops.of(drops));
   }
 
-  /// @throws RefusedException if the load does not take the batch, or a restore is under way
-  public synchronized SaveResult save(BatchPart part, Optional<LoadBatch> inLoad, Points drops)
-      throws IOException {
+  /// @throws RefusedException if the load does not take the batch, a restore is under way, or
+  ///   the partition would weigh too much
+  public synchronized SaveResult save(BatchPart part, Optional<LoadBatch> inLoad, Drops drops) throws IOException {
     requireOpen();
     notifyAll();
     return contents.save(part, inLoad, drops);
@@ -127,7 +128,7 @@ public final class PartitionStore implements AutoCloseable {
   ///
   /// @throws RefusedException if there is no such load, or the batch cannot be retracted
   public synchronized RemovalResult retract(
-      BatchPart part, Optional<LoadBatch> inLoad, Points drops, boolean dryRun, EntryRules rules)
+      BatchPart part, Optional<LoadBatch> inLoad, Drops drops, boolean dryRun, EntryRules rules)
       throws IOException {
     requireOpen();
     return noted(remover.retract(part, inLoad, drops, dryRun, rules));
@@ -135,7 +136,7 @@ public final class PartitionStore implements AutoCloseable {
 
   RemovalResult retract(BatchPart part, Optional<LoadBatch> inLoad, Points drops, boolean dryRun)
       throws IOException {
-    return retract(part, inLoad, drops, dryRun, EntryRules.STRICT);
+    return retract(part, inLoad, Drops.of(drops), dryRun, EntryRules.STRICT);
   }
 
   /// Removes the drops that are now in some polygons, unless the id was used before.
@@ -158,7 +159,7 @@ public final class PartitionStore implements AutoCloseable {
       throws IOException {
     List<SortedRun> live;
     RemovalTable pending;
-    Supplier<Points> newest;
+    Supplier<Drops> newest;
     long version;
     synchronized (this) {
       requireOpen();
@@ -173,7 +174,7 @@ public final class PartitionStore implements AutoCloseable {
       live.forEach(SortedRun::retain);
     }
     try {
-      Points unflushed = newest.get();
+      Drops unflushed = newest.get();
       Area area = Area.metered(unflushed.space(), polygons, edgeTestLimit());
       long drops =
           Segment.of(unflushed).clippedTo(area).drops()
@@ -520,7 +521,7 @@ public final class PartitionStore implements AutoCloseable {
   /// reached, has been merged away unpinned, or has a removal that is not yet applied.
   public Optional<SnapshotHandle> read(long version) {
     RunSet.Cover cover;
-    Supplier<Points> rest;
+    Supplier<Drops> rest;
     long lastRemoval;
     synchronized (this) {
       if (closed || version < 0 || version > contents.version()) {
@@ -694,7 +695,7 @@ public final class PartitionStore implements AutoCloseable {
   }
 
   /// A plan asks many times at one version, so the last segment is cached.
-  private Segment sortedSegment(VersionRange range, Supplier<Points> drops) {
+  private Segment sortedSegment(VersionRange range, Supplier<Drops> drops) {
     CachedSegment cached = lastSorted;
     if (cached == null || !cached.range().equals(range)) {
       cached = new CachedSegment(range, Segment.of(drops.get()));

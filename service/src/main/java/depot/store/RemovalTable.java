@@ -1,4 +1,6 @@
 package depot.store;
+import java.util.stream.IntStream;
+import depot.geometry.Drops;
 
 import static java.util.stream.Collectors.toSet;
 
@@ -178,39 +180,48 @@ final class RemovalTable {
     return pendingIn(run).map(Removal::erased).orElse(List.of());
   }
 
-  /// As many of some drops as runs that lie end to end from version 0 have, on the heap.
+  /// As many of some drops as runs that lie end to end from version 0 have, on the heap. A place is
+  /// left out if what would remain there is no possible weight.
   ///
   /// @param newer the drops that came after the runs
   Segment presentIn(Segment drops, List<SortedRun> runs, Segment newer) {
     Space space = drops.space();
-    var builder = new Points.Builder(space);
-    for (PlaceCursor cursor = drops.places(); cursor.next(); ) {
-      int at = cursor.offset();
-      builder.addAll(
-          new Points(space, Arrays.copyOfRange(cursor.coordinates(), at, at + space.axes())));
-    }
-    Points places = builder.build();
-    long[] present = DropLookup.counts(places, List.of(newer));
+    Drops wanted = drops.toDrops();
+    Points places = wanted.places();
+    DropLookup.Found present = DropLookup.at(places, List.of(newer));
     var erased = new BitSet();
     for (SortedRun run : runs.reversed()) {
-      int sign = pendingIn(run).isPresent() ? -1 : 1;
-      long[] counts = DropLookup.counts(places, List.of(run.segment()));
+      int sign = signOf(run);
+      DropLookup.Found inRun = DropLookup.at(places, List.of(run.segment()));
       var notErased = new Area(space, List.of(), erasedBy(run));
-      for (int place = 0; place < present.length; place++) {
+      for (int place = 0; place < places.size(); place++) {
         if (!erased.get(place)) {
-          present[place] += sign * counts[place];
+          present.counts()[place] += sign * inRun.counts()[place];
+          present.weights()[place] += sign * inRun.weights()[place];
           erased.set(place, !notErased.contains(places.coordinates(), places.offset(place)));
         }
       }
     }
-    long[] wanted = DropLookup.counts(places, List.of(drops));
-    var found = new Points.Builder(space);
-    for (int place = 0; place < present.length; place++) {
-      for (long left = Math.min(wanted[place], present[place]); left > 0; left--) {
-        found.add(places, place);
+    var found = new Drops.Builder(space, places.size());
+    for (int place = 0; place < places.size(); place++) {
+      long count = Math.min(wanted.count(place), present.counts()[place]);
+      long weight = count < wanted.count(place) ? present.weights()[place] : wanted.weight(place);
+      if (count > 0 && Segment.canWeigh(present.counts()[place] - count, present.weights()[place] - weight)) {
+        found.add(places.coordinates(), places.offset(place), count, weight);
       }
     }
-    return found.size() == drops.drops() ? drops : Segment.of(found.build());
+    Drops all = found.build();
+    return all.count() == drops.drops() ? drops : Segment.of(all);
+  }
+
+  private int signOf(SortedRun run) {
+    return pendingIn(run).isPresent() ? -1 : 1;
+  }
+
+  /// The thousandths that runs from version 0 on add, less those that they remove.
+  long netWeight(List<SortedRun> runs, Space space) {
+    List<Segment> left = clipped(runs, new Area(space, List.of(), List.of()));
+    return IntStream.range(0, runs.size()).mapToLong(run -> signOf(runs.get(run)) * left.get(run).weight()).sum();
   }
 
   List<Removal> pendingAmong(List<SortedRun> runs) {

@@ -1,4 +1,5 @@
 package depot.store;
+import depot.geometry.Drops;
 
 import depot.geometry.Points;
 import depot.geometry.Polygon;
@@ -44,7 +45,7 @@ final class Remover {
 
   /// Any batch of a load, saved or not, ends that load. So a batch that is found unsaved stays so.
   RemovalResult retract(
-      BatchPart part, Optional<LoadBatch> inLoad, Points drops, boolean dryRun, EntryRules rules)
+      BatchPart part, Optional<LoadBatch> inLoad, Drops drops, boolean dryRun, EntryRules rules)
       throws IOException {
     contents.loads.requireNoRestore();
     inLoad.ifPresent(batch -> requireRetractable(contents.loads.require(batch.loadId()), rules));
@@ -57,7 +58,7 @@ final class Remover {
             ? new RemovalResult.NoSuchBatch()
             : retractSaved(saved.get(), part, drops, dryRun, rules);
     if (!dryRun && (saved.isPresent() || inLoad.isPresent())) {
-      record(places -> places.withRetracted(PlaceFilter.EMPTY.with(drops)));
+      record(places -> places.withRetracted(PlaceFilter.EMPTY.with(drops.places())));
     }
     if (inLoad.isPresent() && !dryRun) {
       boolean taken = result instanceof RemovalResult.Removed removed && !removed.repeated();
@@ -127,7 +128,7 @@ final class Remover {
   /// A drop of the batch is still here unless an erasure since then has covered its place. Whatever
   /// is at such a place now came later, and is another batch's.
   private RemovalResult retractSaved(
-      BatchReceipt saved, BatchPart part, Points drops, boolean dryRun, EntryRules rules)
+      BatchReceipt saved, BatchPart part, Drops drops, boolean dryRun, EntryRules rules)
       throws IOException {
     var key =
         new BatchKey(retractionId(saved.id()), derive(RETRACTION_PREFIX, saved.batch().content()));
@@ -169,7 +170,7 @@ final class Remover {
     Segment present = contents.removals.presentIn(drops, contents.runs.live(), newest);
     if (rules == EntryRules.STRICT && present.drops() < drops.drops()) {
       throw new RefusedException(
-          "the partition lacks %s of this batch's drops, since the backup or its restore was incomplete. A retraction might take another load's drops; use 'depot erase' instead"
+          "the partition lacks %s of this batch's drops, or their weights, since the backup or its restore was incomplete. A retraction might take another load's drops; use 'depot erase' instead"
               .formatted(drops.drops() - present.drops()));
     }
     return present;

@@ -1,4 +1,5 @@
 package depot.store;
+import depot.geometry.Drops;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
@@ -77,14 +78,14 @@ final class SortedRun {
   }
 
   /// The drops of this run's batches up to a version inside its range.
-  Points arrivalsUpTo(long version) {
+  Drops arrivalsUpTo(long version) {
     check(_ -> {});
     long start = footer.bodyBytes() - footer.arrivalsBytes();
     var arrivals = ByteBuffer.wrap(bytes.asSlice(start, footer.arrivalsBytes()).toArray(JAVA_BYTE));
     int drops = arrivals.asIntBuffer().get((int) (version - range().from()) - 1);
     var values = arrivals.position((int) range().batches() * Integer.BYTES).asDoubleBuffer();
     Space space = segment.space();
-    if (drops < 0 || drops > values.remaining() / space.axes()) {
+    int all = values.remaining() / (space.axes() + (segment.hasWeights() ? 1 : 0)); if (drops < 0 || drops > all) {
       throw new DamagedSegmentException(
           "%s is too short for the %s drops that it lists in order of arrival"
               .formatted(path, drops));
@@ -97,7 +98,16 @@ final class SortedRun {
         .ifPresent(objection -> {
           throw new DamagedSegmentException(path + ": " + objection);
         });
-    return points;
+    if (!segment.hasWeights()) {
+      return Drops.of(points);
+    }
+    var weights = new long[drops];
+    arrivals.position(arrivals.limit() - all * Long.BYTES).asLongBuffer().get(weights);
+    try {
+      return new Drops(points, null, weights);
+    } catch (IllegalArgumentException impossible) {
+      throw new DamagedSegmentException(path + ": " + impossible.getMessage());
+    }
   }
 
   /// Reads the whole file against its checksums, calling `throttle` with the size of each piece.

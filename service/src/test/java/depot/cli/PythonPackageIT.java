@@ -40,7 +40,7 @@ class PythonPackageIT {
                   $PYTHON -m pip install --no-index --no-build-isolation --no-deps --target installed ./source
                   PYTHONPATH=installed $PYTHON -m unittest discover source/tests
                   """))
-          .contains("Ran 18 tests");
+          .contains("Ran 19 tests");
     }
   }
 }

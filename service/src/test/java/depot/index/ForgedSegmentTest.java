@@ -1,4 +1,5 @@
 package depot.index;
+import depot.geometry.Weights;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -36,7 +37,7 @@ class ForgedSegmentTest {
     byte[] bytes = sound.bytes().toArray(JAVA_BYTE);
     SegmentNode root = sound.reader().root().orElseThrow();
     root.box()[3] = 1.25;
-    var record = new byte[SegmentFormat.recordBytes(PLANE.axes())];
+    var record = new byte[new SegmentFormat.Layout(PLANE, false).recordBytes()];
     SegmentFormat.writeRecord(root, record);
     System.arraycopy(record, 0, bytes, (int) root.offset(), record.length);
 
@@ -45,8 +46,8 @@ class ForgedSegmentTest {
 
   private static byte[] writtenInOrder(DoubleStream xs) {
     var bytes = new ByteArrayOutputStream();
-    var writer = new SegmentWriter(PLANE, (chunk, length) -> bytes.write(chunk, 0, length));
-    xs.forEach(x -> writer.add(new double[] {x, 1}, 0, 1));
+    var writer = new SegmentWriter(PLANE, false, (chunk, length) -> bytes.write(chunk, 0, length));
+    xs.forEach(x -> writer.add(new double[] {x, 1}, 0, 1, Weights.UNIT));
     writer.finish();
     return bytes.toByteArray();
   }

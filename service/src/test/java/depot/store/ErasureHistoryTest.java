@@ -1,4 +1,5 @@
 package depot.store;
+import depot.geometry.Drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -185,7 +186,7 @@ class ErasureHistoryTest {
     restore(UnaryOperator.identity());
 
     assertThatThrownBy(
-            () -> rig.store.retract(part(0), Optional.empty(), BATCH, false, EntryRules.ORIGINAL))
+            () -> rig.store.retract(part(0), Optional.empty(), Drops.of(BATCH), false, EntryRules.ORIGINAL))
         .isInstanceOf(RefusedException.class);
   }
 
@@ -251,7 +252,7 @@ class ErasureHistoryTest {
     rig.store.openLoad(new LoadManifest(id, rows.size(), LoadManifest.MAX_BATCH_ROWS, hash, true));
     var place = new LoadBatch(id, 0, rows.size(), "");
     var key = new BatchKey(place.batchId(), StoreFixture.digest(id));
-    rig.store.save(new BatchPart(key, 0, 1), Optional.of(place), rows);
+    rig.store.save(new BatchPart(key, 0, 1), Optional.of(place), Drops.of(rows));
     for (List<BackupReceipt> file : List.of(receipts, history)) {
       for (var page :
           file.stream().gather(Gatherers.windowFixed(BackupReceipt.MAX_PER_PAGE)).toList()) {

@@ -1,4 +1,5 @@
 package depot.store;
+import depot.geometry.Drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -136,6 +137,6 @@ class LoadsInStoreTest {
   private static void save(StoreFixture rig, LoadManifest load, int index) throws IOException {
     var batch = new LoadBatch(load.id(), index, 1, "sender");
     var key = new BatchKey(batch.batchId(), StoreFixture.key("", ROW).content());
-    rig.store.save(new BatchPart(key, 0, 1), Optional.of(batch), ROW);
+    rig.store.save(new BatchPart(key, 0, 1), Optional.of(batch), Drops.of(ROW));
   }
 }

@@ -1,4 +1,5 @@
 package depot.store;
+import depot.geometry.Drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -106,7 +107,7 @@ class RestoresInStoreTest {
         EntryRules.ORIGINAL);
 
     assertThat(
-            fresh.store.retract(part(DAY, 0, ROW), place(DAY, 0), ROW, false, EntryRules.ORIGINAL))
+            fresh.store.retract(part(DAY, 0, ROW), place(DAY, 0), Drops.of(ROW), false, EntryRules.ORIGINAL))
         .isEqualTo(new RemovalResult.Removed(3, 0, false));
     assertThat(current()).isEqualTo(ONLY_KEPT);
   }
@@ -117,7 +118,7 @@ class RestoresInStoreTest {
     Points batch = Points.of(SPACE, 1, 2, 1, 2, 7, 7);
     restore(List.of(receipt("batch", batch)), List.of());
     fresh.offer("others", Points.of(SPACE, 1, 2, 8, 8, 8, 8));
-    fresh.store.retract(whole("batch", batch), Optional.empty(), batch, false, EntryRules.ORIGINAL);
+    fresh.store.retract(whole("batch", batch), Optional.empty(), Drops.of(batch), false, EntryRules.ORIGINAL);
     var corner = new Polygon(List.of(Points.of(SPACE, 6, 6, 20, 6, 6, 20, 6, 6)));
     fresh.store.erase(StoreFixture.digest("e"), List.of(corner), false);
     long digest = fresh.store.pin().digest();
@@ -127,7 +128,7 @@ class RestoresInStoreTest {
     SortedRun retraction = SortedRun.open(file);
     Files.delete(file);
     try (var writer = new RunWriter(file, () -> false)) {
-      Segment.write(batch, writer);
+      Segment.write(Drops.of(batch), writer);
       retraction.receipts().stream().forEach(writer::add);
       writer.finish(retraction.range()).release();
     }
@@ -206,12 +207,12 @@ class RestoresInStoreTest {
   void aCheckpointThatCancelledAMissingDropAgreesWithItsLog() throws Exception {
     var restore = new LoadManifest("r", 1, 1, "b".repeat(64), true);
     fresh.store.openLoad(restore);
-    fresh.store.save(whole("r0", KEPT), place(restore, 0), KEPT);
+    fresh.store.save(whole("r0", KEPT), place(restore, 0), Drops.of(KEPT));
     fresh.store.restore("r", List.of(receipt("batch", ROW), receipt("other", KEPT)), List.of());
     fresh.store.closeLoad("r", EntryRules.ORIGINAL);
-    fresh.store.retract(whole("batch", ROW), Optional.empty(), ROW, false, EntryRules.ORIGINAL);
+    fresh.store.retract(whole("batch", ROW), Optional.empty(), Drops.of(ROW), false, EntryRules.ORIGINAL);
     fresh.offer("later", ROW);
-    fresh.store.retract(whole("other", KEPT), Optional.empty(), KEPT, false, EntryRules.ORIGINAL);
+    fresh.store.retract(whole("other", KEPT), Optional.empty(), Drops.of(KEPT), false, EntryRules.ORIGINAL);
     Path checkpoint = Files.createDirectory(old.root.resolve("earlier"));
     for (String file : List.of("manifest", "0-5.merged")) {
       try (var bytes = getClass().getResourceAsStream("cancelled-drop/" + file)) {
@@ -272,7 +273,7 @@ class RestoresInStoreTest {
 
   private static void save(StoreFixture rig, LoadManifest load, int index, Points row)
       throws IOException {
-    rig.store.save(part(load, index, row), place(load, index), row);
+    rig.store.save(part(load, index, row), place(load, index), Drops.of(row));
   }
 
   private static Optional<LoadBatch> place(LoadManifest load, int index) {

@@ -1,4 +1,5 @@
 package depot.store;
+import depot.geometry.Drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -153,7 +154,7 @@ class StoreLimitsTest {
       Points row = Points.of(SPACE, 1, 2);
       for (int index = 0; index < 40; index++) {
         var part = new BatchPart(StoreFixture.key("" + index, row), 0, 1);
-        rig.store.save(part, Optional.of(new LoadBatch("l", index, 1, "s" + index)), row);
+        rig.store.save(part, Optional.of(new LoadBatch("l", index, 1, "s" + index)), Drops.of(row));
       }
       rig.store.closeLoad("l", EntryRules.STRICT);
 

@@ -1,4 +1,5 @@
 package depot.server.api;
+import depot.geometry.Drops;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -34,6 +35,7 @@ public final class BatchTargets {
             BatchTargets::json,
             "\0{\"a\":[1,{}],\"drops\":[{\"latitude\":1e1,\"lng\":-2,\"id\":\"\\u00e9\"},[0,0]]}"),
         batch("binary-batch", "", DropBinary::encode),
+        batch("weighted-batch", "", places -> DropBinary.encode(Drops.weighted(places, IntStream.range(0, places.size()).mapToDouble(it -> it + 0.5).toArray()))),
         new FuzzTarget(
             "page-cursor",
             ProblemException.class,
@@ -58,7 +60,7 @@ public final class BatchTargets {
   private static void parse(Space space, String type, byte[] body) {
     for (byte[] bytes : BatchBodyParser.parse(space, "id", type, body).blocks()) {
       var block = DropBinary.open(space, ByteBuffer.wrap(bytes));
-      Points drops = block.drops(0, block.size());
+      Drops drops = block.drops(0, block.size());
       Segment segment = Segment.of(drops);
       segment.check();
       FuzzTarget.require(segment.drops() == drops.size(), "an accepted batch can be stored");

@@ -1,4 +1,5 @@
 package depot.cli.common;
+import com.fasterxml.jackson.annotation.JsonInclude;
 
 import depot.files.DropFile;
 import depot.files.DropFiles;
@@ -48,7 +49,7 @@ public final class FileOptions {
       @Nullable List<String> files,
       @Nullable String columns,
       @Nullable String partitionColumn,
-      @Nullable String countColumn) {}
+      @Nullable String countColumn, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String weightColumn) {}
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
@@ -72,6 +73,12 @@ public final class FileOptions {
       paramLabel = "NAME",
       description = "The column that says how many drops each row stands for (default: one).")
   private @Nullable String count;
+
+  @Option(
+      names = "--weight-column",
+      paramLabel = "NAME",
+      description = "The column with each row's weight, such as parcels or kilograms, to a thousandth (default: a drop weighs 1).")
+  private @Nullable String weight;
 
   @Option(
       names = "--rejects",
@@ -138,7 +145,7 @@ public final class FileOptions {
 
   public ColumnMapping columns() {
     return ColumnMapping.parse(coordinates, Optional.ofNullable(partition))
-        .withCount(Optional.ofNullable(count));
+        .withCount(Optional.ofNullable(count)).withWeight(Optional.ofNullable(weight));
   }
 
   /// Reads a table of sites in order: by `--columns` if it has those, and otherwise by the usual
@@ -204,7 +211,7 @@ public final class FileOptions {
   /// For drops in a cluster, where the options can apply only to tables of sites.
   public void finishWithoutDrops(Terminal terminal) throws IOException {
     warningsOfSites.forEach(terminal::warn);
-    if (!siteCounts.isEmpty() && partition == null && count == null && !limits.statesRows()) {
+    if (!siteCounts.isEmpty() && partition == null && count == null && weight == null && !limits.statesRows()) {
       if (rejects != null) {
         InputPaths.requireNotAnInput(command, "--rejects", rejects);
         try (var aside = new RejectsFile(rejects)) {
@@ -214,7 +221,7 @@ public final class FileOptions {
       }
     } else if (!columns().equals(ColumnMapping.DEFAULT) || rejects != null || limits.statesRows()) {
       throw new IllegalArgumentException(
-          "--columns, --partition-column, --count-column, --rejects and --rows are for files, not for --url");
+          "--columns, --partition-column, --count-column, --weight-column, --rejects and --rows are for files, not for --url");
     }
   }
 
@@ -227,7 +234,7 @@ public final class FileOptions {
     }
     if (!paths.isEmpty() && !columns().equals(ColumnMapping.DEFAULT)) {
       JsonMapper.shared()
-          .writeValue(note, new SavedColumns(namesOf(paths), coordinates, partition, count));
+          .writeValue(note, new SavedColumns(namesOf(paths), coordinates, partition, count, weight));
     }
   }
 
@@ -243,7 +250,7 @@ public final class FileOptions {
     if (namesOf(paths).equals(saved.files())) {
       coordinates = Objects.requireNonNullElse(saved.columns(), "");
       partition = saved.partitionColumn();
-      count = saved.countColumn();
+      count = saved.countColumn(); weight = saved.weightColumn();
       announce(note, terminal);
     }
   }
@@ -278,7 +285,7 @@ public final class FileOptions {
     String options =
         (coordinates.isEmpty() ? "" : " --columns " + BadInputException.quote(coordinates))
             + (partition == null ? "" : " --partition-column " + BadInputException.quote(partition))
-            + (count == null ? "" : " --count-column " + BadInputException.quote(count));
+            + (count == null ? "" : " --count-column " + BadInputException.quote(count)) + (weight == null ? "" : " --weight-column " + BadInputException.quote(weight));
     terminal.result(
         "Reading the columns that the plan read, as noted in %s:%s. If you mean others, give them"
             .formatted(note, options));
@@ -289,7 +296,7 @@ public final class FileOptions {
       SavedColumns saved = JsonMapper.shared().readValue(note, SavedColumns.class);
       // Earlier releases also noted the columns of a table of sites, with no files of drops.
       return saved == null || List.of().equals(saved.files())
-          ? new SavedColumns(null, null, null, null)
+          ? new SavedColumns(null, null, null, null, null)
           : saved;
     } catch (JacksonException bad) {
       throw new BadInputException(note.toString(), "it is damaged; delete it, and give --columns");
@@ -321,7 +328,7 @@ public final class FileOptions {
         systems
             .andThen(sink)
             .andThen(chunk -> {
-              degrees.add(chunk.drops());
+              degrees.add(chunk.drops().places());
               meter.accept(chunk.bytes());
             });
     var counts = new RowTally();

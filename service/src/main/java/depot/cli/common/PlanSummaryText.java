@@ -1,4 +1,6 @@
 package depot.cli.common;
+import depot.geometry.Weights;
+import java.util.LongSummaryStatistics;
 
 import depot.formats.BadInputException;
 import depot.geometry.Points;
@@ -122,6 +124,10 @@ public final class PlanSummaryText {
     return lines;
   }
 
+  public static String weight(BigDecimal weight) {
+    return String.format(Locale.ROOT, "%,." + weight.scale() + "f", weight);
+  }
+
   private static List<String> service(Plan plan, Plan.SiteStatistics statistics) {
     var lines = new ArrayList<String>();
     Demand.of(statistics)
@@ -132,6 +138,13 @@ public final class PlanSummaryText {
                         number(demand.least()),
                         number(demand.median()),
                         number(demand.greatest()))));
+    plan.weight()
+        .ifPresent(total -> {
+          LongSummaryStatistics bySite = Arrays.stream(statistics.weightsInThousandths()).summaryStatistics();
+          lines.add(
+              "  weight       %s in all; least %s and greatest %s for a site"
+                  .formatted(weight(total), weight(Weights.decimal(bySite.getMin())), weight(Weights.decimal(bySite.getMax()))));
+        });
     Distances distances = statistics.distances();
     if (distances != null) {
       Space space = plan.space();

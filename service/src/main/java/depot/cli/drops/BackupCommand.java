@@ -65,6 +65,9 @@ public final class BackupCommand implements Callable<Integer> {
   /// @param partial whether drops were erased there, and their history is not in the backup
   private record Copy(BackupManifest.Part part, boolean partial) {}
 
+  /// A file has the column of weights only if it needs it, which only its pages can show.
+  private static final class UnexpectedWeights extends RuntimeException {}
+
   @Spec private CommandSpec command;
   @Mixin private ClusterOptions cluster;
 
@@ -176,22 +179,41 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private Copy copy(ClusterConnection connection, Space space, int partition) throws IOException {
-    var client = new PartitionClient(connection);
     var loads = new LoadClient(connection);
     List<Load> restores = restores(loads, partition);
-    DraftFile draft = draftOf(partition);
     var drops = new LongAdder();
     long version;
-    try (Writer rows = new BufferedWriter(new OutputStreamWriter(draft.open(), UTF_8))) {
-      rows.write(String.join(",", space.axisNames()) + "\n");
-      version =
-          client.exportCurrent(
+    try {
+      version = copyDrops(connection, new BackupRows(space, false), partition, drops);
+    } catch (UnexpectedWeights _) {
+      drops.reset();
+      version = copyDrops(connection, new BackupRows(space, true), partition, drops);
+    }
+    return copyIds(loads, partition, version, drops.sum(), restores);
+  }
+
+  /// Returns their version.
+  private long copyDrops(ClusterConnection connection, BackupRows layout, int partition, LongAdder drops) throws IOException {
+    try (Writer rows = new BufferedWriter(new OutputStreamWriter(draftOf(partition).open(), UTF_8))) {
+      rows.write(layout.header() + "\n");
+      return new PartitionClient(connection).exportCurrent(
               partition,
               page -> {
-                write(page, rows);
+                if (page.hasWeights() && !layout.weighted()) {
+                  throw new UnexpectedWeights();
+                }
+                try {
+                  layout.write(page, rows);
+                } catch (IOException e) {
+                  throw new UncheckedIOException(e);
+                }
                 drops.add(page.drops());
               });
     }
+  }
+
+  private Copy copyIds(LoadClient loads, int partition, long version, long drops, List<Load> restores) throws IOException {
+    DraftFile draft = draftOf(partition);
     DurableFiles.sync(draft.path());
     // A restore that began meanwhile would leave drops here without their batch ids.
     if (!restores.equals(restores(loads, partition))) {
@@ -205,9 +227,7 @@ public final class BackupCommand implements Callable<Integer> {
     var part =
         new BackupManifest.Part(
             partition,
-            version,
-            drops.sum(),
-            BackupManifest.sha256(draft.path()),
+            version, drops, BackupManifest.sha256(draft.path()),
             BackupManifest.sha256(receipts),
             BackupManifest.sha256(copyLoads(loads, partition)),
             erased ? copyErasures(loads, partition, version) : null);
@@ -269,21 +289,5 @@ public final class BackupCommand implements Callable<Integer> {
     return OutputFile.write(BackupManifest.loadsOf(directory, partition), lines.getBytes(UTF_8));
   }
 
-  /// Writes enough digits for the same doubles to be read back.
-  private static void write(Segment page, Writer rows) {
-    var row = new StringBuilder();
-    try {
-      for (PlaceCursor places = page.places(); places.next(); row.setLength(0)) {
-        for (int axis = 0; axis < page.space().axes(); axis++) {
-          row.append(places.coordinates()[places.offset() + axis]).append(',');
-        }
-        row.setCharAt(row.length() - 1, '\n');
-        for (long left = places.count(); left > 0; left--) {
-          rows.append(row);
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
+  
 }

@@ -122,8 +122,9 @@ record BackupManifest(String space, List<Part> partitions, @Nullable String sha2
 
   /// Checks a partition's files against their hashes, and the manifest against the files.
   ///
+  /// @return the layout of its file of drops
   /// @throws IllegalArgumentException if they disagree
-  void requireIntact(Path directory, Part part) throws IOException {
+  BackupRows requireIntact(Path directory, Part part) throws IOException {
     Path drops = fileOf(directory, part.partition());
     requireHash(drops, part.sha256());
     requireHash(receiptsOf(directory, part.partition()), part.receiptsSha256());
@@ -132,12 +133,11 @@ record BackupManifest(String space, List<Part> partitions, @Nullable String sha2
     try (BufferedReader lines = Files.newBufferedReader(drops)) {
       String header = lines.readLine();
       long rows = lines.lines().count();
-      if (rows != part.drops()
-          || !String.join(",", Space.named(space).axisNames()).equals(header)) {
-        throw new IllegalArgumentException(
+      return BackupRows.withHeader(Space.named(space), header)
+          .filter(_ -> rows == part.drops())
+          .orElseThrow(() -> new IllegalArgumentException(
             "%s is damaged: it gives %s drops in %s, but %s has %s rows of '%s'; nothing was sent"
-                .formatted(directory.resolve(NAME), part.drops(), space, drops, rows, header));
-      }
+                .formatted(directory.resolve(NAME), part.drops(), space, drops, rows, header)));
     }
   }
 

@@ -1,4 +1,5 @@
 package depot.cli.drops;
+import depot.geometry.Drops;
 
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
@@ -37,7 +38,7 @@ final class FileLoads {
   record FilePart(DropFile file, int partition) {}
 
   interface PartSink {
-    void accept(FilePart part, Points rows) throws IOException;
+    void accept(FilePart part, Drops rows) throws IOException;
   }
 
   private record LoadKey(int partition, String id) {}
@@ -46,7 +47,7 @@ final class FileLoads {
 
   private final DropFiles files;
   private final FileOptions reading;
-  private final Function<DropFiles.Chunk, SortedMap<Integer, Points>> router;
+  private final Function<DropFiles.Chunk, SortedMap<Integer, Drops>> router;
   private final Consumer<DropFiles.Chunk> inspector;
   private final Optional<String> givenId;
   private final Terminal terminal;
@@ -112,6 +113,11 @@ final class FileLoads {
     return copies;
   }
 
+  /// Whether some drop weighs other than 1.
+  boolean isWeighted() {
+    return scans.values().stream().anyMatch(FileScan::isWeighted);
+  }
+
   boolean hasGivenId() {
     return givenId.isPresent();
   }
@@ -149,11 +155,11 @@ final class FileLoads {
         new DropFiles(wanted, files.columns(), true),
         THREADS,
         chunk -> {
-          SortedMap<Integer, Points> byPartition = router.apply(chunk);
+          SortedMap<Integer, Drops> byPartition = router.apply(chunk);
           Objects.requireNonNull(scans.get(chunk.file()))
               .requireUnchanged(chunk.number(), byPartition);
           try {
-            for (Map.Entry<Integer, Points> rows : byPartition.entrySet()) {
+            for (Map.Entry<Integer, Drops> rows : byPartition.entrySet()) {
               var part = new FilePart(chunk.file(), rows.getKey());
               if (parts.contains(part)) {
                 sink.accept(part, rows.getValue());
@@ -245,8 +251,11 @@ final class FileLoads {
           throw new IllegalArgumentException(
               "%s and %s both have rows for partition %s, and a load is one file's rows; ingest them one at a time, each with its own --load"
                   .formatted(earlier.file(), file, partition));
-        } else {
-          copies.put(file, earlier.file());
+        } else if (!manifestOf(earlier).hasSameRowsAs(manifest)) {
+          throw new IllegalArgumentException(
+              "%s and %s have the same places in partition %s, with other weights. If both are to count, ingest them one at a time, each with its own --load"
+                  .formatted(earlier.file(), file, partition));
+        } else { copies.put(file, earlier.file());
         }
       });
     }

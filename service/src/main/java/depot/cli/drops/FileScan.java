@@ -1,4 +1,7 @@
 package depot.cli.drops;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import depot.geometry.Drops;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -23,30 +26,34 @@ final class FileScan {
   private static final int MAX_BUFFERED_ROWS = 1 << 21;
 
   private static final int MIN_BATCH_ROWS = 1 << 10;
-  private static final int ID_HEX_DIGITS = 32;
+  
   private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final DropFile file;
   private final SortedMap<Integer, RowHasher> hashers = new TreeMap<>();
   private final Map<Long, Long> checksumByChunk = new HashMap<>();
 
+  private volatile boolean weighted;
+
   FileScan(DropFile file) {
     this.file = file;
   }
 
-  void add(long chunk, SortedMap<Integer, Points> byPartition) {
+  void add(long chunk, SortedMap<Integer, Drops> byPartition) {
     checksumByChunk.put(chunk, checksum(byPartition));
-    byPartition.forEach(
-        (partition, rows) -> hashers.computeIfAbsent(partition, _ -> new RowHasher()).add(rows));
+    if (byPartition.values().stream().anyMatch(Drops::isWeighted)) { weighted = true; } byPartition.forEach((partition, rows) -> hashers.computeIfAbsent(partition, _ -> new RowHasher()).add(rows));
   }
+
+  boolean isWeighted() { return weighted; }
 
   /// The file's load in each partition. Call it once, after the last chunk.
   ///
   /// @param givenId by default a hash of the whole file's rows, so that two files are not mistaken
-  ///   for one load because they have the same few rows in some partition
+  ///   for one load because they have the same few rows in some partition. It leaves the weights
+  ///   out, so that a file which is sent again with them, or without, cannot count twice
   SortedMap<Integer, LoadManifest> finish(Optional<String> givenId) {
-    var hashes = new TreeMap<Integer, String>();
-    hashers.forEach((partition, hasher) -> hashes.put(partition, hasher.finish()));
+    var hashes = new TreeMap<Integer, RowHasher.Hashes>();
+    hashers.forEach((partition, hasher) -> hashes.put(partition, hasher.finishBoth()));
     String id = givenId.orElseGet(() -> defaultId(hashes));
     var manifests = new TreeMap<Integer, LoadManifest>();
     hashes.forEach((partition, hash) -> {
@@ -54,14 +61,14 @@ final class FileScan {
       long wanted =
           Math.max(MAX_BUFFERED_ROWS / hashes.size(), Math.ceilDiv(rows, LoadManifest.MAX_BATCHES));
       int batchRows = Math.clamp(wanted, MIN_BATCH_ROWS, LoadManifest.MAX_BATCH_ROWS);
-      manifests.put(partition, new LoadManifest(id, rows, batchRows, hash, false));
+      manifests.put(partition, new LoadManifest(id, rows, batchRows, hash.whole(), false));
     });
     hashers.clear();
     return manifests;
   }
 
   /// Checks a chunk of a later reading, before any of it is sent under the first reading's hash.
-  void requireUnchanged(long chunk, SortedMap<Integer, Points> byPartition) {
+  void requireUnchanged(long chunk, SortedMap<Integer, Drops> byPartition) {
     if (!Long.valueOf(checksum(byPartition)).equals(checksumByChunk.get(chunk))) {
       throw changed(file);
     }
@@ -73,26 +80,36 @@ final class FileScan {
         "it changed while it was being read, so its load is still open; run the command again once the file is finished");
   }
 
-  private static String defaultId(SortedMap<Integer, String> hashes) {
+  private static String defaultId(SortedMap<Integer, RowHasher.Hashes> hashes) {
     if (hashes.size() == 1) {
-      return hashes.firstEntry().getValue().substring(0, ID_HEX_DIGITS);
+      return hashes.firstEntry().getValue().ofPlaces().substring(0, LoadManifest.PLACES_HEX_DIGITS);
     }
     List<byte[]> lines =
         hashes.entrySet().stream()
-            .map(it -> (it.getKey() + " " + it.getValue() + "\n").getBytes(US_ASCII))
+            .map(it -> (it.getKey() + " " + it.getValue().ofPlaces() + "\n").getBytes(US_ASCII))
             .toList();
     return Digest.of(lines).toString();
   }
 
   /// Detects accidents only, at a fraction of the cost of a second SHA-256.
-  private static long checksum(SortedMap<Integer, Points> byPartition) {
+  private static long checksum(SortedMap<Integer, Drops> byPartition) {
     long sum = 0;
-    for (Map.Entry<Integer, Points> share : byPartition.entrySet()) {
-      sum = Long.rotateLeft((sum + share.getKey() + 1) * ODD_MULTIPLIER, 29);
-      for (double coordinate : share.getValue().coordinates()) {
-        sum = Long.rotateLeft((sum + Double.doubleToRawLongBits(coordinate)) * ODD_MULTIPLIER, 29);
+    for (Map.Entry<Integer, Drops> share : byPartition.entrySet()) {
+      Drops rows = share.getValue();
+      sum = mix(sum, share.getKey() + 1L);
+      for (double coordinate : rows.places().coordinates()) {
+        sum = mix(sum, Double.doubleToRawLongBits(coordinate));
       }
+      sum = mixAll(mixAll(sum, rows.counts()), rows.thousandths());
     }
     return sum;
+  }
+
+  private static long mixAll(long sum, long @Nullable [] column) {
+    return column == null ? mix(sum, 0) : Arrays.stream(column).reduce(sum, FileScan::mix);
+  }
+
+  private static long mix(long sum, long value) {
+    return Long.rotateLeft((sum + value) * ODD_MULTIPLIER, 29);
   }
 }

@@ -141,8 +141,7 @@ final class Ingestion {
             candidates
                 .getOrDefault(part, Map.of())
                 .forEach((load, hasher) ->
-                    hasher.add(
-                        rows, Math.clamp(load.manifest().rows() - hasher.rows(), 0, rows.size()))));
+                    hasher.addUpTo(rows, load.manifest().rows())));
     var prefixes = new HashMap<FilePart, Load>();
     candidates.forEach((part, hashers) ->
         hashers.entrySet().stream()

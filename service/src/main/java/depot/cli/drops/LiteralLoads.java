@@ -1,4 +1,5 @@
 package depot.cli.drops;
+import depot.geometry.Drops;
 
 import depot.client.LoadClient;
 import depot.files.DropFile;
@@ -24,7 +25,7 @@ import java.util.function.Function;
 /// @param planar whether the cluster is Euclidean
 record LiteralLoads(
     DropFiles files,
-    Function<DropFiles.Chunk, SortedMap<Integer, Points>> router,
+    Function<DropFiles.Chunk, SortedMap<Integer, Drops>> router,
     Optional<String> givenId,
     boolean planar,
     LoadClient client) {
@@ -38,13 +39,13 @@ record LiteralLoads(
     return saved;
   }
 
-  /// Whether any of a file's loads has been opened with these rows.
+  /// Whether any of a file's loads has been opened with these rows, whatever their weights.
   static boolean isSaved(Map<Integer, LoadManifest> byPartition, LoadClient client)
       throws IOException {
     for (Map.Entry<Integer, LoadManifest> part : byPartition.entrySet()) {
       if (client
           .find(part.getKey(), part.getValue().id())
-          .filter(load -> load.manifest().hasSameRowsAs(part.getValue()))
+          .filter(load -> load.manifest().hasSamePlacesAs(part.getValue()))
           .isPresent()) {
         return true;
       }

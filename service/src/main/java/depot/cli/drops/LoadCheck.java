@@ -87,6 +87,10 @@ record LoadCheck(
   }
 
   private String differsFrom(Load earlier, boolean finished) {
+    if (earlier.manifest().hasSamePlacesAs(manifest)) {
+      return "%s has the places of %s, but other weights. To change them, first retract that load with the file and the options that it was ingested with. Then, or if these are new deliveries, give a new id with --load"
+          .formatted(file, describe(earlier));
+    }
     return "%s has other rows than %s. %s. Under a new id every row counts, so use one only for rows that were not in that load"
         .formatted(
             file,

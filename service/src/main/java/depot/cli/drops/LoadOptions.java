@@ -1,4 +1,5 @@
 package depot.cli.drops;
+import depot.geometry.Drops;
 
 import depot.cli.common.FileOptions;
 import depot.cli.common.PipeSpool;
@@ -110,8 +111,7 @@ final class LoadOptions {
                     area -> strays.computeIfAbsent(chunk.file(), _ -> stray(chunk, area))),
             terminal);
 
-    for (FileLoads.FilePart part : loads.distinct()) {
-      BadInputException refusal = strays.get(part.file());
+    if (loads.isWeighted()) { new PartitionClient(connection).requireWeights(); } for (FileLoads.FilePart part : loads.distinct()) { BadInputException refusal = strays.get(part.file());
       if (refusal != null
           && client
               .find(part.partition(), loads.manifestOf(part).id())
@@ -155,13 +155,13 @@ final class LoadOptions {
   }
 
   private static @Nullable BadInputException stray(DropFiles.Chunk chunk, Area allowed) {
-    OptionalInt outside = allowed.firstOutside(chunk.drops());
+    OptionalInt outside = allowed.firstOutside(chunk.drops().places());
     return outside.isEmpty()
         ? null
         : new BadInputException(
             chunk.file().toString(),
             "the drop %s is outside the cluster's allowed area; are its columns swapped? See --columns"
-                .formatted(Arrays.toString(chunk.drops().at(outside.getAsInt()))));
+                .formatted(Arrays.toString(chunk.drops().places().at(outside.getAsInt()))));
   }
 
   int batchesInFlight() {
@@ -176,7 +176,7 @@ final class LoadOptions {
     return Optional.ofNullable(loadId).map(LoadManifest::requireValidId);
   }
 
-  private SortedMap<Integer, Points> route(
+  private SortedMap<Integer, Drops> route(
       DropFiles files, DropFiles.Chunk chunk, PartitionClient.Shape shape) {
     if (chunk.drops().space() != shape.space()) {
       throw new BadInputException(
@@ -189,7 +189,7 @@ final class LoadOptions {
                       ? "; if x,y are longitude and latitude, give --columns lon=x,lat=y"
                       : ""));
     }
-    SortedMap<Integer, Points> byPartition =
+    SortedMap<Integer, Drops> byPartition =
         files.columns().partition().isPresent()
             ? chunk.byPartition()
             : new TreeMap<>(Map.of(partitionOf(chunk.file()), chunk.drops()));

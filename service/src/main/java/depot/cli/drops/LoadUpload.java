@@ -1,4 +1,6 @@
 package depot.cli.drops;
+import depot.geometry.Drops;
+import org.jspecify.annotations.Nullable;
 
 import depot.client.BatchAcknowledgment;
 import depot.client.BatchUploader;
@@ -11,14 +13,13 @@ import java.io.IOException;
 final class LoadUpload {
   /// Saves or retracts one batch, on a thread of its own.
   interface Sender {
-    BatchAcknowledgment send(Load load, int index, Points drops) throws IOException;
+    BatchAcknowledgment send(Load load, int index, Drops drops) throws IOException;
   }
 
   private final Load load;
   private final Sender sender;
   private final BatchUploader uploader;
-  private double[] batch = new double[0];
-  private int filled;
+  private Drops.@Nullable Builder batch;
   private int index;
 
   LoadUpload(Load load, Sender sender, BatchUploader uploader) {
@@ -28,21 +29,20 @@ final class LoadUpload {
   }
 
   /// Waits while too many batches are in flight.
-  void add(Points rows) throws IOException {
-    double[] coordinates = rows.coordinates();
-    for (int taken = 0; taken < coordinates.length; ) {
-      if (isFinished()) {
-        throw new IllegalStateException("more rows than in the manifest of " + load);
-      }
-      if (filled == 0) {
-        batch = new double[load.manifest().rowsOfBatch(index) * rows.space().axes()];
-      }
-      int length = Math.min(coordinates.length - taken, batch.length - filled);
-      System.arraycopy(coordinates, taken, batch, filled, length);
-      taken += length;
-      filled += length;
-      if (filled == batch.length) {
-        send(new Points(rows.space(), batch));
+  void add(Drops rows) throws IOException {
+    for (Drops single : rows.singly()) {
+      for (int from = 0; from < single.size(); ) {
+        if (isFinished()) {
+          throw new IllegalStateException("more rows than in the manifest of " + load);
+        }
+        int wanted = load.manifest().rowsOfBatch(index);
+        Drops.Builder filling = batch == null ? new Drops.Builder(rows.space(), wanted) : batch;
+        batch = filling;
+        int to = Math.min(single.size(), from + wanted - filling.size());
+        if (filling.add(single, from, to).size() == wanted) {
+          send(filling.build());
+        }
+        from = to;
       }
     }
   }
@@ -52,10 +52,9 @@ final class LoadUpload {
     return index == load.manifest().batches();
   }
 
-  private void send(Points full) throws IOException {
+  private void send(Drops full) throws IOException {
     int number = index++;
-    batch = new double[0];
-    filled = 0;
+    batch = null;
     uploader.add(() -> sender.send(load, number, full));
   }
 }

@@ -1,4 +1,5 @@
 package depot.cli.drops;
+import depot.geometry.Drops;
 
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
@@ -72,8 +73,11 @@ public final class RestoreCommand implements Callable<Integer> {
       var client = new LoadClient(connection);
       PartitionClient.Shape shape = new PartitionClient(connection).shape();
       requireCompatible(shape, backup);
-      ParallelTasks.forEach(
-          backup.partitions(), PARTITIONS_AT_ONCE, part -> backup.requireIntact(directory, part));
+      var layouts = new ConcurrentHashMap<BackupManifest.Part, BackupRows>();
+      ParallelTasks.forEach(backup.partitions(), PARTITIONS_AT_ONCE, part -> layouts.put(part, backup.requireIntact(directory, part)));
+      if (layouts.values().stream().anyMatch(BackupRows::weighted)) {
+        new PartitionClient(connection).requireWeights();
+      }
       if (!backup.partitions().stream().allMatch(BackupManifest.Part::hasIds)) {
         terminal.warn(
             "this backup is from a version that kept no batch ids, so a batch that it holds counts twice if it is sent again");
@@ -98,7 +102,7 @@ public final class RestoreCommand implements Callable<Integer> {
           PARTITIONS_AT_ONCE,
           part -> {
             Load load = Objects.requireNonNull(loads.get(part));
-            restore(client, shape.space(), part, load, meter);
+            restore(client, Objects.requireNonNull(layouts.get(part)), part, load, meter);
           });
       terminal.result("Restored %,d drops from %s".formatted(backup.drops(), directory));
     }
@@ -183,12 +187,12 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /// Every step is safe to repeat.
   private void restore(
-      LoadClient client, Space space, BackupManifest.Part part, Load load, LongConsumer meter)
+      LoadClient client, BackupRows layout, BackupManifest.Part part, Load load, LongConsumer meter)
       throws IOException {
     if (load.hasAllRows()) {
       meter.accept(load.savedRows());
     } else {
-      sendDrops(client, space, load, meter);
+      sendDrops(client, layout, load, meter);
     }
     if (part.hasIds()) {
       sendReceipts(client, load, BackupManifest.receiptsOf(directory, load.partition()));
@@ -211,13 +215,13 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void sendDrops(LoadClient client, Space space, Load load, LongConsumer meter)
+  private void sendDrops(LoadClient client, BackupRows layout, Load load, LongConsumer meter)
       throws IOException {
     try (BufferedReader rows =
         Files.newBufferedReader(BackupManifest.fileOf(directory, load.partition()))) {
       var _ = rows.readLine();
       for (int index = 0; index < load.manifest().batches(); index++) {
-        Points batch = next(rows, space, load.manifest().rowsOfBatch(index));
+        Drops batch = layout.read(rows, load.manifest().rowsOfBatch(index));
         meter.accept(client.save(load.partition(), load.id(), index, batch).drops());
       }
     }
@@ -250,10 +254,5 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  /// The checksum has shown that the rows are just as they were written.
-  private static Points next(BufferedReader rows, Space space, int count) {
-    Stream<String> fields =
-        rows.lines().limit(count).flatMap(row -> Arrays.stream(row.split(",", -1)));
-    return new Points(space, fields.mapToDouble(Double::parseDouble).toArray());
-  }
+  
 }

@@ -142,8 +142,7 @@ public final class RetractCommand implements Callable<Integer> {
       if (!known.contains(part.file())) {
         throw refusal(part, "has no load '%s'".formatted(manifest.id()), manifest, client);
       } else if (load != null && !load.manifest().hasSameRowsAs(manifest)) {
-        throw refusal(
-            part, "has other rows in load '%s'".formatted(manifest.id()), manifest, client);
+        String other = load.manifest().hasSamePlacesAs(manifest) ? "weights" : "rows"; throw refusal(part, "has other %s in load '%s'".formatted(other, manifest.id()), manifest, client);
       }
     }
     return found;

@@ -199,7 +199,7 @@ public final class AssignCommand implements Callable<Integer> {
     }
 
     void write(DropFiles.Chunk chunk, CsvWriter csv) {
-      Points drops = chunk.drops();
+      Points drops = chunk.drops().places();
       for (int drop = 0; drop < drops.size(); drop++) {
         RowText row = chunk.texts().get(drop);
         var fields =

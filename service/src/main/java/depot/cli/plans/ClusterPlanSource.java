@@ -110,7 +110,7 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
                 entry.partition(),
                 entry.version(),
                 page -> {
-                  unpack(entry.partition(), page, verifier);
+                  verifier.accept(entry.partition(), page.toDrops());
                   meter.accept(page.drops());
                 }));
     return IntStream.range(0, partitions).boxed().collect(toSet());
@@ -121,13 +121,5 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
     connection.close();
   }
 
-  private static void unpack(int partition, Segment page, Verifier verifier) {
-    var points = new Points.Builder(page.space());
-    LongStream.Builder counts = LongStream.builder();
-    for (PlaceCursor places = page.places(); places.next(); ) {
-      points.add(places.coordinates(), places.offset());
-      counts.add(places.count());
-    }
-    verifier.accept(partition, points.build(), counts.build().toArray());
-  }
+  
 }

@@ -1,4 +1,5 @@
 package depot.cli.plans;
+import depot.geometry.Drops;
 
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
@@ -168,7 +169,7 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
     }
   }
 
-  private Space read(String work, Scope scope, BiConsumer<Integer, Points> sink)
+  private Space read(String work, Scope scope, BiConsumer<Integer, Drops> sink)
       throws IOException {
     Space space =
         reading.scan(

@@ -66,7 +66,7 @@ final class QuestionFiles {
             chunk -> {
               // Those past the limit are only counted.
               if (count.getAndAdd(chunk.drops().size()) <= limit) {
-                chunks.add(chunk.drops());
+                chunks.add(chunk.drops().places());
                 rows.addAll(chunk.texts());
               }
             });

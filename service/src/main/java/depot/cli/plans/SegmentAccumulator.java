@@ -1,4 +1,5 @@
 package depot.cli.plans;
+import depot.geometry.Drops;
 
 import depot.geometry.Points;
 import depot.index.Segment;
@@ -18,7 +19,7 @@ final class SegmentAccumulator {
   private final List<Segment> chunks = new ArrayList<>();
   private final List<Segment> merged = new ArrayList<>();
 
-  void add(Points drops) {
+  void add(Drops drops) {
     mergeAll(addAndTakeIfFull(Segment.of(drops)));
   }
 

@@ -138,6 +138,7 @@ public final class VerifyCommand implements Callable<Integer> {
                   proved(one)));
       ServiceOptions.describe(one).forEach(terminal::result);
     }
+    plan.weight().ifPresent(total -> terminal.result("Verified: the drops weigh %s, and each site's share is as stated".formatted(PlanSummaryText.weight(total))));
     PlanSummaryText.scope(plan).forEach(terminal::result);
     if (!plan.complete()) {
       terminal.result("PARTIAL: the plan says nothing of the partitions " + plan.missing());

@@ -1,4 +1,6 @@
 package depot.cluster.partition;
+import depot.geometry.Drops;
+import java.nio.ByteBuffer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,6 +20,14 @@ public record Batch(BatchKey key, int drops, List<byte[]> blocks) {
   /// A mebibyte of doubles.
   private static final int BLOCK_COORDINATES = 1 << 17;
 
+  /// A block with more bytes is halved. Only one with weights can have so many.
+  private static final int MAX_BLOCK_BYTES = BLOCK_COORDINATES * Double.BYTES + 64;
+
+  /// Whether some drop weighs other than 1.
+  public boolean isWeighted() {
+    return blocks.stream().map(ByteBuffer::wrap).anyMatch(DropBinary::hasColumns);
+  }
+
   /// The same drops, under the id that follows from a position in a load.
   Batch in(LoadBatch position) {
     return new Batch(new BatchKey(position.batchId(), key.content()), drops, blocks);
@@ -25,13 +35,13 @@ public record Batch(BatchKey key, int drops, List<byte[]> blocks) {
 
   /// Encodes drops as they come, so that a large batch is never on the heap as doubles.
   public static final class Builder {
-    private final Points.Builder pending;
+    private final Drops.Builder pending;
     private final int blockDrops;
     private final List<byte[]> blocks = new ArrayList<>();
     private int drops;
 
     public Builder(Space space) {
-      this.pending = new Points.Builder(space);
+      this.pending = new Drops.Builder(space, 16);
       this.blockDrops = BLOCK_COORDINATES / space.axes();
     }
 
@@ -44,17 +54,19 @@ public record Batch(BatchKey key, int drops, List<byte[]> blocks) {
       return drops;
     }
 
-    public void add(Points more) {
+    /// @param more with one drop to a row
+    public void add(Drops more) {
       drops += more.size();
       if (pending.size() == 0 && more.size() == blockDrops) {
-        blocks.add(DropBinary.encode(more));
+        addBlock(more);
         return;
       }
-      for (int drop = 0, size = more.size(); drop < size; drop++) {
-        pending.add(more, drop);
-        if (pending.size() == blockDrops) {
+      for (int from = 0; from < more.size(); ) {
+        int to = Math.min(more.size(), from + blockDrops - pending.size());
+        if (pending.add(more, from, to).size() == blockDrops) {
           endBlock();
         }
+        from = to;
       }
     }
 
@@ -67,8 +79,18 @@ public record Batch(BatchKey key, int drops, List<byte[]> blocks) {
     }
 
     private void endBlock() {
-      blocks.add(DropBinary.encode(pending.build()));
+      addBlock(pending.build());
       pending.clear();
+    }
+
+    private void addBlock(Drops rows) {
+      byte[] block = DropBinary.encode(rows);
+      if (block.length <= MAX_BLOCK_BYTES) {
+        blocks.add(block);
+      } else {
+        blocks.add(DropBinary.encode(rows.slice(0, rows.size() / 2)));
+        blocks.add(DropBinary.encode(rows.slice(rows.size() / 2, rows.size())));
+      }
     }
   }
 }

@@ -1,4 +1,5 @@
 package depot.cluster.partition;
+import depot.formats.DropBinary;
 
 import depot.cluster.catalog.FormatLevels;
 import depot.geometry.Polygon;
@@ -43,7 +44,7 @@ import java.util.stream.Stream;
 /// skip    = 'V' version:8
 /// ```
 ///
-/// See `DropBinary` for a block, [BackupReceipt] for a receipt, [PolygonCodec] for polygons, and
+/// See [DropBinary] for a block, [BackupReceipt] for a receipt, [PolygonCodec] for polygons, and
 /// [LoadFormat] for the rest.
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 sealed interface PartitionCommand {
@@ -103,6 +104,11 @@ sealed interface PartitionCommand {
       return bytes.putLong(request).put(position).put(block.duplicate()).array();
     }
 
+    @Override
+    public int formatLevel() {
+      return DropBinary.hasColumns(block) ? FormatLevels.RELEASE_0_2 : FormatLevels.FIRST;
+    }
+
     private static Save read(int partition, ByteBuffer bytes) {
       return new Save(
           partition, BatchPart.read(bytes), bytes.getLong(), readLoadBatch(bytes), bytes);
@@ -150,7 +156,7 @@ sealed interface PartitionCommand {
 
     @Override
     public int formatLevel() {
-      return FormatLevels.REMOVALS;
+      return Math.max(FormatLevels.REMOVALS, batch.formatLevel());
     }
   }
 
@@ -279,7 +285,7 @@ sealed interface PartitionCommand {
 
     @Override
     public int formatLevel() {
-      return FormatLevels.STRICT_ENTRIES;
+      return Math.max(FormatLevels.STRICT_ENTRIES, entry.formatLevel());
     }
 
     @Override

@@ -1,4 +1,5 @@
 package depot.cluster.partition;
+import depot.geometry.Drops;
 
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.formats.DropBinary;
@@ -299,11 +300,11 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
             return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
           };
       case PartitionCommand.Save save -> {
-        Points drops = dropsOf(save);
+        Drops drops = dropsOf(save);
         yield current -> Optional.of(save(current, save, drops));
       }
       case PartitionCommand.Retract(boolean dryRun, var batch) -> {
-        Points drops = dropsOf(batch);
+        Drops drops = dropsOf(batch);
         yield current -> Optional.of(retract(current, batch, drops, dryRun, rules));
       }
       case PartitionCommand.Erase(int _, boolean dryRun, var id, var polygons) ->
@@ -346,7 +347,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
         Kind.DONE, pinned.version(), pinned.drops(), pinned.digest(), "", false, begun);
   }
 
-  private PartitionReply save(PartitionStore current, PartitionCommand.Save save, Points block)
+  private PartitionReply save(PartitionStore current, PartitionCommand.Save save, Drops block)
       throws IOException {
     long before = current.version();
     return switch (current.save(save.part(), save.inLoad(), block)) {
@@ -360,7 +361,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
     };
   }
 
-  private Points dropsOf(PartitionCommand.Save save) {
+  private Drops dropsOf(PartitionCommand.Save save) {
     var block = DropBinary.open(space, save.block());
     return block.drops(0, block.size());
   }
@@ -368,7 +369,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   private PartitionReply retract(
       PartitionStore current,
       PartitionCommand.Save batch,
-      Points block,
+      Drops block,
       boolean dryRun,
       EntryRules rules)
       throws IOException {

@@ -1,4 +1,5 @@
 package depot.server.api;
+import depot.geometry.Drops;
 
 import depot.cluster.partition.Batch;
 import depot.formats.BadInputException;
@@ -31,23 +32,24 @@ final class BatchBodyParser {
 
   /// @throws ProblemException 400, 413 or 415
   static Batch parse(Space space, String id, String contentType, byte[] body) {
-    return parse(space, id, contentType, body, Optional.empty());
+    return parse(space, id, contentType, body, Optional.empty(), Optional.empty());
   }
 
   /// The same, but a drop outside the allowed area is refused too.
-  static Batch parse(
-      Space space, String id, String contentType, byte[] body, Optional<Area> allowed) {
+  ///
+  /// @param weightColumn of CSV or JSON. The binary form itself says whether it has weights
+  static Batch parse(Space space, String id, String contentType, byte[] body, Optional<String> weightColumn, Optional<Area> allowed) {
     var batch = new Batch.Builder(space);
-    Consumer<Points> sink =
+    Consumer<Drops> sink =
         drops -> {
           requireRoom(batch, drops);
           OptionalInt outside =
-              allowed.map(area -> area.firstOutside(drops)).orElse(OptionalInt.empty());
+              allowed.map(area -> area.firstOutside(drops.places())).orElse(OptionalInt.empty());
           if (outside.isPresent()) {
             long row = batch.drops() + outside.getAsInt() + 1L;
             throw refusal(
                     "row %s, %s, is outside the cluster's allowed area"
-                        .formatted(row, Arrays.toString(drops.at(outside.getAsInt()))))
+                        .formatted(row, Arrays.toString(drops.places().at(outside.getAsInt()))))
                 .with("row", row);
           }
           batch.add(drops);
@@ -55,14 +57,17 @@ final class BatchBodyParser {
     try {
       switch (mediaType(contentType, body)) {
         case CSV ->
-            DropCsv.read("batch", body, space, sink)
-                .ifPresent(ambiguity -> {
+            DropCsv.read("batch", body, space, weightColumn, sink).ifPresent(ambiguity -> {
                   throw ambiguity;
                 });
-        case JSON -> DropJson.read(space, body, sink);
-        case DropBinary.MEDIA_TYPE -> readBlock(space, body, batch.blockDrops(), sink);
-        default ->
-            throw new ProblemException(
+        case JSON -> DropJson.read(space, body, weightColumn, sink);
+        case DropBinary.MEDIA_TYPE -> {
+          if (weightColumn.isPresent()) {
+            throw refusal("weightColumn is for CSV and JSON; binary drops have weights in format 2");
+          }
+          readBlock(space, body, batch.blockDrops(), sink);
+        }
+        default -> throw new ProblemException(
                 415,
                 "a batch is %s, %s or %s, not %s"
                     .formatted(CSV, JSON, DropBinary.MEDIA_TYPE, contentType));
@@ -84,14 +89,14 @@ final class BatchBodyParser {
   /// what was saved, if the body was taken before such a rule held.
   static Optional<Batch> parseLiterally(Space space, String id, String contentType, byte[] body) {
     var batch = new Batch.Builder(space);
-    Consumer<Points> sink =
+    Consumer<Drops> sink =
         drops -> {
           requireRoom(batch, drops);
           batch.add(drops);
         };
     try {
       switch (mediaType(contentType, body)) {
-        case CSV -> LiteralCsv.read(body, space, sink);
+        case CSV -> LiteralCsv.read(body, space, places -> sink.accept(Drops.of(places)));
         case JSON -> DropJson.readLiterally(space, body, sink);
         case DropBinary.MEDIA_TYPE -> readBlock(space, body, batch.blockDrops(), sink);
         default -> {}
@@ -102,7 +107,7 @@ final class BatchBodyParser {
     return batch.drops() == 0 ? Optional.empty() : Optional.of(batch.build(id));
   }
 
-  private static void requireRoom(Batch.Builder batch, Points drops) {
+  private static void requireRoom(Batch.Builder batch, Drops drops) {
     if (batch.drops() + drops.size() > MAX_DROPS) {
       throw new ProblemException(413, "a batch holds at most %s drops".formatted(MAX_DROPS));
     }
@@ -113,7 +118,7 @@ final class BatchBodyParser {
     String type = contentType.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
     return switch (type) {
       case "", "text/plain", "application/octet-stream", "application/x-www-form-urlencoded" -> {
-        if (body.length > 3 && body[3] == 1) {
+        if (body.length > 3 && (body[3] == 1 || body[3] == 2)) {
           yield DropBinary.MEDIA_TYPE;
         }
         yield body.length > 0 && (body[0] == '{' || body[0] == '[') ? JSON : CSV;
@@ -122,7 +127,7 @@ final class BatchBodyParser {
     };
   }
 
-  private static void readBlock(Space space, byte[] body, int step, Consumer<Points> sink) {
+  private static void readBlock(Space space, byte[] body, int step, Consumer<Drops> sink) {
     var block = DropBinary.open(space, ByteBuffer.wrap(body));
     for (int from = 0; from < block.size(); from += step) {
       sink.accept(block.drops(from, Math.min(from + step, block.size())));

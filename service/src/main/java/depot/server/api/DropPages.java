@@ -1,4 +1,5 @@
 package depot.server.api;
+import depot.geometry.Weights;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -19,7 +20,8 @@ import java.util.stream.IntStream;
 final class DropPages {
   private DropPages() {}
 
-  /// CSV with a count for each place, unless the client accepts a segment.
+  /// CSV with a count for each place, and its weight if the page has any; unless the client accepts
+  /// a segment.
   static HttpReply reply(int partition, long version, Segment page, String accepted) {
     HttpReply reply =
         accepted.contains(PartitionClient.SEGMENT_MEDIA_TYPE)
@@ -49,12 +51,13 @@ final class DropPages {
   }
 
   private static byte[] csv(Segment page) {
-    var text = new StringBuilder(String.join(",", page.space().axisNames())).append(",drops\n");
+    var text = new StringBuilder(String.join(",", page.space().axisNames())).append(page.hasWeights() ? ",drops,weight\n" : ",drops\n");
     for (PlaceCursor places = page.places(); places.next(); ) {
-      text.append(coordinates(places, page.space()))
-          .append(',')
-          .append(places.count())
-          .append('\n');
+      text.append(coordinates(places, page.space())).append(',').append(places.count());
+      if (page.hasWeights()) {
+        text.append(',').append(Weights.decimal(places.weight()));
+      }
+      text.append('\n');
     }
     return text.toString().getBytes(US_ASCII);
   }

@@ -1,4 +1,6 @@
 package depot.server.api;
+import depot.cluster.catalog.FormatLevels;
+import java.util.Locale;
 
 import depot.client.BatchAcknowledgment;
 import depot.client.PartitionClient;
@@ -40,6 +42,8 @@ public final class PartitionRoutes {
   interface BatchChange {
     PartitionReply apply(Batch batch) throws InterruptedException;
   }
+
+  static final String WEIGHT_COLUMN = "weightColumn";
 
   private static final int MAX_ID_CHARS = 256;
   private static final Pattern NUMBER = Pattern.compile("\\d{1,9}");
@@ -92,7 +96,7 @@ public final class PartitionRoutes {
     var shape =
         new TreeMap<String, Object>(
             Map.of("space", map.space().toString(), "partitions", map.partitions()));
-    allowedArea.ifPresent(area -> shape.put("allowedArea", GeoJsonPolygons.toTree(area.within())));
+    shape.put("formatLevel", map.formatLevel()); allowedArea.ifPresent(area -> shape.put("allowedArea", GeoJsonPolygons.toTree(area.within())));
     return HttpReply.json(200, shape);
   }
 
@@ -159,16 +163,23 @@ public final class PartitionRoutes {
     Space space = topology.map().space();
     String type = call.header("Content-Type").orElse("");
     byte[] body = call.body(BatchBodyParser.MAX_BYTES);
+    Optional<String> weightColumn = weightColumn(call);
+    // No earlier reading had weights, so none is this batch.
     Supplier<Optional<Batch>> asSaved =
-        () ->
+        () -> weightColumn.isPresent() ? Optional.empty() :
             BatchBodyParser.parseLiterally(space, id, type, body)
                 .filter(literal -> hasReceipt(partition, receiptId.apply(literal)));
     Batch batch;
     try {
       requireSpace(call, space);
-      batch = BatchBodyParser.parse(space, id, type, body, allowedArea.filter(_ -> checkArea));
+      batch = BatchBodyParser.parse(space, id, type, body, weightColumn, allowedArea.filter(_ -> checkArea));
     } catch (ProblemException unreadable) {
       return change.apply(asSaved.get().orElseThrow(() -> unreadable));
+    }
+    int level = topology.map().formatLevel();
+    if (batch.isWeighted() && level < FormatLevels.RELEASE_0_2) {
+      topology.doubt();
+      throw new ProblemException(409, "the batch has weights, so nothing was changed: " + FormatLevels.notReached(FormatLevels.RELEASE_0_2, level));
     }
     PartitionReply outcome = change.apply(batch);
     Optional<Batch> other =
@@ -176,6 +187,15 @@ public final class PartitionRoutes {
             ? asSaved.get().filter(literal -> !literal.key().equals(batch.key()))
             : Optional.empty();
     return other.isPresent() ? change.apply(other.get()) : outcome;
+  }
+
+  /// Other parameters are ignored, but a misspelling of this one would lose the weights.
+  private static Optional<String> weightColumn(HttpCall call) {
+    List<String> alike = call.queryNames().stream().filter(name -> name.toLowerCase(Locale.ROOT).contains("weight")).toList();
+    if (!alike.isEmpty() && !alike.equals(List.of(WEIGHT_COLUMN))) {
+      throw new ProblemException(400, "name the weights once, as in ?%s=kg; nothing was changed".formatted(WEIGHT_COLUMN));
+    }
+    return call.query(WEIGHT_COLUMN);
   }
 
   private static void requireSpace(HttpCall call, Space space) {

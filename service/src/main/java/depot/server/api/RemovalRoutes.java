@@ -64,7 +64,7 @@ public final class RemovalRoutes {
             batch -> batch.key().id(),
             batch ->
                 host.retract(
-                    partition, batch, Optional.empty(), isDryRun(call), Timing.CLIENT_COMMIT));
+                    partition, batch, Optional.empty(), isDryRetraction(call), Timing.CLIENT_COMMIT));
     if (outcome.kind() == PartitionReply.Kind.DONE && outcome.version() == 0) {
       throw new ProblemException(
           404,
@@ -88,7 +88,7 @@ public final class RemovalRoutes {
                     partition,
                     batch,
                     Optional.of(LoadRoutes.position(call, batch)),
-                    isDryRun(call),
+                    isDryRetraction(call),
                     Timing.CLIENT_COMMIT));
     return reply(
         partition,
@@ -104,7 +104,7 @@ public final class RemovalRoutes {
     return reply(
         partition,
         "erasure '%s' was made with other polygons".formatted(id),
-        host.erase(partition, id, polygons, isDryRun(call), Timing.CLIENT_COMMIT));
+        host.erase(partition, id, polygons, isDryRun(call, "dryRun"), Timing.CLIENT_COMMIT));
   }
 
   private HttpReply beginPurge(HttpCall call) throws InterruptedException {
@@ -172,8 +172,13 @@ public final class RemovalRoutes {
   }
 
   /// Whether the removal is a dry run.
-  private static boolean isDryRun(HttpCall call) {
-    call.requireOnlyParameters("dryRun");
+  private static boolean isDryRetraction(HttpCall call) {
+    return isDryRun(call, "dryRun", PartitionRoutes.WEIGHT_COLUMN);
+  }
+
+  /// @param parameters all that the route takes
+  private static boolean isDryRun(HttpCall call, String... parameters) {
+    call.requireOnlyParameters(parameters);
 
     // Gains a count before a removal that cannot be undone; its benefit was not measured. Off,
     // because it removes nothing. Turn it on before any untried removal. See

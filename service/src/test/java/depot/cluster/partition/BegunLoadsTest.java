@@ -1,4 +1,5 @@
 package depot.cluster.partition;
+import depot.geometry.Drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -119,7 +120,7 @@ class BegunLoadsTest {
 
   private Kind save(int load, int index) throws InterruptedException {
     var batch = new Batch.Builder(Space.EUCLIDEAN_2);
-    batch.add(Points.of(Space.EUCLIDEAN_2, load, index));
+    batch.add(Drops.of(Points.of(Space.EUCLIDEAN_2, load, index)));
     return host.save(0, batch.build("a"), new LoadBatch(id(load), index, 1, ""), TIMEOUT).kind();
   }
 

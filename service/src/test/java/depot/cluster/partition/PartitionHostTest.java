@@ -1,4 +1,5 @@
 package depot.cluster.partition;
+import depot.geometry.Drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -555,7 +556,7 @@ class PartitionHostTest {
 
   private static Batch batch(String id, int drops) {
     var batch = new Batch.Builder(Space.EUCLIDEAN_2);
-    batch.add(drops(drops));
+    batch.add(Drops.of(drops(drops)));
     return batch.build(id);
   }
 

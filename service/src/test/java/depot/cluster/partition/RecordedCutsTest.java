@@ -1,4 +1,5 @@
 package depot.cluster.partition;
+import depot.geometry.Drops;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -379,7 +380,7 @@ class RecordedCutsTest {
   private static Batch batch(int drops) {
     var batch = new Batch.Builder(Space.EUCLIDEAN_2);
     batch.add(
-        new Points(Space.EUCLIDEAN_2, new SplittableRandom(drops).doubles(2L * drops).toArray()));
+        Drops.of(new Points(Space.EUCLIDEAN_2, new SplittableRandom(drops).doubles(2L * drops).toArray())));
     return batch.build("of " + drops);
   }
 }

@@ -47,7 +47,7 @@ class BatchBodyParserTest {
     var decoded = new Points.Builder(space);
     for (byte[] bytes : batch.blocks()) {
       var block = DropBinary.open(space, ByteBuffer.wrap(bytes));
-      decoded.addAll(block.drops(0, block.size()));
+      decoded.addAll(block.drops(0, block.size()).places());
     }
     assertThat(decoded.build()).isEqualTo(drops);
     assertThat(batch.blocks().getFirst()).hasSizeLessThan(600_000);

@@ -1,0 +1,75 @@
+package depot.cli.drops;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import depot.geometry.Weights;
+import depot.geometry.Drops;
+
+import depot.geometry.Space;
+import depot.index.Segment;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Writer;
+import java.math.BigDecimal;
+
+/// The layout of a backup's file of drops: CSV with one drop to a row. Its header names its columns.
+///
+/// @param weighted whether it has the column `weight`. A partition keeps only the total at each
+///   place, which the drops there share evenly
+record BackupRows(Space space, boolean weighted) {
+  /// Empty unless a backup in this space may have that header.
+  static Optional<BackupRows> withHeader(Space space, @Nullable String header) {
+    return List.of(new BackupRows(space, false), new BackupRows(space, true)).stream()
+        .filter(layout -> layout.header().equals(header))
+        .findAny();
+  }
+
+  String header() {
+    return String.join(",", space.axisNames()) + (weighted ? ",weight" : "");
+  }
+
+  /// Writes enough digits for the same doubles to be read back.
+  void write(Segment page, Writer out) throws IOException {
+    var row = new StringBuilder();
+    for (Drops drops : page.toDrops().singly()) {
+      double[] all = drops.places().coordinates();
+      for (int drop = 0, at = 0, axes = space.axes(); drop < drops.size(); drop++, at += axes) {
+        boolean repeats =
+            drop > 0
+                && Arrays.equals(all, at - axes, at, all, at, at + axes)
+                && drops.weight(drop - 1) == drops.weight(drop);
+        if (!repeats) {
+          format(drops, drop, row);
+        }
+        out.append(row);
+      }
+    }
+  }
+
+  private void format(Drops drops, int drop, StringBuilder row) {
+    row.setLength(0);
+    for (int axis = 0; axis < space.axes(); axis++) {
+      row.append(drops.places().coordinate(drop, axis)).append(',');
+    }
+    if (weighted) {
+      row.append(Weights.decimal(drops.weight(drop))).append(',');
+    }
+    row.setCharAt(row.length() - 1, '\n');
+  }
+
+  /// The next rows of a file whose checksum has shown that they are just as they were written.
+  Drops read(BufferedReader rows, int count) {
+    var drops = new Drops.Builder(space, count);
+    var place = new double[space.axes()];
+    rows.lines()
+        .limit(count)
+        .map(row -> row.split(",", -1))
+        .forEachOrdered(fields -> {
+          Arrays.setAll(place, axis -> Double.parseDouble(fields[axis]));
+          long weight = weighted ? new BigDecimal(fields[place.length]).movePointRight(3).longValueExact() : Weights.UNIT;
+          drops.add(place, 0, 1, weight);
+        });
+    return drops.build();
+  }
+}
