@@ -1,15 +1,15 @@
 package depot.client;
-import depot.geometry.Drops;
-import depot.plan.FormatLevel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.DropBinary;
 import depot.formats.GeoJsonPolygons;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.PlaceCursor;
 import depot.index.Segment;
+import depot.plan.FormatLevel;
 import depot.spatial.Area;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;

@@ -1,8 +1,8 @@
 package depot.client;
-import depot.geometry.Drops;
 
 import depot.formats.DropBinary;
 import depot.formats.GeoJsonPolygons;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.load.Load;
@@ -20,12 +20,14 @@ public record RemovalClient(ClusterConnection connection, boolean dryRun) {
   ///
   /// @param drops exactly those that were saved, in the same order
   /// @throws ClusterException with status 404 if it was never saved, or 409 if with other drops
-  public RemovalAcknowledgment retract(int partition, String batchId, Points drops) throws IOException {
+  public RemovalAcknowledgment retract(int partition, String batchId, Points drops)
+      throws IOException {
     return retract(partition, batchId, Drops.of(drops));
   }
 
   /// The same for a batch that may have weights, which must be those that were saved.
-  public RemovalAcknowledgment retract(int partition, String batchId, Drops drops) throws IOException {
+  public RemovalAcknowledgment retract(int partition, String batchId, Drops drops)
+      throws IOException {
     String path =
         "/v1/partitions/%s/batches/%s".formatted(partition, PartitionClient.pathSegment(batchId));
     return send(

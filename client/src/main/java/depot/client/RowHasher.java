@@ -1,14 +1,14 @@
 package depot.client;
-import org.jspecify.annotations.Nullable;
-import depot.geometry.Weights;
-import depot.geometry.Drops;
-import depot.load.LoadManifest;
 
+import depot.geometry.Drops;
 import depot.geometry.Points;
+import depot.geometry.Weights;
+import depot.load.LoadManifest;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /// The SHA-256 of a load's rows: every coordinate in order, as a big-endian IEEE double, with -0.0
 /// as 0.0. Nothing else of the file counts. Not thread-safe.
@@ -28,7 +28,9 @@ public final class RowHasher {
   /// @param ofPlaces what `whole` would be if every drop weighed 1
   public record Hashes(String whole, String ofPlaces) {}
 
-  private static MessageDigest newSha256() { try { return MessageDigest.getInstance("SHA-256");
+  private static MessageDigest newSha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every Java platform has SHA-256", e);
     }
@@ -93,7 +95,10 @@ public final class RowHasher {
     String places = HexFormat.of().formatHex(sha256.digest());
     int half = LoadManifest.PLACES_HEX_DIGITS;
     return new Hashes(
-        weights == null ? places : places.substring(0, half) + HexFormat.of().formatHex(weights.digest()).substring(0, half),
+        weights == null
+            ? places
+            : places.substring(0, half)
+                + HexFormat.of().formatHex(weights.digest()).substring(0, half),
         places);
   }
 }

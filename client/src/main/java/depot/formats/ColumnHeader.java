@@ -1,13 +1,12 @@
 package depot.formats;
-import org.jspecify.annotations.Nullable;
-import depot.geometry.Weights;
-import depot.index.Segment;
 
 import static depot.formats.BadInputException.quote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.BadInputException.Fault;
 import depot.geometry.Space;
+import depot.geometry.Weights;
+import depot.index.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,12 +15,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// The names of a file's columns, which say what space its points are in and where their
 /// coordinates are.
 ///
-/// A row is read into *slots*: one for each axis, and then those of its partition, its count
-/// and its weight.
+/// A row is read into *slots*: one for each axis, and then those of its partition, its count and
+/// its weight.
 ///
 /// @param names each column's name as it is written, made distinct
 /// @param slotByColumn -1 for a column that fills no slot
@@ -35,7 +35,9 @@ public record ColumnHeader(
     List<String> names,
     int[] slotByColumn,
     int partitionSlot,
-    int countSlot, int weightSlot, boolean namedByUser,
+    int countSlot,
+    int weightSlot,
+    boolean namedByUser,
     CsvLayout layout) {
   /// In the weight's slot: the row has none, so each of its drops weighs 1.
   public static final double NO_WEIGHT = -Double.MIN_VALUE;
@@ -67,7 +69,9 @@ public record ColumnHeader(
     int partitionSlot = columns.partition().isPresent() ? wanted.size() : -1;
     columns.partition().ifPresent(wanted::add);
     int countSlot = columns.count().isPresent() ? wanted.size() : -1;
-    columns.count().ifPresent(wanted::add); int weightSlot = columns.weight().isPresent() ? wanted.size() : -1; columns.weight().ifPresent(wanted::add);
+    columns.count().ifPresent(wanted::add);
+    int weightSlot = columns.weight().isPresent() ? wanted.size() : -1;
+    columns.weight().ifPresent(wanted::add);
     var slotByColumn = new int[names.size()];
     Arrays.fill(slotByColumn, -1);
     for (int slot = 0; slot < wanted.size(); slot++) {
@@ -98,14 +102,24 @@ public record ColumnHeader(
         space,
         RowText.distinctNames(written),
         slotByColumn,
-        partitionSlot, countSlot, weightSlot,
+        partitionSlot,
+        countSlot,
+        weightSlot,
         columns.space().isPresent(),
         CsvLayout.PLAIN);
   }
 
   ColumnHeader with(CsvLayout other) {
     return new ColumnHeader(
-        source, space, names, slotByColumn, partitionSlot, countSlot, weightSlot, namedByUser, other);
+        source,
+        space,
+        names,
+        slotByColumn,
+        partitionSlot,
+        countSlot,
+        weightSlot,
+        namedByUser,
+        other);
   }
 
   /// The same with only its first columns.
@@ -115,7 +129,9 @@ public record ColumnHeader(
         space,
         names.subList(0, columns),
         Arrays.copyOf(slotByColumn, columns),
-        partitionSlot, countSlot, weightSlot,
+        partitionSlot,
+        countSlot,
+        weightSlot,
         named,
         layout);
   }
@@ -187,18 +203,24 @@ public record ColumnHeader(
 
   /// Its weight in thousandths.
   long weight(double[] slots) {
-    return weightSlot < 0 || slots[weightSlot] == NO_WEIGHT ? count(slots) * Weights.UNIT : Weights.thousandths(slots[weightSlot]);
+    return weightSlot < 0 || slots[weightSlot] == NO_WEIGHT
+        ? count(slots) * Weights.UNIT
+        : Weights.thousandths(slots[weightSlot]);
   }
 
   /// Why slots that are each allowed do not make a row, if they do not.
   public @Nullable String errorIn(double[] slots) {
     return weightSlot < 0 || countSlot < 0 || Segment.canWeigh(count(slots), weight(slots))
         ? null
-        : "%s drops cannot weigh %s together; each weighs at least 0.001".formatted(count(slots), Weights.decimal(weight(slots)));
+        : "%s drops cannot weigh %s together; each weighs at least 0.001"
+            .formatted(count(slots), Weights.decimal(weight(slots)));
   }
 
   /// Why a slot does not take a value, which the file gave as `text`.
-  public String describeError(int slot, double value, String text) { if (slot == weightSlot) { return WeightText.error(text, layout); } else if (slot >= space.axes()) {
+  public String describeError(int slot, double value, String text) {
+    if (slot == weightSlot) {
+      return WeightText.error(text, layout);
+    } else if (slot >= space.axes()) {
       return "%s %s is not a whole number from 0 to %s"
           .formatted(
               slot == partitionSlot ? "partition" : "count", quote(text), maxWholeNumber(slot));

@@ -17,7 +17,10 @@ import java.util.TreeMap;
 /// @param count the column that says how many drops a row stands for, if that is not one
 /// @param weight the column that says what the drops of a row weigh together
 public record ColumnMapping(
-    SortedMap<String, String> byAxis, Optional<String> partition, Optional<String> count, Optional<String> weight) {
+    SortedMap<String, String> byAxis,
+    Optional<String> partition,
+    Optional<String> count,
+    Optional<String> weight) {
   public static final ColumnMapping DEFAULT = parse("", Optional.empty());
 
   public ColumnMapping {

@@ -1,13 +1,13 @@
 package depot.formats;
-import java.util.Arrays;
-import depot.geometry.Weights;
-import depot.geometry.Drops;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /// The compact binary form of a batch, little-endian.
 ///
@@ -112,7 +112,9 @@ public final class DropBinary {
     boolean narrow = areTenMillionths(coordinates);
     int width = narrow ? Integer.BYTES : Double.BYTES;
     byte[] columns = columnsOf(drops);
-    var bytes = ByteBuffer.allocate(HEADER_BYTES + coordinates.length * width + columns.length).order(LITTLE_ENDIAN);
+    var bytes =
+        ByteBuffer.allocate(HEADER_BYTES + coordinates.length * width + columns.length)
+            .order(LITTLE_ENDIAN);
     bytes.putInt(columns.length == 0 ? PLAIN : WITH_COLUMNS);
     bytes.put((byte) drops.space().axes()).put((byte) width).putInt(drops.size());
     for (double coordinate : coordinates) {
@@ -167,14 +169,16 @@ public final class DropBinary {
         coordinates[next++] = value;
       }
     }
-    return new Drops(new Points(space, coordinates), null, weights.hasRemaining() ? weights(from, to) : null);
+    return new Drops(
+        new Points(space, coordinates), null, weights.hasRemaining() ? weights(from, to) : null);
   }
 
   private long[] weights(int from, int to) {
     boolean narrow = weights.remaining() / size() == Integer.BYTES;
     var read = new long[to - from];
     for (int drop = from; drop < to; drop++) {
-      long weight = narrow ? weights.getInt(drop * Integer.BYTES) : weights.getLong(drop * Long.BYTES);
+      long weight =
+          narrow ? weights.getInt(drop * Integer.BYTES) : weights.getLong(drop * Long.BYTES);
       if (weight < 1 || weight > Weights.MAX) {
         throw new BadRowException(drop + 1, WeightText.error(Weights.decimal(weight).toString()));
       }

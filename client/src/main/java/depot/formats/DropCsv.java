@@ -1,8 +1,8 @@
 package depot.formats;
-import depot.geometry.Drops;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.ByteArrayInputStream;
@@ -26,7 +26,9 @@ public final class DropCsv {
   public static Points read(String source, byte[] csv) {
     CsvBlock block = CsvBlock.whole(csv);
     ColumnHeader header = ColumnHeader.parse(source, block.bytes(), ColumnMapping.DEFAULT);
-    return CsvRowParser.parse(header, block, RowRules.OWN_FILES, new AmbiguityCheck()).drops().places();
+    return CsvRowParser.parse(header, block, RowRules.OWN_FILES, new AmbiguityCheck())
+        .drops()
+        .places();
   }
 
   /// Hands over the drops in order, a few megabytes at a time, however short the rows are.
@@ -39,7 +41,11 @@ public final class DropCsv {
     var rules =
         new RowRules(false, false, () -> space != Space.GEO, Reprojection.Catalog.WGS84_ONLY);
     try (var blocks =
-        new CsvBlockReader(source, new ByteArrayInputStream(csv), ColumnMapping.DEFAULT.withWeight(weightColumn), rules)) {
+        new CsvBlockReader(
+            source,
+            new ByteArrayInputStream(csv),
+            ColumnMapping.DEFAULT.withWeight(weightColumn),
+            rules)) {
       ColumnHeader header = blocks.header().requireSpace(space, "the cluster");
       var buffer = new byte[Math.min(csv.length + 1, CsvBlockReader.BLOCK_BYTES)];
       var ambiguity = new AmbiguityCheck();

@@ -1,9 +1,8 @@
 package depot.formats;
-import depot.geometry.Weights;
-import depot.geometry.Drops;
 
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -32,7 +31,8 @@ public final class DropJson {
   private long row;
   private boolean inRows;
 
-  private DropJson(Space space, JsonParser json, boolean literal, Optional<String> weightName) { this.weightName = weightName;
+  private DropJson(Space space, JsonParser json, boolean literal, Optional<String> weightName) {
+    this.weightName = weightName;
     this.literal = literal;
     this.space = space;
     this.json = json;
@@ -43,7 +43,9 @@ public final class DropJson {
   ///
   /// @throws BadRowException at the first bad drop
   /// @throws IllegalArgumentException if the document around the drops is bad
-  public static void read(Space space, byte[] document, Optional<String> weightName, Consumer<Drops> sink) { read(space, document, false, weightName, sink);
+  public static void read(
+      Space space, byte[] document, Optional<String> weightName, Consumer<Drops> sink) {
+    read(space, document, false, weightName, sink);
   }
 
   /// The same, as release 0.1.0 read it: see [LiteralCsv].
@@ -51,7 +53,12 @@ public final class DropJson {
     read(space, document, true, Optional.empty(), sink);
   }
 
-  private static void read(Space space, byte[] document, boolean literal, Optional<String> weightName, Consumer<Drops> sink) {
+  private static void read(
+      Space space,
+      byte[] document,
+      boolean literal,
+      Optional<String> weightName,
+      Consumer<Drops> sink) {
     try (JsonParser json = JsonMapper.shared().createParser(document)) {
       new DropJson(space, json, literal, weightName).readOrExplain(sink);
     } catch (JacksonException e) {
@@ -95,7 +102,8 @@ public final class DropJson {
     var chunk = new Drops.Builder(space, 16);
     inRows = true;
     for (row = 1; json.nextToken() != JsonToken.END_ARRAY; row++) {
-      Arrays.fill(drop, Double.NaN); weight = 0;
+      Arrays.fill(drop, Double.NaN);
+      weight = 0;
       if (json.isExpectedStartArrayToken()) {
         readArray();
       } else if (json.isExpectedStartObjectToken()) {
@@ -114,13 +122,20 @@ public final class DropJson {
     inRows = false;
     if (weightName.isPresent() && !sawWeight && row > 1) {
       throw new IllegalArgumentException(
-          "no drop has the member %s, or a weight after its coordinates".formatted(BadInputException.quote(weightName.get())));
+          "no drop has the member %s, or a weight after its coordinates"
+              .formatted(BadInputException.quote(weightName.get())));
     }
     sink.accept(chunk.build());
   }
 
   private void readArray() {
-    for (int axis = 0; json.nextToken() != JsonToken.END_ARRAY; axis++) { if (axis == drop.length && weightName.isPresent()) { readWeight(); } else { readCoordinate(axis); } }
+    for (int axis = 0; json.nextToken() != JsonToken.END_ARRAY; axis++) {
+      if (axis == drop.length && weightName.isPresent()) {
+        readWeight();
+      } else {
+        readCoordinate(axis);
+      }
+    }
   }
 
   private void readObject() {
@@ -131,7 +146,10 @@ public final class DropJson {
       int axis = axisNames.indexOf(axisNames.contains(name) ? name : axisName(name));
       if (axis >= 0) {
         readCoordinate(axis);
-      } else if (weightName.isPresent() && weightName.get().equals(name)) { readWeight(); } else if (!literal && DropCounts.isCount(name)) { requireOne(name, row);
+      } else if (weightName.isPresent() && weightName.get().equals(name)) {
+        readWeight();
+      } else if (!literal && DropCounts.isCount(name)) {
+        requireOne(name, row);
       }
     }
   }

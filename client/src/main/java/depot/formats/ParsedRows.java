@@ -1,7 +1,6 @@
 package depot.formats;
-import depot.geometry.Drops;
 
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,18 +8,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 
 /// The drops, rejected rows and warnings from consecutive rows of a file.
 public final class ParsedRows {
-  
 
   private final ColumnHeader header;
   private final boolean keepRejects;
   private final Drops.Builder drops;
   private final List<Integer> partitions = new ArrayList<>();
-  
+
   private final List<RejectedRow> rejects = new ArrayList<>();
   private final List<RowText> texts = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
@@ -124,7 +120,11 @@ public final class ParsedRows {
     for (int row = 0; row < rows.size(); row++) {
       split
           .computeIfAbsent(partitions.get(row), _ -> new Drops.Builder(rows.space(), 1))
-          .add(rows.places().coordinates(), rows.places().offset(row), rows.count(row), rows.weight(row));
+          .add(
+              rows.places().coordinates(),
+              rows.places().offset(row),
+              rows.count(row),
+              rows.weight(row));
     }
     var byPartition = new TreeMap<Integer, Drops>();
     split.forEach((partition, builder) -> byPartition.put(partition, builder.build()));

@@ -1,11 +1,10 @@
 package depot.formats;
-import depot.geometry.Weights;
-import java.math.BigDecimal;
 
 import static depot.formats.BadInputException.quote;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Demand;
@@ -18,6 +17,7 @@ import depot.plan.Scope;
 import depot.plan.SiteLabel;
 import depot.plan.SuspectSite;
 import depot.verify.Verifier;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,7 +56,10 @@ record PlanDocument(
     List<Integer> missing,
     Optional<List<OpenLoad>> openLoads,
     Optional<Boolean> exact,
-    long drops, Optional<BigDecimal> weight, Optional<Long> leftOut, Optional<Long> rejectedRows,
+    long drops,
+    Optional<BigDecimal> weight,
+    Optional<Long> leftOut,
+    Optional<Long> rejectedRows,
     double radius,
     Optional<Double> lowerBound,
     Optional<Double> factor,
@@ -139,7 +142,8 @@ record PlanDocument(
       List<Double> at,
       Optional<Long> drops,
       Optional<Double> radius,
-      Optional<Boolean> fixed, Optional<BigDecimal> weight,
+      Optional<Boolean> fixed,
+      Optional<BigDecimal> weight,
       Optional<Double> nearestDrop,
       Optional<String> town,
       Optional<Long> townDistance,
@@ -159,7 +163,8 @@ record PlanDocument(
           boxed(plan.sites().at(site)),
           statistics.map(all -> all.drops()[site]),
           statistics.map(all -> all.radii()[site]),
-          onlyIf(site < plan.fixedSites(), true), plan.weight(site),
+          onlyIf(site < plan.fixedSites(), true),
+          plan.weight(site),
           statistics
               .filter(all -> all.drops()[site] > 0)
               .map(Plan.SiteStatistics::nearest)
@@ -170,7 +175,10 @@ record PlanDocument(
     }
 
     boolean hasStatistics() {
-      return drops.isPresent() || radius.isPresent() || weight.isPresent() || nearestDrop.isPresent();
+      return drops.isPresent()
+          || radius.isPresent()
+          || weight.isPresent()
+          || nearestDrop.isPresent();
     }
 
     SiteLabel toLabel(int site) {
@@ -197,7 +205,9 @@ record PlanDocument(
         plan.missing(),
         Optional.of(plan.coverage().openLoads()),
         Optional.of(plan.statistics() != null),
-        plan.coverage().drops(), plan.weight(), onlyIf(scope.hasArea(), plan.dropsLeftOut()),
+        plan.coverage().drops(),
+        plan.weight(),
+        onlyIf(scope.hasArea(), plan.dropsLeftOut()),
         plan.rejectedRows().stream().boxed().findAny(),
         plan.radius(),
         onlyIf(asked.kind() == Question.Kind.PLAN, plan.lowerBound()),
@@ -406,7 +416,10 @@ record PlanDocument(
         distances.orElse(null),
         weight.isEmpty() && sites.stream().allMatch(site -> site.weight().isEmpty())
             ? null
-            : IntStream.range(0, sites.size()).mapToLong(site -> thousandths("sites[" + site + "].weight", sites.get(site).weight())).toArray());
+            : IntStream.range(0, sites.size())
+                .mapToLong(
+                    site -> thousandths("sites[" + site + "].weight", sites.get(site).weight()))
+                .toArray());
   }
 
   private static long thousandths(String path, Optional<BigDecimal> weight) {
@@ -423,7 +436,11 @@ record PlanDocument(
     Plan.SiteStatistics served = plan.statistics();
     if (weight.isPresent() || plan.weight().isPresent()) {
       long total = served == null ? 0 : Arrays.stream(served.weightsInThousandths()).sum();
-      requireEqual("weight", Weights.decimal(thousandths("weight", weight)), Weights.decimal(total), "the sites' total of ");
+      requireEqual(
+          "weight",
+          Weights.decimal(thousandths("weight", weight)),
+          Weights.decimal(total),
+          "the sites' total of ");
     }
     if (complete != plan.complete()) {
       String expected = "%s when %s partitions are missing".formatted(!complete, missing.size());

@@ -72,7 +72,8 @@ record RowShape(ColumnHeader header, boolean lenient) {
       return true;
     }
     if (slot == header.weightSlot()) {
-      return header.allows(slot, WeightText.parse(value.toCharArray(), 0, value.length(), header.layout()));
+      return header.allows(
+          slot, WeightText.parse(value.toCharArray(), 0, value.length(), header.layout()));
     }
     char[] number =
         (header.allowsDecimalComma(slot) ? value.replace(',', '.') : value).toCharArray();

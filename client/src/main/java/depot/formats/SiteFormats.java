@@ -32,7 +32,17 @@ public final class SiteFormats {
   private static final String WEIGHT = "weight";
 
   private static final List<String> OWN_COLUMNS =
-      List.of("drops", "radius", "fixed", "id", "name", WEIGHT, "nearestDrop", "town", "townDistance", "unit");
+      List.of(
+          "drops",
+          "radius",
+          "fixed",
+          "id",
+          "name",
+          WEIGHT,
+          "nearestDrop",
+          "town",
+          "townDistance",
+          "unit");
 
   private static final Pattern FORMULA_START = Pattern.compile("[\t\r]|\\s*[=+@-]");
 
@@ -92,7 +102,8 @@ public final class SiteFormats {
             .toList();
     var given = new HashSet<String>();
     entries.forEach(entry -> given.addAll(entry.columns().orElse(Map.of()).keySet()));
-    List<String> own = ownColumns(plan.weight().isPresent()); var rows = new ArrayList<ObjectNode>();
+    List<String> own = ownColumns(plan.weight().isPresent());
+    var rows = new ArrayList<ObjectNode>();
     for (PlanDocument.SiteEntry entry : entries) {
       ObjectNode row = JsonValue.JSON.valueToTree(entry);
       row.remove(List.of("at", "columns"));
@@ -124,9 +135,12 @@ public final class SiteFormats {
   public static List<String> computedColumns(Set<String> header) {
     // A user's columns come after the plan's own.
     List<String> names = List.copyOf(header);
-    boolean weighted = names.contains(WEIGHT) && names.indexOf(WEIGHT) < names.indexOf("nearestDrop");
+    boolean weighted =
+        names.contains(WEIGHT) && names.indexOf(WEIGHT) < names.indexOf("nearestDrop");
     return header.containsAll(List.of("drops", "radius", "id"))
-        ? ownColumns(weighted).stream().filter(name -> !name.equals("id") && !name.equals("name")).toList()
+        ? ownColumns(weighted).stream()
+            .filter(name -> !name.equals("id") && !name.equals("name"))
+            .toList()
         : List.of();
   }
 

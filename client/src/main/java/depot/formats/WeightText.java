@@ -1,8 +1,8 @@
 package depot.formats;
-import depot.geometry.Weights;
 
 import static depot.formats.BadInputException.quote;
 
+import depot.geometry.Weights;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -48,7 +48,9 @@ final class WeightText {
   /// Semicolons are the sign of decimal commas, so coordinates with points may have been pasted in
   /// as text, and then say nothing of the other numbers.
   private static char decimalMark(CsvLayout layout) {
-    return layout.decimalMark() == '.' && layout.separator() == ';' ? CsvLayout.UNKNOWN_MARK : layout.decimalMark();
+    return layout.decimalMark() == '.' && layout.separator() == ';'
+        ? CsvLayout.UNKNOWN_MARK
+        : layout.decimalMark();
   }
 
   static String error(String text) {

@@ -32,7 +32,9 @@ public record AuditResult(List<Finding> findings, double[] sample) {
       double distance,
       double[] drop,
       int partition,
-      long drops, long weight, double nearest) {
+      long drops,
+      long weight,
+      double nearest) {
     /// A finding that counts no drops.
     Finding(int site, int sector, double distance, double[] drop, int partition) {
       this(site, sector, distance, drop, partition, 0, 0, 0);
@@ -90,7 +92,8 @@ public record AuditResult(List<Finding> findings, double[] sample) {
         far.distance(),
         far.drop(),
         far.partition(),
-        a.drops() + b.drops(), a.weight() + b.weight(),
+        a.drops() + b.drops(),
+        a.weight() + b.weight(),
         Math.min(a.nearest(), b.nearest()));
   }
 }

@@ -14,12 +14,14 @@ import java.util.stream.IntStream;
 public final class DropLookup {
   private final Points points;
   private final int axes;
-  private final long[] counts; private final long[] weights;
+  private final long[] counts;
+  private final long[] weights;
 
   private DropLookup(Points points) {
     this.points = points;
     this.axes = points.space().axes();
-    this.counts = new long[points.size()]; this.weights = new long[points.size()];
+    this.counts = new long[points.size()];
+    this.weights = new long[points.size()];
   }
 
   public static BitSet of(Points points, List<Segment> segments) {
@@ -68,13 +70,16 @@ public final class DropLookup {
           NestedGrid.compare(
               points.coordinates(), points.offset(point), leaf.coordinates(), middle * axes, axes);
       if (order == 0) {
-        counts[point] += leaf.count(middle); weights[point] += leaf.weight(middle); return;
+        counts[point] += leaf.count(middle);
+        weights[point] += leaf.weight(middle);
+        return;
       } else if (order < 0) {
         high = middle;
       } else {
         low = middle + 1;
       }
-    } }
+    }
+  }
 
   private boolean isInBox(int point, SegmentNode node) {
     for (int axis = 0; axis < axes; axis++) {

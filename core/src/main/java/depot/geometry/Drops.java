@@ -1,10 +1,10 @@
 package depot.geometry;
+
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Rows of drops: each has a place, a count of the drops there, and their weight together. The
 /// arrays are shared, not copied, so do not change them.
@@ -201,7 +201,11 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
         return this;
       }
       for (int row = from; row < to; row++) {
-        add(drops.places.coordinates(), drops.places.offset(row), drops.count(row), drops.weight(row));
+        add(
+            drops.places.coordinates(),
+            drops.places.offset(row),
+            drops.count(row),
+            drops.weight(row));
       }
       return this;
     }

@@ -1,4 +1,5 @@
 package depot.geometry;
+
 import java.math.BigDecimal;
 
 /// The weights of drops, such as parcels or kilograms. They are held as whole numbers of

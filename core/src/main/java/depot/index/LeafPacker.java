@@ -73,12 +73,15 @@ final class LeafPacker {
       box[axis] = requireAllowed(axis, SegmentLeaf.value(low, decimal));
       box[axes + axis] = requireAllowed(axis, SegmentLeaf.value(high, decimal));
     }
-    long drops = 0; long weight = 0;
+    long drops = 0;
+    long weight = 0;
     for (int place = 0; place < places; place++) {
-      drops += leaf.counts[place]; weight += leaf.weight(place);
+      drops += leaf.counts[place];
+      weight += leaf.weight(place);
     }
     int splitLevel = NestedGrid.splitLevel(box, 0, box, axes, axes);
-    return new SegmentNode(0, 0, splitLevel, places, decimalAxes, drops, weight, leaf.weightCoding(places), 0, box);
+    return new SegmentNode(
+        0, 0, splitLevel, places, decimalAxes, drops, weight, leaf.weightCoding(places), 0, box);
   }
 
   /// Codes a column in decimal, and returns whether that lost nothing.

@@ -1,9 +1,9 @@
 package depot.index;
-import depot.geometry.Weights;
-import depot.geometry.Drops;
 
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import depot.spatial.Area;
 import depot.spatial.NestedGrid;
 import depot.spatial.ZOrder;
@@ -15,8 +15,9 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/// An immutable multiset of drops: distinct *places* with their counts and weights, in Z-order, under the
-/// binary tree of the [NestedGrid]'s cells. The same bytes serve on the heap and in a mapped file.
+/// An immutable multiset of drops: distinct *places* with their counts and weights, in Z-order,
+/// under the binary tree of the [NestedGrid]'s cells. The same bytes serve on the heap and in a
+/// mapped file.
 ///
 /// Coordinates are kept without loss, except that -0.0 becomes 0.0. Whatever is read is checked
 /// against its checksum first, so any reader may throw [DamagedSegmentException].
@@ -27,7 +28,10 @@ public final class Segment {
   }
 
   private final MemorySegment bytes;
-  private final SegmentFormat.Layout layout; private final Space space; private final long drops; private final long weight;
+  private final SegmentFormat.Layout layout;
+  private final Space space;
+  private final long drops;
+  private final long weight;
   private final @Nullable SegmentClipper clipping;
   private final Runnable yieldPoint;
 
@@ -101,7 +105,8 @@ public final class Segment {
     List<PlaceCursor> cursors = start(space, taken, Optional.empty());
     Set<PlaceCursor> negative = Set.copyOf(cursors);
     cursors.addAll(start(space, parts, Optional.empty()));
-    var writer = new SegmentWriter(space, anyHasWeights(parts) || anyHasWeights(taken), sink); var place = new double[space.axes()];
+    var writer = new SegmentWriter(space, anyHasWeights(parts) || anyHasWeights(taken), sink);
+    var place = new double[space.axes()];
     for (var merged = new LoserTree(cursors, space.axes()); !merged.isExhausted(); ) {
       Points.copy(merged.least().coordinates(), merged.least().offset(), place, 0, space.axes());
       long count = 0;
@@ -117,7 +122,8 @@ public final class Segment {
             "%s more drops are taken from a place than it has".formatted(-count));
       } else if (!canWeigh(count, weight)) {
         throw new IllegalArgumentException(
-            "%s drops are left at a place, with a weight of %s".formatted(count, Weights.decimal(weight)));
+            "%s drops are left at a place, with a weight of %s"
+                .formatted(count, Weights.decimal(weight)));
       } else if (count > 0) {
         writer.add(place, 0, count, weight);
       }
@@ -162,7 +168,8 @@ public final class Segment {
         break;
       }
       PlaceCursor least = merged.least();
-      writer.add(least.coordinates(), least.offset(), least.count(), least.weight(), merged.splitBefore());
+      writer.add(
+          least.coordinates(), least.offset(), least.count(), least.weight(), merged.splitBefore());
     }
     writer.finish();
   }
@@ -225,7 +232,8 @@ public final class Segment {
   /// Reads every byte against its checksum, and checks the order and the totals of the places.
   public void check() {
     SegmentFormat.readTrailer(bytes);
-    long counted = 0; long weighed = 0;
+    long counted = 0;
+    long weighed = 0;
     double[] last = null;
     int axes = space.axes();
     for (PlaceCursor places = places(); places.next(); ) {
@@ -240,13 +248,16 @@ public final class Segment {
       }
       last = Arrays.copyOfRange(places.coordinates(), at, at + axes);
       if (!canWeigh(places.count(), places.weight()) || places.weight() > weight - weighed) {
-        throw new DamagedSegmentException("a place of %s drops has an impossible weight".formatted(places.count()));
+        throw new DamagedSegmentException(
+            "a place of %s drops has an impossible weight".formatted(places.count()));
       }
       counted += places.count();
       weighed += places.weight();
     }
     if (counted != drops || weighed != weight) {
-      throw new DamagedSegmentException("%s drops in a segment of %s, weighing %s of its %s".formatted(counted, drops, Weights.decimal(weighed), Weights.decimal(weight)));
+      throw new DamagedSegmentException(
+          "%s drops in a segment of %s, weighing %s of its %s"
+              .formatted(counted, drops, Weights.decimal(weighed), Weights.decimal(weight)));
     }
   }
 

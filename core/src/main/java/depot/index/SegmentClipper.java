@@ -18,13 +18,15 @@ final class SegmentClipper {
   private record ClippedLeaf(SegmentNode whole, BitSet kept) {}
 
   private final MemorySegment bytes;
-  private final SegmentFormat.Layout layout; private final Area area;
+  private final SegmentFormat.Layout layout;
+  private final Area area;
   private final Runnable yieldPoint;
   private final IdentityHashMap<SegmentNode, Branch> branches = new IdentityHashMap<>();
   private final IdentityHashMap<SegmentNode, ClippedLeaf> clippedLeaves = new IdentityHashMap<>();
   private final Optional<SegmentNode> root;
 
-  SegmentClipper(MemorySegment bytes, SegmentFormat.Layout layout, Area area, Runnable yieldPoint) { this.layout = layout;
+  SegmentClipper(MemorySegment bytes, SegmentFormat.Layout layout, Area area, Runnable yieldPoint) {
+    this.layout = layout;
     this.bytes = bytes;
     this.area = area;
     this.yieldPoint = yieldPoint;
@@ -51,7 +53,12 @@ final class SegmentClipper {
       return left.or(() -> right);
     }
     SegmentNode branch =
-        replace(node, node.splitLevel(), 0, left.get().drops() + right.get().drops(), left.get().weight() + right.get().weight());
+        replace(
+            node,
+            node.splitLevel(),
+            0,
+            left.get().drops() + right.get().drops(),
+            left.get().weight() + right.get().weight());
     branches.put(branch, new Branch(left.get(), right.get()));
     return Optional.of(branch);
   }
@@ -60,13 +67,15 @@ final class SegmentClipper {
     int axes = node.axes();
     double[] places = leaf.coordinates();
     var kept = new BitSet();
-    long drops = 0; long weight = 0;
+    long drops = 0;
+    long weight = 0;
     for (int place = 0; place < leaf.size(); place++) {
       // One place may have to be tested against every edge.
       yieldPoint.run();
       if (area.contains(places, place * axes)) {
         kept.set(place);
-        drops += leaf.count(place); weight += leaf.weight(place);
+        drops += leaf.count(place);
+        weight += leaf.weight(place);
       }
     }
     if (kept.isEmpty()) {
@@ -80,7 +89,8 @@ final class SegmentClipper {
   }
 
   /// The box stays as it was, which costs an audit a little time and nothing else.
-  private static SegmentNode replace(SegmentNode node, int splitLevel, int places, long drops, long weight) {
+  private static SegmentNode replace(
+      SegmentNode node, int splitLevel, int places, long drops, long weight) {
     return new SegmentNode(
         node.start(), node.offset(), splitLevel, places, 0, drops, weight, 0, 0, node.box());
   }
@@ -119,7 +129,8 @@ final class SegmentClipper {
       for (int to = 0, from = -1; to < places; to++) {
         from = clipped.kept().nextSetBit(from + 1);
         System.arraycopy(leaf.coordinates, from * axes, leaf.coordinates, to * axes, axes);
-        leaf.counts[to] = leaf.counts[from]; leaf.weights[to] = leaf.weights[from];
+        leaf.counts[to] = leaf.counts[from];
+        leaf.weights[to] = leaf.weights[from];
       }
       leaf.size = places;
       return leaf;

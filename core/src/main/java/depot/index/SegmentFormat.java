@@ -1,10 +1,10 @@
 package depot.index;
-import depot.geometry.Weights;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -71,7 +71,8 @@ final class SegmentFormat {
   }
 
   /// Reads the record that ends the subtree in `[start, end)`, through the scratch array `record`.
-  static SegmentNode readRecord(MemorySegment segment, long start, long end, int axes, byte[] record) {
+  static SegmentNode readRecord(
+      MemorySegment segment, long start, long end, int axes, byte[] record) {
     long offset = end - record.length;
     readChecked(segment, start, offset, record);
     var box = new double[2 * axes];
@@ -86,7 +87,8 @@ final class SegmentFormat {
         offset,
         (short) SHORT.get(record, 4),
         Byte.toUnsignedInt(record[6]),
-        record[7], drops,
+        record[7],
+        drops,
         weighted ? (long) LONG.get(record, weights) : drops * Weights.UNIT,
         weighted ? Short.toUnsignedInt((short) SHORT.get(record, weights + Long.BYTES)) : 0,
         (long) LONG.get(record, 16),

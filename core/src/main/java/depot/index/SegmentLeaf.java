@@ -1,6 +1,6 @@
 package depot.index;
-import depot.geometry.Weights;
 
+import depot.geometry.Weights;
 import java.util.Arrays;
 
 /// The places of one leaf, and their packing into bits. One instance is filled again and again.

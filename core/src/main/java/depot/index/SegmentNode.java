@@ -17,7 +17,9 @@ public record SegmentNode(
     int splitLevel,
     int places,
     int decimalAxes,
-    long drops, long weight, int weightCoding,
+    long drops,
+    long weight,
+    int weightCoding,
     long link,
     double[] box) {
   public boolean isLeaf() {

@@ -29,7 +29,8 @@ final class SegmentWriter {
     this.sink = sink;
     this.record = new byte[layout.recordBytes()];
     this.buffered = new SegmentLeaf(axes);
-    this.buffered.weighted = weighted; this.packer = new LeafPacker(space, buffered);
+    this.buffered.weighted = weighted;
+    this.packer = new LeafPacker(space, buffered);
   }
 
   void add(double[] coordinates, int offset, long count, long weight) {
@@ -44,11 +45,13 @@ final class SegmentWriter {
   /// For a caller that knows the level that separates this place from the last.
   void add(double[] coordinates, int offset, long count, long weight, int split) {
     if (split == NestedGrid.NEVER) {
-      buffered.counts[buffered.size - 1] += count; buffered.weights[buffered.size - 1] += weight;
+      buffered.counts[buffered.size - 1] += count;
+      buffered.weights[buffered.size - 1] += weight;
       return;
     }
     Points.copy(coordinates, offset, buffered.coordinates, buffered.size * axes, axes);
-    buffered.counts[buffered.size] = count; buffered.weights[buffered.size] = weight;
+    buffered.counts[buffered.size] = count;
+    buffered.weights[buffered.size] = weight;
     splitBefore[buffered.size++] = split;
     if (buffered.size > SegmentLeaf.CAPACITY) {
       writeLeaf();
@@ -77,7 +80,9 @@ final class SegmentWriter {
             shape.splitLevel(),
             places,
             shape.decimalAxes(),
-            shape.drops(), shape.weight(), shape.weightCoding(),
+            shape.drops(),
+            shape.weight(),
+            shape.weightCoding(),
             checksum,
             shape.box()),
         splitBefore[0]);
@@ -85,7 +90,8 @@ final class SegmentWriter {
     System.arraycopy(
         buffered.coordinates, places * axes, buffered.coordinates, 0, buffered.size * axes);
     System.arraycopy(buffered.counts, places, buffered.counts, 0, buffered.size);
-    System.arraycopy(buffered.weights, places, buffered.weights, 0, buffered.size); System.arraycopy(splitBefore, places, splitBefore, 0, buffered.size);
+    System.arraycopy(buffered.weights, places, buffered.weights, 0, buffered.size);
+    System.arraycopy(splitBefore, places, splitBefore, 0, buffered.size);
   }
 
   /// How many places lie in the largest cell that starts at the first of them and fits a leaf.
@@ -116,7 +122,11 @@ final class SegmentWriter {
               written,
               right.splitBefore(),
               0,
-              0, drops, left.root().weight() + right.root().weight(), 0, left.root().offset(),
+              0,
+              drops,
+              left.root().weight() + right.root().weight(),
+              0,
+              left.root().offset(),
               box),
           left.splitBefore());
     }

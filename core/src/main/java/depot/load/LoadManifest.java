@@ -53,7 +53,9 @@ public record LoadManifest(String id, long rows, int batchRows, String sha256, b
 
   /// Whether the rows are the same, or differ only in their weights.
   public boolean hasSamePlacesAs(LoadManifest other) {
-    return rows == other.rows && sha256.regionMatches(0, other.sha256, 0, PLACES_HEX_DIGITS) && restore == other.restore;
+    return rows == other.rows
+        && sha256.regionMatches(0, other.sha256, 0, PLACES_HEX_DIGITS)
+        && restore == other.restore;
   }
 
   public boolean hasSameRowsAs(LoadManifest other) {

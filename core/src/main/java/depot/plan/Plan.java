@@ -1,12 +1,12 @@
 package depot.plan;
-import java.util.Arrays;
-import java.math.BigDecimal;
-import depot.geometry.Weights;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import depot.spatial.Rounding;
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -98,7 +98,9 @@ public record Plan(
       long[] drops,
       double[] radii,
       double @Nullable [] nearest,
-      @Nullable Distances distances, long @Nullable [] thousandths) implements ServiceRule.Details {
+      @Nullable Distances distances,
+      long @Nullable [] thousandths)
+      implements ServiceRule.Details {
     /// Leaves out weights that say no more than the counts.
     public SiteStatistics {
       if (Arrays.equals(thousandths, Arrays.stream(drops).map(it -> it * Weights.UNIT).toArray())) {
@@ -107,7 +109,13 @@ public record Plan(
     }
 
     /// For drops that each weigh 1.
-    public SiteStatistics(double[] farthestDrop, int farthestPartition, long[] drops, double[] radii, double @Nullable [] nearest, @Nullable Distances distances) {
+    public SiteStatistics(
+        double[] farthestDrop,
+        int farthestPartition,
+        long[] drops,
+        double[] radii,
+        double @Nullable [] nearest,
+        @Nullable Distances distances) {
       this(farthestDrop, farthestPartition, drops, radii, nearest, distances, null);
     }
 
@@ -119,7 +127,9 @@ public record Plan(
 
     /// For each site, the weight of its drops in thousandths, whether or not they were given any.
     public long[] weightsInThousandths() {
-      return thousandths != null ? thousandths : Arrays.stream(drops).map(it -> it * Weights.UNIT).toArray();
+      return thousandths != null
+          ? thousandths
+          : Arrays.stream(drops).map(it -> it * Weights.UNIT).toArray();
     }
   }
 

@@ -74,7 +74,8 @@ final class NearestSiteCheck implements RuleCheck {
         .map(it ->
             new PartialVerification.NearestSiteGroup(
                 it.getKey(),
-                it.getValue().drops(), it.getValue().weight(),
+                it.getValue().drops(),
+                it.getValue().weight(),
                 it.getValue().radius(),
                 it.getValue().nearest()))
         .toList();
@@ -101,7 +102,8 @@ final class NearestSiteCheck implements RuleCheck {
     if (statistics != null && !plan.sites().isEmpty()) {
       errors.require(
           statistics.drops().length == plan.sites().size()
-              && statistics.weightsInThousandths().length == plan.sites().size() && statistics.radii().length == plan.sites().size()
+              && statistics.weightsInThousandths().length == plan.sites().size()
+              && statistics.radii().length == plan.sites().size()
               && (statistics.nearest() == null
                   || statistics.nearest().length == plan.sites().size()),
           "there are figures for more or fewer than the %s sites",

@@ -27,7 +27,8 @@ public record PartialVerification(
   /// Drops that have the same nearest sites, and the distances of the farthest and the nearest.
   ///
   /// @param weight in thousandths
-  public record NearestSiteGroup(List<Integer> sites, long drops, long weight, double radius, double nearest) {}
+  public record NearestSiteGroup(
+      List<Integer> sites, long drops, long weight, double radius, double nearest) {}
 
   /// @param sum of the drops' distances to their sites
   /// @param below for each end of the intervals that the plan gives its percentiles, how many drops

@@ -1,16 +1,16 @@
 package depot.verify;
-import java.util.Optional;
-import depot.geometry.Weights;
-import java.util.function.ToLongFunction;
 
+import depot.geometry.Weights;
 import depot.plan.Plan;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
 
-/// Checks each site's count of drops, their weight, its radius and its nearest drop, whichever way ties were
-/// broken.
+/// Checks each site's count of drops, their weight, its radius and its nearest drop, whichever way
+/// ties were broken.
 ///
 /// @param groups the drops, by their set of nearest sites
 record SiteStatisticsCheck(
@@ -18,7 +18,9 @@ record SiteStatisticsCheck(
   private static final double NEAREST_TOLERANCE_RADII = 1e-6;
 
   void report(VerificationErrors errors) {
-    if (checkCounts(errors)) { checkWeights(errors); }
+    if (checkCounts(errors)) {
+      checkWeights(errors);
+    }
     checkRadii(errors);
     double[] nearest = stated.nearest();
     if (nearest != null) {
@@ -77,7 +79,9 @@ record SiteStatisticsCheck(
           false,
           "the drops weigh %s, but %s",
           Weights.decimal(seen),
-          stated.thousandths() == null ? "the plan gives them no weights" : "the sites' weights do not add up to that");
+          stated.thousandths() == null
+              ? "the plan gives them no weights"
+              : "the sites' weights do not add up to that");
       return;
     }
     for (int site = 0; site < weights.length; site++) {

@@ -1,6 +1,6 @@
 package depot.verify;
-import depot.geometry.Drops;
 
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.plan.Certificate;
 import depot.plan.Plan;
@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /// Checks every statement of a plan against the raw drops, of which it keeps few. That includes the
@@ -110,7 +109,9 @@ public final class Verifier {
     coverage.addLeftOut(partition, rows.count() - drops);
     coverage.addDrops(partition, drops);
     Points selected = places.select(inScope);
-    acceptInScope(new RuleCheck.DropsInScope(partition, selected, geometry.vectors(selected), counts, weights));
+    acceptInScope(
+        new RuleCheck.DropsInScope(
+            partition, selected, geometry.vectors(selected), counts, weights));
   }
 
   /// Takes the drops that another verifier of the same plan has seen. They do not count towards

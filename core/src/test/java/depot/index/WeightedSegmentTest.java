@@ -3,14 +3,16 @@ package depot.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import depot.KCenter;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Weights;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import depot.plan.Plan;
+import depot.plan.Question;
+import java.io.ByteArrayOutputStream;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,16 +20,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import depot.KCenter;
-import depot.plan.Plan;
-import depot.plan.Question;
-import java.io.ByteArrayOutputStream;
-import java.lang.foreign.MemorySegment;
-import java.time.Duration;
 
 class WeightedSegmentTest {
   private static final Points PLACE = Points.of(Space.GEO, 1, 2);
@@ -37,7 +31,11 @@ class WeightedSegmentTest {
   void mergesAndDifferencesKeepEachPlacesCountAndWeight(Space space) {
     var random = new Random(space.ordinal());
     List<Drops> parts =
-        List.of(rows(space, random, 0), rows(space, random, 1), rows(space, random, 1_000), rows(space, random, 1_000_000_007));
+        List.of(
+            rows(space, random, 0),
+            rows(space, random, 1),
+            rows(space, random, 1_000),
+            rows(space, random, 1_000_000_007));
     Segment all = Segment.of(space, parts.stream().map(Segment::of).toList());
     all.check();
     assertThat(totals(List.of(all.toDrops()))).isEqualTo(totals(parts));
@@ -45,14 +43,18 @@ class WeightedSegmentTest {
 
     Segment left = less(all, parts.subList(1, 4));
     assertThat(left.toDrops()).isEqualTo(Segment.of(parts.getFirst()).toDrops());
-    assertThat(Segment.page(space, List.of(left), Optional.empty(), 1 << 16).bytes().mismatch(Segment.of(parts.getFirst()).bytes()))
+    assertThat(
+            Segment.page(space, List.of(left), Optional.empty(), 1 << 16)
+                .bytes()
+                .mismatch(Segment.of(parts.getFirst()).bytes()))
         .as("a page with no weights is of the format that had none")
         .isEqualTo(-1);
   }
 
   @Test
   void aDifferenceRefusesToLeaveAWeightWithoutDrops() {
-    assertThatThrownBy(() -> less(Segment.of(Drops.weighted(PLACE, 5)), List.of(Drops.weighted(PLACE, 4))))
+    assertThatThrownBy(
+            () -> less(Segment.of(Drops.weighted(PLACE, 5)), List.of(Drops.weighted(PLACE, 4))))
         .hasMessageContaining("0 drops are left at a place, with a weight of 1");
   }
 
@@ -70,18 +72,27 @@ class WeightedSegmentTest {
   @Test
   void theLibraryPlansAndVerifiesWeights() {
     var random = new Random(1);
-    List<Drops> drops = List.of(rows(Space.EUCLIDEAN_2, random, 7), rows(Space.EUCLIDEAN_2, random, 0));
+    List<Drops> drops =
+        List.of(rows(Space.EUCLIDEAN_2, random, 7), rows(Space.EUCLIDEAN_2, random, 0));
     Plan plan = KCenter.of(drops).solve(Question.sites(7).within(Duration.ZERO));
 
-    assertThat(plan.weight()).contains(Weights.decimal(drops.get(0).weight() + drops.get(1).weight()));
+    assertThat(plan.weight())
+        .contains(Weights.decimal(drops.get(0).weight() + drops.get(1).weight()));
     assertThat(KCenter.verify(plan, drops)).isEmpty();
     var unweighted = new Drops(drops.getFirst().places(), drops.getFirst().counts(), null);
-    assertThat(KCenter.verify(plan, List.of(unweighted, drops.get(1)))).singleElement().asString().contains("weigh");
+    assertThat(KCenter.verify(plan, List.of(unweighted, drops.get(1))))
+        .singleElement()
+        .asString()
+        .contains("weigh");
   }
 
   private static Segment less(Segment all, List<Drops> taken) {
     var bytes = new ByteArrayOutputStream();
-    Segment.difference(all.space(), List.of(all), taken.stream().map(Segment::of).toList(), (chunk, length) -> bytes.write(chunk, 0, length));
+    Segment.difference(
+        all.space(),
+        List.of(all),
+        taken.stream().map(Segment::of).toList(),
+        (chunk, length) -> bytes.write(chunk, 0, length));
     return Segment.open(MemorySegment.ofArray(bytes.toByteArray()));
   }
 
@@ -100,7 +111,10 @@ class WeightedSegmentTest {
     var totals = new HashMap<Points, List<Long>>();
     for (Drops part : parts) {
       for (int row = 0; row < part.size(); row++) {
-        totals.merge(part.places().select(row), List.of(part.count(row), part.weight(row)), (a, b) -> List.of(a.get(0) + b.get(0), a.get(1) + b.get(1)));
+        totals.merge(
+            part.places().select(row),
+            List.of(part.count(row), part.weight(row)),
+            (a, b) -> List.of(a.get(0) + b.get(0), a.get(1) + b.get(1)));
       }
     }
     return totals;

@@ -1,9 +1,9 @@
 package depot.planner;
-import depot.geometry.Drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.KCenter;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Plan;
@@ -75,7 +75,9 @@ class CurveTakeoverTest {
   private static Plan plan(double secondsLeft, DraftHandover handover) {
     var source =
         new LocalDropSource(
-            PLANE, LocalPlanner.of(List.of(Drops.of(DROPS))).partitions(), ForkJoinPool.commonPool());
+            PLANE,
+            LocalPlanner.of(List.of(Drops.of(DROPS))).partitions(),
+            ForkJoinPool.commonPool());
     var planner = new Planner(source, PlanPublisher.ALONE, InstantSource.system(), 1);
     Deadline deadline = Deadline.after(secondsLeft, new WorkClock());
     return Plans.issued(planner.answer(QUESTION, deadline, null, _ -> {}, handover));

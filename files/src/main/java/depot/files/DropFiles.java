@@ -1,12 +1,11 @@
 package depot.files;
-import depot.geometry.Drops;
 
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
 import depot.formats.CsvBlockReader;
 import depot.formats.RowRules;
 import depot.formats.RowText;
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,7 +47,8 @@ public record DropFiles(
   public record Chunk(
       DropFile file,
       long number,
-      Drops drops, SortedMap<Integer, Drops> byPartition,
+      Drops drops,
+      SortedMap<Integer, Drops> byPartition,
       long bytes,
       List<RowText> texts,
       int[] partitions,
@@ -144,7 +144,8 @@ public record DropFiles(
   /// The same files read as tables: in order, with every field, and each row once whatever its
   /// count or its weight.
   public DropFiles asTables() {
-    return new DropFiles(byPartition, columns.withCount(Optional.empty()).withWeight(Optional.empty()), true, true);
+    return new DropFiles(
+        byPartition, columns.withCount(Optional.empty()).withWeight(Optional.empty()), true, true);
   }
 
   /// The size of all the files; a pipe counts as nothing.

@@ -62,7 +62,8 @@ final class GeoJsonChunkReader implements ChunkReader {
   private @Nullable PositionResolver positions;
   private boolean axesAreProperties;
   private boolean hasSeenFeature;
-  private boolean hasSeenWeight; private long outerLine;
+  private boolean hasSeenWeight;
+  private long outerLine;
   private String outerSystem = "";
   private boolean hasFeatures;
   private long nextChunkNumber;
@@ -72,7 +73,10 @@ final class GeoJsonChunkReader implements ChunkReader {
     this.text = text;
     this.options = options;
     ColumnMapping columns = options.columns();
-    properties = Stream.of(columns.partition(), columns.count(), columns.weight()).flatMap(Optional::stream).toList();
+    properties =
+        Stream.of(columns.partition(), columns.count(), columns.weight())
+            .flatMap(Optional::stream)
+            .toList();
     this.source = source;
     axesAreProperties = !GEOMETRY_COLUMNS.containsAll(columns.byAxis().values());
     namedAxes =
@@ -121,7 +125,9 @@ final class GeoJsonChunkReader implements ChunkReader {
     }
     if (header.weightSlot() >= 0 && rows.rowCount() > 0 && !hasSeenWeight) {
       close();
-      throw refusal("none of its first %,d points has the property %s".formatted(rows.rowCount(), quote(properties.getLast())));
+      throw refusal(
+          "none of its first %,d points has the property %s"
+              .formatted(rows.rowCount(), quote(properties.getLast())));
     }
     return Optional.of(new RawChunk(nextChunkNumber++, text.takeBytesRead(), () -> rows));
   }
@@ -293,7 +299,9 @@ final class GeoJsonChunkReader implements ChunkReader {
 
   private double weight(JsonNode value) {
     hasSeenWeight |= !value.isMissingNode();
-    return value.isMissingNode() || value.isNull() || written(value).isBlank() ? ColumnHeader.NO_WEIGHT : number(value);
+    return value.isMissingNode() || value.isNull() || written(value).isBlank()
+        ? ColumnHeader.NO_WEIGHT
+        : number(value);
   }
 
   private JsonNode valueOf(int column, JsonNode position, JsonNode feature) {

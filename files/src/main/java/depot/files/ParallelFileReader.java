@@ -1,20 +1,20 @@
 package depot.files;
-import depot.geometry.Weights;
-import depot.geometry.Drops;
-import java.util.SortedMap;
 
 import depot.files.DropFiles.Chunk;
 import depot.formats.BadInputException;
 import depot.formats.ColumnHeader;
 import depot.formats.CsvBlockReader;
 import depot.formats.ParsedRows;
+import depot.geometry.Drops;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -61,7 +61,7 @@ final class ParallelFileReader {
   private final ReadOptions options;
   private final Queue<OpenFile> open = new ConcurrentLinkedQueue<>();
   private final Queue<Failure> failures = new ConcurrentLinkedQueue<>();
-  
+
   /// In thousandths. It is bounded, so that no sum of counts or weights can overflow.
   private final AtomicLong totalWeight = new AtomicLong();
 
@@ -190,11 +190,23 @@ final class ParallelFileReader {
       previous.join();
     }
     if (drops.size() > 0 && failures.isEmpty()) {
-      var _ = totalWeight.accumulateAndGet(Math.max(drops.weight(), drops.count() * Weights.UNIT), Weights::add);
+      var _ =
+          totalWeight.accumulateAndGet(
+              Math.max(drops.weight(), drops.count() * Weights.UNIT), Weights::add);
       int[] partitions =
-          IntStream.range(0, rows.texts().size()).map(row -> rows.partitionOf(row, partition)).toArray();
+          IntStream.range(0, rows.texts().size())
+              .map(row -> rows.partitionOf(row, partition))
+              .toArray();
       sink.accept(
-          new Chunk(file.file, chunk.number(), drops, byPartition, chunk.bytes(), rows.texts(), partitions, rows.plane()));
+          new Chunk(
+              file.file,
+              chunk.number(),
+              drops,
+              byPartition,
+              chunk.bytes(),
+              rows.texts(),
+              partitions,
+              rows.plane()));
     }
   }
 }

@@ -171,7 +171,9 @@ final class ParquetChunkReader implements ChunkReader {
   private void add(RowReader row, double[] slots, ParsedRows parsed, PositionResolver positions) {
     for (int slot = 0; slot < slots.length; slot++) {
       Object value = schema.fields().get(slot).valueIn(row);
-      boolean noWeight = slot == header().weightSlot() && (value == null || (value instanceof String text && text.isBlank()));
+      boolean noWeight =
+          slot == header().weightSlot()
+              && (value == null || (value instanceof String text && text.isBlank()));
       slots[slot] = noWeight ? ColumnHeader.NO_WEIGHT : ParquetField.number(value);
     }
     if (schema.compared().isEmpty() && !Double.isNaN(slots[0] + slots[1])) {

@@ -1,14 +1,13 @@
 package depot.store;
-import depot.geometry.Drops;
-import java.util.Objects;
 
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.index.Segment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -22,7 +21,8 @@ final class Memtable {
   private final long from;
   private final List<Drops> batches = new ArrayList<>();
   private final SortedMap<Digest, BatchReceipt> receipts = new TreeMap<>();
-  private int drops; private long weight;
+  private int drops;
+  private long weight;
 
   /// An empty memtable for the batches after a version.
   Memtable(Space space, long from) {
@@ -51,7 +51,8 @@ final class Memtable {
   /// @param batchReceipts its own, and any that it restores from a backup
   void add(Drops batch, List<BatchReceipt> batchReceipts) {
     batches.add(batch);
-    drops += batch.size(); weight += batch.weight();
+    drops += batch.size();
+    weight += batch.weight();
     batchReceipts.forEach(receipt -> receipts.put(receipt.id(), receipt));
   }
 
@@ -82,13 +83,18 @@ final class Memtable {
   private byte[] arrivals(Drops all) {
     double[] coordinates = all.places().coordinates();
     long[] weights = Objects.requireNonNullElse(all.thousandths(), new long[0]);
-    var bytes = ByteBuffer.allocate(batches.size() * Integer.BYTES + coordinates.length * Double.BYTES + weights.length * Long.BYTES);
+    var bytes =
+        ByteBuffer.allocate(
+            batches.size() * Integer.BYTES
+                + coordinates.length * Double.BYTES
+                + weights.length * Long.BYTES);
     int soFar = 0;
     for (Drops batch : batches) {
       soFar += batch.size();
       bytes.putInt(soFar);
     }
-    bytes.asDoubleBuffer().put(coordinates); bytes.position(bytes.limit() - weights.length * Long.BYTES).asLongBuffer().put(weights);
+    bytes.asDoubleBuffer().put(coordinates);
+    bytes.position(bytes.limit() - weights.length * Long.BYTES).asLongBuffer().put(weights);
     return bytes.array();
   }
 }

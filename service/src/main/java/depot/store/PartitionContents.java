@@ -1,11 +1,11 @@
 package depot.store;
-import depot.geometry.Weights;
-import depot.geometry.Drops;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import depot.index.DamagedSegmentException;
 import depot.index.Segment;
 import depot.load.Load;
@@ -359,7 +359,11 @@ final class PartitionContents {
     if (parts.isEmpty()) {
       return new SaveResult.Incomplete();
     }
-    requireRoomFor(parts.get().stream().mapToLong(Segment::weight).reduce(0, (a, b) -> Math.min(a + b, Weights.MAX + 1))); int total = Math.toIntExact(parts.get().stream().mapToLong(Segment::drops).sum());
+    requireRoomFor(
+        parts.get().stream()
+            .mapToLong(Segment::weight)
+            .reduce(0, (a, b) -> Math.min(a + b, Weights.MAX + 1)));
+    int total = Math.toIntExact(parts.get().stream().mapToLong(Segment::drops).sum());
     var receipt = new BatchReceipt(part.batch(), version() + 1, total);
     appendRun(parts.get(), List.of(receipt));
     return receipt.answer(part.batch());

@@ -1,8 +1,8 @@
 package depot.store;
-import depot.geometry.Drops;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -115,9 +115,10 @@ public final class PartitionStore implements AutoCloseable {
     return save(part, Optional.empty(), Drops.of(drops));
   }
 
-  /// @throws RefusedException if the load does not take the batch, a restore is under way, or
-  ///   the partition would weigh too much
-  public synchronized SaveResult save(BatchPart part, Optional<LoadBatch> inLoad, Drops drops) throws IOException {
+  /// @throws RefusedException if the load does not take the batch, a restore is under way, or the
+  ///   partition would weigh too much
+  public synchronized SaveResult save(BatchPart part, Optional<LoadBatch> inLoad, Drops drops)
+      throws IOException {
     requireOpen();
     notifyAll();
     return contents.save(part, inLoad, drops);

@@ -1,18 +1,15 @@
 package depot.store;
-import java.util.stream.IntStream;
-import depot.geometry.Drops;
 
 import static java.util.stream.Collectors.toSet;
 
 import depot.audit.DropLookup;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
-import depot.index.PlaceCursor;
 import depot.index.Segment;
 import depot.spatial.Area;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// Every [Removal] of one partition, for ever: a retraction must pass over the drops that any
@@ -206,7 +204,8 @@ final class RemovalTable {
     for (int place = 0; place < places.size(); place++) {
       long count = Math.min(wanted.count(place), present.counts()[place]);
       long weight = count < wanted.count(place) ? present.weights()[place] : wanted.weight(place);
-      if (count > 0 && Segment.canWeigh(present.counts()[place] - count, present.weights()[place] - weight)) {
+      if (count > 0
+          && Segment.canWeigh(present.counts()[place] - count, present.weights()[place] - weight)) {
         found.add(places.coordinates(), places.offset(place), count, weight);
       }
     }
@@ -221,7 +220,9 @@ final class RemovalTable {
   /// The thousandths that runs from version 0 on add, less those that they remove.
   long netWeight(List<SortedRun> runs, Space space) {
     List<Segment> left = clipped(runs, new Area(space, List.of(), List.of()));
-    return IntStream.range(0, runs.size()).mapToLong(run -> signOf(runs.get(run)) * left.get(run).weight()).sum();
+    return IntStream.range(0, runs.size())
+        .mapToLong(run -> signOf(runs.get(run)) * left.get(run).weight())
+        .sum();
   }
 
   List<Removal> pendingAmong(List<SortedRun> runs) {

@@ -1,7 +1,6 @@
 package depot.store;
-import depot.geometry.Drops;
 
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;

@@ -1,8 +1,8 @@
 package depot.store;
-import depot.geometry.Drops;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.DamagedSegmentException;
@@ -85,7 +85,8 @@ final class SortedRun {
     int drops = arrivals.asIntBuffer().get((int) (version - range().from()) - 1);
     var values = arrivals.position((int) range().batches() * Integer.BYTES).asDoubleBuffer();
     Space space = segment.space();
-    int all = values.remaining() / (space.axes() + (segment.hasWeights() ? 1 : 0)); if (drops < 0 || drops > all) {
+    int all = values.remaining() / (space.axes() + (segment.hasWeights() ? 1 : 0));
+    if (drops < 0 || drops > all) {
       throw new DamagedSegmentException(
           "%s is too short for the %s drops that it lists in order of arrival"
               .formatted(path, drops));

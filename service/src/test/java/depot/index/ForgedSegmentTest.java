@@ -1,5 +1,4 @@
 package depot.index;
-import depot.geometry.Weights;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import depot.audit.AuditRequest;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.List;

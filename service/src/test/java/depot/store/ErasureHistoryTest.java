@@ -1,9 +1,9 @@
 package depot.store;
-import depot.geometry.Drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -185,8 +185,9 @@ class ErasureHistoryTest {
     startAgainWithAnErasureBetweenTwoBatches();
     restore(UnaryOperator.identity());
 
-    assertThatThrownBy(
-            () -> rig.store.retract(part(0), Optional.empty(), Drops.of(BATCH), false, EntryRules.ORIGINAL))
+    assertThatThrownBy(() ->
+            rig.store.retract(
+                part(0), Optional.empty(), Drops.of(BATCH), false, EntryRules.ORIGINAL))
         .isInstanceOf(RefusedException.class);
   }
 

@@ -1,10 +1,10 @@
 package depot.store;
-import depot.geometry.Drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.KnownBug;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -107,7 +107,8 @@ class RestoresInStoreTest {
         EntryRules.ORIGINAL);
 
     assertThat(
-            fresh.store.retract(part(DAY, 0, ROW), place(DAY, 0), Drops.of(ROW), false, EntryRules.ORIGINAL))
+            fresh.store.retract(
+                part(DAY, 0, ROW), place(DAY, 0), Drops.of(ROW), false, EntryRules.ORIGINAL))
         .isEqualTo(new RemovalResult.Removed(3, 0, false));
     assertThat(current()).isEqualTo(ONLY_KEPT);
   }
@@ -118,7 +119,8 @@ class RestoresInStoreTest {
     Points batch = Points.of(SPACE, 1, 2, 1, 2, 7, 7);
     restore(List.of(receipt("batch", batch)), List.of());
     fresh.offer("others", Points.of(SPACE, 1, 2, 8, 8, 8, 8));
-    fresh.store.retract(whole("batch", batch), Optional.empty(), Drops.of(batch), false, EntryRules.ORIGINAL);
+    fresh.store.retract(
+        whole("batch", batch), Optional.empty(), Drops.of(batch), false, EntryRules.ORIGINAL);
     var corner = new Polygon(List.of(Points.of(SPACE, 6, 6, 20, 6, 6, 20, 6, 6)));
     fresh.store.erase(StoreFixture.digest("e"), List.of(corner), false);
     long digest = fresh.store.pin().digest();
@@ -210,9 +212,11 @@ class RestoresInStoreTest {
     fresh.store.save(whole("r0", KEPT), place(restore, 0), Drops.of(KEPT));
     fresh.store.restore("r", List.of(receipt("batch", ROW), receipt("other", KEPT)), List.of());
     fresh.store.closeLoad("r", EntryRules.ORIGINAL);
-    fresh.store.retract(whole("batch", ROW), Optional.empty(), Drops.of(ROW), false, EntryRules.ORIGINAL);
+    fresh.store.retract(
+        whole("batch", ROW), Optional.empty(), Drops.of(ROW), false, EntryRules.ORIGINAL);
     fresh.offer("later", ROW);
-    fresh.store.retract(whole("other", KEPT), Optional.empty(), Drops.of(KEPT), false, EntryRules.ORIGINAL);
+    fresh.store.retract(
+        whole("other", KEPT), Optional.empty(), Drops.of(KEPT), false, EntryRules.ORIGINAL);
     Path checkpoint = Files.createDirectory(old.root.resolve("earlier"));
     for (String file : List.of("manifest", "0-5.merged")) {
       try (var bytes = getClass().getResourceAsStream("cancelled-drop/" + file)) {

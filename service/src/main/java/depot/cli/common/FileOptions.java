@@ -1,6 +1,6 @@
 package depot.cli.common;
-import com.fasterxml.jackson.annotation.JsonInclude;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.files.PolygonReader;
@@ -49,7 +49,8 @@ public final class FileOptions {
       @Nullable List<String> files,
       @Nullable String columns,
       @Nullable String partitionColumn,
-      @Nullable String countColumn, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String weightColumn) {}
+      @Nullable String countColumn,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String weightColumn) {}
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
@@ -77,7 +78,8 @@ public final class FileOptions {
   @Option(
       names = "--weight-column",
       paramLabel = "NAME",
-      description = "The column with each row's weight, such as parcels or kilograms, to a thousandth (default: a drop weighs 1).")
+      description =
+          "The column with each row's weight, such as parcels or kilograms, to a thousandth (default: a drop weighs 1).")
   private @Nullable String weight;
 
   @Option(
@@ -145,7 +147,8 @@ public final class FileOptions {
 
   public ColumnMapping columns() {
     return ColumnMapping.parse(coordinates, Optional.ofNullable(partition))
-        .withCount(Optional.ofNullable(count)).withWeight(Optional.ofNullable(weight));
+        .withCount(Optional.ofNullable(count))
+        .withWeight(Optional.ofNullable(weight));
   }
 
   /// Reads a table of sites in order: by `--columns` if it has those, and otherwise by the usual
@@ -211,7 +214,11 @@ public final class FileOptions {
   /// For drops in a cluster, where the options can apply only to tables of sites.
   public void finishWithoutDrops(Terminal terminal) throws IOException {
     warningsOfSites.forEach(terminal::warn);
-    if (!siteCounts.isEmpty() && partition == null && count == null && weight == null && !limits.statesRows()) {
+    if (!siteCounts.isEmpty()
+        && partition == null
+        && count == null
+        && weight == null
+        && !limits.statesRows()) {
       if (rejects != null) {
         InputPaths.requireNotAnInput(command, "--rejects", rejects);
         try (var aside = new RejectsFile(rejects)) {
@@ -234,7 +241,8 @@ public final class FileOptions {
     }
     if (!paths.isEmpty() && !columns().equals(ColumnMapping.DEFAULT)) {
       JsonMapper.shared()
-          .writeValue(note, new SavedColumns(namesOf(paths), coordinates, partition, count, weight));
+          .writeValue(
+              note, new SavedColumns(namesOf(paths), coordinates, partition, count, weight));
     }
   }
 
@@ -250,7 +258,8 @@ public final class FileOptions {
     if (namesOf(paths).equals(saved.files())) {
       coordinates = Objects.requireNonNullElse(saved.columns(), "");
       partition = saved.partitionColumn();
-      count = saved.countColumn(); weight = saved.weightColumn();
+      count = saved.countColumn();
+      weight = saved.weightColumn();
       announce(note, terminal);
     }
   }
@@ -285,7 +294,8 @@ public final class FileOptions {
     String options =
         (coordinates.isEmpty() ? "" : " --columns " + BadInputException.quote(coordinates))
             + (partition == null ? "" : " --partition-column " + BadInputException.quote(partition))
-            + (count == null ? "" : " --count-column " + BadInputException.quote(count)) + (weight == null ? "" : " --weight-column " + BadInputException.quote(weight));
+            + (count == null ? "" : " --count-column " + BadInputException.quote(count))
+            + (weight == null ? "" : " --weight-column " + BadInputException.quote(weight));
     terminal.result(
         "Reading the columns that the plan read, as noted in %s:%s. If you mean others, give them"
             .formatted(note, options));

@@ -1,10 +1,9 @@
 package depot.cli.common;
-import depot.geometry.Weights;
-import java.util.LongSummaryStatistics;
 
 import depot.formats.BadInputException;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import depot.plan.Demand;
 import depot.plan.Distances;
 import depot.plan.MisplacedDepot;
@@ -25,6 +24,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -140,10 +140,14 @@ public final class PlanSummaryText {
                         number(demand.greatest()))));
     plan.weight()
         .ifPresent(total -> {
-          LongSummaryStatistics bySite = Arrays.stream(statistics.weightsInThousandths()).summaryStatistics();
+          LongSummaryStatistics bySite =
+              Arrays.stream(statistics.weightsInThousandths()).summaryStatistics();
           lines.add(
               "  weight       %s in all; least %s and greatest %s for a site"
-                  .formatted(weight(total), weight(Weights.decimal(bySite.getMin())), weight(Weights.decimal(bySite.getMax()))));
+                  .formatted(
+                      weight(total),
+                      weight(Weights.decimal(bySite.getMin())),
+                      weight(Weights.decimal(bySite.getMax()))));
         });
     Distances distances = statistics.distances();
     if (distances != null) {

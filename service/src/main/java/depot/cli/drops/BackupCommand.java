@@ -14,8 +14,6 @@ import depot.formats.DraftFile;
 import depot.formats.LoadJson;
 import depot.formats.OutputFile;
 import depot.geometry.Space;
-import depot.index.PlaceCursor;
-import depot.index.Segment;
 import depot.load.Load;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
@@ -193,10 +191,14 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /// Returns their version.
-  private long copyDrops(ClusterConnection connection, BackupRows layout, int partition, LongAdder drops) throws IOException {
-    try (Writer rows = new BufferedWriter(new OutputStreamWriter(draftOf(partition).open(), UTF_8))) {
+  private long copyDrops(
+      ClusterConnection connection, BackupRows layout, int partition, LongAdder drops)
+      throws IOException {
+    try (Writer rows =
+        new BufferedWriter(new OutputStreamWriter(draftOf(partition).open(), UTF_8))) {
       rows.write(layout.header() + "\n");
-      return new PartitionClient(connection).exportCurrent(
+      return new PartitionClient(connection)
+          .exportCurrent(
               partition,
               page -> {
                 if (page.hasWeights() && !layout.weighted()) {
@@ -212,7 +214,9 @@ public final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private Copy copyIds(LoadClient loads, int partition, long version, long drops, List<Load> restores) throws IOException {
+  private Copy copyIds(
+      LoadClient loads, int partition, long version, long drops, List<Load> restores)
+      throws IOException {
     DraftFile draft = draftOf(partition);
     DurableFiles.sync(draft.path());
     // A restore that began meanwhile would leave drops here without their batch ids.
@@ -227,7 +231,9 @@ public final class BackupCommand implements Callable<Integer> {
     var part =
         new BackupManifest.Part(
             partition,
-            version, drops, BackupManifest.sha256(draft.path()),
+            version,
+            drops,
+            BackupManifest.sha256(draft.path()),
             BackupManifest.sha256(receipts),
             BackupManifest.sha256(copyLoads(loads, partition)),
             erased ? copyErasures(loads, partition, version) : null);
@@ -288,6 +294,4 @@ public final class BackupCommand implements Callable<Integer> {
             .collect(Collectors.joining());
     return OutputFile.write(BackupManifest.loadsOf(directory, partition), lines.getBytes(UTF_8));
   }
-
-  
 }

@@ -135,9 +135,11 @@ record BackupManifest(String space, List<Part> partitions, @Nullable String sha2
       long rows = lines.lines().count();
       return BackupRows.withHeader(Space.named(space), header)
           .filter(_ -> rows == part.drops())
-          .orElseThrow(() -> new IllegalArgumentException(
-            "%s is damaged: it gives %s drops in %s, but %s has %s rows of '%s'; nothing was sent"
-                .formatted(directory.resolve(NAME), part.drops(), space, drops, rows, header)));
+          .orElseThrow(() ->
+              new IllegalArgumentException(
+                  "%s is damaged: it gives %s drops in %s, but %s has %s rows of '%s'; nothing was sent"
+                      .formatted(
+                          directory.resolve(NAME), part.drops(), space, drops, rows, header)));
     }
   }
 

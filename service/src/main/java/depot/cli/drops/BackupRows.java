@@ -1,19 +1,20 @@
 package depot.cli.drops;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
-import depot.geometry.Weights;
-import depot.geometry.Drops;
 
+import depot.geometry.Drops;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import depot.index.Segment;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Writer;
 import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/// The layout of a backup's file of drops: CSV with one drop to a row. Its header names its columns.
+/// The layout of a backup's file of drops: CSV with one drop to a row. Its header names its
+/// columns.
 ///
 /// @param weighted whether it has the column `weight`. A partition keeps only the total at each
 ///   place, which the drops there share evenly
@@ -67,7 +68,10 @@ record BackupRows(Space space, boolean weighted) {
         .map(row -> row.split(",", -1))
         .forEachOrdered(fields -> {
           Arrays.setAll(place, axis -> Double.parseDouble(fields[axis]));
-          long weight = weighted ? new BigDecimal(fields[place.length]).movePointRight(3).longValueExact() : Weights.UNIT;
+          long weight =
+              weighted
+                  ? new BigDecimal(fields[place.length]).movePointRight(3).longValueExact()
+                  : Weights.UNIT;
           drops.add(place, 0, 1, weight);
         });
     return drops.build();

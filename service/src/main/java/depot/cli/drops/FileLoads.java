@@ -1,5 +1,4 @@
 package depot.cli.drops;
-import depot.geometry.Drops;
 
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
@@ -9,7 +8,7 @@ import depot.client.LoadClient;
 import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.formats.BadInputException;
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import java.io.IOException;
@@ -255,7 +254,8 @@ final class FileLoads {
           throw new IllegalArgumentException(
               "%s and %s have the same places in partition %s, with other weights. If both are to count, ingest them one at a time, each with its own --load"
                   .formatted(earlier.file(), file, partition));
-        } else { copies.put(file, earlier.file());
+        } else {
+          copies.put(file, earlier.file());
         }
       });
     }

@@ -1,16 +1,14 @@
 package depot.cli.drops;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import depot.geometry.Drops;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import depot.client.RowHasher;
 import depot.files.DropFile;
 import depot.formats.BadInputException;
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.load.LoadManifest;
 import depot.store.Digest;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /// What the first reading of a file finds: the count and hash of its rows in each partition. It
 /// takes the file's chunks one at a time, in order.
@@ -26,7 +25,7 @@ final class FileScan {
   private static final int MAX_BUFFERED_ROWS = 1 << 21;
 
   private static final int MIN_BATCH_ROWS = 1 << 10;
-  
+
   private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final DropFile file;
@@ -41,10 +40,16 @@ final class FileScan {
 
   void add(long chunk, SortedMap<Integer, Drops> byPartition) {
     checksumByChunk.put(chunk, checksum(byPartition));
-    if (byPartition.values().stream().anyMatch(Drops::isWeighted)) { weighted = true; } byPartition.forEach((partition, rows) -> hashers.computeIfAbsent(partition, _ -> new RowHasher()).add(rows));
+    if (byPartition.values().stream().anyMatch(Drops::isWeighted)) {
+      weighted = true;
+    }
+    byPartition.forEach(
+        (partition, rows) -> hashers.computeIfAbsent(partition, _ -> new RowHasher()).add(rows));
   }
 
-  boolean isWeighted() { return weighted; }
+  boolean isWeighted() {
+    return weighted;
+  }
 
   /// The file's load in each partition. Call it once, after the last chunk.
   ///

@@ -140,8 +140,7 @@ final class Ingestion {
         (part, rows) ->
             candidates
                 .getOrDefault(part, Map.of())
-                .forEach((load, hasher) ->
-                    hasher.addUpTo(rows, load.manifest().rows())));
+                .forEach((load, hasher) -> hasher.addUpTo(rows, load.manifest().rows())));
     var prefixes = new HashMap<FilePart, Load>();
     candidates.forEach((part, hashers) ->
         hashers.entrySet().stream()

@@ -1,12 +1,11 @@
 package depot.cli.drops;
-import depot.geometry.Drops;
 
 import depot.client.LoadClient;
 import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.files.ReadOptions;
 import depot.formats.BadInputException;
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.load.LoadManifest;
 import java.io.IOException;
 import java.util.Collection;

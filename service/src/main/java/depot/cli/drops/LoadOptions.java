@@ -1,5 +1,4 @@
 package depot.cli.drops;
-import depot.geometry.Drops;
 
 import depot.cli.common.FileOptions;
 import depot.cli.common.PipeSpool;
@@ -10,7 +9,7 @@ import depot.client.PartitionClient;
 import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.formats.BadInputException;
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
@@ -111,7 +110,11 @@ final class LoadOptions {
                     area -> strays.computeIfAbsent(chunk.file(), _ -> stray(chunk, area))),
             terminal);
 
-    if (loads.isWeighted()) { new PartitionClient(connection).requireWeights(); } for (FileLoads.FilePart part : loads.distinct()) { BadInputException refusal = strays.get(part.file());
+    if (loads.isWeighted()) {
+      new PartitionClient(connection).requireWeights();
+    }
+    for (FileLoads.FilePart part : loads.distinct()) {
+      BadInputException refusal = strays.get(part.file());
       if (refusal != null
           && client
               .find(part.partition(), loads.manifestOf(part).id())

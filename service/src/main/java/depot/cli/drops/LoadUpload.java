@@ -1,12 +1,11 @@
 package depot.cli.drops;
-import depot.geometry.Drops;
-import org.jspecify.annotations.Nullable;
 
 import depot.client.BatchAcknowledgment;
 import depot.client.BatchUploader;
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.load.Load;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /// Cuts the rows of one load into its batches, and sends each as it fills. It takes the rows in
 /// order, from one thread at a time.

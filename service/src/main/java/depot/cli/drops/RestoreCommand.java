@@ -1,5 +1,4 @@
 package depot.cli.drops;
-import depot.geometry.Drops;
 
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
@@ -11,7 +10,7 @@ import depot.client.LoadClient;
 import depot.client.PartitionClient;
 import depot.cluster.membership.ClusterStatus;
 import depot.formats.LoadJson;
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
@@ -23,7 +22,6 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -32,7 +30,6 @@ import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -74,7 +71,10 @@ public final class RestoreCommand implements Callable<Integer> {
       PartitionClient.Shape shape = new PartitionClient(connection).shape();
       requireCompatible(shape, backup);
       var layouts = new ConcurrentHashMap<BackupManifest.Part, BackupRows>();
-      ParallelTasks.forEach(backup.partitions(), PARTITIONS_AT_ONCE, part -> layouts.put(part, backup.requireIntact(directory, part)));
+      ParallelTasks.forEach(
+          backup.partitions(),
+          PARTITIONS_AT_ONCE,
+          part -> layouts.put(part, backup.requireIntact(directory, part)));
       if (layouts.values().stream().anyMatch(BackupRows::weighted)) {
         new PartitionClient(connection).requireWeights();
       }
@@ -253,6 +253,4 @@ public final class RestoreCommand implements Callable<Integer> {
               .formatted(restore.partition(), ids.first()));
     }
   }
-
-  
 }

@@ -9,10 +9,7 @@ import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
 import depot.client.PlanClient;
-import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.index.PlaceCursor;
-import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
@@ -27,7 +24,6 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.NullNode;
 
@@ -120,6 +116,4 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
   public void close() {
     connection.close();
   }
-
-  
 }

@@ -1,7 +1,6 @@
 package depot.cli.plans;
-import depot.geometry.Drops;
 
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.index.Segment;
 import depot.query.PartitionSnapshot;
 import java.util.ArrayList;

@@ -1,15 +1,14 @@
 package depot.cluster.partition;
-import depot.geometry.Drops;
-import java.nio.ByteBuffer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.DropBinary;
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.store.BatchKey;
 import depot.store.Digest;
 import depot.store.LoadBatch;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package depot.cluster.partition;
-import depot.formats.DropBinary;
 
 import depot.cluster.catalog.FormatLevels;
+import depot.formats.DropBinary;
 import depot.geometry.Polygon;
 import depot.load.Load;
 import depot.load.LoadManifest;

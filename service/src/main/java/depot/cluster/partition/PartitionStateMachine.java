@@ -1,9 +1,8 @@
 package depot.cluster.partition;
-import depot.geometry.Drops;
 
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.formats.DropBinary;
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.index.DamagedSegmentException;
 import depot.load.Load;

@@ -1,5 +1,4 @@
 package depot.server.api;
-import depot.geometry.Drops;
 
 import depot.cluster.partition.Batch;
 import depot.formats.BadInputException;
@@ -8,7 +7,7 @@ import depot.formats.DropBinary;
 import depot.formats.DropCsv;
 import depot.formats.DropJson;
 import depot.formats.LiteralCsv;
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.server.http.ProblemException;
 import depot.spatial.Area;
@@ -38,7 +37,13 @@ final class BatchBodyParser {
   /// The same, but a drop outside the allowed area is refused too.
   ///
   /// @param weightColumn of CSV or JSON. The binary form itself says whether it has weights
-  static Batch parse(Space space, String id, String contentType, byte[] body, Optional<String> weightColumn, Optional<Area> allowed) {
+  static Batch parse(
+      Space space,
+      String id,
+      String contentType,
+      byte[] body,
+      Optional<String> weightColumn,
+      Optional<Area> allowed) {
     var batch = new Batch.Builder(space);
     Consumer<Drops> sink =
         drops -> {
@@ -57,17 +62,20 @@ final class BatchBodyParser {
     try {
       switch (mediaType(contentType, body)) {
         case CSV ->
-            DropCsv.read("batch", body, space, weightColumn, sink).ifPresent(ambiguity -> {
+            DropCsv.read("batch", body, space, weightColumn, sink)
+                .ifPresent(ambiguity -> {
                   throw ambiguity;
                 });
         case JSON -> DropJson.read(space, body, weightColumn, sink);
         case DropBinary.MEDIA_TYPE -> {
           if (weightColumn.isPresent()) {
-            throw refusal("weightColumn is for CSV and JSON; binary drops have weights in format 2");
+            throw refusal(
+                "weightColumn is for CSV and JSON; binary drops have weights in format 2");
           }
           readBlock(space, body, batch.blockDrops(), sink);
         }
-        default -> throw new ProblemException(
+        default ->
+            throw new ProblemException(
                 415,
                 "a batch is %s, %s or %s, not %s"
                     .formatted(CSV, JSON, DropBinary.MEDIA_TYPE, contentType));

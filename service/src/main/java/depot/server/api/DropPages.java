@@ -1,5 +1,4 @@
 package depot.server.api;
-import depot.geometry.Weights;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -7,6 +6,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import depot.client.PartitionClient;
 import depot.cluster.partition.DropExporter;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import depot.index.PlaceCursor;
 import depot.index.Segment;
 import depot.server.http.HttpReply;
@@ -51,7 +51,9 @@ final class DropPages {
   }
 
   private static byte[] csv(Segment page) {
-    var text = new StringBuilder(String.join(",", page.space().axisNames())).append(page.hasWeights() ? ",drops,weight\n" : ",drops\n");
+    var text =
+        new StringBuilder(String.join(",", page.space().axisNames()))
+            .append(page.hasWeights() ? ",drops,weight\n" : ",drops\n");
     for (PlaceCursor places = page.places(); places.next(); ) {
       text.append(coordinates(places, page.space())).append(',').append(places.count());
       if (page.hasWeights()) {

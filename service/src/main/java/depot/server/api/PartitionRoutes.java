@@ -1,10 +1,9 @@
 package depot.server.api;
-import depot.cluster.catalog.FormatLevels;
-import java.util.Locale;
 
 import depot.client.BatchAcknowledgment;
 import depot.client.PartitionClient;
 import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Batch;
 import depot.cluster.partition.DropExporter;
@@ -27,6 +26,7 @@ import depot.store.Digest;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -96,7 +96,8 @@ public final class PartitionRoutes {
     var shape =
         new TreeMap<String, Object>(
             Map.of("space", map.space().toString(), "partitions", map.partitions()));
-    shape.put("formatLevel", map.formatLevel()); allowedArea.ifPresent(area -> shape.put("allowedArea", GeoJsonPolygons.toTree(area.within())));
+    shape.put("formatLevel", map.formatLevel());
+    allowedArea.ifPresent(area -> shape.put("allowedArea", GeoJsonPolygons.toTree(area.within())));
     return HttpReply.json(200, shape);
   }
 
@@ -166,20 +167,27 @@ public final class PartitionRoutes {
     Optional<String> weightColumn = weightColumn(call);
     // No earlier reading had weights, so none is this batch.
     Supplier<Optional<Batch>> asSaved =
-        () -> weightColumn.isPresent() ? Optional.empty() :
-            BatchBodyParser.parseLiterally(space, id, type, body)
-                .filter(literal -> hasReceipt(partition, receiptId.apply(literal)));
+        () ->
+            weightColumn.isPresent()
+                ? Optional.empty()
+                : BatchBodyParser.parseLiterally(space, id, type, body)
+                    .filter(literal -> hasReceipt(partition, receiptId.apply(literal)));
     Batch batch;
     try {
       requireSpace(call, space);
-      batch = BatchBodyParser.parse(space, id, type, body, weightColumn, allowedArea.filter(_ -> checkArea));
+      batch =
+          BatchBodyParser.parse(
+              space, id, type, body, weightColumn, allowedArea.filter(_ -> checkArea));
     } catch (ProblemException unreadable) {
       return change.apply(asSaved.get().orElseThrow(() -> unreadable));
     }
     int level = topology.map().formatLevel();
     if (batch.isWeighted() && level < FormatLevels.RELEASE_0_2) {
       topology.doubt();
-      throw new ProblemException(409, "the batch has weights, so nothing was changed: " + FormatLevels.notReached(FormatLevels.RELEASE_0_2, level));
+      throw new ProblemException(
+          409,
+          "the batch has weights, so nothing was changed: "
+              + FormatLevels.notReached(FormatLevels.RELEASE_0_2, level));
     }
     PartitionReply outcome = change.apply(batch);
     Optional<Batch> other =
@@ -191,9 +199,13 @@ public final class PartitionRoutes {
 
   /// Other parameters are ignored, but a misspelling of this one would lose the weights.
   private static Optional<String> weightColumn(HttpCall call) {
-    List<String> alike = call.queryNames().stream().filter(name -> name.toLowerCase(Locale.ROOT).contains("weight")).toList();
+    List<String> alike =
+        call.queryNames().stream()
+            .filter(name -> name.toLowerCase(Locale.ROOT).contains("weight"))
+            .toList();
     if (!alike.isEmpty() && !alike.equals(List.of(WEIGHT_COLUMN))) {
-      throw new ProblemException(400, "name the weights once, as in ?%s=kg; nothing was changed".formatted(WEIGHT_COLUMN));
+      throw new ProblemException(
+          400, "name the weights once, as in ?%s=kg; nothing was changed".formatted(WEIGHT_COLUMN));
     }
     return call.query(WEIGHT_COLUMN);
   }

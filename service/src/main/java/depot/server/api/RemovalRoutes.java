@@ -64,7 +64,11 @@ public final class RemovalRoutes {
             batch -> batch.key().id(),
             batch ->
                 host.retract(
-                    partition, batch, Optional.empty(), isDryRetraction(call), Timing.CLIENT_COMMIT));
+                    partition,
+                    batch,
+                    Optional.empty(),
+                    isDryRetraction(call),
+                    Timing.CLIENT_COMMIT));
     if (outcome.kind() == PartitionReply.Kind.DONE && outcome.version() == 0) {
       throw new ProblemException(
           404,

@@ -1,37 +1,29 @@
 package depot.cli.drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import depot.cli.CommandRun;
+import depot.client.ClusterConnection;
+import depot.client.PartitionClient;
+import depot.client.RemovalClient;
+import depot.cluster.TestCluster;
+import depot.formats.PlanFiles;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Weights;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import depot.cli.CommandRun;
-import depot.client.ClusterConnection;
-import depot.client.PartitionClient;
-import depot.client.RemovalClient;
-import depot.formats.PlanFiles;
 import java.math.BigDecimal;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
-import depot.cluster.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class WeightsIT {
   private static final String KG = "--weight-column=kg";
@@ -84,40 +76,67 @@ class WeightsIT {
         ClusterConnection connection = cluster.connect()) {
       var client = new PartitionClient(connection);
       assertThat(client.save(0, "a", drops).version()).isOne();
-      for (String body : List.of(csv, "[[1,2,2.5],[3,4]]", "[{\"lat\":1,\"lon\":2,\"count\":2.5},{\"lat\":3,\"lon\":4,\"count\":null}]")) {
-        assertThat(send(cluster, "PUT", "0/batches/a" + named, body).headers().firstValue("Idempotent-Replayed")).contains("true");
+      for (String body :
+          List.of(
+              csv,
+              "[[1,2,2.5],[3,4]]",
+              "[{\"lat\":1,\"lon\":2,\"count\":2.5},{\"lat\":3,\"lon\":4,\"count\":null}]")) {
+        assertThat(
+                send(cluster, "PUT", "0/batches/a" + named, body)
+                    .headers()
+                    .firstValue("Idempotent-Replayed"))
+            .contains("true");
       }
       assertThat(send(cluster, "PUT", "0/batches/a", "[[1,2],[3,4]]").statusCode()).isEqualTo(409);
 
       String kilos = csv.replace("count", "kg");
       assertThat(send(cluster, "PUT", "0/batches/b", kilos).statusCode()).isEqualTo(200);
-      assertThat(send(cluster, "PUT", "0/batches/b?weightColumn=kg", kilos).statusCode()).isEqualTo(409);
-      assertThat(send(cluster, "PUT", "0/batches/b?weightColumn=kg", "[[1,2,1],[3,4,1]]").statusCode()).isEqualTo(200);
-      assertThat(send(cluster, "PUT", "0/batches/c?weight=kg", kilos).body()).contains("weightColumn");
-      assertThat(send(cluster, "PUT", "0/batches/c" + named, kilos).body()).contains("no column 'count'");
-      assertThat(send(cluster, "PUT", "0/batches/c" + named, "[{\"lat\":1,\"lon\":2}]").body()).contains("no drop has");
-      assertThat(send(cluster, "PUT", "0/batches/c" + named, "[[1,2,0]]").body()).contains("weight '0'");
+      assertThat(send(cluster, "PUT", "0/batches/b?weightColumn=kg", kilos).statusCode())
+          .isEqualTo(409);
+      assertThat(
+              send(cluster, "PUT", "0/batches/b?weightColumn=kg", "[[1,2,1],[3,4,1]]").statusCode())
+          .isEqualTo(200);
+      assertThat(send(cluster, "PUT", "0/batches/c?weight=kg", kilos).body())
+          .contains("weightColumn");
+      assertThat(send(cluster, "PUT", "0/batches/c" + named, kilos).body())
+          .contains("no column 'count'");
+      assertThat(send(cluster, "PUT", "0/batches/c" + named, "[{\"lat\":1,\"lon\":2}]").body())
+          .contains("no drop has");
+      assertThat(send(cluster, "PUT", "0/batches/c" + named, "[[1,2,0]]").body())
+          .contains("weight '0'");
       assertThat(verifiedWeight(cluster)).contains(new BigDecimal("5.5"));
-      assertThat(send(cluster, "POST", "0/batches/a/retract" + named, csv).body()).contains("\"removed\":2");
+      assertThat(send(cluster, "POST", "0/batches/a/retract" + named, csv).body())
+          .contains("\"removed\":2");
 
       // With their weights, these blocks of doubles are too large for one log entry each.
       var random = new Random(1);
-      var large = new Drops(new Points(Space.GEO, random.doubles(280_000, 1, 50).toArray()), null, random.longs(140_000, 1, 1L << 32).toArray());
+      var large =
+          new Drops(
+              new Points(Space.GEO, random.doubles(280_000, 1, 50).toArray()),
+              null,
+              random.longs(140_000, 1, 1L << 32).toArray());
       client.save(0, "large", large);
       assertThat(verifiedWeight(cluster)).contains(Weights.decimal(large.weight() + 2_000));
-      assertThat(new RemovalClient(connection, false).retract(0, "large", large).removed()).isEqualTo(140_000);
-      assertThat(send(cluster, "GET", "0/drops", "").body()).isEqualTo("lat,lon,drops\n1.0,2.0,1\n3.0,4.0,1\n");
+      assertThat(new RemovalClient(connection, false).retract(0, "large", large).removed())
+          .isEqualTo(140_000);
+      assertThat(send(cluster, "GET", "0/drops", "").body())
+          .isEqualTo("lat,lon,drops\n1.0,2.0,1\n3.0,4.0,1\n");
     }
   }
 
-  private Optional<BigDecimal> verifiedWeight(TestCluster cluster, Object... options) throws IOException {
+  private Optional<BigDecimal> verifiedWeight(TestCluster cluster, Object... options)
+      throws IOException {
     Path out = directory.resolve("plan");
-    run(cluster, Stream.concat(Stream.of("plan", "-k=2", "--seconds=0", "--out", out), Stream.of(options)).toArray());
+    run(
+        cluster,
+        Stream.concat(Stream.of("plan", "-k=2", "--seconds=0", "--out", out), Stream.of(options))
+            .toArray());
     run(cluster, "verify", out);
     return PlanFiles.read(out).weight();
   }
 
-  private static HttpResponse<String> send(TestCluster cluster, String method, String path, String body) {
+  private static HttpResponse<String> send(
+      TestCluster cluster, String method, String path, String body) {
     return Awaitility.await()
         .atMost(TestCluster.TIMEOUT)
         .until(
@@ -134,7 +153,8 @@ class WeightsIT {
   }
 
   private static CommandRun depot(TestCluster cluster, Object... arguments) {
-    return CommandRun.depot(Stream.concat(Stream.of(arguments), Stream.of("--url", cluster.url())).toArray());
+    return CommandRun.depot(
+        Stream.concat(Stream.of(arguments), Stream.of("--url", cluster.url())).toArray());
   }
 
   private Path write(String name, String text) throws IOException {

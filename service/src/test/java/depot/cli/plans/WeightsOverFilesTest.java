@@ -1,31 +1,20 @@
 package depot.cli.plans;
 
+import static depot.cli.CommandRun.depot;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import depot.geometry.Drops;
-import depot.geometry.Points;
-import depot.geometry.Space;
-import depot.geometry.Weights;
+import depot.cli.CommandRun;
+import depot.formats.PlanFiles;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import static depot.cli.CommandRun.depot;
-import depot.cli.CommandRun;
-import depot.formats.PlanFiles;
-import java.math.BigDecimal;
 
 class WeightsOverFilesTest {
   private static final String TWO_TOWNS = "lat,lon,kg\n10.5,10,2.5\n10.5,10,\n50.5,10,0.125\n";
@@ -74,7 +63,8 @@ class WeightsOverFilesTest {
           1.5;2;1.250   | three decimals or a thousands separator
           1,5;2;2.5     | another decimal mark
           """)
-  void aBadWeightIsNamedAndIsIgnoredUnlessItsColumnIs(String row, String complaint) throws IOException {
+  void aBadWeightIsNamedAndIsIgnoredUnlessItsColumnIs(String row, String complaint)
+      throws IOException {
     assertThat(plan(oneRow(row), "--weight-column=kg").exits(1).err()).contains(complaint);
     plan(oneRow(row)).exits(0);
     assertThat(out().resolve("plan.json")).content().doesNotContain("weight");
@@ -113,20 +103,30 @@ class WeightsOverFilesTest {
     depot("score", depots, file, "--out", out()).exits(0);
     assertThat(out().resolve("sites.csv")).content().contains(",unit,weight\n");
     depot("score", out(), file, "--weight-column=kg", "--out", again).exits(0);
-    assertThat(again.resolve("sites.csv")).content().contains(",id,weight,", ",unit,input_weight\n", "heavy");
+    assertThat(again.resolve("sites.csv"))
+        .content()
+        .contains(",id,weight,", ",unit,input_weight\n", "heavy");
     depot("score", again, file, "--out", out()).exits(0);
     assertThat(out().resolve("sites.csv")).content().doesNotContain("3.625");
   }
 
   @Test
   void geoJsonAndParquetHaveWeightsToo() throws IOException {
-    String feature = "{\"type\": \"Feature\", \"geometry\": {\"type\": \"Point\", \"coordinates\": [1, 2]}, \"properties\": %s}\n";
-    Path json = write("drops.geojson", feature.formatted("{}") + feature.formatted("{\"kg\": null}") + feature.formatted("{\"kg\": 0.25}"));
+    String feature =
+        "{\"type\": \"Feature\", \"geometry\": {\"type\": \"Point\", \"coordinates\": [1, 2]}, \"properties\": %s}\n";
+    Path json =
+        write(
+            "drops.geojson",
+            feature.formatted("{}")
+                + feature.formatted("{\"kg\": null}")
+                + feature.formatted("{\"kg\": 0.25}"));
     plan(json, "--weight-column=kg").exits(0);
     assertThat(PlanFiles.read(out()).weight()).contains(new BigDecimal("2.25"));
     assertThat(plan(json, "--weight-column=kilos").exits(1).err()).contains("the property 'kilos'");
 
-    Path parquet = Path.of(System.getProperty("depot.root"), "service/src/test/resources/parquet/weights.parquet");
+    Path parquet =
+        Path.of(
+            System.getProperty("depot.root"), "service/src/test/resources/parquet/weights.parquet");
     for (String column : List.of("single", "double", "decimal", "text")) {
       plan(parquet, "--weight-column=" + column).exits(0);
       assertThat(PlanFiles.read(out()).weight()).as(column).contains(new BigDecimal("13.4"));
@@ -143,10 +143,22 @@ class WeightsOverFilesTest {
     Path file = write("drops.csv", rows.toString());
     plan(file, "--count-column=n", "--weight-column=kg").exits(0);
 
-    assertThat(depot("verify", out(), file).exits(0).out()).contains("5,000,000,000,000 drops", "weigh 10,000,002,500,");
-    assertThat(plan(write("light.csv", "lat,lon,n,kg\n1,1,5,0.004\n"), "--count-column=n", "--weight-column=kg").exits(1).err())
+    assertThat(depot("verify", out(), file).exits(0).out())
+        .contains("5,000,000,000,000 drops", "weigh 10,000,002,500,");
+    assertThat(
+            plan(
+                    write("light.csv", "lat,lon,n,kg\n1,1,5,0.004\n"),
+                    "--count-column=n",
+                    "--weight-column=kg")
+                .exits(1)
+                .err())
         .contains("5 drops cannot weigh 0.004");
-    assertThat(plan(write("heavy.csv", "lat,lon,kg\n" + "1,1,4e11\n".repeat(30_000)), "--weight-column=kg").exits(1).err())
+    assertThat(
+            plan(
+                    write("heavy.csv", "lat,lon,kg\n" + "1,1,4e11\n".repeat(30_000)),
+                    "--weight-column=kg")
+                .exits(1)
+                .err())
         .contains("use a larger unit");
   }
 

@@ -1,10 +1,10 @@
 package depot.cluster.partition;
-import depot.geometry.Drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.partition.PartitionReply.Kind;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.load.LoadManifest;

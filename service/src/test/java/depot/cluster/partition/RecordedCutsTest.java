@@ -1,5 +1,4 @@
 package depot.cluster.partition;
-import depot.geometry.Drops;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +17,7 @@ import depot.cluster.jobs.PlanJobServer;
 import depot.cluster.jobs.RequestState;
 import depot.cluster.membership.MissingPartitions;
 import depot.cluster.tree.AggregationTree;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -380,7 +380,9 @@ class RecordedCutsTest {
   private static Batch batch(int drops) {
     var batch = new Batch.Builder(Space.EUCLIDEAN_2);
     batch.add(
-        Drops.of(new Points(Space.EUCLIDEAN_2, new SplittableRandom(drops).doubles(2L * drops).toArray())));
+        Drops.of(
+            new Points(
+                Space.EUCLIDEAN_2, new SplittableRandom(drops).doubles(2L * drops).toArray())));
     return batch.build("of " + drops);
   }
 }
