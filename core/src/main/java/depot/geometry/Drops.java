@@ -20,7 +20,7 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
   private static final int MAX_SINGLE_ROWS = 1 << 16;
 
   /// Checks the counts and the weights.
-  public Drops {
+  public Drops(Points places, long @Nullable [] counts, long @Nullable [] thousandths) {
     int rows = places.size();
     if ((counts != null && counts.length != rows)
         || (thousandths != null && thousandths.length != rows)) {
@@ -42,8 +42,9 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
       weighted |= weight != count * Weights.UNIT;
       total = Weights.add(total, Math.max(weight, count * Weights.UNIT));
     }
-    counts = counted ? counts : null;
-    thousandths = weighted ? thousandths : null;
+    this.places = places;
+    this.counts = counted ? counts : null;
+    this.thousandths = weighted ? thousandths : null;
   }
 
   /// One drop of weight 1 at each point.

@@ -102,10 +102,21 @@ public record Plan(
       long @Nullable [] thousandths)
       implements ServiceRule.Details {
     /// Leaves out weights that say no more than the counts.
-    public SiteStatistics {
-      if (Arrays.equals(thousandths, Arrays.stream(drops).map(it -> it * Weights.UNIT).toArray())) {
-        thousandths = null;
-      }
+    public SiteStatistics(
+        double[] farthestDrop,
+        int farthestPartition,
+        long[] drops,
+        double[] radii,
+        double @Nullable [] nearest,
+        @Nullable Distances distances,
+        long @Nullable [] thousandths) {
+      this.farthestDrop = farthestDrop;
+      this.farthestPartition = farthestPartition;
+      this.drops = drops;
+      this.radii = radii;
+      this.nearest = nearest;
+      this.distances = distances;
+      this.thousandths = Arrays.equals(thousandths, atUnitWeight(drops)) ? null : thousandths;
     }
 
     /// For drops that each weigh 1.
@@ -127,9 +138,11 @@ public record Plan(
 
     /// For each site, the weight of its drops in thousandths, whether or not they were given any.
     public long[] weightsInThousandths() {
-      return thousandths != null
-          ? thousandths
-          : Arrays.stream(drops).map(it -> it * Weights.UNIT).toArray();
+      return thousandths != null ? thousandths : atUnitWeight(drops);
+    }
+
+    private static long[] atUnitWeight(long[] drops) {
+      return Arrays.stream(drops).map(count -> count * Weights.UNIT).toArray();
     }
   }
 

@@ -12,9 +12,11 @@ import depot.plan.Plan;
 import depot.plan.Question;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,6 +51,15 @@ class WeightedSegmentTest {
                 .mismatch(Segment.of(parts.getFirst()).bytes()))
         .as("a page with no weights is of the format that had none")
         .isEqualTo(-1);
+  }
+
+  /// Disks hold these bytes, so they must never change.
+  @Test
+  void theBytesOfAWeightedSegmentAreFixed() {
+    Drops drops = Drops.weighted(Points.of(Space.GEO, 1, 2, 3, 4), 2.5, 40);
+
+    assertThat(HexFormat.of().formatHex(Segment.of(drops).bytes().toArray(ValueLayout.JAVA_BYTE)))
+        .isEqualTo("XX");
   }
 
   @Test

@@ -1,6 +1,4 @@
 package depot.index;
-import java.util.stream.IntStream;
-import depot.geometry.Drops;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
@@ -9,6 +7,7 @@ import depot.audit.AuditRequest;
 import depot.audit.DropLookup;
 import depot.coreset.NetExtractor;
 import depot.coreset.ZOrderRange;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.lab.fuzz.FuzzSeeds;
@@ -22,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// Fuzzing of segments, and of the walks over them, with every checksum recomputed.
@@ -64,8 +64,13 @@ public final class SegmentTargets {
     Stream<Points> large =
         Stream.of(FuzzSeeds.drops(Space.GEO, 170), FuzzSeeds.drops(Space.EUCLIDEAN_3, 340));
     Points few = FuzzSeeds.drops(Space.GEO, 9);
-    Drops weighted = Drops.weighted(few, IntStream.rangeClosed(1, few.size()).mapToDouble(it -> it / 4.0).toArray());
-    return Stream.concat(Stream.concat(FuzzSeeds.ofEverySpace().stream(), large).map(Drops::of), Stream.of(weighted)).map(drops -> Segment.of(drops).bytes().toArray(JAVA_BYTE))
+    Drops weighted =
+        Drops.weighted(
+            few, IntStream.rangeClosed(1, few.size()).mapToDouble(it -> it / 4.0).toArray());
+    return Stream.concat(
+            Stream.concat(FuzzSeeds.ofEverySpace().stream(), large).map(Drops::of),
+            Stream.of(weighted))
+        .map(drops -> Segment.of(drops).bytes().toArray(JAVA_BYTE))
         .toList();
   }
 
@@ -100,14 +105,18 @@ public final class SegmentTargets {
     audits(segment.clippedTo(FuzzSeeds.area(segment.space())));
   }
 
-  private static void resealSubtree(byte[] segment, int start, int end, SegmentFormat.Layout layout) { int recordBytes = layout.recordBytes();
+  private static void resealSubtree(
+      byte[] segment, int start, int end, SegmentFormat.Layout layout) {
+    int recordBytes = layout.recordBytes();
     int offset = end - recordBytes;
     if (offset < start) {
       return;
     }
     seal(segment, offset, end);
     var record = new byte[recordBytes];
-    SegmentNode node = SegmentFormat.readRecord(MemorySegment.ofArray(segment), start, end, layout.space().axes(), record);
+    SegmentNode node =
+        SegmentFormat.readRecord(
+            MemorySegment.ofArray(segment), start, end, layout.space().axes(), record);
     if (node.isLeaf()) {
       long checksum = SegmentFormat.checksum(segment, start, offset);
       SegmentFormat.writeRecord(
@@ -117,7 +126,9 @@ public final class SegmentTargets {
               node.splitLevel(),
               node.places(),
               node.decimalAxes(),
-              node.drops(), node.weight(), node.weightCoding(),
+              node.drops(),
+              node.weight(),
+              node.weightCoding(),
               checksum,
               node.box()),
           record);

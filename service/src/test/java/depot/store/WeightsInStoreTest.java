@@ -13,6 +13,7 @@ import depot.load.LoadManifest;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -40,7 +41,7 @@ class WeightsInStoreTest {
           case 1 -> fixture.restore(fixture.checkpoint());
           case 2, 3 -> {
             if (left.remove(earlier) != null) {
-              retract(fixture, "" + earlier, sent.get(earlier));
+              retract(fixture, "" + earlier, Objects.requireNonNull(sent.get(earlier)));
             }
           }
           case 4 -> {

@@ -1,10 +1,10 @@
 package depot.server.api;
-import depot.geometry.Drops;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.DropBinary;
 import depot.formats.DropCsv;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
@@ -35,7 +35,14 @@ public final class BatchTargets {
             BatchTargets::json,
             "\0{\"a\":[1,{}],\"drops\":[{\"latitude\":1e1,\"lng\":-2,\"id\":\"\\u00e9\"},[0,0]]}"),
         batch("binary-batch", "", DropBinary::encode),
-        batch("weighted-batch", "", places -> DropBinary.encode(Drops.weighted(places, IntStream.range(0, places.size()).mapToDouble(it -> it + 0.5).toArray()))),
+        batch(
+            "weighted-batch",
+            "",
+            places ->
+                DropBinary.encode(
+                    Drops.weighted(
+                        places,
+                        IntStream.range(0, places.size()).mapToDouble(it -> it + 0.5).toArray()))),
         new FuzzTarget(
             "page-cursor",
             ProblemException.class,

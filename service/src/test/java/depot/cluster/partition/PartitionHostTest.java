@@ -269,6 +269,20 @@ class PartitionHostTest {
   }
 
   @Test
+  void weightsReachNoLogBelowTheirFormatLevel() throws Exception {
+    var builder = new Batch.Builder(Space.EUCLIDEAN_2);
+    builder.add(Drops.weighted(drops(1), 2.5));
+    Batch batch = builder.build("a");
+    network.setFormatLevel(FormatLevels.FULLER_RECORDS);
+    assertThat(outsider().save(0, batch, TIMEOUT).text()).contains("needs format level 5");
+    assertThat(outsider().retract(0, batch, Optional.empty(), false, TIMEOUT).text())
+        .contains("needs format level 5");
+
+    network.setFormatLevel(FormatLevels.RELEASE_0_2);
+    assertThat(outsider().save(0, batch, TIMEOUT).version()).isEqualTo(1);
+  }
+
+  @Test
   void aCommittedEntryOfAnotherFormatIsNeverSkipped() throws Exception {
     byte[] later = new PartitionCommand.Pin(0).encode();
     later[0]++;
