@@ -59,7 +59,7 @@ class WeightedSegmentTest {
     Drops drops = Drops.weighted(Points.of(Space.GEO, 1, 2, 3, 4), 2.5, 40);
 
     assertThat(HexFormat.of().formatHex(Segment.of(drops).bytes().toArray(ValueLayout.JAVA_BYTE)))
-        .isEqualTo("XX");
+        .isEqualTo("000000005a620200000068899901323b0b94f176000203020000000000000058f18893ffffffff000000000000f03f00000000000000400000000000000840000000000000104004a60000000000000902537cd492445345470210");
   }
 
   @Test
