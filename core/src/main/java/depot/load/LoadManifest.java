@@ -51,10 +51,15 @@ public record LoadManifest(String id, long rows, int batchRows, String sha256, b
     return index < 0 ? 0 : Math.clamp(rows - (long) index * batchRows, 0, batchRows);
   }
 
+  /// Whether a hash is of these rows, with any weights.
+  public boolean hasPlacesOf(String hash) {
+    return sha256.regionMatches(0, hash, 0, PLACES_HEX_DIGITS);
+  }
+
   /// Whether the rows are the same, or differ only in their weights.
   public boolean hasSamePlacesAs(LoadManifest other) {
     return rows == other.rows
-        && sha256.regionMatches(0, other.sha256, 0, PLACES_HEX_DIGITS)
+        && hasPlacesOf(other.sha256)
         && restore == other.restore;
   }
 

@@ -66,6 +66,8 @@ public final class BackupCommand implements Callable<Integer> {
   /// @param unchecked whether the partition was not compared with the catalog's record
   private record Copy(BackupManifest.Part part, boolean partial, boolean unchecked) {}
 
+  private record Export(long version, long drops, boolean unchecked) {}
+
   /// A file has the column of weights only if it needs it, which only its pages can show.
   private static final class UnexpectedWeights extends RuntimeException {}
 
@@ -190,48 +192,10 @@ public final class BackupCommand implements Callable<Integer> {
   private Copy copy(ClusterConnection connection, Space space, int partition) throws IOException {
     var loads = new LoadClient(connection);
     List<Load> restores = restores(loads, partition);
-    var drops = new LongAdder();
-    var unchecked = new AtomicBoolean();
-    long version;
-    try {
-      version = copyDrops(connection, new BackupRows(space, false), partition, drops);
-    } catch (UnexpectedWeights _) {
-      drops.reset();
-      version = copyDrops(connection, new BackupRows(space, true), partition, drops);
-    }
-    return copyIds(loads, partition, version, drops.sum(), restores);
-  }
-
-  /// Returns their version.
-  private long copyDrops(
-      ClusterConnection connection, BackupRows layout, int partition, LongAdder drops)
-      throws IOException {
-    try (Writer rows =
-        new BufferedWriter(new OutputStreamWriter(draftOf(partition).open(), UTF_8))) {
-      rows.write(layout.header() + "\n");
-      return new PartitionClient(connection)
-          .exportCurrent(
-              partition,
-              page -> {
-                if (page.hasWeights() && !layout.weighted()) {
-                  throw new UnexpectedWeights();
-                }
-                try {
-                  layout.write(page, rows);
-                } catch (IOException e) {
-                  throw new UncheckedIOException(e);
-                }
-                drops.add(page.drops());
-              },
-              () -> unchecked.set(true));
-    }
-  }
-
-  private Copy copyIds(
-      LoadClient loads, int partition, long version, long drops, List<Load> restores)
-      throws IOException {
+    Export export = export(connection, space, partition);
+    long version = export.version();
     DraftFile draft = draftOf(partition);
-    DurableFiles.sync(draft.path());
+        DurableFiles.sync(draft.path());
     // A restore that began meanwhile would leave drops here without their batch ids.
     if (!restores.equals(restores(loads, partition))) {
       throw new IOException(
@@ -245,13 +209,45 @@ public final class BackupCommand implements Callable<Integer> {
         new BackupManifest.Part(
             partition,
             version,
-            drops,
+export.drops(),
             BackupManifest.sha256(draft.path()),
             BackupManifest.sha256(receipts),
             BackupManifest.sha256(copyLoads(loads, partition)),
             erased ? copyErasures(loads, partition, version) : null);
-    return new Copy(part, erased && part.erasuresSha256() == null, unchecked.get());
+    return new Copy(part, erased && part.erasuresSha256() == null, export.unchecked());
   }
+
+  private Export export(ClusterConnection connection, Space space, int partition) throws IOException {
+    try {
+      return export(connection, new BackupRows(space, false), partition);
+    } catch (UnexpectedWeights _) {
+      return export(connection, new BackupRows(space, true), partition);
+    }
+  }
+
+  private Export export(ClusterConnection connection, BackupRows layout, int partition) throws IOException {
+    var drops = new LongAdder();
+    var unchecked = new AtomicBoolean();
+    try (Writer rows =
+        new BufferedWriter(new OutputStreamWriter(draftOf(partition).open(), UTF_8))) {
+      rows.write(layout.header() + "\n");
+      long version = new PartitionClient(connection).exportCurrent(
+              partition,
+              page -> {
+                if (page.hasWeights() && !layout.weighted()) {
+                  throw new UnexpectedWeights();
+                }
+                try {
+                  layout.write(page, rows);
+                } catch (IOException e) {
+                  throw new UncheckedIOException(e);
+                }
+                drops.add(page.drops());
+              },
+              () -> unchecked.set(true)); return new Export(version, drops.sum(), unchecked.get());
+    }
+  }
+
 
   /// @throws IOException if one of them is unfinished
   private static List<Load> restores(LoadClient client, int partition) throws IOException {

@@ -174,7 +174,7 @@ final class FileLoads {
   }
 
   /// The same as release 0.1 read them, for those of the parts whose files read otherwise now.
-  void readAsBefore(Set<FilePart> parts, BiConsumer<FilePart, Points> sink) {
+  void readAsBefore(Set<FilePart> parts, BiConsumer<FilePart, Drops> sink) {
     for (DropFile file : filesOf(parts)) {
       if (reading.tally().of(file).interpreted()) {
         earlier.read(

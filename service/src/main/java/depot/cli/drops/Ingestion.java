@@ -1,4 +1,5 @@
 package depot.cli.drops;
+import depot.geometry.Drops;
 
 import depot.cli.common.ParallelTasks;
 import depot.cli.common.PlanSummaryText;
@@ -129,11 +130,11 @@ final class Ingestion {
     }
   }
 
-  /// For each part that begins with all the rows of an earlier load, the longest such load. This
+  /// For each part that begins with all the rows of an earlier load, whatever their weights, the longest such load. This
   /// takes another reading, but only of files that may overlap an open load or a used id.
   private Map<FilePart, Load> findPrefixes(
       Map<FilePart, LoadCheck> checks,
-      BiConsumer<Set<FilePart>, BiConsumer<FilePart, Points>> reading) {
+      BiConsumer<Set<FilePart>, BiConsumer<FilePart, Drops>> reading) {
     var candidates = new HashMap<FilePart, Map<Load, RowHasher>>();
     checks.forEach((part, check) -> {
       for (Load load : check.possiblePrefixes(files.hasGivenId())) {
@@ -149,7 +150,7 @@ final class Ingestion {
     var prefixes = new HashMap<FilePart, Load>();
     candidates.forEach((part, hashers) ->
         hashers.entrySet().stream()
-            .filter(it -> it.getValue().finish().equals(it.getKey().manifest().sha256()))
+            .filter(it -> it.getKey().manifest().hasPlacesOf(it.getValue().finish()))
             .map(Map.Entry::getKey)
             .max(Comparator.comparingLong(load -> load.manifest().rows()))
             .ifPresent(load -> prefixes.put(part, load)));
