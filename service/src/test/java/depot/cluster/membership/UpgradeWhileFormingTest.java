@@ -73,6 +73,7 @@ class UpgradeWhileFormingTest {
     driver.place();
     assertThat(fences.confirmsUnfounded(DELAY)).isFalse();
     assertThat(node.cache.map().formatLevel()).isEqualTo(FormatLevels.STRICT_ENTRIES);
+    assertThat(node.reports.problem().orElseThrow()).contains("format level 3", "admin lost");
     node.catalog.change(new MapChange.RaiseFormatLevel(FormatLevels.FULLER_RECORDS), DELAY);
     assertThat(fences.confirmsUnfounded(DELAY)).isFalse();
 
@@ -81,7 +82,7 @@ class UpgradeWhileFormingTest {
     assertThat(node.cache.map().formatLevel()).isEqualTo(FormatLevels.supported().newest());
   }
 
-  private static Member earlier(Member now, int level) {
+  static Member earlier(Member now, int level) {
     return new Member(
         now.id(),
         now.host(),
