@@ -1,4 +1,6 @@
 package depot;
+import depot.geometry.Weights;
+import depot.geometry.Drops;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
@@ -279,8 +281,7 @@ class LayersTest {
                 Certificate.class,
                 SolidDiscs.class,
                 DiscKernel.class,
-                Distances.class,
-                Points.class,
+                Distances.class, Drops.class, Weights.class, Points.class,
                 ServiceRules.class,
                 Goal.class,
                 Space.class)

@@ -62,6 +62,9 @@ class EveryFieldForgedTest {
         plan("fewest", drops, "--radius=100km", "--rejects", directory.resolve("bad.csv")), drops);
     forgeEach(asOneDocument(plan("curve", drops, "-k=4,5")), drops);
 
+    Path weighted = write("weighted.csv", "lat,lon,kg\n1,1,2.5\n1,2,4\n30,30,7\n");
+    forgeEach(plan("weighted", weighted, "-k=2", "--weight-column=kg"), weighted);
+
     var fields = new TreeSet<String>();
     addFields(Class.forName("depot.formats.PlanDocument"), "", fields);
     fields.removeIf(field -> rejected.stream().anyMatch(it -> (it + "/").startsWith(field + "/")));

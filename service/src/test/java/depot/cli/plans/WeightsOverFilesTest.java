@@ -65,7 +65,7 @@ class WeightsOverFilesTest {
           """)
   void aBadWeightIsNamedAndIsIgnoredUnlessItsColumnIs(String row, String complaint)
       throws IOException {
-    assertThat(plan(oneRow(row), "--weight-column=kg").exits(1).err()).contains(complaint);
+    assertThat(plan(oneRow(row), "--weight-column=kg").exits(2).err()).contains(complaint);
     plan(oneRow(row)).exits(0);
     assertThat(out().resolve("plan.json")).content().doesNotContain("weight");
   }
@@ -122,7 +122,7 @@ class WeightsOverFilesTest {
                 + feature.formatted("{\"kg\": 0.25}"));
     plan(json, "--weight-column=kg").exits(0);
     assertThat(PlanFiles.read(out()).weight()).contains(new BigDecimal("2.25"));
-    assertThat(plan(json, "--weight-column=kilos").exits(1).err()).contains("the property 'kilos'");
+    assertThat(plan(json, "--weight-column=kilos").exits(2).err()).contains("the property 'kilos'");
 
     Path parquet =
         Path.of(
