@@ -1,6 +1,4 @@
 package depot;
-import depot.geometry.Weights;
-import depot.geometry.Drops;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
@@ -24,9 +22,11 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.DiscKernel;
@@ -281,7 +281,10 @@ class LayersTest {
                 Certificate.class,
                 SolidDiscs.class,
                 DiscKernel.class,
-                Distances.class, Drops.class, Weights.class, Points.class,
+                Distances.class,
+                Drops.class,
+                Weights.class,
+                Points.class,
                 ServiceRules.class,
                 Goal.class,
                 Space.class)

@@ -58,9 +58,7 @@ public record LoadManifest(String id, long rows, int batchRows, String sha256, b
 
   /// Whether the rows are the same, or differ only in their weights.
   public boolean hasSamePlacesAs(LoadManifest other) {
-    return rows == other.rows
-        && hasPlacesOf(other.sha256)
-        && restore == other.restore;
+    return rows == other.rows && hasPlacesOf(other.sha256) && restore == other.restore;
   }
 
   public boolean hasSameRowsAs(LoadManifest other) {

@@ -1,4 +1,5 @@
 package depot.lab.solver;
+import depot.geometry.Drops;
 
 import depot.geometry.Points;
 import depot.index.PlaceCursor;
@@ -123,6 +124,6 @@ public final class TerrainBenchmark implements Runnable {
       points.add(places.coordinates(), places.offset());
       counts.add(places.count());
     }
-    verifier.accept(holding.partition(), points.build(), counts.build().toArray());
+    verifier.accept(holding.partition(), new Drops(points.build(), counts.build().toArray(), null));
   }
 }

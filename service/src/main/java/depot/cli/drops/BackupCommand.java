@@ -195,7 +195,7 @@ public final class BackupCommand implements Callable<Integer> {
     Export export = export(connection, space, partition);
     long version = export.version();
     DraftFile draft = draftOf(partition);
-        DurableFiles.sync(draft.path());
+    DurableFiles.sync(draft.path());
     // A restore that began meanwhile would leave drops here without their batch ids.
     if (!restores.equals(restores(loads, partition))) {
       throw new IOException(
@@ -209,7 +209,7 @@ public final class BackupCommand implements Callable<Integer> {
         new BackupManifest.Part(
             partition,
             version,
-export.drops(),
+            export.drops(),
             BackupManifest.sha256(draft.path()),
             BackupManifest.sha256(receipts),
             BackupManifest.sha256(copyLoads(loads, partition)),
@@ -217,7 +217,8 @@ export.drops(),
     return new Copy(part, erased && part.erasuresSha256() == null, export.unchecked());
   }
 
-  private Export export(ClusterConnection connection, Space space, int partition) throws IOException {
+  private Export export(ClusterConnection connection, Space space, int partition)
+      throws IOException {
     try {
       return export(connection, new BackupRows(space, false), partition);
     } catch (UnexpectedWeights _) {
@@ -225,29 +226,32 @@ export.drops(),
     }
   }
 
-  private Export export(ClusterConnection connection, BackupRows layout, int partition) throws IOException {
+  private Export export(ClusterConnection connection, BackupRows layout, int partition)
+      throws IOException {
     var drops = new LongAdder();
     var unchecked = new AtomicBoolean();
     try (Writer rows =
         new BufferedWriter(new OutputStreamWriter(draftOf(partition).open(), UTF_8))) {
       rows.write(layout.header() + "\n");
-      long version = new PartitionClient(connection).exportCurrent(
-              partition,
-              page -> {
-                if (page.hasWeights() && !layout.weighted()) {
-                  throw new UnexpectedWeights();
-                }
-                try {
-                  layout.write(page, rows);
-                } catch (IOException e) {
-                  throw new UncheckedIOException(e);
-                }
-                drops.add(page.drops());
-              },
-              () -> unchecked.set(true)); return new Export(version, drops.sum(), unchecked.get());
+      long version =
+          new PartitionClient(connection)
+              .exportCurrent(
+                  partition,
+                  page -> {
+                    if (page.hasWeights() && !layout.weighted()) {
+                      throw new UnexpectedWeights();
+                    }
+                    try {
+                      layout.write(page, rows);
+                    } catch (IOException e) {
+                      throw new UncheckedIOException(e);
+                    }
+                    drops.add(page.drops());
+                  },
+                  () -> unchecked.set(true));
+      return new Export(version, drops.sum(), unchecked.get());
     }
   }
-
 
   /// @throws IOException if one of them is unfinished
   private static List<Load> restores(LoadClient client, int partition) throws IOException {

@@ -1,5 +1,4 @@
 package depot.cli.drops;
-import depot.geometry.Drops;
 
 import depot.cli.common.ParallelTasks;
 import depot.cli.common.PlanSummaryText;
@@ -9,7 +8,7 @@ import depot.client.ClusterException;
 import depot.client.LoadClient;
 import depot.client.RowHasher;
 import depot.files.DropFile;
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.load.Load;
 import java.io.IOException;
 import java.util.Comparator;
@@ -130,8 +129,9 @@ final class Ingestion {
     }
   }
 
-  /// For each part that begins with all the rows of an earlier load, whatever their weights, the longest such load. This
-  /// takes another reading, but only of files that may overlap an open load or a used id.
+  /// For each part that begins with all the rows of an earlier load, whatever their weights, the
+  /// longest such load. This takes another reading, but only of files that may overlap an open load
+  /// or a used id.
   private Map<FilePart, Load> findPrefixes(
       Map<FilePart, LoadCheck> checks,
       BiConsumer<Set<FilePart>, BiConsumer<FilePart, Drops>> reading) {

@@ -42,9 +42,9 @@ record LiteralLoads(
     return saved;
   }
 
-  /// Whether a file's loads have been opened with these rows, whatever their weights. One of them does not show it, since
-  /// two readings may agree in some partitions. All are opened before a row is sent, so some may be
-  /// absent only while none has a row.
+  /// Whether a file's loads have been opened with these rows, whatever their weights. One of them
+  /// does not show it, since two readings may agree in some partitions. All are opened before a row
+  /// is sent, so some may be absent only while none has a row.
   static boolean isSaved(Map<Integer, LoadManifest> byPartition, LoadClient client)
       throws IOException {
     var opened = new ArrayList<Load>();

@@ -58,10 +58,12 @@ record LoadCheck(
           "%s is load '%s' of partition %s, which was retracted. To save its rows all the same, give a new id with --load"
               .formatted(file, manifest.id(), partition));
     }
-    Optional<Load> reweighted = conflict().filter(load -> load.manifest().hasSamePlacesAs(manifest));
+    Optional<Load> reweighted =
+        conflict().filter(load -> load.manifest().hasSamePlacesAs(manifest));
     if (reweighted.isPresent()) {
-      return Optional.of("%s has the places of %s, but other weights. To change them, first retract that load with the file and the options that it was ingested with. Then, or if these are new deliveries, give a new id with --load"
-          .formatted(file, describe(reweighted.get())));
+      return Optional.of(
+          "%s has the places of %s, but other weights. To change them, first retract that load with the file and the options that it was ingested with. Then, or if these are new deliveries, give a new id with --load"
+              .formatted(file, describe(reweighted.get())));
     }
     Predicate<Load> finished = load -> load.hasAllRows() && !unfinishedElsewhere;
     return prefix
@@ -92,7 +94,7 @@ record LoadCheck(
   }
 
   private String differsFrom(Load earlier, boolean finished) {
-    
+
     return "%s has other rows than %s. %s. Under a new id every row counts, so use one only for rows that were not in that load"
         .formatted(
             file,
