@@ -73,7 +73,9 @@ public final class FileTargets {
                   true))) {
         for (var piece = feed.next(BUFFER); piece.isPresent(); piece = feed.next(BUFFER)) {
           ParsedRows table = piece.get().parse().get();
-          FuzzTarget.require(table.drops().places().firstError().isEmpty(), "every drop that is read is of its space");
+          FuzzTarget.require(
+              table.drops().places().firstError().isEmpty(),
+              "every drop that is read is of its space");
         }
       } catch (IOException e) {
         throw BadInputException.unreadable("drops", e);

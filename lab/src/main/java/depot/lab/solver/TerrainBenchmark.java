@@ -1,6 +1,6 @@
 package depot.lab.solver;
-import depot.geometry.Drops;
 
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.index.PlaceCursor;
 import depot.index.Segment;

@@ -150,13 +150,15 @@ class WeightsOverFilesTest {
                     write("light.csv", "lat,lon,n,kg\n1,1,5,0.004\n"),
                     "--count-column=n",
                     "--weight-column=kg")
-                .exits(2).err())
+                .exits(2)
+                .err())
         .contains("5 drops cannot weigh 0.004");
     assertThat(
             plan(
                     write("heavy.csv", "lat,lon,kg\n" + "1,1,4e11\n".repeat(30_000)),
                     "--weight-column=kg")
-                .exits(2).err())
+                .exits(2)
+                .err())
         .contains("use a larger unit");
   }
 
