@@ -22,9 +22,11 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.DiscKernel;
@@ -280,6 +282,8 @@ class LayersTest {
                 SolidDiscs.class,
                 DiscKernel.class,
                 Distances.class,
+                Drops.class,
+                Weights.class,
                 Points.class,
                 ServiceRules.class,
                 Goal.class,

@@ -5,7 +5,7 @@ import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.files.ReadOptions;
 import depot.formats.BadInputException;
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import java.io.IOException;
@@ -27,7 +27,7 @@ import java.util.function.Function;
 /// @param planar whether the cluster is Euclidean
 record LiteralLoads(
     DropFiles files,
-    Function<DropFiles.Chunk, SortedMap<Integer, Points>> router,
+    Function<DropFiles.Chunk, SortedMap<Integer, Drops>> router,
     Optional<String> givenId,
     boolean planar,
     LoadClient client) {
@@ -42,15 +42,15 @@ record LiteralLoads(
     return saved;
   }
 
-  /// Whether a file's loads have been opened with these rows. One of them does not show it, since
-  /// two readings may agree in some partitions. All are opened before a row is sent, so some may be
-  /// absent only while none has a row.
+  /// Whether a file's loads have been opened with these rows, whatever their weights. One of them
+  /// does not show it, since two readings may agree in some partitions. All are opened before a row
+  /// is sent, so some may be absent only while none has a row.
   static boolean isSaved(Map<Integer, LoadManifest> byPartition, LoadClient client)
       throws IOException {
     var opened = new ArrayList<Load>();
     for (Map.Entry<Integer, LoadManifest> part : byPartition.entrySet()) {
       Optional<Load> load = client.find(part.getKey(), part.getValue().id());
-      if (load.isPresent() && !load.get().manifest().hasSameRowsAs(part.getValue())) {
+      if (load.isPresent() && !load.get().manifest().hasSamePlacesAs(part.getValue())) {
         return false;
       }
       load.ifPresent(opened::add);
@@ -64,7 +64,7 @@ record LiteralLoads(
   /// passed over, since the load may have been made with `--rejects`.
   ///
   /// @return false if the file has no such reading, and so cannot have been saved in that way
-  boolean read(DropFile file, int threads, BiConsumer<Long, SortedMap<Integer, Points>> sink) {
+  boolean read(DropFile file, int threads, BiConsumer<Long, SortedMap<Integer, Drops>> sink) {
     var only = new TreeMap<>(files.byPartition());
     only.values().retainAll(Set.of(file));
     try {
