@@ -32,6 +32,7 @@ final class FarthestDrops {
   private final double[] @Nullable [] farthestBySite;
 
   private final long[] drops;
+  private final long[] weights;
 
   FarthestDrops(AuditRequest audit) {
     sites = audit.sites();
@@ -42,6 +43,7 @@ final class FarthestDrops {
     threshold = audit.counts() ? -1 : Math.pow(space.toChord(audit.beyond()), 2);
     farthestBySite = new double[sites.size()][];
     drops = new long[audit.counts() ? sites.size() : 0];
+    weights = new long[drops.length];
   }
 
   static int sectors(AuditRequest audit) {
@@ -100,9 +102,10 @@ final class FarthestDrops {
         > space.distance(ofSite, at + 1, centre, sites.offset(site));
   }
 
-  void count(int site, long more) {
+  void count(int site, long more, long weight) {
     if (drops.length > 0) {
       drops[site] += more;
+      weights[site] += weight;
     }
   }
 
@@ -123,6 +126,7 @@ final class FarthestDrops {
                   drop,
                   partition,
                   survey == null ? 0 : drops[site],
+                  survey == null ? 0 : weights[site],
                   survey == null ? 0 : survey.nearest(site)));
         }
       }

@@ -3,6 +3,7 @@ package depot.cli.common;
 import depot.formats.BadInputException;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import depot.plan.Demand;
 import depot.plan.Distances;
 import depot.plan.MisplacedDepot;
@@ -23,6 +24,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -122,6 +124,10 @@ public final class PlanSummaryText {
     return lines;
   }
 
+  public static String weight(BigDecimal weight) {
+    return String.format(Locale.ROOT, "%,." + weight.scale() + "f", weight);
+  }
+
   private static List<String> service(Plan plan, Plan.SiteStatistics statistics) {
     var lines = new ArrayList<String>();
     Demand.of(statistics)
@@ -132,6 +138,17 @@ public final class PlanSummaryText {
                         number(demand.least()),
                         number(demand.median()),
                         number(demand.greatest()))));
+    plan.weight()
+        .ifPresent(total -> {
+          LongSummaryStatistics bySite =
+              Arrays.stream(statistics.weightsInThousandths()).summaryStatistics();
+          lines.add(
+              "  weight       %s in all; least %s and greatest %s for a site"
+                  .formatted(
+                      weight(total),
+                      weight(Weights.decimal(bySite.getMin())),
+                      weight(Weights.decimal(bySite.getMax()))));
+        });
     Distances distances = statistics.distances();
     if (distances != null) {
       Space space = plan.space();

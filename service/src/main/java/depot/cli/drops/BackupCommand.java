@@ -14,8 +14,6 @@ import depot.formats.DraftFile;
 import depot.formats.LoadJson;
 import depot.formats.OutputFile;
 import depot.geometry.Space;
-import depot.index.PlaceCursor;
-import depot.index.Segment;
 import depot.load.Load;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
@@ -67,6 +65,11 @@ public final class BackupCommand implements Callable<Integer> {
   /// @param partial whether drops were erased there, and their history is not in the backup
   /// @param unchecked whether the partition was not compared with the catalog's record
   private record Copy(BackupManifest.Part part, boolean partial, boolean unchecked) {}
+
+  private record Export(long version, long drops, boolean unchecked) {}
+
+  /// A file has the column of weights only if it needs it, which only its pages can show.
+  private static final class UnexpectedWeights extends RuntimeException {}
 
   @Spec private CommandSpec command;
   @Mixin private ClusterOptions cluster;
@@ -187,24 +190,11 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private Copy copy(ClusterConnection connection, Space space, int partition) throws IOException {
-    var client = new PartitionClient(connection);
     var loads = new LoadClient(connection);
     List<Load> restores = restores(loads, partition);
+    Export export = export(connection, space, partition);
+    long version = export.version();
     DraftFile draft = draftOf(partition);
-    var drops = new LongAdder();
-    var unchecked = new AtomicBoolean();
-    long version;
-    try (Writer rows = new BufferedWriter(new OutputStreamWriter(draft.open(), UTF_8))) {
-      rows.write(String.join(",", space.axisNames()) + "\n");
-      version =
-          client.exportCurrent(
-              partition,
-              page -> {
-                write(page, rows);
-                drops.add(page.drops());
-              },
-              () -> unchecked.set(true));
-    }
     DurableFiles.sync(draft.path());
     // A restore that began meanwhile would leave drops here without their batch ids.
     if (!restores.equals(restores(loads, partition))) {
@@ -219,12 +209,48 @@ public final class BackupCommand implements Callable<Integer> {
         new BackupManifest.Part(
             partition,
             version,
-            drops.sum(),
+            export.drops(),
             BackupManifest.sha256(draft.path()),
             BackupManifest.sha256(receipts),
             BackupManifest.sha256(copyLoads(loads, partition)),
             erased ? copyErasures(loads, partition, version) : null);
-    return new Copy(part, erased && part.erasuresSha256() == null, unchecked.get());
+    return new Copy(part, erased && part.erasuresSha256() == null, export.unchecked());
+  }
+
+  private Export export(ClusterConnection connection, Space space, int partition)
+      throws IOException {
+    try {
+      return export(connection, new BackupRows(space, false), partition);
+    } catch (UnexpectedWeights _) {
+      return export(connection, new BackupRows(space, true), partition);
+    }
+  }
+
+  private Export export(ClusterConnection connection, BackupRows layout, int partition)
+      throws IOException {
+    var drops = new LongAdder();
+    var unchecked = new AtomicBoolean();
+    try (Writer rows =
+        new BufferedWriter(new OutputStreamWriter(draftOf(partition).open(), UTF_8))) {
+      rows.write(layout.header() + "\n");
+      long version =
+          new PartitionClient(connection)
+              .exportCurrent(
+                  partition,
+                  page -> {
+                    if (page.hasWeights() && !layout.weighted()) {
+                      throw new UnexpectedWeights();
+                    }
+                    try {
+                      layout.write(page, rows);
+                    } catch (IOException e) {
+                      throw new UncheckedIOException(e);
+                    }
+                    drops.add(page.drops());
+                  },
+                  () -> unchecked.set(true));
+      return new Export(version, drops.sum(), unchecked.get());
+    }
   }
 
   /// @throws IOException if one of them is unfinished
@@ -280,23 +306,5 @@ public final class BackupCommand implements Callable<Integer> {
             .map(load -> LoadJson.write(load).without("rowsBySender") + "\n")
             .collect(Collectors.joining());
     return OutputFile.write(BackupManifest.loadsOf(directory, partition), lines.getBytes(UTF_8));
-  }
-
-  /// Writes enough digits for the same doubles to be read back.
-  private static void write(Segment page, Writer rows) {
-    var row = new StringBuilder();
-    try {
-      for (PlaceCursor places = page.places(); places.next(); row.setLength(0)) {
-        for (int axis = 0; axis < page.space().axes(); axis++) {
-          row.append(places.coordinates()[places.offset() + axis]).append(',');
-        }
-        row.setCharAt(row.length() - 1, '\n');
-        for (long left = places.count(); left > 0; left--) {
-          rows.append(row);
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -9,10 +9,7 @@ import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
 import depot.client.PlanClient;
-import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.index.PlaceCursor;
-import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
@@ -27,7 +24,6 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.NullNode;
 
@@ -110,7 +106,7 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
                 entry.partition(),
                 entry.version(),
                 page -> {
-                  unpack(entry.partition(), page, verifier);
+                  verifier.accept(entry.partition(), page.toDrops());
                   meter.accept(page.drops());
                 }));
     return IntStream.range(0, partitions).boxed().collect(toSet());
@@ -119,15 +115,5 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
   @Override
   public void close() {
     connection.close();
-  }
-
-  private static void unpack(int partition, Segment page, Verifier verifier) {
-    var points = new Points.Builder(page.space());
-    LongStream.Builder counts = LongStream.builder();
-    for (PlaceCursor places = page.places(); places.next(); ) {
-      points.add(places.coordinates(), places.offset());
-      counts.add(places.count());
-    }
-    verifier.accept(partition, points.build(), counts.build().toArray());
   }
 }

@@ -7,7 +7,7 @@ import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.formats.BadInputException;
 import depot.formats.Gazetteer;
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.plan.Question;
@@ -168,8 +168,7 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
     }
   }
 
-  private Space read(String work, Scope scope, BiConsumer<Integer, Points> sink)
-      throws IOException {
+  private Space read(String work, Scope scope, BiConsumer<Integer, Drops> sink) throws IOException {
     Space space =
         reading.scan(
             within(scope), threads, work, terminal, chunk -> chunk.byPartition().forEach(sink));

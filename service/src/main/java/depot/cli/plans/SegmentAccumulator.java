@@ -1,6 +1,6 @@
 package depot.cli.plans;
 
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.index.Segment;
 import depot.query.PartitionSnapshot;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ final class SegmentAccumulator {
   private final List<Segment> chunks = new ArrayList<>();
   private final List<Segment> merged = new ArrayList<>();
 
-  void add(Points drops) {
+  void add(Drops drops) {
     mergeAll(addAndTakeIfFull(Segment.of(drops)));
   }
 

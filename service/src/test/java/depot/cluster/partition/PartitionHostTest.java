@@ -15,6 +15,7 @@ import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -265,6 +266,20 @@ class PartitionHostTest {
 
     network.setFormatLevel(FormatLevels.FIRST);
     assertThat(save("b", 5).version()).isEqualTo(1);
+  }
+
+  @Test
+  void weightsReachNoLogBelowTheirFormatLevel() throws Exception {
+    var builder = new Batch.Builder(Space.EUCLIDEAN_2);
+    builder.add(Drops.weighted(drops(1), 2.5));
+    Batch batch = builder.build("a");
+    network.setFormatLevel(FormatLevels.FULLER_RECORDS);
+    assertThat(outsider().save(0, batch, TIMEOUT).text()).contains("needs format level 5");
+    assertThat(outsider().retract(0, batch, Optional.empty(), false, TIMEOUT).text())
+        .contains("needs format level 5");
+
+    network.setFormatLevel(FormatLevels.RELEASE_0_2);
+    assertThat(outsider().save(0, batch, TIMEOUT).version()).isEqualTo(1);
   }
 
   @Test
@@ -555,7 +570,7 @@ class PartitionHostTest {
 
   private static Batch batch(String id, int drops) {
     var batch = new Batch.Builder(Space.EUCLIDEAN_2);
-    batch.add(drops(drops));
+    batch.add(Drops.of(drops(drops)));
     return batch.build(id);
   }
 
