@@ -211,8 +211,6 @@ final class PlanBodyStore {
   /// Call it from one thread.
   void scrub() throws IOException {
     SortedSet<String> present = files();
-    List<String> unknown =
-        present.stream().filter(key -> !holds(key) && !damaged.contains(key)).toList();
     long bytes = 0;
     String after = lastScrubbed + " ";
     for (String key :
@@ -222,11 +220,19 @@ final class PlanBodyStore {
         bytes += read(key, PlanBody.Extent.WHOLE, true).map(body -> body.bytes().length).orElse(0);
       }
     }
+    verifyChanged();
+    scannedOnce = true;
+  }
+
+  /// Reads only the files that are new to this process or have changed. Call it from the same
+  /// thread as [#scrub].
+  void verifyChanged() throws IOException {
+    List<String> unknown =
+        files().stream().filter(key -> !holds(key) && !damaged.contains(key)).toList();
     if (!unknown.isEmpty()) {
       syncInherited(unknown);
       unknown.forEach(this::verify);
     }
-    scannedOnce = true;
   }
 
   /// A killed process may have renamed these files and not synced their names.

@@ -89,11 +89,14 @@ final class PlanRepair {
                 .map("lacks a sound copy of %s plans that were just sent to it"::formatted));
   }
 
-  /// A round that could not reach the catalog is due again at once.
+  /// A round that could not reach the catalog is due again at once. A changed file is read between
+  /// rounds too, since they are further apart than the five seconds in which it must be noticed.
   void runIfDue() throws IOException {
     if (nanoClock.getAsLong() - nextRoundNanos >= 0) {
       run();
       nextRoundNanos = nanoClock.getAsLong() + Timing.Archive.REPAIR_INTERVAL.toNanos();
+    } else {
+      store.verifyChanged();
     }
   }
 

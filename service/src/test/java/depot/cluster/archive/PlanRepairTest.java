@@ -96,6 +96,17 @@ class PlanRepairTest {
     assertThreeSoundCopies();
   }
 
+  @Test
+  void aChangedFileIsReadBeforeTheNextRound() throws IOException {
+    archive("n0").maintainIfDue();
+    Files.setLastModifiedTime(file("n0", listings().getFirst()), FileTime.fromMillis(0));
+    assertThat(archive("n0").problem()).isPresent();
+
+    archive("n0").maintainIfDue();
+
+    assertThat(archive("n0").problem()).isEmpty();
+  }
+
   @ParameterizedTest
   @EnumSource
   void damageOnAStoppedNodeIsRepairedBeforeItIsReady(Damage damage) throws IOException {
