@@ -164,6 +164,15 @@ def expect_missing(partitions: list[int], cause: str, promise: int) -> None:
     expect(done["code"] == 1 and not (folder / "backup.json").exists(), promise, f"with a {cause} in {partitions}, a backup exited with {done['code']}")
 
 
+def is_whole_but_for_a_restore() -> bool:
+    """A restore keeps the status `degraded`. It must be the only problem."""
+    state = status()
+    restoring = [entry for entry in state.get("missing", []) if entry["cause"] == "restore"]
+    return (state["state"] == ("degraded" if restoring else "healthy") and len(state["problems"]) == len(restoring)
+            and all(group["state"] == "healthy" for group in [state["catalog"], *state["partitions"]])
+            and all(call(None, "GET", "/readyz", node=node, timeout=2)[0]["status"] == 200 for node in NODES))
+
+
 def try_unfinished_restore() -> None:
     loads = insist(None, "GET", "/v1/loads?state=open", seconds=20)[1].get("loads", [])
     if partitions := [load["partition"] for load in loads if load["id"].startswith("restore-")]:
@@ -189,7 +198,8 @@ def lose_a_planned_batch(rng: random.Random) -> None:
             shutil.copytree(folder, target / folder.relative_to(source))
 
     def save(name: str) -> Event:
-        return insist(None, "PUT", f"/v1/partitions/{p}/batches/{name}", np.full((1, judge.axes_of(ARGS.space)), 41.0), timeout=3, seconds=60)[0]
+        """Each name has a drop of its own: a version that is used again for the same drops is no loss."""
+        return insist(None, "PUT", f"/v1/partitions/{p}/batches/{name}", rows_of(spec(random.Random(name), 1, QUIET_AREA)), timeout=3, seconds=60)[0]
     p = rng.randrange(ARGS.partitions)
     if not require(healthy(60), "a healthy cluster before the loss"):
         return

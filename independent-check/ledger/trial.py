@@ -134,7 +134,7 @@ def restore_with_mishaps(rng, folder):
         first.kill()
     intrude_on_restore(), guards.try_unfinished_restore()
     lose(rng, rng.choice(NODES), ways=["kill"]), cure()
-    expect(healthy(60), 71, "not healthy 60 s after a node was killed during a restore")
+    expect(until(guards.is_whole_but_for_a_restore, 60, 0.5), 71, "not whole 60 s after a node was killed during a restore")
     return command("restore", folder, "--resume")
 
 

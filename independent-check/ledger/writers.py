@@ -194,7 +194,7 @@ def commander(rng):
 
 def marks_on_disk(keys, everywhere=False):
     """The files of the nodes that have a coordinate of these marked batches. Unless `everywhere`, only as a double, and not in a plan."""
-    coordinates = [float(row[0]) for key in keys for row in rows_of(OPS[key]["rows"])]
+    coordinates = [float(x) for key in keys for row in rows_of(OPS[key]["rows"]) for x in row[:2]]
     marks = [struct.pack(order + "d", x) for x in coordinates for order in "<>"] + [repr(x)[:14].encode() for x in coordinates] * everywhere
     found = []
     for file in (Path(folder, name) for node in NODES for folder, _, names in os.walk(node.dir) for name in names):
