@@ -14,9 +14,13 @@ class GroupModelTest {
 
   @Test
   void noRandomScheduleBreaksTheProtocol() {
+    assertNoViolation(Weakening.NONE, RUNS);
+  }
+
+  static void assertNoViolation(Weakening protocol, int runs) {
     assertThat(
-            LongStream.range(0, RUNS)
-                .mapToObj(seed -> Counterexample.search(Weakening.NONE, seed))
+            LongStream.range(0, runs)
+                .mapToObj(seed -> Counterexample.search(protocol, seed))
                 .flatMap(found -> found.map(Counterexample::shortened).stream())
                 .findFirst())
         .isEmpty();
@@ -30,7 +34,9 @@ class GroupModelTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"NONE", "IN_SYNC", "WITNESS"})
   void eachWeakeningBreaksOnAScheduleThatTheProtocolSurvives(Weakening weakening)
       throws IOException {
     assertThat(Counterexample.recorded())
@@ -38,7 +44,9 @@ class GroupModelTest {
         .singleElement()
         .satisfies(recorded -> {
           assertThat(recorded.with(recorded.steps())).isPresent();
-          assertThat(Counterexample.replay(Weakening.NONE, recorded.scenario(), recorded.steps()))
+          assertThat(
+                  Counterexample.replay(
+                      weakening.unweakened(), recorded.scenario(), recorded.steps()))
               .isEmpty();
         });
   }
