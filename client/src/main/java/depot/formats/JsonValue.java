@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -19,6 +20,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonParserDelegate;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MapperFeature;
@@ -89,8 +91,29 @@ public record JsonValue(
           .build();
 
   public static JsonValue parse(byte[] json) {
+    return parse(() -> JSON.readTree(json));
+  }
+
+  /// The same, but the numbers in fields of one name keep all their digits.
+  static JsonValue parseKeepingDigits(byte[] json, String field) {
+    return parse(() -> {
+      try (JsonParser parser =
+          new JsonParserDelegate(JSON.createParser(json)) {
+            @Override
+            public NumberTypeFP getNumberTypeFP() {
+              return field.equals(currentName())
+                  ? NumberTypeFP.BIG_DECIMAL
+                  : super.getNumberTypeFP();
+            }
+          }) {
+        return JSON.readTree(parser);
+      }
+    });
+  }
+
+  private static JsonValue parse(Supplier<@Nullable JsonNode> tree) {
     try {
-      JsonNode root = JSON.readTree(json);
+      JsonNode root = tree.get();
       if (root == null || !root.isObject()) {
         throw new IllegalArgumentException("expected a JSON object");
       }

@@ -80,7 +80,7 @@ public final class PlanJson {
       Function<CertificateHeader, Certificate> certificate,
       UnaryOperator<Points> candidates) {
     try {
-      JsonValue document = JsonValue.parse(planJson);
+      JsonValue document = treeOf(planJson);
       return RuleJson.withDetails(
           document.bind(PlanDocument.class).toPlan(certificate, candidates), document);
     } catch (BadInputException e) {
@@ -133,7 +133,12 @@ public final class PlanJson {
   }
 
   private static PlanDocument parse(byte[] planJson) {
-    return JsonValue.parse(planJson).bind(PlanDocument.class);
+    return treeOf(planJson).bind(PlanDocument.class);
+  }
+
+  /// A large weight has more digits than a double.
+  private static JsonValue treeOf(byte[] planJson) {
+    return JsonValue.parseKeepingDigits(planJson, "weight");
   }
 
   private static String layOut(JsonNode value) {

@@ -198,7 +198,11 @@ public final class Segment {
     for (PlaceCursor places = places(); places.next(); ) {
       rows.add(places.coordinates(), places.offset(), places.count(), places.weight());
     }
-    return rows.build();
+    try {
+      return rows.build();
+    } catch (IllegalArgumentException impossible) {
+      throw new DamagedSegmentException(String.valueOf(impossible.getMessage()));
+    }
   }
 
   public MemorySegment bytes() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cli.CommandRun;
 import depot.formats.PlanFiles;
+import depot.plan.Plan;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -160,6 +161,18 @@ class WeightsOverFilesTest {
                 .exits(2)
                 .err())
         .contains("use a larger unit");
+  }
+
+  @Test
+  void aTotalWithMoreDigitsThanADoubleIsReadBackExactly() throws IOException {
+    Path file =
+        write(
+            "drops.csv", "lat,lon,kg\n" + "1,1,399999999999.999\n".repeat(301) + "5,5,1\n9,9,1\n");
+    depot("plan", file, "-k=2,3", "--seconds=0", "--weight-column=kg", "--out", out()).exits(0);
+    Plan read = PlanFiles.read(out().resolve("3"));
+
+    assertThat(read.weight()).contains(new BigDecimal("120400000000001.699"));
+    depot("verify", out().resolve("2"), file, "--weight-column=kg").exits(0);
   }
 
   private Path oneRow(String row) throws IOException {
