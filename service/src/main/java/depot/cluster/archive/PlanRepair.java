@@ -74,7 +74,10 @@ final class PlanRepair {
       return Optional.of("checking its copies of plans against the catalog's list");
     }
     List<PlanListing> lacking =
-        plans.stream().filter(plan -> !store.holds(plan.header().body())).toList();
+        plans.stream()
+            .filter(plan ->
+                !store.holds(plan.header().body()) && !unlisted.isDeleted(plan.header().body()))
+            .toList();
     return lacking.stream()
         .findFirst()
         .map(first ->
@@ -119,6 +122,7 @@ final class PlanRepair {
     Set<String> listed =
         plans.stream().map(plan -> plan.header().body()).collect(Collectors.toSet());
     store.settleExpected(listed, askedAtNanos);
+    unlisted.forgetDeletedBut(listed);
     for (PlanListing plan : plans) {
       round.repair(plan);
     }

@@ -31,6 +31,9 @@ public final class UnlistedBodies {
   /// that, so the chain refuses it from [PlanChain#MAX_CUT_AGE] later, and under any later leader.
   private final Map<String, LeaderTime> storedBy = new ConcurrentHashMap<>();
 
+  /// The bodies of deleted plans that this node's last list of its plans may still have.
+  private final Set<String> deleted = ConcurrentHashMap.newKeySet();
+
   UnlistedBodies(Topology topology, Peers peers, PlanChainClient chain, PlanBodyStore store) {
     this.topology = topology;
     this.peers = peers;
@@ -39,7 +42,8 @@ public final class UnlistedBodies {
     peers.serve(
         DELETE,
         (key, _) -> {
-          store.delete(PlanBody.requireKey(key));
+          deleted.add(PlanBody.requireKey(key));
+          store.delete(key);
           return new RpcMethod.Empty();
         });
   }
@@ -49,13 +53,22 @@ public final class UnlistedBodies {
     return store.files();
   }
 
+  boolean isDeleted(String key) {
+    return deleted.contains(key);
+  }
+
+  /// Call it with the bodies in each new list of this node's plans.
+  void forgetDeletedBut(Set<String> listed) {
+    deleted.retainAll(listed);
+  }
+
   /// Has the holders of a deleted plan delete its body now. One that misses this does so when it
   /// next [sweeps][#sweep].
-  void deleteEverywhere(PlanListing deleted) {
+  void deleteEverywhere(PlanListing plan) {
     if (isSupported()) {
       BoundedFanOut.map(
-          peers.detector().unsuspected(deleted.holders()),
-          node -> peers.tryCall(node, DELETE, deleted.header().body(), Timeouts.SUSPECT_AFTER));
+          peers.detector().unsuspected(plan.holders()),
+          node -> peers.tryCall(node, DELETE, plan.header().body(), Timeouts.SUSPECT_AFTER));
     }
   }
 

@@ -418,6 +418,21 @@ class PlanArchiveTest {
   }
 
   @Test
+  void theHoldersOfADeletedPlanStayReady() throws IOException {
+    publish(at("deleted", 1, 1));
+    PlanListing plan = latest();
+    await().until(() -> copies(plan).size() == 3);
+    for (PlanArchive archive : archives) {
+      archive.maintain();
+    }
+
+    archives.getFirst().delete(plan.id());
+
+    await().until(() -> copies(plan).isEmpty());
+    assertThat(archives).allSatisfy(archive -> assertThat(archive.problem()).isEmpty());
+  }
+
+  @Test
   void anUnlistedBodyStaysForAsLongAsItMayBePublished() throws IOException {
     String key = new PlanBodyStore(directory.resolve("n0")).put(PlanBody.of(at(null, 1, 1)));
     UnlistedBodies bodies = archives.getFirst().unlistedBodies();
