@@ -21,8 +21,8 @@ class Strangers:
         node, batch = random.choice(self.cluster.nodes).id, csv(self.drops.axes, [self.drops.far(random)])
         what_ifs = ["/v1/plans/latest?name=what-if", "/v1/plans/1", "/v1/plans/1/certificate.csv", "/v1/plans/1/sites.csv",
                     "/v1/plans/1/sites.geojson", "/v1/plans/1/candidate-sites.csv"]
-        what_ifs.append("/v1/requests/a")
-        reads = ["/v1/plans", "/v1/density"]
+        what_ifs += ["/v1/plans?name=what-if", "/v1/requests/a"]
+        reads = ["/v1/density"]
         return [("PUT", "/v1/partitions/0/batches/stranger", batch, ["ingest"]),
                 ("PUT", "/v1/partitions/0/loads/stranger", b"{}", ["ingest"]),
                 ("POST", "/v1/partitions/0/loads/stranger/close", b"", ["ingest"]),
@@ -57,7 +57,7 @@ class Strangers:
             return
         value = self.access.tokens.get(token, self.access.tokens["admin"][:-1] + "!")
         refusals = [] if token in opens else [401, 403] if not opens else [403] if token in DUTIES else [401]
-        if beside_faults and token == "read" and method == "GET" and path.startswith("/v1/plans/"):
+        if beside_faults and token == "read" and method == "GET" and path.startswith("/v1/plans"):
             refusals.append(503)  # Only the catalog knows whether a plan is the schedule's.
         reply = exchange(self.cluster.any_url(), method, path, body, timeout=3, headers={
             "Content-Type": "text/csv", "Authorization": None if token == "no token" else f"Bearer {value}"})

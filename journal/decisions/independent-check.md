@@ -469,6 +469,44 @@ A page of drops got its 200 after 3.28 s, where a read should wait under 2 s. It
 The record has only the whole time. The page had 1.2 MB of text, which a cold JVM is slow to format, and five nodes shared six cores with the recorder.
 [The earlier cause](../bugs/reads-waited-for-stuck-replicas.md) of the same symptom, one replica's whole 3 s, is gone from that path. No fix was tried, and the seed was not run again.
 
+## On release 0.2.0
+
+Promises 301 to 311 were added from the documents, with the scenario `guards`. Every run had four cores, where the check asks for six, and most shared them with a build.
+The load is that of the whole machine of 32 cores, at the run's start and end. No run lost a batch, left a purged drop, or published a false plan.
+
+| Commit | Scenario and seed | Load | Result |
+|---|---|---|---|
+| ba8c1a93 | `upgrade` 4801 from f974dc70 | 25, 73 | **Promise 53,** 19 times, by 0.1.0's rule for what a purge may withdraw. The same record holds under the new rule |
+| ba8c1a93 | `removals` 4802 | 73, 100 | **Promise 20:** with no fault, `purge --wait 40` did not end (IC16) |
+| ba8c1a93 | `guards` 4803 | 94, 156 | The recorder failed before the restore. Its record shows **promise 310** broken ([mended](../bugs/cut-off-planner.md)) |
+| ba8c1a93 | `mixed` 4804 | 156 | Stopped by hand before any traffic, for a newer commit |
+| 95c97953 | `mixed` 4805 | 75, 82 | **Promise 79,** by a wrong rule (below). The same record passes the corrected one |
+| 95c97953 | `disks` 4806 | 82, 63 | **Promise 80:** a plan's file that was cut short was logged after 6.04 s (IC17) |
+| 8133f683 | `guards` 4807 | 29, 57 | Promise 310 held. **Promises 71 and 304,** by an outdated rule and a wrong fault, and the search of the disks missed its control (below) |
+| 06209318 | `guards` 4808, with three rounds `rot` in place of its own | 118, 129 | Held |
+| 06209318 | `upgrade` 4809 from f974dc70 | 129, 85 | Held |
+| 06209318 | `mixed` 4810 | 85, 21 | Held |
+| 57c80614 | `removals` 4802, after the fix to IC16 | 21, 19 | Held, on a much quieter machine. The commands took 43 and 29 s in all under traffic, and 12 s at rest, so the margin is small |
+
+**IC16: a slow purge.** It waited twice for the open questions, and six seconds more each time, before the catalog and the partitions began to forget. Another under that traffic took 45 s in all, and one at rest 24 s. The limit was left as it is.
+
+**IC17: damage noticed late.** A changed file was read only in a round of repair. The next round began five seconds after the last had ended, at a tick of one second, so five seconds could not be kept. Changed files are now read at every tick.
+
+**Rules that were replaced.**
+
+| Promise | It was | It is |
+|---|---|---|
+| 21, 53 | A purge may withdraw only a plan that shows a removed drop | Or one that counts by the table in `removals.md`, and it must withdraw those (308). The disks are searched for given addresses too, in plans' files and as text |
+| 23, K1 | A backup has `backup.json` only if it exits with 0 | Or if it exits with 1 after a fault, and says that the catalog did not answer. It must be a cut all the same |
+| 71 | `healthy` within 60 s of a kill during a restore | Every group healthy and every node ready, with the restore as the only problem |
+| 79 | A load with some of its rows is listed as open | Unless a closing got no answer, and the load then refused a batch and says `complete`. In 4805 a paused node woke, and closed a load that had been opened again |
+| S1 | The read token opens every plan | It gets 403 for what-ifs and their requests. With no schedule and no readable name, the list too gets 403 |
+
+**The check's mistakes.** The first fault for 304 lost a batch and then saved the same drop, so the version had the same drops and digest, and nothing was lost.
+The search of the disks finds a drop in a packed file only on the edge of a bounding box, which its control was not in 4807. It now looks for both coordinates, and is still blind to a drop amid others.
+
+`procedures` and `secured` did not run, and still have their own recorder. The other scenarios did not run either.
+
 ## The check's own mistakes
 
 - The rounds that damage a plan's file took any file in `plans/`, and so could demand the repair of one that no plan lists ([IC12](#ic12-was-no-bug)).
