@@ -122,7 +122,7 @@ class LayersTest {
         "rpc",
         "tls");
     oneWay("raft", "replica", "ratis", "recovery", "transport", "storage");
-    oneWay("solver", "hull", "repair", "anneal", "cover", "state", "index", "greedy");
+    oneWay("solver", "trips", "hull", "repair", "anneal", "cover", "state", "index", "greedy");
     oneWay("bound", "raster", "lattice", "volume", "exact", "lp", "tiling");
     oneWay("search", "workingset", "schedule");
   }

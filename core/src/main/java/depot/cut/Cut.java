@@ -129,7 +129,7 @@ public record Cut(
 
   /// Fetches a summary that a search can do without. It is empty if a partition does not answer,
   /// and the queries stop once it is abandoned.
-  <T> Optional<T> tryFetch(BooleanSupplier abandoned, Function<Cut, T> fetch) {
+  public <T> Optional<T> tryFetch(BooleanSupplier abandoned, Function<Cut, T> fetch) {
     try {
       return Optional.of(
           fetch.apply(

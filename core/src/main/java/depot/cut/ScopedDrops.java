@@ -57,7 +57,12 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, List<Dr
   }
 
   @Override
-  public boolean acceptsWrites() {
+  public int formatLevel() {
+ return all.formatLevel();
+}
+
+@Override
+public boolean acceptsWrites() {
     return all.acceptsWrites();
   }
 

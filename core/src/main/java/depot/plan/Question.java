@@ -172,6 +172,12 @@ public record Question(
     return with(copy -> copy.rules = service);
   }
 
+  /// Gives up this share of the radius, such as 0.05, for a lower mean distance. See
+  /// [ShorterTrips].
+  public Question withShorterTrips(double share) {
+    return withRules(rules.with(new ShorterTrips(share)));
+  }
+
   /// Sets the number of threads. The default of 0 leaves it to the planner.
   public Question withThreads(int count) {
     return with(copy -> copy.effort = effort.withThreads(count));
@@ -359,6 +365,9 @@ public record Question(
     if (from != null) {
       require(from.space() == space, "the sites to start from", from.space(), "of space " + space);
     }
+    refuse(
+        space.axes() > 2 && rules.find(ShorterTrips.class).isPresent(),
+        "shortenTrips is for the plane and the sphere, and cannot be combined with " + space);
     scope.requireAmong(partitions);
     scope.requireIn(space);
   }

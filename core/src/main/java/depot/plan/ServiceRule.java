@@ -5,7 +5,7 @@ package depot.plan;
 ///
 /// A rule is a record of its settings. It computes nothing: the planner and the verifier each have
 /// code of their own for it, and share none.
-public sealed interface ServiceRule permits NearestSite {
+public sealed interface ServiceRule permits NearestSite, ShorterTrips {
   /// What the final pass over the drops found for one rule. A [Plan] has at most one of each type.
   sealed interface Details permits Plan.SiteStatistics {}
 

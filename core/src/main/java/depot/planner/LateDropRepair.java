@@ -117,6 +117,11 @@ final class LateDropRepair {
     return unchangedSites;
   }
 
+  /// For a draft that has given up radius on purpose: the starting sites do not replace it.
+  void forgetUnchangedSites() {
+    unchangedSites = Points.of(problem.space());
+  }
+
   boolean hasSearchEnded() {
     return searchedRadius < Double.POSITIVE_INFINITY;
   }

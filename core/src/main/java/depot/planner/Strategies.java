@@ -1,5 +1,6 @@
 package depot.planner;
 
+import depot.plan.ShorterTrips;
 import depot.geometry.Points;
 import depot.plan.Certificate;
 import depot.plan.Goal;
@@ -28,6 +29,8 @@ final class Strategies {
       strategy =
           switch (rule) {
             case NearestSite _ -> strategy;
+ // Every search for k sites ends by shortening trips, and reads its share there.
+ case ShorterTrips _ -> strategy;
           };
     }
     return strategy;

@@ -1,5 +1,6 @@
 package depot.planner;
 
+import depot.coreset.CountedCells;
 import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.plan.FormatLevel;
@@ -70,7 +71,7 @@ final class TripShortening {
 
   /// The strategy's search for the radius alone, with as many sites as the start has.
   interface RadiusSearcher {
-    Solution shrink(DraftPlan start, double radius, double targetRadius, Cut cut, double seconds);
+    Solution shrink(DraftPlan start, double radius, double targetRadius, Cut cut, NetSource nets, double seconds);
   }
 
   private final StrategyContext context;
@@ -118,7 +119,7 @@ final class TripShortening {
     if (radius == 0 || found.sites().isEmpty() || !isWorth(2 * seconds, auditSeconds, cut, nets)) {
       return Optional.empty();
     }
-    var attempt = new Attempt(found, siteCount, coarseNet(nets), context.deadline().fromNow(seconds));
+    var attempt = new Attempt(found, siteCount, nets, context.deadline().fromNow(seconds));
     // What has been audited is kept if a partition falls silent or time runs out.
     var _ = cut.tryFetch(attempt.deadline::passed, from -> attempt.run(radius, unchanged, from));
     return Optional.ofNullable(attempt.best);
@@ -143,16 +144,18 @@ final class TripShortening {
   private final class Attempt {
     private final DraftPlan found;
     private final Problem problem;
+    private final NetSource nets;
     private final NetSource.Coreset net;
     private final Deadline deadline;
     private final boolean warm = !moves.origin().isEmpty();
     private double costToBeat;
     private @Nullable Solution best;
 
-    Attempt(DraftPlan found, int siteCount, NetSource.Coreset net, Deadline deadline) {
+    Attempt(DraftPlan found, int siteCount, NetSource nets, Deadline deadline) {
       this.found = found;
       this.problem = found.problem().withK(siteCount);
-      this.net = net;
+      this.nets = nets;
+ this.net = coarseNet(nets);
       this.deadline = deadline;
     }
 
@@ -183,7 +186,8 @@ final class TripShortening {
       }
       int cells = Math.clamp((long) CELLS_PER_DEPOT * found.allSites().size(), MIN_CELLS, MAX_CELLS);
       int level = NestedGrid.levelFor(problem.space(), net.error());
-      var costs = new TripCosts(cut.ask(new CountedCellsQuery(problem.space(), level, cells)));
+      CountedCells counted = cut.ask(new CountedCellsQuery(problem.space(), level, cells));
+ var costs = new TripCosts(counted.middles(), counted.weights());
       costToBeat = costs.total(problem.withFixed(start)) * (warm ? 1 - MIN_WARM_TOTAL_GAIN : 1);
       boolean freesSites = limit > far.radius() && !keepsEarlier && !moves.binds();
       Deadline first =
@@ -246,7 +250,7 @@ final class TripShortening {
             startRadius <= limit
                 ? new Solution(start, limit)
                 : searcher.shrink(
-                    draft, startRadius, limit, cut, SEARCH_TIME_SHARE * deadline.secondsLeft());
+                    draft, startRadius, limit, cut, nets, SEARCH_TIME_SHARE * deadline.secondsLeft());
         if (reached.radius() <= limit) {
           enough = reached.sites();
           count -= Math.max(1, (found.sites().size() - count) / 4);

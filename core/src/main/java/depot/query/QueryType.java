@@ -26,7 +26,8 @@ public enum QueryType {
   DENSITY(9, FormatLevel.FIRST, DensityQuery::decode),
   OCCUPANCY(12, FormatLevel.FIRST, OccupancyQuery::decode),
   HULLS(13, FormatLevel.FIRST, HullQuery::decode),
-  OUTERMOST_DROPS(14, FormatLevel.FIRST, OutermostDropsQuery::decode);
+  OUTERMOST_DROPS(14, FormatLevel.FIRST, OutermostDropsQuery::decode),
+  COUNTED_CELLS(15, FormatLevel.RELEASE_0_2, CountedCellsQuery::decode);
 
   /// The types of [FilteredQuery], from the innermost to the outermost.
   static final List<QueryType> FILTERS = List.of(AREA);

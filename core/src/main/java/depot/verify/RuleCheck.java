@@ -1,5 +1,6 @@
 package depot.verify;
 
+import depot.plan.ShorterTrips;
 import depot.geometry.Points;
 import depot.plan.NearestSite;
 import depot.plan.Plan;
@@ -17,9 +18,22 @@ interface RuleCheck {
   /// @param counts how many drops are at each place
   record DropsInScope(int partition, Points places, double[] vectors, long[] counts) {}
 
+  /// For a rule that only steers the search, and adds no statement to a plan.
+  record NoClaim() implements RuleCheck {
+    @Override
+    public void accept(DropsInScope drops) {}
+
+    @Override
+    public void acceptShare(PartialVerification share) {}
+
+    @Override
+    public void report(VerificationErrors errors) {}
+  }
+
   static RuleCheck of(ServiceRule rule, Plan plan) {
     return switch (rule) {
       case NearestSite _ -> new NearestSiteCheck(plan);
+ case ShorterTrips _ -> new NoClaim();
     };
   }
 

@@ -1,6 +1,5 @@
 package depot.solver.trips;
 
-import depot.coreset.CountedCells;
 import depot.geometry.Points;
 import depot.spatial.KdTree;
 import depot.spatial.Vectors;
@@ -15,10 +14,10 @@ public final class TripCosts {
   final long[] weights;
   final KdTree tree;
 
-  public TripCosts(CountedCells counted) {
-    this.middles = counted.middles();
+  public TripCosts(Points middles, long[] weights) {
+    this.middles = middles;
     this.cells = Vectors.of(middles);
-    this.weights = counted.weights();
+    this.weights = weights;
     this.tree = new KdTree(cells);
   }
 

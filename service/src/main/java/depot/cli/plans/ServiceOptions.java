@@ -1,5 +1,9 @@
 package depot.cli.plans;
 
+import picocli.CommandLine.Option;
+import org.jspecify.annotations.Nullable;
+import java.math.BigDecimal;
+import depot.plan.ShorterTrips;
 import depot.files.PolygonReader;
 import depot.formats.DistanceLiteral;
 import depot.geometry.Space;
@@ -17,6 +21,9 @@ import picocli.CommandLine.Mixin;
 final class ServiceOptions {
   @Mixin private ScopeOptions scope = new ScopeOptions();
 
+  @Option(names = "--shorten-trips", paramLabel = "SHARE", description = "Give up this much of the radius, such as 5%%, for a lower mean distance.")
+  private @Nullable String shortenTrips;
+
   private final List<DistanceLiteral> lengths = new ArrayList<>();
 
   /// The lines that a plan's summary and its verification have for its rules.
@@ -26,6 +33,7 @@ final class ServiceOptions {
       lines.addAll(
           switch (rule) {
             case NearestSite _ -> List.<String>of();
+ case ShorterTrips trips -> List.of("  trips        shortened, for up to %s%% more radius".formatted(BigDecimal.valueOf(trips.share()).movePointRight(2).stripTrailingZeros().toPlainString()));
           });
     }
     return lines;
@@ -33,6 +41,9 @@ final class ServiceOptions {
 
   ServiceRules rules() {
     ServiceRules rules = ServiceRules.DEFAULT;
+    if (shortenTrips != null) {
+      rules = rules.with(ShorterTrips.parse(shortenTrips));
+    }
     return rules;
   }
 

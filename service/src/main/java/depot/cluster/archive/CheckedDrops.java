@@ -196,7 +196,12 @@ public final class CheckedDrops implements DropSource {
   }
 
   @Override
-  public boolean acceptsWrites() {
+  public int formatLevel() {
+ return drops.formatLevel();
+}
+
+@Override
+public boolean acceptsWrites() {
     return drops.acceptsWrites();
   }
 

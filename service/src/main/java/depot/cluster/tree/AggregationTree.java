@@ -261,7 +261,12 @@ public final class AggregationTree {
     }
 
     @Override
-    public boolean acceptsWrites() {
+    public int formatLevel() {
+ return topology.map().formatLevel();
+}
+
+@Override
+public boolean acceptsWrites() {
       return true;
     }
 
