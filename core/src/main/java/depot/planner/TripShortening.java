@@ -4,7 +4,6 @@ import depot.coreset.CountedCells;
 import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.plan.FormatLevel;
-import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.ShorterTrips;
 import depot.query.CountedCellsQuery;
@@ -168,15 +167,13 @@ final class TripShortening {
       }
       double limit = limit(far.radius());
       Points start = found.sites();
-      boolean keepsEarlier = false;
-      Plan earlier = context.earlier();
-      if (wasAskedFor() && earlier != null && !unchanged.isEmpty()) {
-        // The earlier sites have had their slack. To grant it again would compound it.
+      double radius = far.radius();
+      if (wasAskedFor() && !unchanged.isEmpty()) {
         AuditFindings theirs = auditor.audit(unchanged, WATCHED_RADII * far.radius());
         if (theirs.radius() <= limit && isAllowed(new Solution(unchanged, theirs.radius()))) {
-          keepsEarlier = true;
           start = unchanged;
-          limit = Math.max(far.radius(), theirs.radius());
+          // An earlier plan has had its share. To grant it again would compound it.
+          limit = context.earlier() == null ? limit : Math.max(radius, theirs.radius());
           far = theirs;
           best = new Solution(start, far.radius());
         }
@@ -189,12 +186,12 @@ final class TripShortening {
       CountedCells counted = cut.ask(new CountedCellsQuery(problem.space(), level, cells));
  var costs = new TripCosts(counted.middles(), counted.weights());
       costToBeat = costs.total(problem.withFixed(start)) * (warm ? 1 - MIN_WARM_TOTAL_GAIN : 1);
-      boolean freesSites = limit > far.radius() && !keepsEarlier && !moves.binds();
+      boolean freesSites = limit > radius && !moves.binds() && (best == null || context.earlier() == null);
       Deadline first =
           freesSites ? deadline.fromNow(FIRST_TIME_SHARE * deadline.secondsLeft()) : deadline;
       improve(start, far, limit, costs, auditor, first);
       if (freesSites) {
-        Optional<Points> fewer = fewerSites(far.radius(), limit, cut);
+        Optional<Points> fewer = fewerSites(radius, limit, cut);
         if (fewer.isPresent() && !deadline.passed()) {
           AuditFindings theirs = auditor.audit(fewer.get(), WATCHED_RADII * limit);
           improve(fewer.get(), theirs, limit, costs, auditor, deadline);

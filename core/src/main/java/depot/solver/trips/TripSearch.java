@@ -1,5 +1,6 @@
 package depot.solver.trips;
 
+import depot.plan.Siting;
 import depot.geometry.Points;
 import depot.search.Auditor;
 import depot.search.Auditor.AuditFindings;
@@ -26,6 +27,9 @@ public final class TripSearch {
 
   /// Unless all drops are known, moves keep this share of the limit in hand for the others.
   private static final double MARGIN_RADII = 0.01;
+
+  /// A site that may stand anywhere would otherwise end on the limit, and be rounded over it.
+  private static final double ROUNDING_RADII = 1e-7;
 
   /// Chords that are equal but for rounding count as a tie. The audit decides.
   private static final double TIE = 1 + 1e-12;
@@ -56,7 +60,8 @@ public final class TripSearch {
     this.auditor = auditor;
     this.limit = limit;
     this.reach = TIE * problem.space().toChord(limit);
-    this.aim = net.error() == 0 ? reach : (1 - MARGIN_RADII) * reach;
+    double exactMargin = problem.siting() instanceof Siting.Anywhere ? ROUNDING_RADII : 0;
+    this.aim = (1 - (net.error() == 0 ? exactMargin : MARGIN_RADII)) * reach;
     this.minGainShare = minGainShare;
     this.known = net.points();
     this.places = new SitePlaces(problem.siting(), net.points(), costs, reach);
