@@ -1,5 +1,6 @@
 package depot.planner;
 
+import depot.plan.Plan;
 import depot.coreset.CountedCells;
 import depot.cut.Cut;
 import depot.geometry.Points;
@@ -59,11 +60,14 @@ final class TripShortening {
 
   private static final int MAX_SEARCHES_WITH_FEWER = 4;
 
-  /// Each search with fewer sites takes this share of the time that is left.
-  private static final double SEARCH_TIME_SHARE = 0.45;
+  /// The searches with fewer sites take this share of the time that is left, and each of them the
+  /// second share of what is left of that.
+  private static final double FEWER_TIME_SHARE = 0.8;
+
+  private static final double SEARCH_TIME_SHARE = 0.55;
 
   /// The sites that the search found get this share, before any search with fewer.
-  private static final double FIRST_TIME_SHARE = 0.15;
+  private static final double FIRST_TIME_SHARE = 0.12;
 
   /// Leaves room for rounding the radius up.
   private static final double ROUNDING = 1 - 1e-6;
@@ -113,14 +117,15 @@ final class TripShortening {
       NetSource nets,
       double auditSeconds,
       double secondsLeft) {
-    double leftOver = question.factor() > 1 ? 0 : MAX_LEFT_OVER_SECONDS;
-    double seconds = Math.min(secondsLeft, Math.max(leftOver, timeShare() * question.seconds()));
+    double leftOver = question.factor() > 1 && !wasAskedFor() ? 0 : MAX_LEFT_OVER_SECONDS;
+ double share = timeShare() / (1 - timeShare()) * context.deadline().secondsElapsed();
+    double seconds = Math.min(secondsLeft, Math.max(leftOver, share));
     if (radius == 0 || found.sites().isEmpty() || !isWorth(2 * seconds, auditSeconds, cut, nets)) {
       return Optional.empty();
     }
     var attempt = new Attempt(found, siteCount, nets, context.deadline().fromNow(seconds));
     // What has been audited is kept if a partition falls silent or time runs out.
-    var _ = cut.tryFetch(attempt.deadline::passed, from -> attempt.run(radius, unchanged, from));
+    var _ = cut.tryFetch(attempt.deadline::passed, from -> attempt.run(radius, unchanged, from, cut));
     return Optional.ofNullable(attempt.best);
   }
 
@@ -158,8 +163,10 @@ final class TripShortening {
       this.deadline = deadline;
     }
 
+    /// @param cut its queries stop when the time is over
+    /// @param searchedCut the same drops for a search, which takes a stopped query for a failure
     /// @return whether it found anything
-    boolean run(double searchedRadius, Points unchanged, Cut cut) {
+    boolean run(double searchedRadius, Points unchanged, Cut cut, Cut searchedCut) {
       Auditor auditor = cut.withFixed(problem.fixed());
       AuditFindings far = auditor.audit(found.sites(), WATCHED_RADII * searchedRadius);
       if (far.violators().isEmpty()) {
@@ -172,11 +179,15 @@ final class TripShortening {
         AuditFindings theirs = auditor.audit(unchanged, WATCHED_RADII * far.radius());
         if (theirs.radius() <= limit && isAllowed(new Solution(unchanged, theirs.radius()))) {
           start = unchanged;
-          // An earlier plan has had its share. To grant it again would compound it.
-          limit = context.earlier() == null ? limit : Math.max(radius, theirs.radius());
           far = theirs;
           best = new Solution(start, far.radius());
         }
+      }
+      Plan earlier = context.earlier();
+      if (earlier != null) {
+        // The search began from sites that have had their share. A second one would compound it.
+        double asBefore = Math.max(earlier.radius(), earlier.factor() * found.certificate().lowerBound());
+        limit = Math.max(far.radius(), best != null ? radius : Math.min(limit, asBefore));
       }
       if (limit == 0 || deadline.passed()) {
         return best != null;
@@ -186,12 +197,12 @@ final class TripShortening {
       CountedCells counted = cut.ask(new CountedCellsQuery(problem.space(), level, cells));
  var costs = new TripCosts(counted.middles(), counted.weights());
       costToBeat = costs.total(problem.withFixed(start)) * (warm ? 1 - MIN_WARM_TOTAL_GAIN : 1);
-      boolean freesSites = limit > radius && !moves.binds() && (best == null || context.earlier() == null);
+      boolean freesSites = limit > radius && !moves.binds() && (best == null || earlier == null);
       Deadline first =
           freesSites ? deadline.fromNow(FIRST_TIME_SHARE * deadline.secondsLeft()) : deadline;
       improve(start, far, limit, costs, auditor, first);
       if (freesSites) {
-        Optional<Points> fewer = fewerSites(radius, limit, cut);
+        Optional<Points> fewer = fewerSites(radius, limit, searchedCut);
         if (fewer.isPresent() && !deadline.passed()) {
           AuditFindings theirs = auditor.audit(fewer.get(), WATCHED_RADII * limit);
           improve(fewer.get(), theirs, limit, costs, auditor, deadline);
@@ -233,9 +244,10 @@ final class TripShortening {
     /// The fewest sites that a few searches bring within the limit, if any does.
     private Optional<Points> fewerSites(double radius, double limit, Cut cut) {
       Points enough = found.sites();
+      Deadline until = deadline.fromNow(FEWER_TIME_SHARE * deadline.secondsLeft());
       int tooFew = 0;
       int count = sitesToReach(limit, enough.size(), radius);
-      for (int i = 0; i < MAX_SEARCHES_WITH_FEWER && !deadline.passed(); i++) {
+      for (int i = 0; i < MAX_SEARCHES_WITH_FEWER && !until.passed(); i++) {
         if (enough.size() - tooFew < 2) {
           break;
         }
@@ -247,7 +259,7 @@ final class TripShortening {
             startRadius <= limit
                 ? new Solution(start, limit)
                 : searcher.shrink(
-                    draft, startRadius, limit, cut, nets, SEARCH_TIME_SHARE * deadline.secondsLeft());
+                    draft, startRadius, limit, cut, nets, SEARCH_TIME_SHARE * until.secondsLeft());
         if (reached.radius() <= limit) {
           enough = reached.sites();
           count -= Math.max(1, (found.sites().size() - count) / 4);

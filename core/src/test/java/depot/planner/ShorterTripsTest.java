@@ -119,7 +119,6 @@ class ShorterTripsTest {
       optimal += ratio < 1.001 ? 1 : 0;
       excess += (ratio - 1) / cases;
     }
-    System.out.println("BRUTE " + share + " " + optimal + " " + excess);
     assertThat(optimal).isGreaterThan(cases * 4 / 5);
     assertThat(excess).isLessThan(0.02);
   }
@@ -160,10 +159,9 @@ class ShorterTripsTest {
       moved += last.movement().moved();
     }
 
-    System.out.println("WARM " + moved + " " + first.radius() + " " + last.radius()+ " " + mean(first.sites(), drops) + " " + mean(last.sites(), drops));
     assertThat(last.radius()).isLessThanOrEqualTo(first.radius());
     assertThat(mean(last.sites(), drops)).isLessThan(1.1 * mean(first.sites(), drops));
-    assertThat(moved).isLessThan(10);
+    assertThat(moved).isZero();
   }
 
   @ParameterizedTest

@@ -228,6 +228,14 @@ class PlanJobRunnerTest {
         .allMatch(label -> label.id() >= first.nextSiteId());
   }
 
+  /// Such a cluster throws rather than send the query for counted cells.
+  @Test
+  void aDefaultQuestionIsAnsweredDuringAnUpgrade() throws Exception {
+    network.setFormatLevel(FormatLevels.RELEASE_0_2 - 1);
+
+    assertThat(planOf(answer("a", Question.of(1, 600))).sites().size()).isOne();
+  }
+
   private void loseFirstPlan() throws Exception {
     String body = ((RequestState.Published) answer("first", QUICK)).plan().header().body();
     for (Member member : network.members()) {
