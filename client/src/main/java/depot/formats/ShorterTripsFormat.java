@@ -25,7 +25,9 @@ final class ShorterTripsFormat implements RuleFormat<ShorterTrips> {
   @Override
   public ShorterTrips read(JsonValue question, Supplier<Space> space) {
     JsonValue share = question.get(FIELD);
-    return share.node().isString() ? ShorterTrips.parse(share.text()) : new ShorterTrips(share.number());
+    return share.node().isString()
+        ? ShorterTrips.parse(share.text())
+        : new ShorterTrips(share.number());
   }
 
   @Override

@@ -57,7 +57,8 @@ public record CountedCells(Space space, int level, double[] boxes, long[] weight
   public Points middles() {
     int axes = space.axes();
     var middles = new double[size() * axes];
-    Arrays.setAll(middles, at -> (boxes[at + at / axes * axes] + boxes[at + (at / axes + 1) * axes]) / 2);
+    Arrays.setAll(
+        middles, at -> (boxes[at + at / axes * axes] + boxes[at + (at / axes + 1) * axes]) / 2);
     return new Points(space, middles);
   }
 

@@ -58,11 +58,11 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, List<Dr
 
   @Override
   public int formatLevel() {
- return all.formatLevel();
-}
+    return all.formatLevel();
+  }
 
-@Override
-public boolean acceptsWrites() {
+  @Override
+  public boolean acceptsWrites() {
     return all.acceptsWrites();
   }
 

@@ -8,7 +8,8 @@ import java.math.BigDecimal;
 ///
 /// @param share 0.05 for 5%
 public record ShorterTrips(double share) implements ServiceRule {
-  private static final String RANGE = "a percentage from 0% to under 100%, such as 5%, or that share, such as 0.05";
+  private static final String RANGE =
+      "a percentage from 0% to under 100%, such as 5%, or that share, such as 0.05";
 
   /// Checks the share.
   public ShorterTrips {
@@ -19,7 +20,10 @@ public record ShorterTrips(double share) implements ServiceRule {
   public static ShorterTrips parse(String text) {
     String number = text.strip();
     Arguments.require(
-        number.matches("(\\d{1,2}(\\.\\d{1,20})? ?%)|0(\\.\\d{1,20})?"), "shortenTrips", text, RANGE);
+        number.matches("(\\d{1,2}(\\.\\d{1,20})? ?%)|0(\\.\\d{1,20})?"),
+        "shortenTrips",
+        text,
+        RANGE);
     var value = new BigDecimal(number.replace("%", "").strip());
     return new ShorterTrips(value.movePointLeft(number.endsWith("%") ? 2 : 0).doubleValue());
   }

@@ -1,12 +1,12 @@
 package depot.planner;
 
-import depot.plan.ShorterTrips;
 import depot.geometry.Points;
 import depot.plan.Certificate;
 import depot.plan.Goal;
 import depot.plan.NearestSite;
 import depot.plan.Question;
 import depot.plan.ServiceRule;
+import depot.plan.ShorterTrips;
 
 /// Chooses the [PlanStrategy] for a question's goal and rules.
 final class Strategies {
@@ -29,8 +29,8 @@ final class Strategies {
       strategy =
           switch (rule) {
             case NearestSite _ -> strategy;
- // Every search for k sites ends by shortening trips, and reads its share there.
- case ShorterTrips _ -> strategy;
+            // Every search for k sites ends by shortening trips, and reads its share there.
+            case ShorterTrips _ -> strategy;
           };
     }
     return strategy;

@@ -1,10 +1,10 @@
 package depot.planner;
 
-import depot.plan.Plan;
 import depot.coreset.CountedCells;
 import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.plan.FormatLevel;
+import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.ShorterTrips;
 import depot.query.CountedCellsQuery;
@@ -74,7 +74,13 @@ final class TripShortening {
 
   /// The strategy's search for the radius alone, with as many sites as the start has.
   interface RadiusSearcher {
-    Solution shrink(DraftPlan start, double radius, double targetRadius, Cut cut, NetSource nets, double seconds);
+    Solution shrink(
+        DraftPlan start,
+        double radius,
+        double targetRadius,
+        Cut cut,
+        NetSource nets,
+        double seconds);
   }
 
   private final StrategyContext context;
@@ -97,7 +103,8 @@ final class TripShortening {
     return rule.isPresent();
   }
 
-  /// How much of its time the search for the radius should leave. None, if that would be too little.
+  /// How much of its time the search for the radius should leave. None, if that would be too
+  /// little.
   double reservedSeconds(double searchSeconds, double auditSeconds, Cut cut, NetSource nets) {
     double seconds = timeShare() * searchSeconds;
     return isWorth(seconds, auditSeconds, cut, nets) ? seconds : 0;
@@ -118,14 +125,15 @@ final class TripShortening {
       double auditSeconds,
       double secondsLeft) {
     double leftOver = question.factor() > 1 && !wasAskedFor() ? 0 : MAX_LEFT_OVER_SECONDS;
- double share = timeShare() / (1 - timeShare()) * context.deadline().secondsElapsed();
+    double share = timeShare() / (1 - timeShare()) * context.deadline().secondsElapsed();
     double seconds = Math.min(secondsLeft, Math.max(leftOver, share));
     if (radius == 0 || found.sites().isEmpty() || !isWorth(2 * seconds, auditSeconds, cut, nets)) {
       return Optional.empty();
     }
     var attempt = new Attempt(found, siteCount, nets, context.deadline().fromNow(seconds));
     // What has been audited is kept if a partition falls silent or time runs out.
-    var _ = cut.tryFetch(attempt.deadline::passed, from -> attempt.run(radius, unchanged, from, cut));
+    var _ =
+        cut.tryFetch(attempt.deadline::passed, from -> attempt.run(radius, unchanged, from, cut));
     return Optional.ofNullable(attempt.best);
   }
 
@@ -159,7 +167,7 @@ final class TripShortening {
       this.found = found;
       this.problem = found.problem().withK(siteCount);
       this.nets = nets;
- this.net = coarseNet(nets);
+      this.net = coarseNet(nets);
       this.deadline = deadline;
     }
 
@@ -186,16 +194,18 @@ final class TripShortening {
       Plan earlier = context.earlier();
       if (earlier != null) {
         // The search began from sites that have had their share. A second one would compound it.
-        double asBefore = Math.max(earlier.radius(), earlier.factor() * found.certificate().lowerBound());
+        double asBefore =
+            Math.max(earlier.radius(), earlier.factor() * found.certificate().lowerBound());
         limit = Math.max(far.radius(), best != null ? radius : Math.min(limit, asBefore));
       }
       if (limit == 0 || deadline.passed()) {
         return best != null;
       }
-      int cells = Math.clamp((long) CELLS_PER_DEPOT * found.allSites().size(), MIN_CELLS, MAX_CELLS);
+      int cells =
+          Math.clamp((long) CELLS_PER_DEPOT * found.allSites().size(), MIN_CELLS, MAX_CELLS);
       int level = NestedGrid.levelFor(problem.space(), net.error());
       CountedCells counted = cut.ask(new CountedCellsQuery(problem.space(), level, cells));
- var costs = new TripCosts(counted.middles(), counted.weights());
+      var costs = new TripCosts(counted.middles(), counted.weights());
       costToBeat = costs.total(problem.withFixed(start)) * (warm ? 1 - MIN_WARM_TOTAL_GAIN : 1);
       boolean freesSites = limit > radius && !moves.binds() && (best == null || earlier == null);
       Deadline first =
@@ -217,23 +227,34 @@ final class TripShortening {
       double factor = question.guaranteedFactor();
       factor = question.factor() > 1 ? Math.min(factor, question.factor()) : factor;
       double asked = radius * (1 + rule.map(ShorterTrips::share).orElse(0.0));
-      return Math.max(radius, Math.min(asked, ROUNDING * factor * found.certificate().lowerBound()));
+      return Math.max(
+          radius, Math.min(asked, ROUNDING * factor * found.certificate().lowerBound()));
     }
 
     private void improve(
-        Points start, AuditFindings far, double limit, TripCosts costs, Auditor auditor, Deadline until) {
+        Points start,
+        AuditFindings far,
+        double limit,
+        TripCosts costs,
+        Auditor auditor,
+        Deadline until) {
       if (until.passed()) {
         return;
       }
       Problem limited = problem.withMaxMoved(Math.max(0, moves.movesLeft(start, far.radius())));
-      new TripSearch(limited, costs, net, auditor, limit, warm ? MIN_WARM_GAIN_SHARE : MIN_GAIN_SHARE)
-          .improve(start, far.violators(), until, solution -> {
-            double cost = costs.total(problem.withFixed(solution.sites()));
-            if (cost < costToBeat && isAllowed(solution)) {
-              costToBeat = cost;
-              best = solution;
-            }
-          });
+      new TripSearch(
+              limited, costs, net, auditor, limit, warm ? MIN_WARM_GAIN_SHARE : MIN_GAIN_SHARE)
+          .improve(
+              start,
+              far.violators(),
+              until,
+              solution -> {
+                double cost = costs.total(problem.withFixed(solution.sites()));
+                if (cost < costToBeat && isAllowed(solution)) {
+                  costToBeat = cost;
+                  best = solution;
+                }
+              });
     }
 
     private boolean isAllowed(Solution solution) {
@@ -265,7 +286,9 @@ final class TripShortening {
           count -= Math.max(1, (found.sites().size() - count) / 4);
         } else {
           tooFew = count;
-          count = Math.min(sitesToReach(limit, count, reached.radius()) + 1, (count + enough.size()) / 2);
+          count =
+              Math.min(
+                  sitesToReach(limit, count, reached.radius()) + 1, (count + enough.size()) / 2);
         }
       }
       return enough.size() < found.sites().size() ? Optional.of(enough) : Optional.empty();

@@ -1,8 +1,8 @@
 package depot.query;
 
-import depot.plan.FormatLevel;
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import depot.plan.FormatLevel;
 import depot.plan.Plan;
 import depot.search.Deadline;
 import java.util.Optional;

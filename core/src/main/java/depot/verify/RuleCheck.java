@@ -1,10 +1,10 @@
 package depot.verify;
 
-import depot.plan.ShorterTrips;
 import depot.geometry.Points;
 import depot.plan.NearestSite;
 import depot.plan.Plan;
 import depot.plan.ServiceRule;
+import depot.plan.ShorterTrips;
 
 /// Checks what a plan says under one of its question's [ServiceRule]s, with none of the planner's
 /// code.
@@ -33,7 +33,7 @@ interface RuleCheck {
   static RuleCheck of(ServiceRule rule, Plan plan) {
     return switch (rule) {
       case NearestSite _ -> new NearestSiteCheck(plan);
- case ShorterTrips _ -> new NoClaim();
+      case ShorterTrips _ -> new NoClaim();
     };
   }
 

@@ -22,6 +22,7 @@ import depot.search.Deadline;
 import depot.spatial.NearestNeighbourIndex;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.SortedSet;
@@ -41,7 +42,14 @@ class ShorterTripsTest {
   private double leastReportedRadius;
 
   @ParameterizedTest
-  @CsvSource({"GEO,anywhere", "GEO,drops", "GEO,candidates", "EUCLIDEAN_2,anywhere", "EUCLIDEAN_2,drops", "EUCLIDEAN_2,candidates"})
+  @CsvSource({
+    "GEO,anywhere",
+    "GEO,drops",
+    "GEO,candidates",
+    "EUCLIDEAN_2,anywhere",
+    "EUCLIDEAN_2,drops",
+    "EUCLIDEAN_2,candidates"
+  })
   void aShareOfTheRadiusBuysShorterTrips(Space space, String siting) {
     Points drops = towns(space, 1);
     Question question =
@@ -83,7 +91,8 @@ class ShorterTripsTest {
     Plan second = plan(drops, question, 5, first);
 
     assertThat(second.radius()).isLessThanOrEqualTo(first.radius());
-    assertThat(second.movement().moved()).isLessThanOrEqualTo(plan(drops, question, 4, first).movement().moved() + 1);
+    assertThat(moved(second))
+        .isLessThanOrEqualTo(moved(plan(drops, question, 4, first)) + 1);
   }
 
   /// All subsets of a few candidates give the least radius, and the least mean within any radius.
@@ -99,7 +108,10 @@ class ShorterTripsTest {
       Points candidates = new Points(space, random.doubles(16, 0, 10).toArray());
       Points places = new Points(space, random.doubles(24, 0, 10).toArray());
       Points drops =
-          places.select(IntStream.range(0, 12).flatMap(i -> IntStream.range(0, 1 << random.nextInt(7)).map(_ -> i)).toArray());
+          places.select(
+              IntStream.range(0, 12)
+                  .flatMap(i -> IntStream.range(0, 1 << random.nextInt(7)).map(_ -> i))
+                  .toArray());
       int k = 1 + random.nextInt(5);
       Question question = Question.of(k, 0.3).withThreads(1).withCandidates(candidates);
 
@@ -108,12 +120,19 @@ class ShorterTripsTest {
       List<Points> subsets =
           IntStream.range(1, 1 << 8)
               .filter(set -> Integer.bitCount(set) == k)
-              .mapToObj(set -> candidates.select(IntStream.range(0, 8).filter(i -> (set >> i & 1) == 1).toArray()))
+              .mapToObj(set ->
+                  candidates.select(
+                      IntStream.range(0, 8).filter(i -> (set >> i & 1) == 1).toArray()))
               .toList();
-      double least = subsets.stream().mapToDouble(sites -> radius(sites, drops)).min().orElseThrow();
+      double least =
+          subsets.stream().mapToDouble(sites -> radius(sites, drops)).min().orElseThrow();
       double limit = least * (1 + share) * (1 + 1e-6);
       double best =
-          subsets.stream().filter(sites -> radius(sites, drops) <= limit).mapToDouble(sites -> mean(sites, drops)).min().orElseThrow();
+          subsets.stream()
+              .filter(sites -> radius(sites, drops) <= limit)
+              .mapToDouble(sites -> mean(sites, drops))
+              .min()
+              .orElseThrow();
       assertThat(plan.radius()).as("seed %s", seed).isLessThanOrEqualTo(limit);
       double ratio = mean(plan.sites(), drops) / best;
       optimal += ratio < 1.001 ? 1 : 0;
@@ -156,7 +175,7 @@ class ShorterTripsTest {
     int moved = 0;
     for (int i = 0; i < 4; i++) {
       last = plan(drops, question, 5, last);
-      moved += last.movement().moved();
+      moved += moved(last);
     }
 
     assertThat(last.radius()).isLessThanOrEqualTo(first.radius());
@@ -170,10 +189,16 @@ class ShorterTripsTest {
     Points drops = towns(PLANE, 3);
     Plan start = plan(drops, ONE_SECOND, 4, null);
 
-    Plan plan = plan(drops, ONE_SECOND.withFrom(start.sites()).withMaxMoved(maxMoved).withShorterTrips(0.5), 5, null);
+    Plan plan =
+        plan(
+            drops,
+            ONE_SECOND.withFrom(start.sites()).withMaxMoved(maxMoved).withShorterTrips(0.5),
+            5,
+            null);
 
-    assertThat(plan.movement().moved()).isLessThanOrEqualTo(maxMoved);
-    assertThat(mean(plan.sites(), drops)).isLessThan((maxMoved == 0 ? 1.05 : 0.9) * mean(start.sites(), drops));
+    assertThat(moved(plan)).isLessThanOrEqualTo(maxMoved);
+    assertThat(mean(plan.sites(), drops))
+        .isLessThan((maxMoved == 0 ? 1.05 : 0.9) * mean(start.sites(), drops));
   }
 
   @Test
@@ -186,23 +211,32 @@ class ShorterTripsTest {
     Plan plan = plan(growing, ONE_SECOND.withShorterTrips(0.15), 5, null);
 
     assertThat(plan.coverage().drops()).isEqualTo(drops.size() + late.size());
-    assertThat(plan.radius()).isBetween(radius(plan.sites(), drops.concat(late)), 1.00001 * radius(plan.sites(), drops.concat(late)));
-    assertThat(mean(plan.sites(), drops)).isLessThan(0.85 * mean(plan(drops, ONE_SECOND, 4, null).sites(), drops));
+    assertThat(plan.radius())
+        .isBetween(
+            radius(plan.sites(), drops.concat(late)),
+            1.00001 * radius(plan.sites(), drops.concat(late)));
+    assertThat(mean(plan.sites(), drops))
+        .isLessThan(0.85 * mean(plan(drops, ONE_SECOND, 4, null).sites(), drops));
   }
 
   @Test
   void eachPlanOfACurveInAnAreaIsShortened() {
     Points drops = towns(PLANE, 5);
     Question curve =
-        Question.sites(List.of(15, 30)).withSeconds(2).withThreads(1)
+        Question.sites(List.of(15, 30))
+            .withSeconds(2)
+            .withThreads(1)
             .withScope(new Scope(List.of(), List.of(Polygon.rectangle(-1, -1, 11, 9)), List.of()));
-    Points inside = drops.select(IntStream.range(0, drops.size()).filter(i -> drops.coordinate(i, 1) < 9).toArray());
+    Points inside =
+        drops.select(
+            IntStream.range(0, drops.size()).filter(i -> drops.coordinate(i, 1) < 9).toArray());
 
     List<Plan> before = plan(drops, curve, 4, null).forEachK();
     List<Plan> asked = plan(drops, curve.withShorterTrips(0.2), 5, null).forEachK();
 
     for (int i = 0; i < 2; i++) {
-      assertThat(mean(asked.get(i).sites(), inside)).isLessThan(0.85 * mean(before.get(i).sites(), inside));
+      assertThat(mean(asked.get(i).sites(), inside))
+          .isLessThan(0.85 * mean(before.get(i).sites(), inside));
     }
   }
 
@@ -219,19 +253,29 @@ class ShorterTripsTest {
   @Test
   void whatIsNotBuiltIsRefusedByName() {
     for (Question question :
-        List.of(Question.fewestSites(1), Question.score(Points.of(PLANE, 0, 0)), Question.sites(1).withOneRound(true))) {
-      assertThatIllegalArgumentException().isThrownBy(() -> question.withShorterTrips(0.05)).withMessageContaining("shortenTrips");
+        List.of(
+            Question.fewestSites(1),
+            Question.score(Points.of(PLANE, 0, 0)),
+            Question.sites(1).withOneRound(true))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> question.withShorterTrips(0.05))
+          .withMessageContaining("shortenTrips");
     }
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> ONE_SECOND.withShorterTrips(0.05).requireCompatible(Space.EUCLIDEAN_3, Set.of(0)))
+        .isThrownBy(
+            () -> ONE_SECOND.withShorterTrips(0.05).requireCompatible(Space.EUCLIDEAN_3, Set.of(0)))
         .withMessageContaining("shortenTrips");
   }
 
   @Test
   void aShareIsAPercentageOrBelowOne() {
-    assertThat(List.of("5%", " 5.0 %", "0.05")).extracting(ShorterTrips::parse).containsOnly(new ShorterTrips(0.05));
+    assertThat(List.of("5%", " 5.0 %", "0.05"))
+        .extracting(ShorterTrips::parse)
+        .containsOnly(new ShorterTrips(0.05));
     for (String text : List.of("5", "1", "100%", "-5%", "5,5%", "NaN", "")) {
-      assertThatIllegalArgumentException().isThrownBy(() -> ShorterTrips.parse(text)).withMessageContaining("such as 5%");
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> ShorterTrips.parse(text))
+          .withMessageContaining("such as 5%");
     }
   }
 
@@ -261,17 +305,32 @@ class ShorterTripsTest {
     leastReportedRadius = Double.POSITIVE_INFINITY;
     return Plans.issued(
         new Planner(new AtLevel(drops, level), PlanPublisher.ALONE, InstantSource.system(), 1)
-            .answer(question.withThreads(1), Deadline.after(question.seconds(), drops.clock), earlier, progress -> leastReportedRadius = Math.min(leastReportedRadius, progress.radius())));
+            .answer(
+                question.withThreads(1),
+                Deadline.after(question.seconds(), drops.clock),
+                earlier,
+                progress ->
+                    leastReportedRadius = Math.min(leastReportedRadius, progress.radius())));
   }
+
+  private static int moved(Plan plan) {
+ return Objects.requireNonNull(plan.movement()).moved();
+}
 
   private static double mean(Points sites, Points drops) {
     var index = new NearestNeighbourIndex(sites);
-    return IntStream.range(0, drops.size()).mapToDouble(i -> index.distance(drops, i)).average().orElseThrow();
+    return IntStream.range(0, drops.size())
+        .mapToDouble(i -> index.distance(drops, i))
+        .average()
+        .orElseThrow();
   }
 
   private static double radius(Points sites, Points drops) {
     var index = new NearestNeighbourIndex(sites);
-    return IntStream.range(0, drops.size()).mapToDouble(i -> index.distance(drops, i)).max().orElseThrow();
+    return IntStream.range(0, drops.size())
+        .mapToDouble(i -> index.distance(drops, i))
+        .max()
+        .orElseThrow();
   }
 
   /// Refuses a query above its format level, as a cluster does.

@@ -32,12 +32,17 @@ class CountedCellsQueryTest {
       var random = new Random(seed);
       var query =
           new CountedCellsQuery(
-              space, seed % 2 == 0 ? NestedGrid.FINEST : 59 * space.axes(), 1 + random.nextInt(200));
+              space,
+              seed % 2 == 0 ? NestedGrid.FINEST : 59 * space.axes(),
+              1 + random.nextInt(200));
       Points all = Points.of(space);
       var results = new ArrayList<CountedCells>(List.of(query.emptyResult()));
       for (int partition = 0; partition < 5; partition++) {
         double[] coordinates =
-            random.ints((1L + random.nextInt(300)) * space.axes(), -30, 30).mapToDouble(i -> i * 0.3).toArray();
+            random
+                .ints((1L + random.nextInt(300)) * space.axes(), -30, 30)
+                .mapToDouble(i -> i * 0.3)
+                .toArray();
         all = all.concat(new Points(space, coordinates));
         CountedCells answer = query.answer(snapshot(new Points(space, coordinates)));
         results.add(query.decodeResult(ByteBuffer.wrap(query.encodeResult(answer))));
@@ -66,7 +71,8 @@ class CountedCellsQueryTest {
 
     CountedCells cells = new AreaFilter(area).around(query).answer(snapshot(drops));
 
-    long inside = new AreaFilter(area).around(new CountQuery(PLANE)).answer(snapshot(drops)).drops();
+    long inside =
+        new AreaFilter(area).around(new CountQuery(PLANE)).answer(snapshot(drops)).drops();
     assertThat(inside).isBetween(1_000L, 4_000L);
     assertThat(Arrays.stream(cells.weights()).sum()).isEqualTo(1_000 * inside);
     assertThat(query.decodeResult(ByteBuffer.wrap(query.encodeResult(cells))).boxes())
@@ -96,7 +102,10 @@ class CountedCellsQueryTest {
   private static CountedCells counted(Points drops, int level) {
     int axes = drops.space().axes();
     List<double[]> sorted =
-        IntStream.range(0, drops.size()).mapToObj(drops::at).sorted((a, b) -> NestedGrid.compare(a, 0, b, 0, axes)).toList();
+        IntStream.range(0, drops.size())
+            .mapToObj(drops::at)
+            .sorted((a, b) -> NestedGrid.compare(a, 0, b, 0, axes))
+            .toList();
     var boxes = new double[2 * axes * drops.size()];
     var weights = new long[drops.size()];
     int cell = -1;
@@ -111,6 +120,9 @@ class CountedCellsQueryTest {
       }
     }
     return new CountedCells(
-        drops.space(), level, Arrays.copyOf(boxes, 2 * axes * (cell + 1)), Arrays.copyOf(weights, cell + 1));
+        drops.space(),
+        level,
+        Arrays.copyOf(boxes, 2 * axes * (cell + 1)),
+        Arrays.copyOf(weights, cell + 1));
   }
 }

@@ -64,11 +64,15 @@ final class KnownDrops {
   /// nothing covers must get no farther.
   Tether tetherOf(double[] site) {
     IntStream.Builder found = IntStream.builder();
-    tree.within(site, 0, reach, drop -> {
-      if (covering[drop] == (drops.squaredChord(drop, site, 0) <= aim * aim ? 1 : 0)) {
-        found.add(drop);
-      }
-    });
+    tree.within(
+        site,
+        0,
+        reach,
+        drop -> {
+          if (covering[drop] == (drops.squaredChord(drop, site, 0) <= aim * aim ? 1 : 0)) {
+            found.add(drop);
+          }
+        });
     int[] held = found.build().toArray();
     double[] chords =
         IntStream.of(held)

@@ -110,7 +110,9 @@ final class SitePlaces {
   /// Projects on to the ball of the most strained drop, again and again.
   private double[] projected(double[] start, KnownDrops.Tether tether) {
     double[] at = start;
-    for (int step = 0, worst; step < MAX_PROJECTIONS && (worst = tether.mostStrained(at)) >= 0; step++) {
+    for (int step = 0, worst;
+        step < MAX_PROJECTIONS && (worst = tether.mostStrained(at)) >= 0;
+        step++) {
       var drop = new double[at.length];
       Vectors drops = tether.drops();
       System.arraycopy(drops.values(), drops.offset(tether.held()[worst]), drop, 0, drop.length);

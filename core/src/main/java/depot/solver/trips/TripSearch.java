@@ -1,7 +1,7 @@
 package depot.solver.trips;
 
-import depot.plan.Siting;
 import depot.geometry.Points;
+import depot.plan.Siting;
 import depot.search.Auditor;
 import depot.search.Auditor.AuditFindings;
 import depot.search.Deadline;
@@ -122,7 +122,8 @@ public final class TripSearch {
     }
     var next =
         relocated.equals(from) ? assignment : costs.new Assignment(problem.withFixed(relocated));
-    return new TripSweep(problem, relocated, moved, costs, next, places, drops, reach, minGain, until)
+    return new TripSweep(
+            problem, relocated, moved, costs, next, places, drops, reach, minGain, until)
         .shift();
   }
 

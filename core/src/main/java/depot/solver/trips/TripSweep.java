@@ -160,7 +160,8 @@ final class TripSweep {
     var openings = new PriorityQueue<>(Comparator.comparingDouble((Opening it) -> -it.gain()));
     double meanStep = assignment.total / problem.k() / OPENINGS_PER_DEPOT;
     for (int[] served : assignment.served) {
-      double cost = IntStream.of(served).mapToDouble(cell -> costs.weights[cell] * chords[cell]).sum();
+      double cost =
+          IntStream.of(served).mapToDouble(cell -> costs.weights[cell] * chords[cell]).sum();
       double step = Math.min(cost / OPENINGS_PER_DEPOT, meanStep);
       double passed = step / 2;
       for (int cell : served) {
@@ -186,7 +187,9 @@ final class TripSweep {
           at,
           0,
           reach,
-          cell -> gain[0] += costs.weights[cell] * Math.max(0, chords[cell] - costs.chord(cell, at, 0)));
+          cell ->
+              gain[0] +=
+                  costs.weights[cell] * Math.max(0, chords[cell] - costs.chord(cell, at, 0)));
       var fresh = new Opening(stale.place(), gain[0]);
       openings.add(fresh);
       if (openings.element().gain() <= fresh.gain()) {

@@ -1,6 +1,5 @@
 package depot.lab.fuzz;
 
-import depot.query.CountedCellsQuery;
 import depot.audit.AuditRequest;
 import depot.coreset.HullExtractor;
 import depot.coreset.ZOrderRange;
@@ -13,6 +12,7 @@ import depot.query.AncestryQuery;
 import depot.query.AreaFilter;
 import depot.query.AuditQuery;
 import depot.query.CountQuery;
+import depot.query.CountedCellsQuery;
 import depot.query.DensityQuery;
 import depot.query.DropLookupQuery;
 import depot.query.HullQuery;

@@ -1,9 +1,5 @@
 package depot.cli.plans;
 
-import picocli.CommandLine.Option;
-import org.jspecify.annotations.Nullable;
-import java.math.BigDecimal;
-import depot.plan.ShorterTrips;
 import depot.files.PolygonReader;
 import depot.formats.DistanceLiteral;
 import depot.geometry.Space;
@@ -12,16 +8,23 @@ import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.ServiceRule;
 import depot.plan.ServiceRules;
+import depot.plan.ShorterTrips;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /// The options that say which drops are to be served and under which [ServiceRules], for every
 /// command that asks or checks a question, and what those commands print of each rule.
 final class ServiceOptions {
   @Mixin private ScopeOptions scope = new ScopeOptions();
 
-  @Option(names = "--shorten-trips", paramLabel = "SHARE", description = "Give up this much of the radius, such as 5%%, for a lower mean distance.")
+  @Option(
+      names = "--shorten-trips",
+      paramLabel = "SHARE",
+      description = "Give up this much of the radius, such as 5%%, for a lower mean distance.")
   private @Nullable String shortenTrips;
 
   private final List<DistanceLiteral> lengths = new ArrayList<>();
@@ -33,7 +36,14 @@ final class ServiceOptions {
       lines.addAll(
           switch (rule) {
             case NearestSite _ -> List.<String>of();
- case ShorterTrips trips -> List.of("  trips        shortened, for up to %s%% more radius".formatted(BigDecimal.valueOf(trips.share()).movePointRight(2).stripTrailingZeros().toPlainString()));
+            case ShorterTrips trips ->
+                List.of(
+                    "  trips        shortened, for up to %s%% more radius"
+                        .formatted(
+                            BigDecimal.valueOf(trips.share())
+                                .movePointRight(2)
+                                .stripTrailingZeros()
+                                .toPlainString()));
           });
     }
     return lines;

@@ -262,11 +262,11 @@ public final class AggregationTree {
 
     @Override
     public int formatLevel() {
- return topology.map().formatLevel();
-}
+      return topology.map().formatLevel();
+    }
 
-@Override
-public boolean acceptsWrites() {
+    @Override
+    public boolean acceptsWrites() {
       return true;
     }
 
