@@ -16,7 +16,9 @@ interface RuleCheck {
   ///
   /// @param vectors of the places, as [ReferenceGeometry#vectors] gives them
   /// @param counts how many drops are at each place
-  record DropsInScope(int partition, Points places, double[] vectors, long[] counts) {}
+  /// @param weights what they weigh there, in thousandths
+  record DropsInScope(
+      int partition, Points places, double[] vectors, long[] counts, long[] weights) {}
 
   /// For a rule that only steers the search, and adds no statement to a plan.
   record NoClaim() implements RuleCheck {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import depot.spatial.ZOrder;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
@@ -117,9 +118,10 @@ class SegmentTest {
   void aMergeRefusesASegmentWhosePlacesAreOutOfOrder() {
     var bytes = new ByteArrayOutputStream();
     var writer =
-        new SegmentWriter(Space.EUCLIDEAN_2, (chunk, length) -> bytes.write(chunk, 0, length));
+        new SegmentWriter(
+            Space.EUCLIDEAN_2, false, (chunk, length) -> bytes.write(chunk, 0, length));
     for (double x : new double[] {1, 3, 2, 4}) {
-      writer.add(new double[] {x, 1}, 0, 1);
+      writer.add(new double[] {x, 1}, 0, 1, Weights.UNIT);
     }
     writer.finish();
     Segment forged = Segment.open(MemorySegment.ofArray(bytes.toByteArray()));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -153,7 +154,7 @@ class StoreLimitsTest {
       Points row = Points.of(SPACE, 1, 2);
       for (int index = 0; index < 40; index++) {
         var part = new BatchPart(StoreFixture.key("" + index, row), 0, 1);
-        rig.store.save(part, Optional.of(new LoadBatch("l", index, 1, "s" + index)), row);
+        rig.store.save(part, Optional.of(new LoadBatch("l", index, 1, "s" + index)), Drops.of(row));
       }
       rig.store.closeLoad("l", EntryRules.STRICT);
 

@@ -8,7 +8,7 @@ import depot.client.LoadClient;
 import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.formats.BadInputException;
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import java.io.IOException;
@@ -38,7 +38,7 @@ final class FileLoads {
   record FilePart(DropFile file, int partition) {}
 
   interface PartSink {
-    void accept(FilePart part, Points rows) throws IOException;
+    void accept(FilePart part, Drops rows) throws IOException;
   }
 
   private record LoadKey(int partition, String id) {}
@@ -48,7 +48,7 @@ final class FileLoads {
   private final DropFiles files;
   private final LiteralLoads earlier;
   private final FileOptions reading;
-  private final Function<DropFiles.Chunk, SortedMap<Integer, Points>> router;
+  private final Function<DropFiles.Chunk, SortedMap<Integer, Drops>> router;
   private final Consumer<DropFiles.Chunk> inspector;
   private final Optional<String> givenId;
   private final Terminal terminal;
@@ -115,6 +115,11 @@ final class FileLoads {
     return copies;
   }
 
+  /// Whether some drop weighs other than 1.
+  boolean isWeighted() {
+    return scans.values().stream().anyMatch(FileScan::isWeighted);
+  }
+
   boolean hasGivenId() {
     return givenId.isPresent();
   }
@@ -152,11 +157,11 @@ final class FileLoads {
         new DropFiles(wanted, files.columns(), true),
         THREADS,
         chunk -> {
-          SortedMap<Integer, Points> byPartition = router.apply(chunk);
+          SortedMap<Integer, Drops> byPartition = router.apply(chunk);
           Objects.requireNonNull(scans.get(chunk.file()))
               .requireUnchanged(chunk.number(), byPartition);
           try {
-            for (Map.Entry<Integer, Points> rows : byPartition.entrySet()) {
+            for (Map.Entry<Integer, Drops> rows : byPartition.entrySet()) {
               var part = new FilePart(chunk.file(), rows.getKey());
               if (parts.contains(part)) {
                 sink.accept(part, rows.getValue());
@@ -169,7 +174,7 @@ final class FileLoads {
   }
 
   /// The same as release 0.1 read them, for those of the parts whose files read otherwise now.
-  void readAsBefore(Set<FilePart> parts, BiConsumer<FilePart, Points> sink) {
+  void readAsBefore(Set<FilePart> parts, BiConsumer<FilePart, Drops> sink) {
     for (DropFile file : filesOf(parts)) {
       if (reading.tally().of(file).interpreted()) {
         earlier.read(
@@ -261,6 +266,10 @@ final class FileLoads {
         } else if (givenId.isPresent()) {
           throw new IllegalArgumentException(
               "%s and %s both have rows for partition %s, and a load is one file's rows; ingest them one at a time, each with its own --load"
+                  .formatted(first.file(), file, partition));
+        } else if (!manifestOf(first).hasSameRowsAs(manifest)) {
+          throw new IllegalArgumentException(
+              "%s and %s have the same places in partition %s, with other weights. If both are to count, ingest them one at a time, each with its own --load"
                   .formatted(first.file(), file, partition));
         } else {
           copies.put(file, first.file());

@@ -8,7 +8,7 @@ import depot.client.ClusterException;
 import depot.client.LoadClient;
 import depot.client.RowHasher;
 import depot.files.DropFile;
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.load.Load;
 import java.io.IOException;
 import java.util.Comparator;
@@ -129,11 +129,12 @@ final class Ingestion {
     }
   }
 
-  /// For each part that begins with all the rows of an earlier load, the longest such load. This
-  /// takes another reading, but only of files that may overlap an open load or a used id.
+  /// For each part that begins with all the rows of an earlier load, whatever their weights, the
+  /// longest such load. This takes another reading, but only of files that may overlap an open load
+  /// or a used id.
   private Map<FilePart, Load> findPrefixes(
       Map<FilePart, LoadCheck> checks,
-      BiConsumer<Set<FilePart>, BiConsumer<FilePart, Points>> reading) {
+      BiConsumer<Set<FilePart>, BiConsumer<FilePart, Drops>> reading) {
     var candidates = new HashMap<FilePart, Map<Load, RowHasher>>();
     checks.forEach((part, check) -> {
       for (Load load : check.possiblePrefixes(files.hasGivenId())) {
@@ -145,13 +146,11 @@ final class Ingestion {
         (part, rows) ->
             candidates
                 .getOrDefault(part, Map.of())
-                .forEach((load, hasher) ->
-                    hasher.add(
-                        rows, Math.clamp(load.manifest().rows() - hasher.rows(), 0, rows.size()))));
+                .forEach((load, hasher) -> hasher.addUpTo(rows, load.manifest().rows())));
     var prefixes = new HashMap<FilePart, Load>();
     candidates.forEach((part, hashers) ->
         hashers.entrySet().stream()
-            .filter(it -> it.getValue().finish().equals(it.getKey().manifest().sha256()))
+            .filter(it -> it.getKey().manifest().hasPlacesOf(it.getValue().finish()))
             .map(Map.Entry::getKey)
             .max(Comparator.comparingLong(load -> load.manifest().rows()))
             .ifPresent(load -> prefixes.put(part, load)));

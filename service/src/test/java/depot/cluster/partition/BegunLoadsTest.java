@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.partition.PartitionReply.Kind;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.load.LoadManifest;
@@ -119,7 +120,7 @@ class BegunLoadsTest {
 
   private Kind save(int load, int index) throws InterruptedException {
     var batch = new Batch.Builder(Space.EUCLIDEAN_2);
-    batch.add(Points.of(Space.EUCLIDEAN_2, load, index));
+    batch.add(Drops.of(Points.of(Space.EUCLIDEAN_2, load, index)));
     return host.save(0, batch.build("a"), new LoadBatch(id(load), index, 1, ""), TIMEOUT).kind();
   }
 
