@@ -16,11 +16,9 @@ import java.util.Arrays;
 /// finest level at which all the drops fit it, in whatever order and tree they were merged.
 ///
 /// @param boxes for each cell, the least coordinate on each axis, then the greatest
-/// @param weights in thousandths of a plain drop
+/// @param weights in the thousandths of [depot.geometry.Weights]
 @SuppressWarnings("ArrayRecordComponent")
 public record CountedCells(Space space, int level, double[] boxes, long[] weights) {
-  private static final long WEIGHT_PER_DROP = 1_000;
-
   public static CountedCells empty(Space space, int level) {
     return new CountedCells(space, level, new double[0], new long[0]);
   }
@@ -86,11 +84,11 @@ public record CountedCells(Space space, int level, double[] boxes, long[] weight
         return;
       }
       if (NestedGrid.splitLevel(node.box(), 0, node.box(), axes, axes) > level) {
-        add(node.box(), 0, axes, WEIGHT_PER_DROP * node.drops());
+        add(node.box(), 0, axes, node.weight());
       } else if (node.isLeaf()) {
         SegmentLeaf leaf = reader.places(node);
         for (int place = 0; place < leaf.size(); place++) {
-          add(leaf.coordinates(), place * axes, place * axes, WEIGHT_PER_DROP * leaf.count(place));
+          add(leaf.coordinates(), place * axes, place * axes, leaf.weight(place));
         }
       } else {
         addSubtree(reader, reader.left(node));

@@ -91,8 +91,7 @@ class ShorterTripsTest {
     Plan second = plan(drops, question, 5, first);
 
     assertThat(second.radius()).isLessThanOrEqualTo(first.radius());
-    assertThat(moved(second))
-        .isLessThanOrEqualTo(moved(plan(drops, question, 4, first)) + 1);
+    assertThat(moved(second)).isLessThanOrEqualTo(moved(plan(drops, question, 4, first)) + 1);
   }
 
   /// All subsets of a few candidates give the least radius, and the least mean within any radius.
@@ -314,8 +313,8 @@ class ShorterTripsTest {
   }
 
   private static int moved(Plan plan) {
- return Objects.requireNonNull(plan.movement()).moved();
-}
+    return Objects.requireNonNull(plan.movement()).moved();
+  }
 
   private static double mean(Points sites, Points drops) {
     var index = new NearestNeighbourIndex(sites);

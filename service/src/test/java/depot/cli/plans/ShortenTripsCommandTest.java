@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShortenTripsCommandTest {
   private static final Path INPUTS =
@@ -21,16 +23,26 @@ class ShortenTripsCommandTest {
   @TempDir Path out;
 
   /// One remote drop sets the radius, whichever plot stands beside North.
-  @Test
-  void aTieGoesToThePlotWithTheParcels() throws IOException {
-    depot("plan", DROPS, COUNTS, "--sites", INPUTS.resolve("ties-plots.csv"), "-k", 2, "--out", out)
+  @ParameterizedTest
+  @ValueSource(strings = {COUNTS, "--weight-column=parcels"})
+  void aTieGoesToThePlotWithTheParcels(String parcels) throws IOException {
+    depot(
+            "plan",
+            DROPS,
+            parcels,
+            "--sites",
+            INPUTS.resolve("ties-plots.csv"),
+            "-k",
+            2,
+            "--out",
+            out)
         .exits(0);
 
     assertThat(Files.readAllLines(out.resolve("sites.csv")))
         .hasSize(3)
         .anyMatch(line -> line.contains(",North,"))
         .anyMatch(line -> line.contains(",City,"));
-    depot("verify", out, DROPS, COUNTS).exits(0);
+    depot("verify", out, DROPS, parcels).exits(0);
   }
 
   @Test
