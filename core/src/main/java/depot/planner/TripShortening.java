@@ -247,7 +247,7 @@ final class TripShortening {
           .improve(
               start,
               far.violators(),
-              until,
+              context.scheduler(until.secondsLeft()),
               solution -> {
                 double cost = costs.total(problem.withFixed(solution.sites()));
                 if (cost < costToBeat && isAllowed(solution)) {
@@ -295,7 +295,7 @@ final class TripShortening {
     }
 
     private static int sitesToReach(double wanted, int sites, double radius) {
-      return (int) Math.ceil(sites * Math.pow(radius / wanted, 1 / RADIUS_PER_SITE));
+      return (int) Math.ceil(sites * StrictMath.pow(radius / wanted, 1 / RADIUS_PER_SITE));
     }
   }
 }

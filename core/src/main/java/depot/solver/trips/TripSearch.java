@@ -4,7 +4,7 @@ import depot.geometry.Points;
 import depot.plan.Siting;
 import depot.search.Auditor;
 import depot.search.Auditor.AuditFindings;
-import depot.search.Deadline;
+import depot.search.schedule.Scheduler;
 import depot.search.NetSource;
 import depot.search.Problem;
 import depot.search.Solution;
@@ -78,22 +78,19 @@ public final class TripSearch {
   /// @param start sites within the limit
   /// @param farDrops what an audit has found of them
   /// @param better gets sites within the limit, each cheaper than the last
-  public void improve(Points start, Points farDrops, Deadline deadline, Consumer<Solution> better) {
+  public void improve(Points start, Points farDrops, Scheduler scheduler, Consumer<Solution> better) {
     known = known.concat(farDrops);
     Points safe = start;
     var assignment = costs.new Assignment(problem.withFixed(safe));
     var moved = new BitSet();
-    double auditSeconds = 0;
-    for (int round = 0; round < MAX_ROUNDS && deadline.secondsLeft() > auditSeconds; round++) {
+    for (int round = 0; round < MAX_ROUNDS && !scheduler.isOver(); round++) {
       // A sweep that is cut short still leaves time for its audits.
-      Points trial = sweep(safe, assignment, moved, deadline.fromNow(deadline.secondsLeft() / 2));
+      Points trial = sweep(safe, assignment, moved, scheduler.share(0.5));
       if (trial.equals(safe)) {
         return;
       }
-      for (int audits = 0; audits < MAX_AUDITS_PER_ROUND && !deadline.passed(); audits++) {
-        double before = deadline.secondsElapsed();
+      for (int audits = 0; audits < MAX_AUDITS_PER_ROUND && !scheduler.isOver(); audits++) {
         AuditFindings found = audit(trial);
-        auditSeconds = deadline.secondsElapsed() - before;
         if (found.radius() > limit) {
           trial = withSitesTakenBack(trial, safe, found.violators());
           continue;
@@ -111,13 +108,13 @@ public final class TripSearch {
     }
   }
 
-  private Points sweep(Points from, TripCosts.Assignment assignment, BitSet moved, Deadline until) {
+  private Points sweep(Points from, TripCosts.Assignment assignment, BitSet moved, Scheduler until) {
     var drops = new KnownDrops(known, assignment.depots, aim, reach);
     double minGain = minGainShare * assignment.total / assignment.depots.size();
     Points relocated =
         new TripSweep(problem, from, moved, costs, assignment, places, drops, reach, minGain, until)
             .relocate();
-    if (until.passed()) {
+    if (until.isOver()) {
       return relocated;
     }
     var next =

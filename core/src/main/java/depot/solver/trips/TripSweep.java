@@ -1,7 +1,7 @@
 package depot.solver.trips;
 
 import depot.geometry.Points;
-import depot.search.Deadline;
+import depot.search.schedule.Scheduler;
 import depot.search.Problem;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -28,7 +28,7 @@ final class TripSweep {
   private final KnownDrops known;
   private final double reach;
   private final double minGain;
-  private final Deadline deadline;
+  private final Scheduler scheduler;
   private final List<Points> sites = new ArrayList<>();
   private final BitSet moved;
 
@@ -43,7 +43,7 @@ final class TripSweep {
       KnownDrops known,
       double reach,
       double minGain,
-      Deadline deadline) {
+      Scheduler scheduler) {
     this.problem = problem;
     this.moved = moved;
     this.costs = costs;
@@ -52,7 +52,7 @@ final class TripSweep {
     this.known = known;
     this.reach = reach;
     this.minGain = minGain;
-    this.deadline = deadline;
+    this.scheduler = scheduler;
     IntStream.range(0, start.size()).forEach(site -> sites.add(start.select(site)));
   }
 
@@ -64,7 +64,7 @@ final class TripSweep {
     for (Closing closing : closings()) {
       int site = closing.site();
       boolean isNew = site >= sites.size();
-      if (deadline.passed()) {
+      if (scheduler.isOver()) {
         break;
       }
       // A loss is right only while the depots that would take the site's cells stay.
@@ -102,7 +102,7 @@ final class TripSweep {
             .sorted(Comparator.comparingDouble(site -> -cost[site]))
             .toList();
     for (int site : order) {
-      if (deadline.passed()) {
+      if (scheduler.isOver()) {
         break;
       }
       if (mayMove(site)) {
@@ -132,7 +132,7 @@ final class TripSweep {
     for (int site = sites.size(); site < problem.k(); site++) {
       closings.add(new Closing(site, 0, new BitSet()));
     }
-    for (int site = 0; site < sites.size() && !deadline.passed(); site++) {
+    for (int site = 0; site < sites.size() && !scheduler.isOver(); site++) {
       if (assignment.depots.size() > 1 && known.tetherOf(vector(site)).isFree()) {
         closings.add(closing(site));
       }
@@ -179,7 +179,7 @@ final class TripSweep {
   /// Lazy greedy: a gain only falls as depots open, so one that is still the greatest when it has
   /// been computed again is the best. Out of time, it gives an opening that gains nothing.
   private Opening refreshBest(PriorityQueue<Opening> openings, double[] chords) {
-    while (!deadline.passed()) {
+    while (!scheduler.isOver()) {
       Opening stale = openings.remove();
       double[] at = SitePlaces.vectorOf(stale.place());
       var gain = new double[1];

@@ -233,7 +233,7 @@ class PlanJobRunnerTest {
   void aDefaultQuestionIsAnsweredDuringAnUpgrade() throws Exception {
     network.setFormatLevel(FormatLevels.RELEASE_0_2 - 1);
 
-    assertThat(planOf(answer("a", Question.of(1, 600))).sites().size()).isOne();
+    assertThat(planOf(answer("a", Question.of(1, 1))).sites().size()).isOne();
   }
 
   private void loseFirstPlan() throws Exception {
