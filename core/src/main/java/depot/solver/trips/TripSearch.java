@@ -4,10 +4,10 @@ import depot.geometry.Points;
 import depot.plan.Siting;
 import depot.search.Auditor;
 import depot.search.Auditor.AuditFindings;
-import depot.search.schedule.Scheduler;
 import depot.search.NetSource;
 import depot.search.Problem;
 import depot.search.Solution;
+import depot.search.schedule.Scheduler;
 import depot.spatial.NearestNeighbourIndex;
 import java.util.BitSet;
 import java.util.function.Consumer;
@@ -78,7 +78,8 @@ public final class TripSearch {
   /// @param start sites within the limit
   /// @param farDrops what an audit has found of them
   /// @param better gets sites within the limit, each cheaper than the last
-  public void improve(Points start, Points farDrops, Scheduler scheduler, Consumer<Solution> better) {
+  public void improve(
+      Points start, Points farDrops, Scheduler scheduler, Consumer<Solution> better) {
     known = known.concat(farDrops);
     Points safe = start;
     var assignment = costs.new Assignment(problem.withFixed(safe));
@@ -108,7 +109,8 @@ public final class TripSearch {
     }
   }
 
-  private Points sweep(Points from, TripCosts.Assignment assignment, BitSet moved, Scheduler until) {
+  private Points sweep(
+      Points from, TripCosts.Assignment assignment, BitSet moved, Scheduler until) {
     var drops = new KnownDrops(known, assignment.depots, aim, reach);
     double minGain = minGainShare * assignment.total / assignment.depots.size();
     Points relocated =

@@ -1,8 +1,8 @@
 package depot.solver.trips;
 
 import depot.geometry.Points;
-import depot.search.schedule.Scheduler;
 import depot.search.Problem;
+import depot.search.schedule.Scheduler;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
