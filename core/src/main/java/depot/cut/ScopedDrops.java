@@ -57,6 +57,11 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, List<Dr
   }
 
   @Override
+  public int formatLevel() {
+    return all.formatLevel();
+  }
+
+  @Override
   public boolean acceptsWrites() {
     return all.acceptsWrites();
   }
