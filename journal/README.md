@@ -85,6 +85,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Plans on distributions that the searches were not tuned to](decisions/shapes.md) | Twenty-one terrains; audits look sites up where they outnumber the drops |
 | [Sharing a planner](decisions/sharing-a-planner.md) | Slots with a fixed share of the heap |
 | [Cancelling queries, and sharing a node's cores between them](decisions/sharing-query-cores.md) | A yield point in the segment reader, and fair queueing between plans |
+| [Shorter trips](decisions/shorter-trips.md) |  |
 | [A deterministic simulation](decisions/simulation.md) | Real nodes on virtual threads in simulated time; why the JDK is patched; the bugs that it found |
 | [One counter of site ids, and keyed names for series](decisions/site-ids.md) | N6, TL2. Planners lease blocks of ids from the catalog; a restore skips ahead by the clock. |
 | [Sites at drops, in a volume](decisions/sites-at-drops.md) | A query for the nearest drops, and annealing from drop to drop |
@@ -99,6 +100,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Verifying solid discs](decisions/verifying-discs.md) | A Taylor bound on the discs' weight, and a tree of regions for their holes |
 | [Old versions must not hold compaction back](decisions/versions-under-compaction.md) | Merges mostly ignore pins, and one file serves many versions |
 | [Warm plans on a cluster](decisions/warm-plans.md) | Cached nets are used without a refresh, moving sites is penalised, and dense drops are annealed with a price on moves |
+| [Weights and counts of drops](decisions/weights.md) |  |
 | [Zones](decisions/zones.md) | Spread first, rebuild a lost zone slowly, and query the planner's own zone |
 
 ## Bugs
