@@ -4,6 +4,7 @@ import depot.geometry.Points;
 import depot.plan.NearestSite;
 import depot.plan.Plan;
 import depot.plan.ServiceRule;
+import depot.plan.ShorterTrips;
 
 /// Checks what a plan says under one of its question's [ServiceRule]s, with none of the planner's
 /// code.
@@ -19,9 +20,22 @@ interface RuleCheck {
   record DropsInScope(
       int partition, Points places, double[] vectors, long[] counts, long[] weights) {}
 
+  /// For a rule that only steers the search, and adds no statement to a plan.
+  record NoClaim() implements RuleCheck {
+    @Override
+    public void accept(DropsInScope drops) {}
+
+    @Override
+    public void acceptShare(PartialVerification share) {}
+
+    @Override
+    public void report(VerificationErrors errors) {}
+  }
+
   static RuleCheck of(ServiceRule rule, Plan plan) {
     return switch (rule) {
       case NearestSite _ -> new NearestSiteCheck(plan);
+      case ShorterTrips _ -> new NoClaim();
     };
   }
 

@@ -12,6 +12,7 @@ import depot.query.AncestryQuery;
 import depot.query.AreaFilter;
 import depot.query.AuditQuery;
 import depot.query.CountQuery;
+import depot.query.CountedCellsQuery;
 import depot.query.DensityQuery;
 import depot.query.DropLookupQuery;
 import depot.query.HullQuery;
@@ -89,6 +90,7 @@ public final class QueryTargets {
     }
     for (Space space : Space.values()) {
       queries.add(new DensityQuery(space, 0.25, 16));
+      queries.add(new CountedCellsQuery(space, NestedGrid.FINEST, 16));
       if (space.axes() == 2) {
         queries.add(new OccupancyQuery(space, 134, List.of(0L, -1L), Coverage.NONE));
         queries.add(new HullQuery(space, 1, HullExtractor.ALL_SLICES, Coverage.NONE));

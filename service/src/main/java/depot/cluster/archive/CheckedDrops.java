@@ -196,6 +196,11 @@ public final class CheckedDrops implements DropSource {
   }
 
   @Override
+  public int formatLevel() {
+    return drops.formatLevel();
+  }
+
+  @Override
   public boolean acceptsWrites() {
     return drops.acceptsWrites();
   }
