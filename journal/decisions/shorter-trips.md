@@ -38,3 +38,6 @@ Against brute force, on 150 cases of 8 candidates and 12 weighted places: the ra
 
 **Warm plans.** A search from shortened sites does not win all of the share back, so granting it again would raise the radius from plan to plan. An earlier plan's sites stay while they are within the share,
 and otherwise the limit is no more than that plan's radius or factor. A series that began with no slack therefore gets none until `--fresh`. Sites given by `--from` have no such history, and do get the share again.
+
+**Late drops.** They may need the slack that went to the mean, and the repair ignores a growth under 0.3% and has little time. So a default plan goes back to the search's own sites if those are over 0.1% better on the final cut.
+That does not make it equal to a plan without the step, whose repair starts elsewhere: of 24 plans of 20 sites with 2% of late drops, measured without this, five were up to 0.8% worse and two up to 0.7% better. Three of the five were run with it, and stayed as they were.

@@ -80,6 +80,9 @@ final class LateDropRepair {
   /// A warm plan's sites before any change, once a search has started from them.
   private Points unchangedSites;
 
+  /// The search's sites before their slack went to shorter trips. Late drops may need that slack.
+  private Points unshortenedSites;
+
   private Coverage searchedCoverage = Coverage.NONE;
 
   /// What the latest search reached on its own cut.
@@ -97,6 +100,7 @@ final class LateDropRepair {
     this.limit = drafts.limit();
     this.problem = exchange.problem();
     this.unchangedSites = Points.of(problem.space());
+    this.unshortenedSites = unchangedSites;
   }
 
   int spareSites() {
@@ -120,6 +124,11 @@ final class LateDropRepair {
   /// For a draft that has given up radius on purpose: the starting sites do not replace it.
   void forgetUnchangedSites() {
     unchangedSites = Points.of(problem.space());
+  }
+
+  /// For a draft whose shorter trips may cost no radius: these sites replace it if they do.
+  void setUnshortenedSites(Points sites) {
+    unshortenedSites = sites;
   }
 
   boolean hasSearchEnded() {
@@ -167,6 +176,7 @@ final class LateDropRepair {
     drafts.keep(filled);
     spareSites = filled.sites().size() - best.sites().size();
     displacedSites = 0;
+    unshortenedSites = Points.of(problem.space());
     searchedCoverage = cut.coverage();
     // An interrupted search may have left one, of drops that this cut lacks.
     drafts.keepForAnyCentre(Certificate.none(problem.space()), searchedCoverage);
@@ -191,7 +201,9 @@ final class LateDropRepair {
     } else if (inHaste) {
       audited = drafts.keepAndTally(absorbing(lateDrops(cut), last, cut), cut);
     } else {
-      audited = orUnchanged(withLateDrops(last, cut), cut);
+      audited = withLateDrops(last, cut);
+      audited = orBackTo(unshortenedSites, audited, audited.radius() / REPAIRED_GROWTH, cut);
+      audited = orUnchanged(audited, cut);
       drafts.keep(audited.draft());
     }
     evaluated = true;
@@ -238,23 +250,30 @@ final class LateDropRepair {
   }
 
   /// Goes back to the sites that the plan started from if they are better. Setting spare sites
-  /// aside leaves gaps, which a short search may not close. The cheapest tests come first.
+  /// aside leaves gaps, which a short search may not close.
   private AuditedDraft orUnchanged(AuditedDraft changed, Cut cut) {
-    double radius = changed.radius();
-    DraftPlan unchanged = changed.draft().withSites(unchangedSites);
-    if (unchangedSites.isEmpty()
-        || !cut.descendsFrom(searchedCoverage)
-        || (earlier != null
+    boolean knownNoBetter =
+        !unchangedSites.isEmpty()
+            && earlier != null
             && cut.descendsFrom(earlier.coverage())
-            && earlier.radius() >= Rounding.radiusUp(radius))
-        || exchange.radius(unchangedSites, changed.tally().drops(problem.space())) >= radius
-        || cut.audit(unchanged.allSites(), radius).radius() > radius) {
+            && earlier.radius() >= Rounding.radiusUp(changed.radius());
+    return knownNoBetter ? changed : orBackTo(unchangedSites, changed, changed.radius(), cut);
+  }
+
+  /// Goes back to some sites of the searched cut, if there are any and they are within a radius.
+  /// The cheapest tests come first.
+  private AuditedDraft orBackTo(Points sites, AuditedDraft changed, double radius, Cut cut) {
+    DraftPlan former = changed.draft().withSites(sites);
+    if (sites.isEmpty()
+        || !cut.descendsFrom(searchedCoverage)
+        || exchange.radius(sites, changed.tally().drops(problem.space())) >= radius
+        || cut.audit(former.allSites(), radius).radius() > radius) {
       return changed;
     }
-    AuditResult tally = cut.tally(unchanged.allSites());
+    AuditResult tally = cut.tally(former.allSites());
     spareSites = 0;
     searchedRadius = tally.radius();
-    return new AuditedDraft(unchanged, tally);
+    return new AuditedDraft(former, tally);
   }
 
   private boolean hasGrown(AuditedDraft audited) {

@@ -218,6 +218,19 @@ class ShorterTripsTest {
         .isLessThan(0.85 * mean(plan(drops, ONE_SECOND, 4, null).sites(), drops));
   }
 
+  /// The heavy end draws its site away from the place where a late drop falls.
+  @Test
+  void byDefaultLateDropsGetTheSlackBack() {
+    Points drops = Points.of(PLANE, 0, 0, 100, 0, 104, 0).select(0, 2, 1, 1, 1, 1, 1, 1);
+    Question question = Question.of(2, 1).withCandidates(Points.of(PLANE, -10, 0, 100, 0, 104, 0));
+    var growing = new GrowingDrops(drops, Segment.of(drops), 0.001);
+    growing.saveDuringNextSearch(Points.of(PLANE, 110.02, 0));
+
+    assertThat(plan(drops, question, 4, null).sites().coordinates()).contains(104.0);
+    assertThat(plan(drops, question, 5, null).sites().coordinates()).contains(100.0);
+    assertThat(plan(growing, question, 5, null).radius()).isBetween(10.0, 10.001);
+  }
+
   @Test
   void eachPlanOfACurveInAnAreaIsShortened() {
     Points drops = towns(PLANE, 5);
