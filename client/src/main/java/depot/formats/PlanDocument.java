@@ -4,6 +4,7 @@ import static depot.formats.BadInputException.quote;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Demand;
@@ -16,6 +17,7 @@ import depot.plan.Scope;
 import depot.plan.SiteLabel;
 import depot.plan.SuspectSite;
 import depot.verify.Verifier;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,6 +57,7 @@ record PlanDocument(
     Optional<List<OpenLoad>> openLoads,
     Optional<Boolean> exact,
     long drops,
+    Optional<BigDecimal> weight,
     Optional<Long> leftOut,
     Optional<Long> rejectedRows,
     double radius,
@@ -140,6 +143,7 @@ record PlanDocument(
       Optional<Long> drops,
       Optional<Double> radius,
       Optional<Boolean> fixed,
+      Optional<BigDecimal> weight,
       Optional<Double> nearestDrop,
       Optional<String> town,
       Optional<Long> townDistance,
@@ -160,6 +164,7 @@ record PlanDocument(
           statistics.map(all -> all.drops()[site]),
           statistics.map(all -> all.radii()[site]),
           onlyIf(site < plan.fixedSites(), true),
+          plan.weight(site),
           statistics
               .filter(all -> all.drops()[site] > 0)
               .map(Plan.SiteStatistics::nearest)
@@ -170,7 +175,10 @@ record PlanDocument(
     }
 
     boolean hasStatistics() {
-      return drops.isPresent() || radius.isPresent() || nearestDrop.isPresent();
+      return drops.isPresent()
+          || radius.isPresent()
+          || weight.isPresent()
+          || nearestDrop.isPresent();
     }
 
     SiteLabel toLabel(int site) {
@@ -198,6 +206,7 @@ record PlanDocument(
         Optional.of(plan.coverage().openLoads()),
         Optional.of(plan.statistics() != null),
         plan.coverage().drops(),
+        plan.weight(),
         onlyIf(scope.hasArea(), plan.dropsLeftOut()),
         plan.rejectedRows().stream().boxed().findAny(),
         plan.radius(),
@@ -404,12 +413,35 @@ record PlanDocument(
         counts,
         radii,
         nearest,
-        distances.orElse(null));
+        distances.orElse(null),
+        weight.isEmpty() && sites.stream().allMatch(site -> site.weight().isEmpty())
+            ? null
+            : IntStream.range(0, sites.size())
+                .mapToLong(
+                    site -> thousandths("sites[" + site + "].weight", sites.get(site).weight()))
+                .toArray());
+  }
+
+  private static long thousandths(String path, Optional<BigDecimal> weight) {
+    try {
+      return required(path, weight).scaleByPowerOfTen(3).longValueExact();
+    } catch (ArithmeticException _) {
+      throw mustBe(path, "a weight with at most three decimals", weight.orElseThrow());
+    }
   }
 
   private void compareDerivedFields(Plan plan) {
     requireEqual("k", k, plan.k(), "the question's ");
     requireEqual("drops", drops, plan.coverage().drops(), "the partitions' total of ");
+    Plan.SiteStatistics served = plan.statistics();
+    if (weight.isPresent() || plan.weight().isPresent()) {
+      long total = served == null ? 0 : Arrays.stream(served.weightsInThousandths()).sum();
+      requireEqual(
+          "weight",
+          Weights.decimal(thousandths("weight", weight)),
+          Weights.decimal(total),
+          "the sites' total of ");
+    }
     if (complete != plan.complete()) {
       String expected = "%s when %s partitions are missing".formatted(!complete, missing.size());
       throw mustBe("complete", expected, complete);

@@ -5,7 +5,7 @@ import depot.formats.ColumnMapping;
 import depot.formats.CsvBlockReader;
 import depot.formats.RowRules;
 import depot.formats.RowText;
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,8 +47,8 @@ public record DropFiles(
   public record Chunk(
       DropFile file,
       long number,
-      Points drops,
-      SortedMap<Integer, Points> byPartition,
+      Drops drops,
+      SortedMap<Integer, Drops> byPartition,
       long bytes,
       List<RowText> texts,
       int[] partitions,
@@ -142,9 +142,10 @@ public record DropFiles(
   }
 
   /// The same files read as tables: in order, with every field, and each row once whatever its
-  /// count.
+  /// count or its weight.
   public DropFiles asTables() {
-    return new DropFiles(byPartition, columns.withCount(Optional.empty()), true, true);
+    return new DropFiles(
+        byPartition, columns.withCount(Optional.empty()).withWeight(Optional.empty()), true, true);
   }
 
   /// The size of all the files; a pipe counts as nothing.
