@@ -80,9 +80,14 @@ class ClusterTest(unittest.TestCase):
                 self.cluster.ingest(frame[["lat", "lon"]], 0)
             retract = [*DEPOT, "retract", str(file), "--weight-column=count", "--url", URL]
             self.assertIn("Retracted 4 drops", subprocess.check_output(retract, text=True))
-        for bad in (0, -1, 0.0005, 1.2345, 1e12, float("inf")):
+        for bad in (0, -1, 0.0005, 1.2345, 524288.0625, 1e12, float("inf")):
             with self.assertRaisesRegex(ValueError, "weight of row 0"):
                 self.cluster.ingest([[1.0, 2.0]], 0, weights=[bad])
+
+    def test_a_large_float_weighs_its_shortest_decimal(self):
+        place = [[1.25, 2.75]]
+        self.assertEqual(self.cluster.ingest(place, 0, weights=np.float32([1048576.1])), 1)
+        self.assertEqual(self.cluster.ingest(place, 0, weights=[1048576.1]), 0)
 
     def test_depots_keep_their_codes_and_a_swapped_one_draws_a_warning(self):
         self.cluster.ingest([[60.0, 10.0], [60.0, 11.0]], 0, load="pair")

@@ -20,6 +20,7 @@ _MAX_MAGNITUDE = 1e18
 _UNIT = 1000
 _MAX_THOUSANDTHS = 400_000_000_000 * _UNIT
 _WEIGHT_ROUNDING_ERROR = 1e-6
+_MAX_WRITTEN_BINARY_PLACES = 6
 _PLACES_HEX_DIGITS = 32
 
 MEDIA_TYPE = "application/vnd.depot.drops"
@@ -117,7 +118,9 @@ def to_thousandths(drops: Any, weights: Any, rows: int) -> np.ndarray:
         raise ValueError(f"expected a weight for each of {rows} rows, not the shape {given.shape}")
     given = np.clip(np.where(np.isnan(given), 1.0, given), 0, _MAX_THOUSANDTHS)
     # As in depot's files, a float stands for its shortest decimal.
-    single = ~_is_whole(given * _UNIT) & (given.astype(np.float32) == given)
+    widened = ~_is_whole(given * _UNIT) & (given * 2**_MAX_WRITTEN_BINARY_PLACES % 1 != 0)
+    declared = np.asarray(weights).dtype == np.float32
+    single = (declared | widened) & (given.astype(np.float32) == given)
     given[single] = given[single].astype(np.float32).astype(str).astype(float)
     scaled = np.rint(given * _UNIT)
     allowed = _is_whole(given * _UNIT) & (scaled > 0) & (scaled <= _MAX_THOUSANDTHS)

@@ -56,5 +56,6 @@ pq.write_table(pa.table({"x": same, "y": same, "z": same, "w": same}), "huge-pag
 
 pq.write_table(pa.table({"lat": [1, 2, 3], "lon": [4, 5, 6], "double": [0.1, None, 12.3],
                          "single": pa.array([0.1, None, 12.3], pa.float32()),
+                         "large": pa.array([200000.1, None, 1048576.1], pa.float32()),
                          "decimal": pa.array(["0.1", None, "12.3"]).cast(pa.decimal128(9, 3)),
                          "text": ["0.1", "", "12.3"]}), "weights.parquet")

@@ -97,7 +97,7 @@ public final class CertificateCsv {
       if (column < 0) {
         throw new BadInputException(header.source(), 1, "there is no column '" + columnName + "'");
       }
-      return CsvRowParser.parse(header, block, column, values);
+      return CsvRowParser.parse(header, block, RowRules.OWN_FILES, column, values);
     }
 
     double[] lengths(String columnName) {

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /// Decides whether a CSV file's points are in its columns of numbers or in a column of
@@ -71,12 +72,41 @@ record CsvGeometryColumns(String source, List<String> names, List<List<String>> 
         .orElseGet(() -> read(column, asked.withAxes(axesOf(column, false)), false));
   }
 
+  /// Columns `x,y` that are no degrees declare no system, so nothing shows whether they or a
+  /// geometry in degrees were meant.
+  ///
+  /// @param chosen what [#choose] gave, with its layout
+  void requireUnambiguous(ColumnHeader chosen) {
+    if (chosen.namedByUser()
+        || !chosen.layout().readsGeometry()
+        || ColumnHeader.inferSpace(names).isEmpty()) {
+      return;
+    }
+    int column = chosen.layout().geometryColumn();
+    if (GeometryText.parse(firstValue(column), false) instanceof GeometryValue.Point point
+        && point.fitsDegrees()
+        && Math.hypot(firstNumber("x") - point.x(), firstNumber("y") - point.y()) > 0) {
+      String name = names.get(column);
+      throw new BadInputException(
+          source,
+          0,
+          "it has x,y on a plane, and also degrees in %s; read the columns with --columns %s, or the geometry with --columns lon=%s.x,lat=%s.y"
+              .formatted(
+                  quote(name),
+                  ColumnHeader.inferSpace(names).orElseThrow().axisNames().stream()
+                      .map(axis -> axis + "=" + axis)
+                      .collect(Collectors.joining(",")),
+                  name,
+                  name),
+          Fault.DOUBT);
+    }
+  }
+
   /// If `x,y` are degrees too, they are read as `lat,lon` would be, and so compared with the
   /// geometry. Surveyors call the latitude `x`.
   private Optional<TreeMap<String, String>> xyInDegrees(int geometry) {
-    List<String> canonical = names.stream().map(ColumnHeader::canonicalName).toList();
-    double x = firstNumber(canonical.indexOf("x"));
-    double y = firstNumber(canonical.indexOf("y"));
+    double x = firstNumber("x");
+    double y = firstNumber("y");
     if (!(GeometryText.parse(firstValue(geometry), false) instanceof GeometryValue.Point point)
         || !point.fitsDegrees()
         || !PositionResolver.lookLikeDegrees(x, y)) {
@@ -88,7 +118,8 @@ record CsvGeometryColumns(String source, List<String> names, List<List<String>> 
         new TreeMap<>(Map.of("lon", swapped ? "y" : "x", "lat", swapped ? "x" : "y")));
   }
 
-  private double firstNumber(int column) {
+  private double firstNumber(String axis) {
+    int column = names.stream().map(ColumnHeader::canonicalName).toList().indexOf(axis);
     char[] text = firstValue(column).replace(',', '.').toCharArray();
     return CsvRowParser.parseDecimal(text, 0, text.length);
   }

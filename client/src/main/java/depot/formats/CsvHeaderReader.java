@@ -73,6 +73,7 @@ final class CsvHeaderReader {
     // A line of two names or more is a likelier header than any row below it.
     boolean mayBeHeader = mostNames < 2;
     ColumnHeader widest = null;
+    List<List<String>> widestRows = List.of();
     for (char separator : separators) {
       List<CsvRecord> rows = firstRows(text, separator);
       if (rows.isEmpty()) {
@@ -89,6 +90,7 @@ final class CsvHeaderReader {
         ColumnHeader header = headerOf(fields, separator, line, offset);
         if (widest == null || header.names().size() > widest.names().size()) {
           widest = header;
+          widestRows = fields;
         }
       } catch (BadInputException bad) {
         long names = fields.getFirst().stream().filter(name -> !name.isBlank()).count();
@@ -98,12 +100,18 @@ final class CsvHeaderReader {
         }
       }
     }
+    if (widest != null) {
+      geometryOf(widestRows).requireUnambiguous(widest);
+    }
     return widest;
   }
 
+  private CsvGeometryColumns geometryOf(List<List<String>> rows) {
+    return new CsvGeometryColumns(source, rows.getFirst(), rows.subList(1, rows.size()));
+  }
+
   private ColumnHeader headerOf(List<List<String>> rows, char separator, int line, int offset) {
-    List<List<String>> sample = rows.subList(1, rows.size());
-    var geometry = new CsvGeometryColumns(source, rows.getFirst(), sample);
+    CsvGeometryColumns geometry = geometryOf(rows);
     CsvGeometryColumns.Choice choice =
         rules.literal() ? geometry.ignore(columns) : geometry.choose(columns, rules.planar());
     return choice
@@ -113,7 +121,7 @@ final class CsvHeaderReader {
                 separator,
                 line,
                 offset,
-                decimalMark(choice.header(), sample, separator),
+                decimalMark(choice.header(), geometry.sample(), separator),
                 choice.column(),
                 choice.ordinateByAxis()));
   }

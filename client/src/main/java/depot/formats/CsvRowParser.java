@@ -109,10 +109,12 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   /// @param extras gets the text of `extraColumn` in each row, and may throw
   ///   [NumberFormatException] to say what is wrong with it
   static Points parse(
-      ColumnHeader header, CsvBlock block, int extraColumn, Consumer<String> extras) {
-    var parser =
-        new CsvRowParser(
-            header, block, RowRules.OWN_FILES, extraColumn, extras, new AmbiguityCheck());
+      ColumnHeader header,
+      CsvBlock block,
+      RowRules rules,
+      int extraColumn,
+      Consumer<String> extras) {
+    var parser = new CsvRowParser(header, block, rules, extraColumn, extras, new AmbiguityCheck());
     return parse(parser, block).drops().places();
   }
 

@@ -19,7 +19,7 @@ final class DropCounts {
   }
 
   /// @throws BadInputException at the first row whose count is not 1
-  static void requireOnes(ColumnHeader header, CsvBlock block) {
+  static void requireOnes(ColumnHeader header, CsvBlock block, RowRules rules) {
     for (int column = 0; column < header.names().size(); column++) {
       String name = header.names().get(column);
       if (isCount(name) && header.slotByColumn()[column] < 0) {
@@ -27,6 +27,7 @@ final class DropCounts {
             CsvRowParser.parse(
                 header,
                 block,
+                rules,
                 column,
                 value ->
                     objection(name, value)
@@ -37,9 +38,9 @@ final class DropCounts {
     }
   }
 
-  /// Why a count cannot be ignored; empty if it is 1, or blank.
+  /// Why a count cannot be ignored; empty if it is 1, or blank. `1.000` may be a thousand.
   static Optional<String> objection(String name, String value) {
-    return value.equals("1") || value.strip().matches("(1([.,]0)?)?")
+    return value.equals("1") || value.strip().matches("(1([.,](0|00|0000+))?)?")
         ? Optional.empty()
         : Optional.of(
             "%s is %s, but each row of a batch is one drop. Repeat the row, or use 'depot ingest --count-column'; if it is no number of drops, leave it out"

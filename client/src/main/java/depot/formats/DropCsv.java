@@ -53,7 +53,7 @@ public final class DropCsv {
         for (var block = blocks.next(buffer); block.isPresent(); block = blocks.next(buffer)) {
           block.get().unwrittenPart(source).ifPresent(ambiguity::noteSwallowedRow);
           sink.accept(CsvRowParser.parse(header, block.get(), rules, ambiguity).drops());
-          DropCounts.requireOnes(header, block.get());
+          DropCounts.requireOnes(header, block.get(), rules);
         }
       } catch (BadInputException bad) {
         throw bad.below(header);

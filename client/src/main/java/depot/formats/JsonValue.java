@@ -19,6 +19,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonParserDelegate;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MapperFeature;
@@ -89,8 +90,8 @@ public record JsonValue(
           .build();
 
   public static JsonValue parse(byte[] json) {
-    try {
-      JsonNode root = JSON.readTree(json);
+    try (JsonParser parser = new ExactWeights(JSON.createParser(json))) {
+      JsonNode root = JSON.readTree(parser);
       if (root == null || !root.isObject()) {
         throw new IllegalArgumentException("expected a JSON object");
       }
@@ -212,6 +213,23 @@ public record JsonValue(
     var module = new SimpleModule();
     SCALARS.forEach(scalar -> scalar.addTo(module));
     return module;
+  }
+
+  /// A plan's weights may have more digits than a double holds. Other numbers stay doubles, since a
+  /// decimal has no -0.0.
+  private static final class ExactWeights extends JsonParserDelegate {
+    private static final int DIGITS_OF_DOUBLE = 15;
+
+    ExactWeights(JsonParser parser) {
+      super(parser);
+    }
+
+    @Override
+    public NumberTypeFP getNumberTypeFP() {
+      return "weight".equals(currentName()) && getStringLength() > DIGITS_OF_DOUBLE
+          ? NumberTypeFP.BIG_DECIMAL
+          : super.getNumberTypeFP();
+    }
   }
 
   /// A type of scalar: which JSON values it takes, and what to call it in an error message.

@@ -22,13 +22,23 @@ public final class Weights {
   /// In thousandths: far above the error of a few operations, as in 0.1 + 0.2.
   private static final double ROUNDING_ERROR = 1e-6;
 
+  /// A number with more binary places than this has over six decimals, which people do not write.
+  private static final int MAX_WRITTEN_BINARY_PLACES = 6;
+
   private Weights() {}
 
+  /// The number that a float stands for: its shortest decimal.
+  public static double ofFloat(float weight) {
+    return Double.parseDouble(Float.toString(weight));
+  }
+
   /// A weight in thousandths, or 0 if it is not one: see [#RULE]. The rounding errors of doubles
-  /// and floats do not count as decimals.
+  /// and floats, as in 12.300000190734863, do not count as decimals.
   public static long thousandths(double weight) {
-    if (!isWholeThousandths(weight) && (float) weight == weight) {
-      weight = Double.parseDouble(Float.toString((float) weight));
+    if (!isWholeThousandths(weight)
+        && (float) weight == weight
+        && Math.scalb(weight, MAX_WRITTEN_BINARY_PLACES) % 1 != 0) {
+      weight = ofFloat((float) weight);
     }
     long rounded = Math.round(weight * UNIT);
     return isWholeThousandths(weight) && rounded > 0 && rounded <= MAX ? rounded : 0;

@@ -85,11 +85,14 @@ record SiteStatisticsCheck(
       return;
     }
     for (int site = 0; site < weights.length; site++) {
-      long drops = stated.drops()[site];
+      // Beyond the drops that have no other nearest site, weight comes only with tied drops.
+      NearestSiteCounts.Group own = groups.get(List.of(site));
+      long tiedDrops = stated.drops()[site] - (own == null ? 0 : own.drops());
+      long tiedWeight = weights[site] - (own == null ? 0 : own.weight());
       errors.require(
-          drops == 0 ? weights[site] == 0 : weights[site] >= drops,
+          tiedDrops == 0 ? tiedWeight == 0 : tiedWeight >= tiedDrops,
           "the %s drops of site %s cannot weigh %s",
-          drops,
+          stated.drops()[site],
           site,
           Weights.decimal(weights[site]));
     }

@@ -223,6 +223,12 @@ final class GeoJsonChunkReader implements ChunkReader {
       if (!header.namedByUser() && !options.rules().literal()) {
         requireAgreement(feature.path("properties"), coordinates, system, line, rows);
       }
+    } else if (type.equals("MultiPoint") && coordinates.size() > 1 && hasWeight(feature)) {
+      rows.reject(
+          line,
+          "its %s points have one weight, which may be that of each or of all; make each a feature"
+              .formatted(coordinates.size()),
+          feature.toString());
     } else if (type.equals("MultiPoint") && coordinates.isArray()) {
       coordinates.forEach(position -> addPosition(position, feature, system, line, rows));
     } else {
@@ -295,6 +301,11 @@ final class GeoJsonChunkReader implements ChunkReader {
     if (options.keepText()) {
       rows.addText(textOf(position, feature, slots));
     }
+  }
+
+  private boolean hasWeight(JsonNode feature) {
+    return header.weightSlot() >= 0
+        && weight(feature.path("properties").path(properties.getLast())) != ColumnHeader.NO_WEIGHT;
   }
 
   private double weight(JsonNode value) {

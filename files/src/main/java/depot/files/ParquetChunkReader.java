@@ -8,6 +8,7 @@ import depot.formats.GeometryValue;
 import depot.formats.ParsedRows;
 import depot.formats.PositionResolver;
 import depot.formats.RowText;
+import depot.geometry.Weights;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
@@ -171,10 +172,7 @@ final class ParquetChunkReader implements ChunkReader {
   private void add(RowReader row, double[] slots, ParsedRows parsed, PositionResolver positions) {
     for (int slot = 0; slot < slots.length; slot++) {
       Object value = schema.fields().get(slot).valueIn(row);
-      boolean noWeight =
-          slot == header().weightSlot()
-              && (value == null || (value instanceof String text && text.isBlank()));
-      slots[slot] = noWeight ? ColumnHeader.NO_WEIGHT : ParquetField.number(value);
+      slots[slot] = slot == header().weightSlot() ? weight(value) : ParquetField.number(value);
     }
     if (schema.xyColumns().size() == 2) {
       requireAgreementWithXy(row, slots, positions);
@@ -207,6 +205,15 @@ final class ParquetChunkReader implements ChunkReader {
       List<String> values = schema.textFields().stream().map(field -> field.textIn(row)).toList();
       parsed.addText(new RowText(textNames, values, coordinateNames));
     }
+  }
+
+  private static double weight(@Nullable Object value) {
+    return switch (value) {
+      case null -> ColumnHeader.NO_WEIGHT;
+      case String text when text.isBlank() -> ColumnHeader.NO_WEIGHT;
+      case Float single -> Weights.ofFloat(single);
+      default -> ParquetField.number(value);
+    };
   }
 
   private void reject(RowReader row, String reason, ParsedRows parsed) {

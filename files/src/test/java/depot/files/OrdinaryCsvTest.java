@@ -44,7 +44,7 @@ class OrdinaryCsvTest {
         "stop,WKT~a,POINT (10 60)~b,point(11 60.5)~",
         "WKT;lat;lon~MULTIPOINT ((10 60));60;10~MULTIPOINT ((11 60.5));60.5;11~",
         "WKT\tstop~POINT (10 60)\t~POINT (11 60.5)\tb~",
-        "x,y,WKT~3,4,POINT (10 60)~3,5,POINT (11 60.5)~",
+        "x,y,WKT~,,POINT (10 60)~,,POINT (11 60.5)~",
         "Stops~stop,where~a,POINT (10 60)~b,POINT (11 60.5)",
         "WKT;n~POINT Z (10 60 5);a~POINT ZM (11 60.5 5 1);b~",
         "WKT,n~\"MULTIPOINT ((10 60))\",a~MULTIPOINT (11 60.5),b~",
@@ -81,6 +81,8 @@ class OrdinaryCsvTest {
           lat,lon,WKT~60,10,POINT (10 60)~60,10,POINT (10.01 60)~ @ :3: its columns say 60.0,10.0 but its geometry says 60.0,10.01
           x,y,WKT~500000,6000000,POINT (500900 6000000)~    @ its columns say
           X,Y,WKT~10.5,60,POINT (10.5 60)~11.5,61,POINT (11.5 60)~ @ :3: its columns say 61.0,11.5
+          x,y,WKT~3,4,POINT (10 60)~3,5,POINT (11 60.5)~    @ --columns x=x,y=y, or the geometry with --columns lon=WKT.x,lat=WKT.y
+          geom;x;y~POINT (10 60);555776,5;6651832~          @ --columns lon=geom.x,lat=geom.y
           from_lat,from_lng,depot~60,10,POINT (5 5)~        @ also places in 'depot'
           WKT,n~POINT (10 60),"Big~POINT (11 60),5"~        @ stray quote
           lat,lon,a,b~1,1,x,"Big~2,2,x~pipe 5"~             @ stray quote

@@ -30,10 +30,11 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collection;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
@@ -64,11 +65,12 @@ public final class BackupCommand implements Callable<Integer> {
 
   /// @param partial whether drops were erased there, and their history is not in the backup
   /// @param unchecked whether the partition was not compared with the catalog's record
-  private record Copy(BackupManifest.Part part, boolean partial, boolean unchecked) {}
+  private record Copy(
+      BackupManifest.Part part, BackupRows layout, boolean partial, boolean unchecked) {}
 
-  private record Export(long version, long drops, boolean unchecked) {}
+  private record Export(long version, long drops, BackupRows layout, boolean unchecked) {}
 
-  /// A file has the column of weights only if it needs it, which only its pages can show.
+  /// The files have the column of weights only if one needs it, which only its pages can show.
   private static final class UnexpectedWeights extends RuntimeException {}
 
   @Spec private CommandSpec command;
@@ -80,6 +82,8 @@ public final class BackupCommand implements Callable<Integer> {
       paramLabel = "DIR",
       description = "The directory for the backup; it must be new or empty.")
   private Path directory;
+
+  private final AtomicBoolean sawWeights = new AtomicBoolean();
 
   @Override
   public Integer call() throws IOException {
@@ -115,17 +119,10 @@ public final class BackupCommand implements Callable<Integer> {
     try (ClusterConnection connection = cluster.connect();
         Terminal terminal = Terminal.of(command)) {
       PartitionClient.Shape shape = new PartitionClient(connection).shape();
-      var copies = new ConcurrentLinkedQueue<Copy>();
+      Collection<Copy> copies;
       List<Integer> partitions = IntStream.range(0, shape.partitions()).boxed().toList();
       try {
-        ParallelTasks.forEach(
-            partitions,
-            PARTITIONS_AT_ONCE,
-            partition -> {
-              copies.add(copyWhole(connection, shape.space(), partition, terminal));
-              terminal.progress(
-                  "Copied %s of %s partitions".formatted(copies.size(), shape.partitions()));
-            });
+        copies = copyAll(connection, shape.space(), partitions, terminal);
         for (int partition : partitions) {
           Path file = BackupManifest.fileOf(directory, partition);
           Files.move(draftOf(partition).path(), file, ATOMIC_MOVE);
@@ -149,6 +146,27 @@ public final class BackupCommand implements Callable<Integer> {
           ? ExitCode.FAILED
           : ExitCode.DONE;
     }
+  }
+
+  /// Every file gets the same columns, so that one `--weight-column` reads them all. Those that
+  /// were written before the first weight was seen are copied again.
+  private Collection<Copy> copyAll(
+      ClusterConnection connection, Space space, List<Integer> partitions, Terminal terminal)
+      throws IOException {
+    var copies = new ConcurrentHashMap<Integer, Copy>();
+    ParallelTasks.Work<Integer> copyOne =
+        partition -> {
+          copies.put(partition, copyWhole(connection, space, partition, terminal));
+          terminal.progress(
+              "Copied %s of %s partitions".formatted(copies.size(), partitions.size()));
+        };
+    ParallelTasks.forEach(partitions, PARTITIONS_AT_ONCE, copyOne);
+    copies.values().removeIf(copy -> copy.layout().weighted() != sawWeights.get());
+    ParallelTasks.forEach(
+        partitions.stream().filter(partition -> !copies.containsKey(partition)).toList(),
+        PARTITIONS_AT_ONCE,
+        copyOne);
+    return copies.values();
   }
 
   /// Makes the directory, if there is none, for its owner alone and so that it survives a power
@@ -214,14 +232,16 @@ public final class BackupCommand implements Callable<Integer> {
             BackupManifest.sha256(receipts),
             BackupManifest.sha256(copyLoads(loads, partition)),
             erased ? copyErasures(loads, partition, version) : null);
-    return new Copy(part, erased && part.erasuresSha256() == null, export.unchecked());
+    return new Copy(
+        part, export.layout(), erased && part.erasuresSha256() == null, export.unchecked());
   }
 
   private Export export(ClusterConnection connection, Space space, int partition)
       throws IOException {
     try {
-      return export(connection, new BackupRows(space, false), partition);
+      return export(connection, new BackupRows(space, sawWeights.get()), partition);
     } catch (UnexpectedWeights _) {
+      sawWeights.set(true);
       return export(connection, new BackupRows(space, true), partition);
     }
   }
@@ -249,7 +269,7 @@ public final class BackupCommand implements Callable<Integer> {
                     drops.add(page.drops());
                   },
                   () -> unchecked.set(true));
-      return new Export(version, drops.sum(), unchecked.get());
+      return new Export(version, drops.sum(), layout, unchecked.get());
     }
   }
 

@@ -80,6 +80,10 @@ final class BatchBodyParser {
                 "a batch is %s, %s or %s, not %s"
                     .formatted(CSV, JSON, DropBinary.MEDIA_TYPE, contentType));
       }
+      if (batch.drops() == 0) {
+        throw refusal("the batch has no drops");
+      }
+      return batch.build(id);
     } catch (BadRowException bad) {
       throw refusal(bad.getMessage()).with("row", bad.row());
     } catch (BadInputException bad) {
@@ -87,10 +91,6 @@ final class BatchBodyParser {
     } catch (IllegalArgumentException bad) {
       throw refusal(bad.getMessage());
     }
-    if (batch.drops() == 0) {
-      throw refusal("the batch has no drops");
-    }
-    return batch.build(id);
   }
 
   /// The batch that the body's coordinates spell, with no rule about what they may mean. That is

@@ -54,8 +54,16 @@ class WeightsIT {
       assertThat(send(old, "GET", "1/drops", "").body())
           .isEqualTo("lat,lon,drops,weight\n10.0,10.0,4,3.25\n30.0,30.0,70000,140000.5\n");
       run(old, "backup", "--out", backup);
+      assertThat(verifiedWeight(old)).contains(new BigDecimal("140005.75"));
     }
-    assertThat(backup.resolve("0.csv")).hasContent("lat,lon\n10.0,10.0\n20.0,20.0\n");
+    assertThat(backup.resolve("0.csv")).hasContent("lat,lon,weight\n10.0,10.0,1\n20.0,20.0,1\n");
+    CommandRun.depot(
+            "verify",
+            directory.resolve("plan"),
+            backup.resolve("0.csv"),
+            backup.resolve("1.csv"),
+            "--weight-column=weight")
+        .exits(0);
     try (var fresh = TestCluster.up(directory.resolve("new"), 1, 2, "--single-copy")) {
       run(fresh, "restore", backup);
       assertThat(run(fresh, "ingest", second, "--partition=1", KG)).contains("0 new rows");

@@ -58,6 +58,7 @@ class WeightsOverFilesTest {
           1.5,2,0       | :2: weight '0' is not a number from 0.001
           1.5,2,-1      | weight '-1' is not
           1.5,2,1.2345  | at most three decimals
+          1.5,2,524288.0625 | at most three decimals
           1.5,2,1e12    | weight '1e12' is not
           1.5,2,2 kg    | weight '2 kg' is not
           1.5;2;1.250   | three decimals or a thousands separator
@@ -92,6 +93,47 @@ class WeightsOverFilesTest {
       write("plan/plan.json", forged);
       assertThat(depot("verify", out(), file).exits(1).out()).containsPattern("REJECTED: .*weigh");
     }
+  }
+
+  @Test
+  void weightsWithMoreDigitsThanADoubleAreVerifiedExactly() throws IOException {
+    Path file = write("drops.csv", "lat,lon,kg\n" + "1,1,399999999999.999\n".repeat(1_001));
+    plan(file, "--weight-column=kg").exits(0);
+
+    assertThat(depot("verify", out(), file).exits(0).out())
+        .contains("weigh 400,399,999,999,998.999,");
+  }
+
+  @Test
+  void aWeightIsNotGivenToEachOfSeveralPoints() throws IOException {
+    String feature =
+        "{\"type\": \"Feature\", \"geometry\": {\"type\": \"MultiPoint\", \"coordinates\": [%s]}, \"properties\": {\"kg\": %s}}\n";
+    String clear = feature.formatted("[1, 2]", 10) + feature.formatted("[1, 2], [3, 4]", "null");
+    plan(write("clear.geojson", clear), "--weight-column=kg").exits(0);
+    assertThat(PlanFiles.read(out()).weight()).contains(new BigDecimal("12"));
+
+    Path unclear = write("unclear.geojson", feature.formatted("[1, 2], [3, 4]", 10));
+    assertThat(plan(unclear, "--weight-column=kg").exits(2).err())
+        .contains("its 2 points have one weight");
+  }
+
+  @Test
+  void theWeightOfATiedDropGoesToTheSiteThatCountsIt() throws IOException {
+    Path file = write("drops.csv", "x,y,kg\n0,0,5.25\n1,0,3.5\n2,0,5.25\n");
+    depot(
+            "score",
+            write("depots.csv", "x,y\n0,0\n2,0\n"),
+            file,
+            "--weight-column=kg",
+            "--out",
+            out())
+        .exits(0);
+    depot("verify", out(), file).exits(0);
+
+    Files.delete(out().resolve("sites.csv"));
+    String json = Files.readString(out().resolve("plan.json"));
+    write("plan/plan.json", json.replaceAll("(\"weight\": ?)(8.75|5.25)", "$17"));
+    assertThat(depot("verify", out(), file).exits(1).out()).contains("cannot weigh 7");
   }
 
   @Test
@@ -131,6 +173,8 @@ class WeightsOverFilesTest {
       plan(parquet, "--weight-column=" + column).exits(0);
       assertThat(PlanFiles.read(out()).weight()).as(column).contains(new BigDecimal("13.4"));
     }
+    plan(parquet, "--weight-column=large").exits(0);
+    assertThat(PlanFiles.read(out()).weight()).contains(new BigDecimal("1248577.2"));
   }
 
   /// One by one, these drops would take days.

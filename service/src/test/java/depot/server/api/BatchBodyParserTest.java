@@ -2,6 +2,7 @@ package depot.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import depot.cluster.partition.Batch;
@@ -12,6 +13,7 @@ import depot.geometry.Space;
 import depot.server.http.ProblemException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -53,6 +55,28 @@ class BatchBodyParserTest {
     assertThat(batch.blocks().getFirst()).hasSizeLessThan(600_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lat,lon,count\n1.5,-2,1.00\n",
+        "lat;lon;count\n1,5;-2;1,0000\n",
+        "lat,lon,count\n1.5,\u22122,1\n",
+        "[{\"lat\": 1.5, \"lon\": -2, \"count\": 1.00}]"
+      })
+  void aCountOfOneChangesNothing(String body) {
+    assertThat(parse(body).key()).isEqualTo(parse("[[1.5,-2]]").key());
+  }
+
+  @Test
+  void weightsThatAreTooGreatOnlyTogetherAreRefused() {
+    byte[] body = ("[" + "[1,2,1e11],".repeat(20_000) + "[1,2]]").getBytes(UTF_8);
+
+    assertThatExceptionOfType(ProblemException.class)
+        .isThrownBy(() ->
+            BatchBodyParser.parse(Space.GEO, "id", "", body, Optional.of("kg"), Optional.empty()))
+        .withMessageContaining("use a larger unit");
+  }
+
   @Test
   void spellingDoesNotChangeContentButAnyDigitDoes() {
     Batch plain = parse("lat,lon\n1.5,0\n");
@@ -78,6 +102,7 @@ class BatchBodyParserTest {
         "[[1,2],{\"lat\":1,\"lat\":2,\"lon\":3}] | '2'",
         "[[1,2],[1, | JSON",
         "lat,lon,count;1,2,1;3,4,40 | '40'",
+        "lat,lon,count;1,2,1;3,4,1.000 | '1.000'",
         "Deliveries;lat,lon;1,2;91,2 | line 4",
         "Deliveries;;lat,lon,count;1,2,1;3,4,40 | line 5",
         "Drop Count,lat,lon;,1,2;0,3,4 | '0'",
