@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -90,8 +91,29 @@ public record JsonValue(
           .build();
 
   public static JsonValue parse(byte[] json) {
-    try (JsonParser parser = new ExactWeights(JSON.createParser(json))) {
-      JsonNode root = JSON.readTree(parser);
+    return parse(() -> JSON.readTree(json));
+  }
+
+  /// The same, but the numbers in fields of one name keep all their digits.
+  static JsonValue parseKeepingDigits(byte[] json, String field) {
+    return parse(() -> {
+      try (JsonParser parser =
+          new JsonParserDelegate(JSON.createParser(json)) {
+            @Override
+            public NumberTypeFP getNumberTypeFP() {
+              return field.equals(currentName())
+                  ? NumberTypeFP.BIG_DECIMAL
+                  : super.getNumberTypeFP();
+            }
+          }) {
+        return JSON.readTree(parser);
+      }
+    });
+  }
+
+  private static JsonValue parse(Supplier<@Nullable JsonNode> tree) {
+    try {
+      JsonNode root = tree.get();
       if (root == null || !root.isObject()) {
         throw new IllegalArgumentException("expected a JSON object");
       }
@@ -213,23 +235,6 @@ public record JsonValue(
     var module = new SimpleModule();
     SCALARS.forEach(scalar -> scalar.addTo(module));
     return module;
-  }
-
-  /// A plan's weights may have more digits than a double holds. Other numbers stay doubles, since a
-  /// decimal has no -0.0.
-  private static final class ExactWeights extends JsonParserDelegate {
-    private static final int DIGITS_OF_DOUBLE = 15;
-
-    ExactWeights(JsonParser parser) {
-      super(parser);
-    }
-
-    @Override
-    public NumberTypeFP getNumberTypeFP() {
-      return "weight".equals(currentName()) && getStringLength() > DIGITS_OF_DOUBLE
-          ? NumberTypeFP.BIG_DECIMAL
-          : super.getNumberTypeFP();
-    }
   }
 
   /// A type of scalar: which JSON values it takes, and what to call it in an error message.
