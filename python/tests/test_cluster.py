@@ -85,9 +85,8 @@ class ClusterTest(unittest.TestCase):
                 self.cluster.ingest([[1.0, 2.0]], 0, weights=[bad])
 
     def test_a_large_float_weighs_its_shortest_decimal(self):
-        place = [[1.25, 2.75]]
-        self.assertEqual(self.cluster.ingest(place, 0, weights=np.float32([1048576.1])), 1)
-        self.assertEqual(self.cluster.ingest(place, 0, weights=[1048576.1]), 0)
+        for column in (np.float32([1048576.1]), pandas.Series([1048576.1], dtype="float32")):
+            self.assertEqual(list(depot._points.to_thousandths(None, column, 1)), [1048576100])
 
     def test_depots_keep_their_codes_and_a_swapped_one_draws_a_warning(self):
         self.cluster.ingest([[60.0, 10.0], [60.0, 11.0]], 0, load="pair")

@@ -6,6 +6,7 @@ import depot.client.RowHasher;
 import depot.files.DropFile;
 import depot.formats.BadInputException;
 import depot.geometry.Drops;
+import depot.geometry.Weights;
 import depot.load.LoadManifest;
 import depot.store.Digest;
 import java.util.Arrays;
@@ -31,6 +32,7 @@ final class FileScan {
   private final DropFile file;
   private final SortedMap<Integer, RowHasher> hashers = new TreeMap<>();
   private final Map<Long, Long> checksumByChunk = new HashMap<>();
+  private final Map<Integer, Long> thousandthsByPartition = new HashMap<>();
 
   private volatile boolean weighted;
 
@@ -43,8 +45,15 @@ final class FileScan {
     if (byPartition.values().stream().anyMatch(Drops::isWeighted)) {
       weighted = true;
     }
-    byPartition.forEach(
-        (partition, rows) -> hashers.computeIfAbsent(partition, _ -> new RowHasher()).add(rows));
+    byPartition.forEach((partition, rows) -> {
+      if (thousandthsByPartition.merge(partition, rows.weight(), Long::sum) > Weights.MAX) {
+        throw new BadInputException(
+            file.toString(),
+            "its drops for partition %s weigh over %,d, the most that a partition holds, so nothing was sent. Give weights in a larger unit, or use more partitions"
+                .formatted(partition, Weights.MAX / Weights.UNIT));
+      }
+      hashers.computeIfAbsent(partition, _ -> new RowHasher()).add(rows);
+    });
   }
 
   boolean isWeighted() {

@@ -41,6 +41,9 @@ class WeightsIT {
     try (var old = TestCluster.up(directory.resolve("old"), 3, 2)) {
       run(old, "ingest", plain);
       assertThat(refusal(old, "ingest", plain, KG)).contains("other weights", "retract");
+      Path heavy = write("heavy.csv", "lat,lon,kg\n" + "5,5,5e6\n".repeat(90_000));
+      assertThat(depot(old, "ingest", heavy, "--partition=1", KG).exits(2).err())
+          .contains("400,000,000,000", "nothing was sent");
       run(old, "ingest", first, "--partition=1", "--count-column=n", KG);
       run(old, "ingest", second, "--partition=1", KG);
       assertThat(run(old, "ingest", second, "--partition=1", KG)).contains("0 new rows");

@@ -97,15 +97,6 @@ class WeightsOverFilesTest {
   }
 
   @Test
-  void weightsWithMoreDigitsThanADoubleAreVerifiedExactly() throws IOException {
-    Path file = write("drops.csv", "lat,lon,kg\n" + "1,1,399999999999.999\n".repeat(1_001));
-    plan(file, "--weight-column=kg").exits(0);
-
-    assertThat(depot("verify", out(), file).exits(0).out())
-        .contains("weigh 400,399,999,999,998.999,");
-  }
-
-  @Test
   void aWeightIsNotGivenToEachOfSeveralPoints() throws IOException {
     String feature =
         "{\"type\": \"Feature\", \"geometry\": {\"type\": \"MultiPoint\", \"coordinates\": [%s]}, \"properties\": {\"kg\": %s}}\n";
