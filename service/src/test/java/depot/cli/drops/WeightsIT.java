@@ -41,6 +41,9 @@ class WeightsIT {
     try (var old = TestCluster.up(directory.resolve("old"), 3, 2)) {
       run(old, "ingest", plain);
       assertThat(refusal(old, "ingest", plain, KG)).contains("other weights", "retract");
+      Path heavy = write("heavy.csv", "lat,lon,kg\n" + "5,5,5e6\n".repeat(90_000));
+      assertThat(depot(old, "ingest", heavy, "--partition=1", KG).exits(2).err())
+          .contains("400,000,000,000", "nothing was sent");
       run(old, "ingest", first, "--partition=1", "--count-column=n", KG);
       run(old, "ingest", second, "--partition=1", KG);
       assertThat(run(old, "ingest", second, "--partition=1", KG)).contains("0 new rows");
@@ -54,8 +57,16 @@ class WeightsIT {
       assertThat(send(old, "GET", "1/drops", "").body())
           .isEqualTo("lat,lon,drops,weight\n10.0,10.0,4,3.25\n30.0,30.0,70000,140000.5\n");
       run(old, "backup", "--out", backup);
+      assertThat(verifiedWeight(old)).contains(new BigDecimal("140005.75"));
     }
-    assertThat(backup.resolve("0.csv")).hasContent("lat,lon\n10.0,10.0\n20.0,20.0\n");
+    assertThat(backup.resolve("0.csv")).hasContent("lat,lon,weight\n10.0,10.0,1\n20.0,20.0,1\n");
+    CommandRun.depot(
+            "verify",
+            directory.resolve("plan"),
+            backup.resolve("0.csv"),
+            backup.resolve("1.csv"),
+            "--weight-column=weight")
+        .exits(0);
     try (var fresh = TestCluster.up(directory.resolve("new"), 1, 2, "--single-copy")) {
       run(fresh, "restore", backup);
       assertThat(run(fresh, "ingest", second, "--partition=1", KG)).contains("0 new rows");
