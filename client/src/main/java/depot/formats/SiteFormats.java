@@ -6,6 +6,7 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import depot.geometry.Space;
 import depot.plan.Plan;
+import depot.plan.SiteCodes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
@@ -44,8 +44,6 @@ public final class SiteFormats {
           "townDistance",
           "unit");
 
-  private static final Pattern FORMULA_START = Pattern.compile("[\t\r]|\\s*[=+@-]");
-
   private SiteFormats() {}
 
   /// `sites.csv`, which can itself be read as drops.
@@ -60,7 +58,7 @@ public final class SiteFormats {
   }
 
   private static boolean isFormula(String text) {
-    return FORMULA_START.matcher(text).lookingAt()
+    return SiteCodes.startsLikeAFormula(text)
         && Double.isNaN(CsvRowParser.parseDecimal(text.toCharArray(), 0, text.length()));
   }
 

@@ -69,6 +69,10 @@ public interface Replica {
   /// Asks for a checkpoint soon, so that the last one stops holding on to files. Returns at once.
   void requestCheckpoint();
 
+  /// Asks it to drop what came before its checkpoints, a requested one included, as soon as no peer
+  /// is known to need that. Returns at once.
+  default void requestTrim() {}
+
   /// The serial numbers of the finished checkpoints on a disk, which rise with each.
   ///
   /// @param writing whether another is being written

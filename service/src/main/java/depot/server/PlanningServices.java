@@ -13,11 +13,11 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.ClusterCalendar;
 import depot.cluster.jobs.NightlySchedule;
 import depot.cluster.jobs.NightlyScheduler;
-import depot.cluster.jobs.OpenRequest;
 import depot.cluster.jobs.PlanJobRunner;
 import depot.cluster.jobs.PlanJobServer;
 import depot.cluster.jobs.PlanRequests;
 import depot.cluster.jobs.PlannerCapacity;
+import depot.cluster.jobs.RecentRequests;
 import depot.cluster.partition.PartitionAccess;
 import depot.cluster.purge.NodePurge;
 import depot.cluster.rpc.Peers;
@@ -175,8 +175,8 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   }
 
   @Override
-  public OpenRequest[] openRequests() {
-    return jobServer == null ? new OpenRequest[0] : jobServer.openRequests();
+  public RecentRequests recentRequests() {
+    return jobServer == null ? RecentRequests.NONE : jobServer.recentRequests();
   }
 
   @Override

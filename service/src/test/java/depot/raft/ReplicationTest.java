@@ -3,9 +3,12 @@ package depot.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.cluster.rpc.Timeouts;
 import depot.raft.ReplicaStatus.Phase;
 import depot.raft.TestGroup.Node;
 import depot.raft.storage.LogFile;
+import depot.runtime.Timing;
+import depot.search.Deadline;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,6 +43,23 @@ class ReplicationTest {
         assertThat(node.replication().stored()).containsExactly(TestGroup.GROUP);
       }
       testGroup.assertNothingLost();
+    }
+  }
+
+  /// Without the request no attempt could succeed, and on a busy machine a later one does.
+  @Test
+  void aRequestedTrimDoesNotWaitOutTheDelay() throws Exception {
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      TestGroup.eventually(() -> {
+        testGroup.write(1);
+        Replica replica = testGroup.leader().replica();
+        long earlier = replica.checkpoints().latest();
+        Deadline delay = Timeouts.after(Timing.Checkpoints.TRIM_DELAY);
+        replica.requestCheckpoint();
+        replica.requestTrim();
+        TestGroup.eventually(() -> replica.checkpoints().oldest() > earlier);
+        return !delay.passed();
+      });
     }
   }
 

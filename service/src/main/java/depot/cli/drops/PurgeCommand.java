@@ -47,7 +47,7 @@ import tools.jackson.databind.json.JsonMapper;
     })
 public final class PurgeCommand implements Callable<Integer> {
   private static final int CALLS_AT_ONCE = 8;
-  private static final Duration POLL = Duration.ofSeconds(2);
+  private static final Duration POLL = Duration.ofMillis(500);
 
   /// A partition's purge is six entries of its log.
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);

@@ -256,13 +256,15 @@ public final class PlanJobServer {
   private final Work work;
   private final LongSupplier nanoClock;
 
-  /// Also the lock for [#largeBytes] and [#spares].
+  /// Also the lock for [#largeBytes], [#spares] and [#unpublished].
   private final SequencedMap<String, Job> jobs = new LinkedHashMap<>();
 
   /// The total size of the large questions whose threads have not ended.
   private long largeBytes;
 
   private final SequencedMap<String, Spare> spares = new LinkedHashMap<>();
+
+  private final UnpublishedJobs unpublished;
 
   private volatile boolean closed;
 
@@ -272,6 +274,7 @@ public final class PlanJobServer {
     this.planners = new PlannerClient(topology, peers);
     this.standby = new Standby(nanoClock);
     this.takeovers = new Takeovers(nanoClock);
+    this.unpublished = new UnpublishedJobs(nanoClock);
     this.capacity = capacity;
     this.work = work;
     this.nanoClock = nanoClock;
@@ -321,6 +324,12 @@ public final class PlanJobServer {
     standby.clear();
     synchronized (jobs) {
       trimSpares();
+    }
+  }
+
+  public RecentRequests recentRequests() {
+    synchronized (jobs) {
+      return unpublished.beside(List.of(openRequests()));
     }
   }
 
@@ -440,6 +449,7 @@ public final class PlanJobServer {
       return PollReply.of(new RequestState.Busy(reason), false);
     }
     Job job = remember(new Job(poll));
+    unpublished.began(job.id, job::describe);
     largeBytes += job.largeBytes;
     spares.remove(job.request);
     trimSpares();
@@ -477,6 +487,7 @@ public final class PlanJobServer {
       end = new RequestState.Failed("the planner on %s failed: %s".formatted(node, e));
     }
     synchronized (jobs) {
+      unpublished.ended(job.id, end instanceof RequestState.Published);
       largeBytes -= job.largeBytes;
       // An abandoned request gets no final state: a client that comes back starts it again.
       if (end instanceof RequestState.Published || !job.leases.isAbandoned()) {

@@ -152,6 +152,7 @@ record HostedPartition(
     Map<Long, Long> purgedSerials = machine.purgedSerials();
     if (!machine.isPurgedInCheckpoint(point.removal())) {
       replica.requestCheckpoint();
+      replica.requestTrim();
       return Optional.of("its checkpoint");
     }
     // A busy replica always has several checkpoints. Only those before a purged one matter.
@@ -159,10 +160,12 @@ record HostedPartition(
     if (!onDisk.writing()) {
       purgedSerials.putIfAbsent(point.removal(), onDisk.latest());
     }
-    if (onDisk.oldest() < purgedSerials.getOrDefault(point.removal(), Long.MAX_VALUE)) {
-      return Optional.of("an earlier checkpoint");
-    }
-    return replica.oldFiles(point.logIndex());
+    Optional<String> left =
+        onDisk.oldest() < purgedSerials.getOrDefault(point.removal(), Long.MAX_VALUE)
+            ? Optional.of("an earlier checkpoint")
+            : replica.oldFiles(point.logIndex());
+    left.ifPresent(_ -> replica.requestTrim());
+    return left;
   }
 
   Optional<QuorumPins.LocalPin> pinLocally() {

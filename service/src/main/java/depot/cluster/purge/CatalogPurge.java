@@ -65,7 +65,10 @@ final class CatalogPurge implements PlanPurge.CatalogLog {
       return Optional.of("a replica that is behind");
     }
     Optional<String> left = replica.oldFiles(index);
-    left.ifPresent(_ -> replica.requestCheckpoint());
+    if (left.isPresent()) {
+      replica.requestCheckpoint();
+      replica.requestTrim();
+    }
     return left;
   }
 

@@ -4,7 +4,7 @@ import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.UnlistedBodies;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Topology;
-import depot.cluster.jobs.OpenRequest;
+import depot.cluster.jobs.RecentRequests;
 import depot.cluster.membership.LocalReplicas;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PurgePoint;
@@ -58,7 +58,7 @@ public final class NodePurge {
     DropSource drops();
 
     /// None, unless it is a planner.
-    OpenRequest[] openRequests();
+    RecentRequests recentRequests();
 
     /// Forgets the drafts that it holds for other planners.
     void discardDrafts();
@@ -101,7 +101,7 @@ public final class NodePurge {
     PlanArchive archive = planning.archive();
     catalog = new CatalogPurge(topology, peers, archive, catalogReplica);
     var removals = new PartitionRemovals(topology, peers, partitions);
-    var planners = new PlannerWatch(topology, peers, archive, planning::openRequests);
+    var planners = new PlannerWatch(topology, peers, archive, planning::recentRequests);
     plans =
         new PlanPurgeRunner(
             topology,
@@ -136,7 +136,6 @@ public final class NodePurge {
       if (outcome == null) {
         remaining.addFirst(awaitPlans(key, round));
       } else {
-
         catalog
             .step(outcome.catalogIndex())
             .ifPresent(what -> remaining.add("the catalog: " + what));

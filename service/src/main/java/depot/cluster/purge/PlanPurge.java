@@ -2,9 +2,8 @@ package depot.cluster.purge;
 
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
-import depot.cluster.archive.PlanChain;
 import depot.cluster.archive.PlanListing;
-import depot.cluster.jobs.OpenRequest;
+import depot.cluster.jobs.RecentRequests;
 import depot.cluster.rpc.Timeouts;
 import depot.cut.Cut;
 import depot.geometry.Points;
@@ -35,12 +34,6 @@ import org.slf4j.LoggerFactory;
 final class PlanPurge {
   private static final Logger log = LoggerFactory.getLogger(PlanPurge.class);
   private static final double QUERY_TIMEOUT_SECONDS = 60;
-  private static final Duration WATCH_PAUSE = Duration.ofMillis(500);
-
-  /// A request that has ended may still be published for [PlanChain#MAX_CUT_AGE], and one that has
-  /// lost its planner shows again on another sooner than that.
-  private static final int QUIET_WATCHES =
-      (int) PlanChain.MAX_CUT_AGE.plusSeconds(1).dividedBy(WATCH_PAUSE);
 
   interface Removals {
     /// Adds each partition's removed places, and returns the version of each one's seal.
@@ -51,7 +44,7 @@ final class PlanPurge {
 
   interface Planners {
     /// Of every planner, each of which will start from no plan that has one of these sites.
-    List<OpenRequest> openRequests(PlaceFilter removedSites) throws IOException;
+    RecentRequests requests(PlaceFilter removedSites) throws IOException;
   }
 
   interface CatalogLog {
@@ -113,28 +106,31 @@ final class PlanPurge {
     if (seals.isEmpty()) {
       seals = cluster.removals().seal(removals);
     }
-    var _ = withdrawNew(this::inspect);
+    var requests = new RequestWait(cluster);
     // A request that lost its planner begins again from its note, whenever someone asks about it.
-    forgetQuestions();
-    awaitOpenRequests();
+    forgetQuestions(requests);
+    long beganNanos = System.nanoTime();
+    var _ = withdrawNew(this::inspect);
+    requests.credit(Duration.ofNanos(System.nanoTime() - beganNanos));
+    // Others may have lost theirs meanwhile.
+    forgetQuestions(requests);
+    requests.await(removedSites, text -> activity = text);
     for (boolean mayHaveHeirs = withdrawNew(this::inspect);
         mayHaveHeirs;
         mayHaveHeirs = withdrawNew(() -> this::inherited)) {
-      awaitOpenRequests();
+      requests.await(removedSites, text -> activity = text);
     }
-    forgetQuestions();
-    long index = cluster.catalog().closeFile();
+    forgetQuestions(requests);
+    // First, so that the partitions take their checkpoints while the catalog's log is padded.
     cluster.removals().forget(seals);
+    long index = cluster.catalog().closeFile();
     return new Outcome(List.copyOf(withdrawn.values()), seals, index);
   }
 
   /// Of all requests but the open ones.
-  private void forgetQuestions() throws IOException {
+  private void forgetQuestions(RequestWait requests) throws IOException {
     activity = "the catalog's notes on requests";
-    cluster
-        .archive()
-        .forgetQuestions(
-            cluster.planners().openRequests(removedSites).stream().map(OpenRequest::id).toList());
+    cluster.archive().forgetQuestions(requests.open(removedSites));
   }
 
   /// Gives a test of plans, whose result is as for [PlanInspector#inspect].
@@ -229,27 +225,5 @@ final class PlanPurge {
       }
     }
     return Optional.of(sites.build());
-  }
-
-  /// Returns once no request that is open now can publish a plan.
-  private void awaitOpenRequests() throws IOException, InterruptedException {
-    var _ = cluster.planners().openRequests(removedSites);
-    long toldNanos = System.nanoTime();
-    for (int quiet = 0; quiet < QUIET_WATCHES; ) {
-      cluster.sleeper().sleep(WATCH_PAUSE);
-      double waitedSeconds = (System.nanoTime() - toldNanos) / 1e9;
-      Optional<OpenRequest> older =
-          cluster.planners().openRequests(removedSites).stream()
-              .filter(request -> request.secondsElapsed() >= waitedSeconds)
-              .findFirst();
-      quiet = older.isPresent() ? 0 : quiet + 1;
-      activity =
-          older
-              .map(request ->
-                  "request %s, whose plan must be examined too. Wait up to %.0f s for it, or cancel it"
-                      .formatted(
-                          request.id(), Math.max(1, request.seconds() - request.secondsElapsed())))
-              .orElse("plans that may yet be published");
-    }
   }
 }

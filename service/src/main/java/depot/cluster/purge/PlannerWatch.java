@@ -4,7 +4,7 @@ import depot.cluster.archive.PlanArchive;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
-import depot.cluster.jobs.OpenRequest;
+import depot.cluster.jobs.RecentRequests;
 import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
@@ -25,16 +25,16 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/// Asks every planner for its open requests, and tells it which sites it must not inherit. Without
-/// that, each new plan of a busy series could take a removed place over from the last.
+/// Asks every planner for its recent requests, and tells it which sites it must not inherit.
+/// Without that, each new plan of a busy series could take a removed place over from the last.
 final class PlannerWatch implements PlanPurge.Planners {
-  private static final RpcMethod<PlaceFilter, OpenRequest[]> WATCH =
+  private static final RpcMethod<PlaceFilter, RecentRequests> WATCH =
       new RpcMethod<>(
           "purge.watch-planner",
           new MessageCodec<>(
               sites -> new RemovedPlaces(sites, Map.of()).encode(),
               bytes -> RemovedPlaces.read(ByteBuffer.wrap(bytes)).retracted()),
-          MessageCodec.json(OpenRequest[].class));
+          MessageCodec.json(RecentRequests.class));
 
   /// Longer than a purge takes to examine the newest plans, between two calls.
   private static final Duration AVOIDANCE_TIME = Duration.ofMinutes(1);
@@ -44,8 +44,8 @@ final class PlannerWatch implements PlanPurge.Planners {
   private PlaceFilter avoided = PlaceFilter.EMPTY;
   private Deadline avoidance = Timeouts.after(Duration.ZERO);
 
-  /// @param own this node's open requests
-  PlannerWatch(Topology topology, Peers peers, PlanArchive archive, Supplier<OpenRequest[]> own) {
+  /// @param own this node's requests
+  PlannerWatch(Topology topology, Peers peers, PlanArchive archive, Supplier<RecentRequests> own) {
     this.topology = topology;
     this.peers = peers;
     archive.neverStartFrom(plan -> hasSiteIn(plan, avoided()));
@@ -80,25 +80,23 @@ final class PlannerWatch implements PlanPurge.Planners {
   }
 
   @Override
-  public List<OpenRequest> openRequests(PlaceFilter removedSites) throws IOException {
+  public RecentRequests requests(PlaceFilter removedSites) throws IOException {
     List<String> planners =
         topology.map().members().stream()
             .filter(member -> member.has(NodeRole.PLANNER))
             .map(Member::id)
             .toList();
-    List<Optional<OpenRequest[]>> replies =
+    List<Optional<RecentRequests>> replies =
         BoundedFanOut.map(
             planners, planner -> peers.tryCall(planner, WATCH, removedSites, Timeouts.SLOW_CALL));
-    var open = new ArrayList<OpenRequest>();
+    var found = new ArrayList<RecentRequests>();
     for (int index = 0; index < planners.size(); index++) {
       String planner = planners.get(index);
-      open.addAll(
-          List.of(
-              replies
-                  .get(index)
-                  .orElseThrow(
-                      () -> new IOException("planner %s does not answer".formatted(planner)))));
+      found.add(
+          replies
+              .get(index)
+              .orElseThrow(() -> new IOException("planner %s does not answer".formatted(planner))));
     }
-    return open;
+    return RecentRequests.of(found);
   }
 }

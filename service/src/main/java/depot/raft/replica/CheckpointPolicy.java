@@ -27,6 +27,9 @@ final class CheckpointPolicy {
   private final Deque<Taken> untrimmed = new ArrayDeque<>();
   private long takenAtNanos = System.nanoTime();
 
+  /// How many of the untrimmed ones, the oldest, wait only for peers.
+  private int urgent;
+
   CheckpointPolicy(RatisStateMachineAdapter adapter, RaftLog log, CatchUpSource catchUpSource) {
     this.adapter = adapter;
     this.log = log;
@@ -34,7 +37,8 @@ final class CheckpointPolicy {
     untrimmed.add(new Taken(adapter.checkpoint(), takenAtNanos));
   }
 
-  void maintain(boolean requested) throws IOException {
+  /// @param trimRequested the checkpoints so far need not wait for [Timing.Checkpoints#TRIM_DELAY]
+  void maintain(boolean requested, boolean trimRequested) throws IOException {
     long bytes = adapter.uncheckpointedBytes();
     boolean idle = System.nanoTime() - takenAtNanos >= Timing.Checkpoints.IDLE_INTERVAL.toNanos();
     if (requested || bytes >= (idle ? MIN_IDLE_LOG_BYTES : Checkpoint.MAX_REPLAY_BYTES)) {
@@ -42,7 +46,11 @@ final class CheckpointPolicy {
       takenAtNanos = System.nanoTime();
       untrimmed.add(new Taken(adapter.checkpoint(), takenAtNanos));
     }
+    if (trimRequested) {
+      urgent = untrimmed.size();
+    }
     while (!untrimmed.isEmpty() && mayTrim(untrimmed.getFirst())) {
+      urgent = Math.max(0, urgent - 1);
       trimTo(untrimmed.removeFirst().checkpoint);
     }
   }
@@ -51,7 +59,8 @@ final class CheckpointPolicy {
     return untrimmed.size() > MAX_UNTRIMMED_CHECKPOINTS
         || adapter.replicaDir().freeBytes()
             < FREE_BYTES_PER_KEPT_BYTE * Checkpoint.MAX_REPLAY_BYTES * untrimmed.size()
-        || (System.nanoTime() - oldest.atNanos >= Timing.Checkpoints.TRIM_DELAY.toNanos()
+        || ((urgent > 0
+                || System.nanoTime() - oldest.atNanos >= Timing.Checkpoints.TRIM_DELAY.toNanos())
             && !catchUpSource.isServingCopy()
             && !awaitedByFollower(oldest.checkpoint));
   }

@@ -71,6 +71,7 @@ public final class ReplicaLifecycle implements Replica {
   private final Thread thread;
   private final Semaphore wakeups = new Semaphore(0);
   private final AtomicBoolean checkpointRequested = new AtomicBoolean();
+  private final AtomicBoolean trimRequested = new AtomicBoolean();
   private final FailureStreak failures = new FailureStreak();
   private volatile @Nullable Invitation invitation;
 
@@ -419,7 +420,9 @@ public final class ReplicaLifecycle implements Replica {
         founding.startIfDue();
         fenceKeeper.ifPresent(FenceKeeper::startChecks);
         adapter.markApplied();
-        checkpointPolicy.maintain(checkpointRequested.getAndSet(false));
+        // Read first, so that it covers a checkpoint that was requested before it.
+        boolean trim = trimRequested.getAndSet(false);
+        checkpointPolicy.maintain(checkpointRequested.getAndSet(false), trim);
         // All the replicas of a node wake together, which costs little more than one.
         awaitWakeup(
             Timing.Replicas.MAINTENANCE_PERIOD.minusNanos(
@@ -608,6 +611,12 @@ public final class ReplicaLifecycle implements Replica {
   @Override
   public void requestCheckpoint() {
     checkpointRequested.set(true);
+    wakeups.release();
+  }
+
+  @Override
+  public void requestTrim() {
+    trimRequested.set(true);
     wakeups.release();
   }
 

@@ -1,6 +1,7 @@
 package depot.cluster.purge;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -11,6 +12,7 @@ import depot.cluster.archive.PlanListing;
 import depot.cluster.archive.Requester;
 import depot.cluster.archive.SamplePlans;
 import depot.cluster.jobs.OpenRequest;
+import depot.cluster.jobs.RecentRequests;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -52,6 +54,10 @@ class PlanPurgeTest {
   private PlanArchive archive;
   private PlanPurge purge;
   private volatile OpenRequest[] open = {};
+  private volatile List<OpenRequest> ended = List.of();
+  private volatile boolean complete = true;
+  private final List<Polygon> erasedLater = new ArrayList<>();
+  private PlanPurge.Cluster cluster;
   private IntConsumer atPause = _ -> {};
   private int pauses;
 
@@ -63,7 +69,12 @@ class PlanPurgeTest {
       var peers = network.peersOf(node);
       var topology = network.topologyOf(node);
       archives.add(new PlanArchive(topology, peers, catalog, directory.resolve(node), 1 << 30));
-      watches.add(new PlannerWatch(topology, peers, archives.getLast(), () -> open));
+      watches.add(
+          new PlannerWatch(
+              topology,
+              peers,
+              archives.getLast(),
+              () -> new RecentRequests(List.of(open), ended, complete)));
     }
     archive = archives.getFirst();
     var layer = new PartitionSnapshot.Layer(Segment.of(sample().certificate().rows()), 5);
@@ -75,6 +86,8 @@ class PlanPurgeTest {
             Polygon square = Polygon.rectangle(50, 50, 51, 51);
             Polygon town = Polygon.rectangle(-1, -1, 1, 1);
             found.add(0, new RemovedPlaces(PlaceFilter.EMPTY, Map.of(square, 2L, town, 2L)));
+            erasedLater.forEach(
+                it -> found.add(0, new RemovedPlaces(PlaceFilter.EMPTY, Map.of(it, 5L))));
             steps.add("seal");
             return List.of(5L);
           }
@@ -84,15 +97,15 @@ class PlanPurgeTest {
             steps.add("forget " + seals);
           }
         };
-    purge =
-        new PlanPurge(
-            new PlanPurge.Cluster(
-                archive,
-                new LocalDropSource(Space.EUCLIDEAN_2, List.of(now), ForkJoinPool.commonPool()),
-                removals,
-                watches.getFirst(),
-                () -> 9,
-                _ -> atPause.accept(++pauses)));
+    cluster =
+        new PlanPurge.Cluster(
+            archive,
+            new LocalDropSource(Space.EUCLIDEAN_2, List.of(now), ForkJoinPool.commonPool()),
+            removals,
+            watches.getFirst(),
+            () -> 9,
+            _ -> atPause.accept(++pauses));
+    purge = new PlanPurge(cluster);
   }
 
   @AfterEach
@@ -119,6 +132,72 @@ class PlanPurgeTest {
 
     assertThat(pauses).isGreaterThan(110);
     assertThat(listed()).containsExactly(harmless);
+  }
+
+  @Test
+  void aRequestThatHasItsPlanOrIsClosedIsAwaitedNoLonger() throws Exception {
+    open = new OpenRequest[] {request("answered", 3600), request("cancelled", 3600)};
+    atPause =
+        pause -> {
+          if (pause == 100) {
+            publish("answered", QUESTION.withFrom(HOME), HOME, 0);
+            assertThatCode(() -> archive.close("cancelled", "")).doesNotThrowAnyException();
+            open = new OpenRequest[0];
+            ended = List.of(request("cancelled", 3600));
+          }
+        };
+
+    assertThat(purge.run().bodies()).hasSize(1);
+
+    // One more, to look for heirs.
+    assertThat(pauses).isEqualTo(101);
+  }
+
+  @Test
+  void aRequestThatBeganAndEndedBetweenTwoWatchesIsAwaitedAsAnHeir() throws Exception {
+    var ids = new ArrayList<Long>();
+    atPause =
+        pause -> {
+          if (pause == 1) {
+            ids.add(publish(QUESTION.withFrom(IN_TOWN), IN_TOWN, 0));
+          } else if (pause == 100) {
+            ids.add(publish("abandoned", QUESTION, IN_TOWN, ids.getFirst()));
+          } else if (!purge.withdrawn().isEmpty()) {
+            ended = List.of(request("abandoned", 3600));
+          }
+        };
+
+    purge.run();
+
+    assertThat(purge.withdrawn()).hasSize(2).isEqualTo(ids);
+  }
+
+  @Test
+  void aPlannerThatHasJustRestartedIsAwaited() throws Exception {
+    complete = false;
+    atPause =
+        pause -> {
+          if (pause == 100) {
+            publish(QUESTION.withFrom(HOME), ELSEWHERE, 0);
+            complete = true;
+          }
+        };
+
+    assertThat(purge.run().bodies()).hasSize(1);
+  }
+
+  @Test
+  void aPlanThatPassedOnePurgeIsWithdrawnByTheNextAfterALaterErasure() throws Exception {
+    long id = publish(QUESTION.withFrom(ELSEWHERE), ELSEWHERE, 0);
+    purge.run();
+    assertThat(listed()).containsExactly(id);
+
+    erasedLater.add(Polygon.rectangle(6, 6, 8, 8));
+    var next = new PlanPurge(cluster);
+    next.run();
+
+    assertThat(next.withdrawn()).containsExactly(id);
+    assertThat(listed()).isEmpty();
   }
 
   @Test
@@ -268,6 +347,10 @@ class PlanPurgeTest {
 
   /// @param earlier the id of the plan that it started from, or 0
   private long publish(Question question, Points site, long earlier) {
+    return publish(UUID.randomUUID().toString(), question, site, earlier);
+  }
+
+  private long publish(String request, Question question, Points site, long earlier) {
     var statistics =
         new Plan.SiteStatistics(
             sample().certificate().rows().at(0), 0, new long[] {5}, new double[] {3});
@@ -278,7 +361,7 @@ class PlanPurgeTest {
             .statistics(statistics)
             .movement(earlier == 0 ? null : new Plan.Movement(earlier, 0, 0, 0))
             .build();
-    var publisher = archive.publisherFor(UUID.randomUUID().toString(), Requester.USER);
+    var publisher = archive.publisherFor(request, Requester.USER);
     Instant now = SamplePlans.issuedBy(publisher, plan).issuedAt();
     return publisher.publish(plan.toBuilder().issuedAt(now).build()).orElseThrow().id();
   }
