@@ -41,7 +41,7 @@ They stayed for 17 plans, because only a count of plans proved that an unlisted 
 
 On four processes, 16 addresses reached plans or notes in as many ways: as drops, fixed and scored depots, candidates, `from`, an inherited site, a vertex, a refused question, a deleted plan, and questions asked after the removal or still running.
 They were then purged beside batches and two clients that asked without pause. Every file was searched for them as text, doubles and floats, through any layers of base64 and gzip: 3 to 18 files had each before, and none afterwards.
-That held with two nodes killed during the purge (65 and 71 s), and for plans, erasures and retractions that 0.1.0 had stored (87 s). A second purge withdrew nothing. An idle cluster's purge took 30 s.
+That held with two nodes killed during the purge (65 and 71 s), and for plans, erasures and retractions that 0.1.0 had stored (87 s). A second purge withdrew nothing. An idle cluster's purge took 30 s, and [now about half that](purge-time.md).
 
 After the upgrade the purge withdrew 59 plans, against 15 without it. The rows of the old retractions were not known, so every given place counted, and so did the sites of a busy series that had started from them.
 
