@@ -29,6 +29,8 @@ enum ModelScenario {
 
   /// A alone knows that B has acknowledged its last entry.
   IN_SYNC_HALF_ACKNOWLEDGED(3, 4, ModelScenario.ADOPTED + ", WRITE A, APPEND A B"),
+  TRACKED_THREE(3, 3, ModelScenario.ADOPTED + ", TRACK_PERMITS A"),
+  TRACKED_SPARES(3, 5, ModelScenario.ADOPTED + ", TRACK_PERMITS A"),
   CATALOG_OF_THREE(3, 3, ""),
   CATALOG_OF_FOUR(4, 4, ModelScenario.SWITCHED),
   CATALOG_OF_FIVE(5, 5, ModelScenario.SWITCHED),

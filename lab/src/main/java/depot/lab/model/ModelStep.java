@@ -59,7 +59,13 @@ record ModelStep(Action action, NodeName node, NodeName peer) {
     SEAL(0.4),
     REPLACE(0.6),
     SWITCH_RULE(1),
-    ADOPT(2);
+    ADOPT(2),
+    LOSE_FILES(0.2),
+    DELETE_REPLICA(1),
+    DELAY_HIGH_WATER(2),
+
+    /// Turns the tracking of later permits on, or off again.
+    TRACK_PERMITS(0.05);
 
     /// How often a random schedule tries it.
     final double weight;

@@ -34,7 +34,13 @@ final class Outages {
 
     /// The first is down long enough to be fenced or dropped. Then all lose power, and the second
     /// never returns.
-    STAGGERED_POWER_CUT
+    STAGGERED_POWER_CUT,
+
+    /// The same, but the first is down for so long that permits are no longer tracked.
+    POWER_CUT_DURING_A_LONG_ABSENCE,
+
+    /// The first is fenced or dropped, and returns. The second dies before that is undone.
+    RETURN_AND_THEN_A_DEATH
   }
 
   private final QuorumModel model;
@@ -43,10 +49,22 @@ final class Outages {
     this.model = model;
   }
 
-  /// After any schedule the group commits again. It then outlives a power cut, unless it is a
+  /// After any schedule the group commits again: a sound partition with no untracked permit even if
+  /// power fails at that moment, and a member stays away. It then outlives a power cut, unless it is a
   /// catalog of three. The state of the log picks the victims.
   void checkProgress() {
     model.delayed.clear();
+    int faulty = model.names(it -> it.owed != null).size();
+    if (faulty > 1) {
+      // It may wait.
+      return;
+    }
+    QuorumRecord record = model.registry.record();
+    if (faulty == 0 && record.adopted() && !record.permits().untracked()) {
+      List<QuorumNode> listed = model.nodes.stream().filter(it -> record.members().contains(it.name)).toList();
+      QuorumNode gone = listed.get(record.epoch() % listed.size());
+      require(outlives(Outage.POWER_CUT, gone, gone, Action.CRASH), "a sudden power cut stopped the group");
+    }
     all(Action.START);
     Optional<QuorumNode> leader = recover();
     require(leader.isPresent(), "the group never recovered");
@@ -123,9 +141,16 @@ final class Outages {
         recoverOrRebuild().ifPresent(leader -> drop(leader, first));
         restart(second, restart);
       }
-      case STAGGERED_POWER_CUT -> {
+      case STAGGERED_POWER_CUT, POWER_CUT_DURING_A_LONG_ABSENCE -> {
+        model.registry.tracksPermits = outage == Outage.STAGGERED_POWER_CUT;
         recover().ifPresent(leader -> drop(leader, first));
         cutPower(second, first, restart);
+      }
+      case RETURN_AND_THEN_A_DEATH -> {
+        recover().ifPresent(leader -> drop(leader, first));
+        restart(first, restart);
+        passStarts();
+        take(Action.CRASH, second, second);
       }
     }
     return recoverOrRebuild().isPresent();
@@ -167,6 +192,12 @@ final class Outages {
   private Optional<QuorumNode> recoverOrRebuild() {
     return recover()
         .or(() -> {
+          // A seal with the same members ends the fence of one that has returned.
+          model.nodes.forEach(node -> take(Action.SEAL, node, node));
+          deliver();
+          return recover();
+        })
+        .or(() -> {
           all(Action.COPY_AS_OUTSIDER, Action.REBUILD);
           deliver();
           return recover();
@@ -179,12 +210,16 @@ final class Outages {
     for (int round = 0; round < ROUNDS; round++) {
       // Replicas that have no leader restart, and so copy the most advanced log.
       model.nodes.forEach(node -> take(Action.RESTART_IN_PROCESS, node, node));
-      model.nodes.forEach(node -> take(Action.ASK_CATALOG, node, node));
-      all(Action.ASK_PEER);
-      model.nodes.forEach(node -> take(Action.END_WAIT, node, node));
+      passStarts();
       leader = model.nodes.stream().filter(this::elect).findFirst();
     }
     return leader;
+  }
+
+  private void passStarts() {
+    model.nodes.forEach(node -> take(Action.ASK_CATALOG, node, node));
+    all(Action.ASK_PEER);
+    model.nodes.forEach(node -> take(Action.END_WAIT, node, node));
   }
 
   private boolean elect(QuorumNode node) {

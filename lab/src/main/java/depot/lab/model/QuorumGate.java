@@ -23,17 +23,24 @@ final class QuorumGate {
     if (hear(x, model.registry.starts())) {
       QuorumRecord record = model.registry.noteStart(x);
       x.record = record;
+      x.sealTerm = record.floor().term;
       x.answers.clear();
       if (record.adopted() && !record.members().contains(x.name)) {
-        x.owed = null;
+        x.repaired();
       }
     }
   }
 
-  /// The peer syncs the start before it answers. One that holds nothing says nothing.
+  /// The peer syncs the start before it answers. One that holds nothing says nothing, and neither
+  /// does one that is still refilling an empty disk.
   boolean askPeer(QuorumNode x, QuorumNode y) {
-    if (x.equals(y) || !y.up() || y.log.length == 0) {
+    if (x.equals(y) || !y.up() || y.log.length == 0 || (y.incomplete && !model.is(Weakening.PARTIAL_COPY_ANSWERS))) {
       return false;
+    }
+    QuorumRecord record = x.record;
+    if (record != null && y.sealTerm > record.floor().term && !model.is(Weakening.START_KEEPS_AN_OLD_RECORD)) {
+      // The peer may have left since, and copied only a part.
+      x.record = null;
     }
     if (hear(x, y.starts)) {
       y.starts = y.starts.merged(x.starts.only(x.name));
@@ -57,6 +64,17 @@ final class QuorumGate {
     }
     x.replaceLog(y.committed());
     x.commit = y.commit;
+    return true;
+  }
+
+  /// A replica that its start's record leaves out.
+  boolean delete(QuorumNode x) {
+    QuorumRecord record = x.record;
+    if (record == null || !record.adopted() || record.members().contains(x.name)) {
+      return false;
+    }
+    x.load(new Disk(0, null, ModelLog.EMPTY, 0, x.starts));
+    x.startAnew();
     return true;
   }
 
@@ -85,7 +103,14 @@ final class QuorumGate {
         }
         best = record.floor();
       }
-      return record.members().contains(x.name) && heardOneInSync(x, record) && run(x, best);
+      if (!record.members().contains(x.name)
+          || !(heardOneInSync(x, record) || heardFencedAndHighWater(x, record, best))) {
+        return false;
+      }
+      if (!model.is(Weakening.START_IGNORES_THE_PERMITS_TERM)) {
+        x.term = Math.max(x.term, record.permits().term());
+      }
+      return run(x, best);
     }
     // Beside a silent replica, a witness that is ahead of every log shows that entries are missing.
     return best.length > 0
@@ -102,6 +127,14 @@ final class QuorumGate {
                 model.is(Weakening.START_TRUSTS_THE_FENCED_PEER)
                     ? record.members()::contains
                     : record::isInSync);
+  }
+
+  /// The fenced member has what was committed with it, and the catalog knows how far the rest goes.
+  private boolean heardFencedAndHighWater(QuorumNode x, QuorumRecord record, ModelLog best) {
+    QuorumRecord.Permits permits = record.permits();
+    return x.answers.keySet().stream().anyMatch(record.members()::contains)
+        && (!permits.untracked() || model.is(Weakening.START_IGNORES_AN_UNTRACKED_PERMIT))
+        && (!best.precedes(permits.highWater()) || model.is(Weakening.START_IGNORES_THE_HIGH_WATER));
   }
 
   /// For a group that has no record. It may miss one voter if every quorum has three disks.
@@ -136,7 +169,7 @@ final class QuorumGate {
     require(
         x.owed == null || log.contains(x.owed) || !log.members.contains(x.name),
         "a replica with a faulty disk ran before it had caught up");
-    x.owed = null;
+    x.repaired();
     x.hasRun = true;
     x.become(Role.FOLLOWER);
     return true;

@@ -17,7 +17,8 @@ import java.util.function.Predicate;
 /// [QuorumGate] and [QuorumRegistry].
 ///
 /// Requests, replies and commands to the catalog can be late, repeated or lost. To a partition, the
-/// catalog is a linearizable register. One disk at a time may be put back or emptied. There is no
+/// catalog is a linearizable register. One disk at a time may be put back or emptied, and
+/// after the switch any number may be emptied together, since that shows. There is no
 /// time: a pause is a node that takes no step.
 final class QuorumModel implements Model {
   enum Kind {
@@ -47,7 +48,7 @@ final class QuorumModel implements Model {
   final DelayedMessages delayed = new DelayedMessages();
   final QuorumRegistry registry = new QuorumRegistry(this);
 
-  private final QuorumRaft raft = new QuorumRaft(this);
+  final QuorumRaft raft = new QuorumRaft(this);
   private final QuorumGate gate = new QuorumGate(this);
   private final Weakening weakening;
 
@@ -128,7 +129,11 @@ final class QuorumModel implements Model {
           case APPEND_ONE -> leads && now(raft.append(x, y, oneMore(x, y), Runnable::run));
           case DELAY_APPEND -> leads && delayed.add(raft.append(x, y, x.log, Runnable::run));
           case DELAY_APPEND_REPLY -> leads && now(raft.append(x, y, x.log, delayed::add));
-          case COMMIT -> raft.commit(x);
+          case COMMIT -> raft.commit(x, Runnable::run);
+          case DELAY_HIGH_WATER -> raft.commit(x, delayed::add);
+          case TRACK_PERMITS -> now(() -> registry.tracksPermits = !registry.tracksPermits);
+          case LOSE_FILES -> x.running() && loseFiles(x);
+          case DELETE_REPLICA -> waits && gate.delete(x);
           case ADD_OR_REMOVE -> leads && raft.addOrRemove(x, y);
           case SWITCH_RULE -> raft.switchRule(x);
           case DELIVER -> delayed.deliver(step.peer().ordinal());
@@ -181,7 +186,10 @@ final class QuorumModel implements Model {
     boolean decided = x.log.length <= Math.max(x.commit, registry.record().floor().length);
     return isSurvivor(x)
         && (decided || is(Weakening.PLAN_COVERS_AN_UNSEALED_TAIL))
-        && now(() -> acknowledge(x.log));
+        && now(() -> {
+          acknowledge(x.log);
+          x.commit = x.log.length;
+        });
   }
 
   private boolean crash(QuorumNode x, Disk left) {
@@ -197,7 +205,7 @@ final class QuorumModel implements Model {
 
   /// A leader sends its entries before it syncs them, but syncs them before it commits.
   private boolean crashLosingTail(QuorumNode x) {
-    int synced = Math.max(x.commit, x.readyLength - 1);
+    int synced = Math.max(Math.max(x.commit, x.syncedLength), x.readyLength - 1);
     if (x.role != Role.LEADER || x.log.length <= synced || kind == Kind.WITNESSED) {
       return false;
     }
@@ -206,10 +214,30 @@ final class QuorumModel implements Model {
   }
 
   private boolean crashTo(QuorumNode x, Disk disk) {
-    if (nodes.stream().anyMatch(node -> !node.equals(x) && node.owed != null)) {
+    boolean empty = disk.log().length == 0;
+    boolean switched = kind == Kind.CATALOG ? acknowledged.threeDisks : registry.record().adopted();
+    if (nodes.stream()
+        .anyMatch(it -> !it.equals(x) && it.owed != null && !(switched && empty && it.incomplete))) {
       return false;
     }
     x.owed = acknowledged;
+    x.incomplete = empty;
+    x.sealTerm = 0;
     return crash(x, disk);
+  }
+
+  /// The replica's files are put back, and it starts again in the same process.
+  private boolean loseFiles(QuorumNode x) {
+    StartVector starts = x.starts;
+    if (!crashTo(x, x.backup)) {
+      return false;
+    }
+    x.starts = starts;
+    if (is(Weakening.REPAIR_KEEPS_ITS_START)) {
+      x.stop();
+    } else {
+      x.startAnew();
+    }
+    return true;
   }
 }

@@ -31,6 +31,12 @@ final class QuorumNode {
   StartVector starts = StartVector.NONE;
   Disk backup = Disk.EMPTY;
 
+  /// Its disk was found empty, and it has not passed a start since.
+  boolean incomplete;
+
+  /// The term of the latest seal that its starts have read.
+  int sealTerm;
+
   // In the memory of its process.
   int start;
   boolean hasRun;
@@ -39,8 +45,14 @@ final class QuorumNode {
   final Map<NodeName, Reply> replies = new EnumMap<>(NodeName.class);
   int readyLength;
 
+  /// As the leader, it has synced this much of its log in order to count itself.
+  int syncedLength;
+
   /// The fenced member, if the catalog has let it elect and commit without that one.
   @Nullable NodeName permit;
+
+  /// Whether the catalog must record what that permit commits.
+  boolean tracked;
 
   /// Of the latest permit, even one that it has given up.
   int permitEpoch;
@@ -104,6 +116,7 @@ final class QuorumNode {
     record = null;
     permit = null;
     permitEpoch = 0;
+    syncedLength = 0;
     liftLength = 0;
   }
 
@@ -113,6 +126,12 @@ final class QuorumNode {
       vote = null;
     }
     become(Role.FOLLOWER);
+  }
+
+  /// It has caught up, or is no member.
+  void repaired() {
+    owed = null;
+    incomplete = false;
   }
 
   /// Stops Raft. The process goes on.

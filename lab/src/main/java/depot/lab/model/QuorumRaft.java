@@ -66,11 +66,16 @@ final class QuorumRaft {
     if (x.role != Role.CANDIDATE || !hasQuorum(x, 0, Weakening.ELECTS_ON_A_MAJORITY)) {
       return false;
     }
-    require(wonTerms.add(x.term), "a term had two leaders");
+    claim(x.term);
     x.role = Role.LEADER;
     x.log = x.log.withList(x.term, x.log.members, Set.of());
     x.readyLength = x.log.length;
     return true;
+  }
+
+  /// For a leader or a seal. Raft takes two entries of one term and index for the same.
+  void claim(int term) {
+    require(wonTerms.add(term), "a term had two leaders");
   }
 
   /// A witness is told only of what the leader and a follower have synced.
@@ -142,7 +147,8 @@ final class QuorumRaft {
         || x.log.lists(x.commit).stream().allMatch(list -> ModelLog.isMajority(holders, list));
   }
 
-  boolean commit(QuorumNode x) {
+  /// @param network carries the high-water mark to the catalog, if the commit needs one
+  boolean commit(QuorumNode x, Executor network) {
     int length = x.role == Role.LEADER ? x.log.length : 0;
     while (length > x.commit && !hasQuorum(x, length, Weakening.COMMITS_ON_A_MAJORITY)) {
       length--;
@@ -150,7 +156,18 @@ final class QuorumRaft {
     if (length <= x.commit || length < x.readyLength) {
       return false;
     }
-    x.commit = length;
+    if (x.permit != null && x.tracked && !holders(x, length).containsAll(x.log.members)) {
+      int decided = length;
+      x.syncedLength = Math.max(x.syncedLength, length);
+      network.execute(model.registry.raiseHighWater(x, length, () -> apply(x, decided)));
+    } else {
+      apply(x, length);
+    }
+    return true;
+  }
+
+  private void apply(QuorumNode x, int length) {
+    x.commit = Math.max(x.commit, length);
     model.acknowledge(x.committed());
     if (!x.log.previous.isEmpty() && length >= x.log.listLength) {
       x.log = x.log.withList(x.term, x.log.members, Set.of());
@@ -158,7 +175,6 @@ final class QuorumRaft {
     if (x.liftLength > 0 && length >= x.liftLength) {
       model.registry.sendLift(x);
     }
-    return true;
   }
 
   /// Ratis's own change of members, which a partition no longer uses once it has switched.

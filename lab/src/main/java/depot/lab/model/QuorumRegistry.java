@@ -16,6 +16,9 @@ final class QuorumRegistry {
   private QuorumRecord record = QuorumRecord.FIRST;
   private StartVector starts = StartVector.NONE;
 
+  /// Whether leaders now ask for tracked permits. Safety does not depend on when they do.
+  boolean tracksPermits;
+
   QuorumRegistry(QuorumModel model) {
     this.model = model;
   }
@@ -42,6 +45,7 @@ final class QuorumRegistry {
     int run = x.run;
     int term = x.term;
     ModelLog log = x.log;
+    boolean tracked = tracksPermits;
     return () -> {
       boolean free =
           record.fenced() == null
@@ -51,7 +55,7 @@ final class QuorumRegistry {
           || (log.precedes(record.floor()) && !model.is(Weakening.FORMER_MEMBERS_MAY_FENCE))) {
         return;
       }
-      record = record.fencing(y.name);
+      record = record.fencing(y.name).with(record.permits().given(term, tracked));
       int epoch = record.epoch();
       StartVector known = model.is(Weakening.PERMIT_CARRIES_NO_STARTS) ? StartVector.NONE : starts;
       network.execute(() -> {
@@ -61,10 +65,29 @@ final class QuorumRegistry {
             && (epoch > x.permitEpoch || model.is(Weakening.LATE_PERMIT_IS_USED))
             && x.learn(known)) {
           x.permit = y.name;
+          x.tracked = tracked;
           x.permitEpoch = epoch;
           x.liftLength = 0;
         }
       });
+    };
+  }
+
+  /// Under a tracked permit, this is the commit. Any start since the permit voids it, for that may
+  /// have forgotten its reply.
+  Runnable raiseHighWater(QuorumNode x, int length, Runnable apply) {
+    int run = x.run;
+    int term = x.term;
+    int epoch = x.permitEpoch;
+    ModelLog log = x.log.prefix(length);
+    return () -> {
+      if (record.epoch() == epoch || model.is(Weakening.HIGH_WATER_IGNORES_THE_EPOCH)) {
+        record = record.with(record.permits().committed(log));
+        model.acknowledge(log);
+        if (x.run == run && x.term == term) {
+          apply.run();
+        }
+      }
     };
   }
 
@@ -121,10 +144,13 @@ final class QuorumRegistry {
     if (!vouches) {
       return false;
     }
+    // A plan applies sealed entries, which no quorum may hold.
+    boolean onlySealed = x.commit <= read.floor().length && !model.is(Weakening.BASE_IS_WHAT_IS_APPLIED);
+    ModelLog committed = onlySealed ? read.base() : x.committed();
     Set<NodeName> copies =
         model.names(it ->
             it.up()
-                && (it.log.contains(x.committed())
+                && (it.log.contains(committed)
                     || model.is(Weakening.NEWCOMERS_COPY_AFTER_THE_SEAL)));
     Set<NodeName> members = EnumSet.copyOf(read.members());
     members.removeAll(leaving);
@@ -135,10 +161,14 @@ final class QuorumRegistry {
     if (members.size() < GROUP_SIZE) {
       return false;
     }
+    if (!model.is(Weakening.NEWCOMER_DELETES_THE_BASE)) {
+      // Having shown its copy, a newcomer must ask again before it deletes it.
+      members.stream().filter(it -> !read.members().contains(it)).forEach(it -> model.node(it).record = null);
+    }
     NodeName fenced = read.fenced();
     boolean staysFenced = fenced != null && members.contains(fenced) && !copies.contains(fenced);
     ModelLog seed = model.is(Weakening.SEAL_DROPS_THE_TAIL) ? x.committed() : x.log;
-    ModelLog base = model.is(Weakening.TAIL_STAYS_ON_THE_SURVIVOR) ? seed : x.committed();
+    ModelLog base = model.is(Weakening.TAIL_STAYS_ON_THE_SURVIVOR) ? seed : committed;
     boolean trustsSeal =
         model.is(Weakening.SEALED_TAIL_COUNTS_AS_BASE) && x.commit < read.floor().length;
     int term = model.is(Weakening.SEAL_KEEPS_THE_TERM) ? seed.term : x.term + 1;
@@ -155,7 +185,8 @@ final class QuorumRegistry {
                 members,
                 staysFenced ? fenced : null,
                 trustsSeal ? read.floor() : base,
-                floor);
+                floor, QuorumRecord.Permits.NONE);
+        model.raft.claim(term);
         model.acknowledge(floor);
       }
     });

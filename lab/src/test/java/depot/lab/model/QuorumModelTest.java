@@ -36,12 +36,12 @@ class QuorumModelTest {
       delimiter = '|',
       textBlock =
           """
-          IN_SYNC_SPARES   | STAGGERED_POWER_CUT
-          IN_SYNC_THREE    | STAGGERED_POWER_CUT TWO_DEATHS_IN_TURN TWO_DEATHS_AT_ONCE ZONE_AND_THEN_A_RESTART
+          IN_SYNC_SPARES   | POWER_CUT_DURING_A_LONG_ABSENCE
+          IN_SYNC_THREE    | POWER_CUT_DURING_A_LONG_ABSENCE TWO_DEATHS_IN_TURN TWO_DEATHS_AT_ONCE ZONE_AND_THEN_A_RESTART
           WITNESSED_SPARE  | TWO_DEATHS_IN_TURN TWO_DEATHS_AT_ONCE ZONE_AND_THEN_A_RESTART
           CATALOG_OF_FIVE  | none
           CATALOG_OF_FOUR  | TWO_DEATHS_IN_TURN TWO_DEATHS_AT_ONCE ZONE_AND_THEN_A_RESTART
-          CATALOG_OF_THREE | all
+          CATALOG_OF_THREE | all but a return
           """)
   void aGroupWaitsAfterTheseOutagesAndOutlivesTheOthers(ModelScenario scenario, String waits) {
     Weakening protocol =
@@ -60,7 +60,7 @@ class QuorumModelTest {
                         .outlives(outage, model.node(first), model.node(second), restart))
                 .as("%s of %s and %s, with %s", outage, first, second, restart)
                 .isEqualTo(
-                    !waits.equals("all") && !List.of(waits.split(" ")).contains(outage.name()));
+                    waits.equals("all but a return") ? outage == Outage.RETURN_AND_THEN_A_DEATH : !List.of(waits.split(" ")).contains(outage.name()));
           }
         }
       }
