@@ -7,6 +7,7 @@ import depot.audit.AuditRequest;
 import depot.audit.DropLookup;
 import depot.coreset.NetExtractor;
 import depot.coreset.ZOrderRange;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.lab.fuzz.FuzzSeeds;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// Fuzzing of segments, and of the walks over them, with every checksum recomputed.
@@ -40,8 +42,9 @@ public final class SegmentTargets {
     int trailer = segment.length - SegmentFormat.TRAILER_BYTES;
     if (trailer >= 0) {
       seal(segment, trailer, segment.length);
-      int axes = FuzzSeeds.space(new byte[] {segment[segment.length - 1]}).axes();
-      resealSubtree(segment, 0, trailer, SegmentFormat.recordBytes(axes));
+      Space space = FuzzSeeds.space(new byte[] {(byte) (segment[segment.length - 1] & 0xF)});
+      boolean weighted = segment[segment.length - 2] == 2;
+      resealSubtree(segment, 0, trailer, new SegmentFormat.Layout(space, weighted));
       System.arraycopy(segment, 0, bytes, from, segment.length);
     }
   }
@@ -60,7 +63,13 @@ public final class SegmentTargets {
   private static List<byte[]> seeds() {
     Stream<Points> large =
         Stream.of(FuzzSeeds.drops(Space.GEO, 170), FuzzSeeds.drops(Space.EUCLIDEAN_3, 340));
-    return Stream.concat(FuzzSeeds.ofEverySpace().stream(), large)
+    Points few = FuzzSeeds.drops(Space.GEO, 9);
+    Drops weighted =
+        Drops.weighted(
+            few, IntStream.rangeClosed(1, few.size()).mapToDouble(it -> it / 4.0).toArray());
+    return Stream.concat(
+            Stream.concat(FuzzSeeds.ofEverySpace().stream(), large).map(Drops::of),
+            Stream.of(weighted))
         .map(drops -> Segment.of(drops).bytes().toArray(JAVA_BYTE))
         .toList();
   }
@@ -96,14 +105,18 @@ public final class SegmentTargets {
     audits(segment.clippedTo(FuzzSeeds.area(segment.space())));
   }
 
-  private static void resealSubtree(byte[] segment, int start, int end, int recordBytes) {
+  private static void resealSubtree(
+      byte[] segment, int start, int end, SegmentFormat.Layout layout) {
+    int recordBytes = layout.recordBytes();
     int offset = end - recordBytes;
     if (offset < start) {
       return;
     }
     seal(segment, offset, end);
     var record = new byte[recordBytes];
-    SegmentNode node = SegmentFormat.readRecord(MemorySegment.ofArray(segment), start, end, record);
+    SegmentNode node =
+        SegmentFormat.readRecord(
+            MemorySegment.ofArray(segment), start, end, layout.space().axes(), record);
     if (node.isLeaf()) {
       long checksum = SegmentFormat.checksum(segment, start, offset);
       SegmentFormat.writeRecord(
@@ -114,14 +127,16 @@ public final class SegmentTargets {
               node.places(),
               node.decimalAxes(),
               node.drops(),
+              node.weight(),
+              node.weightCoding(),
               checksum,
               node.box()),
           record);
       System.arraycopy(record, 0, segment, offset, recordBytes);
     } else if (node.link() >= start && node.link() < offset - recordBytes) {
       int middle = (int) node.link() + recordBytes;
-      resealSubtree(segment, start, middle, recordBytes);
-      resealSubtree(segment, middle, offset, recordBytes);
+      resealSubtree(segment, start, middle, layout);
+      resealSubtree(segment, middle, offset, layout);
     }
   }
 

@@ -74,7 +74,10 @@ final class PlanRepair {
       return Optional.of("checking its copies of plans against the catalog's list");
     }
     List<PlanListing> lacking =
-        plans.stream().filter(plan -> !store.holds(plan.header().body())).toList();
+        plans.stream()
+            .filter(plan ->
+                !store.holds(plan.header().body()) && !unlisted.isDeleted(plan.header().body()))
+            .toList();
     return lacking.stream()
         .findFirst()
         .map(first ->
@@ -89,11 +92,14 @@ final class PlanRepair {
                 .map("lacks a sound copy of %s plans that were just sent to it"::formatted));
   }
 
-  /// A round that could not reach the catalog is due again at once.
+  /// A round that could not reach the catalog is due again at once. A changed file is read between
+  /// rounds too, since they are further apart than the five seconds in which it must be noticed.
   void runIfDue() throws IOException {
     if (nanoClock.getAsLong() - nextRoundNanos >= 0) {
       run();
       nextRoundNanos = nanoClock.getAsLong() + Timing.Archive.REPAIR_INTERVAL.toNanos();
+    } else {
+      store.verifyChanged();
     }
   }
 
@@ -116,6 +122,7 @@ final class PlanRepair {
     Set<String> listed =
         plans.stream().map(plan -> plan.header().body()).collect(Collectors.toSet());
     store.settleExpected(listed, askedAtNanos);
+    unlisted.forgetDeletedBut(listed);
     for (PlanListing plan : plans) {
       round.repair(plan);
     }

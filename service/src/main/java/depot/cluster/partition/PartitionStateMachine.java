@@ -2,7 +2,7 @@ package depot.cluster.partition;
 
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.formats.DropBinary;
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.index.DamagedSegmentException;
 import depot.load.Load;
@@ -299,11 +299,11 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
             return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
           };
       case PartitionCommand.Save save -> {
-        Points drops = dropsOf(save);
+        Drops drops = dropsOf(save);
         yield current -> Optional.of(save(current, save, drops));
       }
       case PartitionCommand.Retract(boolean dryRun, var batch) -> {
-        Points drops = dropsOf(batch);
+        Drops drops = dropsOf(batch);
         yield current -> Optional.of(retract(current, batch, drops, dryRun, rules));
       }
       case PartitionCommand.Erase(int _, boolean dryRun, var id, var polygons) ->
@@ -346,7 +346,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
         Kind.DONE, pinned.version(), pinned.drops(), pinned.digest(), "", false, begun);
   }
 
-  private PartitionReply save(PartitionStore current, PartitionCommand.Save save, Points block)
+  private PartitionReply save(PartitionStore current, PartitionCommand.Save save, Drops block)
       throws IOException {
     long before = current.version();
     return switch (current.save(save.part(), save.inLoad(), block)) {
@@ -360,7 +360,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
     };
   }
 
-  private Points dropsOf(PartitionCommand.Save save) {
+  private Drops dropsOf(PartitionCommand.Save save) {
     var block = DropBinary.open(space, save.block());
     return block.drops(0, block.size());
   }
@@ -368,7 +368,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   private PartitionReply retract(
       PartitionStore current,
       PartitionCommand.Save batch,
-      Points block,
+      Drops block,
       boolean dryRun,
       EntryRules rules)
       throws IOException {

@@ -17,6 +17,7 @@ import depot.cluster.jobs.PlanJobServer;
 import depot.cluster.jobs.RequestState;
 import depot.cluster.membership.MissingPartitions;
 import depot.cluster.tree.AggregationTree;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -379,7 +380,9 @@ class RecordedCutsTest {
   private static Batch batch(int drops) {
     var batch = new Batch.Builder(Space.EUCLIDEAN_2);
     batch.add(
-        new Points(Space.EUCLIDEAN_2, new SplittableRandom(drops).doubles(2L * drops).toArray()));
+        Drops.of(
+            new Points(
+                Space.EUCLIDEAN_2, new SplittableRandom(drops).doubles(2L * drops).toArray())));
     return batch.build("of " + drops);
   }
 }
