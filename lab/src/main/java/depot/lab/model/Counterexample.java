@@ -25,6 +25,23 @@ record Counterexample(
   private static final Set<Action> TURNING_POINTS =
       Set.of(Action.CRASH_TO_OLD_DISK, Action.CRASH_TO_EMPTY_DISK, Action.END_WAIT, Action.WIN);
 
+  /// Each ends a leader's work. Where a commit needs every member, little is committed unless these
+  /// are rare, so most schedules of the [QuorumModel] try them at [#CALM_SHARE] of their weight.
+  private static final Set<Action> INTERRUPTIONS =
+      Set.of(
+          Action.CAMPAIGN,
+          Action.CRASH,
+          Action.CRASH_LOSING_TAIL,
+          Action.CRASH_TO_OLD_DISK,
+          Action.CRASH_TO_EMPTY_DISK,
+          Action.LOSE_FILES,
+          Action.RESTART_IN_PROCESS,
+          Action.SEAL,
+          Action.REPLACE,
+          Action.REBUILD);
+
+  private static final double CALM_SHARE = 0.15;
+
   /// Takes those of the steps that are possible, and then checks that the group makes progress.
   static Optional<Counterexample> replay(
       Weakening weakening, ModelScenario scenario, List<ModelStep> steps) {
@@ -102,9 +119,13 @@ record Counterexample(
   /// Each action appears in proportion to how often it is tried.
   private static List<Action> drawActions(ModelScenario scenario, SplittableRandom random) {
     var actions = new ArrayList<Action>();
+    boolean calm = !scenario.isOfGroupModel() && random.nextInt(4) > 0;
     for (Action action : scenario.actions()) {
       boolean omitted = scenario.mayOmit(action) && random.nextInt(3) == 0;
       double copies = omitted ? 0 : 10 * action.weight * Math.exp(random.nextDouble(-1.7, 1.7));
+      if (calm && INTERRUPTIONS.contains(action)) {
+        copies = random.nextDouble() < copies * CALM_SHARE ? copies * CALM_SHARE : 0;
+      }
       for (int copy = 0; copy < copies; copy++) {
         actions.add(action);
       }

@@ -138,7 +138,15 @@ final class GroupModel implements Model {
           case READ_CACHED_RECORD -> x.running() && now(() -> learn(x, cached(number)));
           case REBUILD -> rebuild(x);
           case BEGIN_PIN -> x.running() && now(() -> pin = pinAnswer(x));
-          case DELAY_VOTE_REPLY, DELAY_APPEND_REPLY, DELAY_FENCE, DELAY_PERMIT, LOSE_FILES, DELETE_REPLICA, DELAY_HIGH_WATER, TRACK_PERMITS -> false;
+          case DELAY_VOTE_REPLY,
+              DELAY_APPEND_REPLY,
+              DELAY_FENCE,
+              DELAY_PERMIT,
+              LOSE_FILES,
+              DELETE_REPLICA,
+              DELAY_HIGH_WATER,
+              TRACK_PERMITS ->
+              false;
           case SEAL, REPLACE, SWITCH_RULE, ADOPT -> false;
         };
     if (taken) {

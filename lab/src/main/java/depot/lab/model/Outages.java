@@ -50,8 +50,8 @@ final class Outages {
   }
 
   /// After any schedule the group commits again: a sound partition with no untracked permit even if
-  /// power fails at that moment, and a member stays away. It then outlives a power cut, unless it is a
-  /// catalog of three. The state of the log picks the victims.
+  /// power fails at that moment, and a member stays away. It then outlives a power cut, unless it
+  /// is a catalog of three. The state of the log picks the victims.
   void checkProgress() {
     model.delayed.clear();
     int faulty = model.names(it -> it.owed != null).size();
@@ -61,9 +61,12 @@ final class Outages {
     }
     QuorumRecord record = model.registry.record();
     if (faulty == 0 && record.adopted() && !record.permits().untracked()) {
-      List<QuorumNode> listed = model.nodes.stream().filter(it -> record.members().contains(it.name)).toList();
+      List<QuorumNode> listed =
+          model.nodes.stream().filter(it -> record.members().contains(it.name)).toList();
       QuorumNode gone = listed.get(record.epoch() % listed.size());
-      require(outlives(Outage.POWER_CUT, gone, gone, Action.CRASH), "a sudden power cut stopped the group");
+      require(
+          outlives(Outage.POWER_CUT, gone, gone, Action.CRASH),
+          "a sudden power cut stopped the group");
     }
     all(Action.START);
     Optional<QuorumNode> leader = recover();

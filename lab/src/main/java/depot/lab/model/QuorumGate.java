@@ -34,11 +34,16 @@ final class QuorumGate {
   /// The peer syncs the start before it answers. One that holds nothing says nothing, and neither
   /// does one that is still refilling an empty disk.
   boolean askPeer(QuorumNode x, QuorumNode y) {
-    if (x.equals(y) || !y.up() || y.log.length == 0 || (y.incomplete && !model.is(Weakening.PARTIAL_COPY_ANSWERS))) {
+    if (x.equals(y)
+        || !y.up()
+        || y.log.length == 0
+        || (y.incomplete && !model.is(Weakening.PARTIAL_COPY_ANSWERS))) {
       return false;
     }
     QuorumRecord record = x.record;
-    if (record != null && y.sealTerm > record.floor().term && !model.is(Weakening.START_KEEPS_AN_OLD_RECORD)) {
+    if (record != null
+        && y.sealTerm > record.floor().term
+        && !model.is(Weakening.START_KEEPS_AN_OLD_RECORD)) {
       // The peer may have left since, and copied only a part.
       x.record = null;
     }
@@ -134,7 +139,8 @@ final class QuorumGate {
     QuorumRecord.Permits permits = record.permits();
     return x.answers.keySet().stream().anyMatch(record.members()::contains)
         && (!permits.untracked() || model.is(Weakening.START_IGNORES_AN_UNTRACKED_PERMIT))
-        && (!best.precedes(permits.highWater()) || model.is(Weakening.START_IGNORES_THE_HIGH_WATER));
+        && (!best.precedes(permits.highWater())
+            || model.is(Weakening.START_IGNORES_THE_HIGH_WATER));
   }
 
   /// For a group that has no record. It may miss one voter if every quorum has three disks.

@@ -17,9 +17,9 @@ import java.util.function.Predicate;
 /// [QuorumGate] and [QuorumRegistry].
 ///
 /// Requests, replies and commands to the catalog can be late, repeated or lost. To a partition, the
-/// catalog is a linearizable register. One disk at a time may be put back or emptied, and
-/// after the switch any number may be emptied together, since that shows. There is no
-/// time: a pause is a node that takes no step.
+/// catalog is a linearizable register. One disk at a time may be put back or emptied, and after the
+/// switch any number may be emptied together, since that shows. There is no time: a pause is a node
+/// that takes no step.
 final class QuorumModel implements Model {
   enum Kind {
     PARTITION,
@@ -217,7 +217,8 @@ final class QuorumModel implements Model {
     boolean empty = disk.log().length == 0;
     boolean switched = kind == Kind.CATALOG ? acknowledged.threeDisks : registry.record().adopted();
     if (nodes.stream()
-        .anyMatch(it -> !it.equals(x) && it.owed != null && !(switched && empty && it.incomplete))) {
+        .anyMatch(
+            it -> !it.equals(x) && it.owed != null && !(switched && empty && it.incomplete))) {
       return false;
     }
     x.owed = acknowledged;

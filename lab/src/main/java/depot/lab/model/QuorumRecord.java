@@ -10,7 +10,12 @@ import org.jspecify.annotations.Nullable;
 /// @param floor the base, the survivor's tail, the members and a command. Any replica that has the
 ///   base can append the rest, which is stored with the record
 record QuorumRecord(
-    int epoch, Set<NodeName> members, @Nullable NodeName fenced, ModelLog base, ModelLog floor, Permits permits) {
+    int epoch,
+    Set<NodeName> members,
+    @Nullable NodeName fenced,
+    ModelLog base,
+    ModelLog floor,
+    Permits permits) {
   /// What was done without the fenced member, since the fence was set or the latest seal.
   ///
   /// @param term the highest for which a permit was given
@@ -40,7 +45,8 @@ record QuorumRecord(
   }
 
   QuorumRecord fencing(@Nullable NodeName peer) {
-    return new QuorumRecord(epoch + 1, members, peer, base, floor, peer == null ? Permits.NONE : permits);
+    return new QuorumRecord(
+        epoch + 1, members, peer, base, floor, peer == null ? Permits.NONE : permits);
   }
 
   QuorumRecord with(Permits next) {

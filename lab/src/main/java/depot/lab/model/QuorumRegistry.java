@@ -145,7 +145,8 @@ final class QuorumRegistry {
       return false;
     }
     // A plan applies sealed entries, which no quorum may hold.
-    boolean onlySealed = x.commit <= read.floor().length && !model.is(Weakening.BASE_IS_WHAT_IS_APPLIED);
+    boolean onlySealed =
+        x.commit <= read.floor().length && !model.is(Weakening.BASE_IS_WHAT_IS_APPLIED);
     ModelLog committed = onlySealed ? read.base() : x.committed();
     Set<NodeName> copies =
         model.names(it ->
@@ -163,7 +164,9 @@ final class QuorumRegistry {
     }
     if (!model.is(Weakening.NEWCOMER_DELETES_THE_BASE)) {
       // Having shown its copy, a newcomer must ask again before it deletes it.
-      members.stream().filter(it -> !read.members().contains(it)).forEach(it -> model.node(it).record = null);
+      members.stream()
+          .filter(it -> !read.members().contains(it))
+          .forEach(it -> model.node(it).record = null);
     }
     NodeName fenced = read.fenced();
     boolean staysFenced = fenced != null && members.contains(fenced) && !copies.contains(fenced);
@@ -185,7 +188,8 @@ final class QuorumRegistry {
                 members,
                 staysFenced ? fenced : null,
                 trustsSeal ? read.floor() : base,
-                floor, QuorumRecord.Permits.NONE);
+                floor,
+                QuorumRecord.Permits.NONE);
         model.raft.claim(term);
         model.acknowledge(floor);
       }

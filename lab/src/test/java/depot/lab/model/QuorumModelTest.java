@@ -60,7 +60,9 @@ class QuorumModelTest {
                         .outlives(outage, model.node(first), model.node(second), restart))
                 .as("%s of %s and %s, with %s", outage, first, second, restart)
                 .isEqualTo(
-                    waits.equals("all but a return") ? outage == Outage.RETURN_AND_THEN_A_DEATH : !List.of(waits.split(" ")).contains(outage.name()));
+                    waits.equals("all but a return")
+                        ? outage == Outage.RETURN_AND_THEN_A_DEATH
+                        : !List.of(waits.split(" ")).contains(outage.name()));
           }
         }
       }
