@@ -179,6 +179,8 @@ A partition that has not switched still needs today's rules, so they can be dele
 ## The model
 
 `lab/run restart-model IN_SYNC` found no violation in 300,000 random schedules. With `--nearby`, which begins each like one of the recorded counterexamples, it found none in 200,000, nor in 500,000 such with tracked permits. `WITNESS` held in 30,000.
+Those searches were weak: they found `LIFT_COMMITS_NO_ENTRY` in 11 of 12,000 schedules, since constant interruptions let little commit. Most schedules are now calmer, and it is found in 86.
+That search found no violation in 200,000 more, and 100,000 nearby with tracked permits. It still finds `REPLIES_CARRY_NO_STARTS` only once in 12,000, and `QUORUM_DROPS_THE_OLD_LIST` not at all.
 The first form of the rules had held in 2,500,000, in a model that lacked the faults of the table above.
 Each schedule has up to 1,500 steps. A sound partition with no untracked permit then loses power just as it is, and one member stays away. Each ends with a recovery, and a power cut in which one member is gone and another's disk is faulty.
 
