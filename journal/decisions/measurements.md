@@ -460,6 +460,19 @@ With [several faults in a row](independent-check.md#extended-and-on-separate-mac
 
 With its planner killed or frozen, a ten-second plan was 0.3 to 1.0 s late in [eight small trials](standby-planner.md), against a goal of 1.5 s. Its factor was worse by up to 0.026, which **misses** the goal of 0.01.
 
+## The main benchmark, against release 0.1.0
+
+`lab/run benchmark`, with the two builds run alternately on a machine that ran nothing else.
+
+| Seed | Build | Factor at ten seconds | The very first plan, s |
+|---|---|---|---|
+| 80108 | f974dc70 | 1.0929, 1.0915, 1.0964, 1.0878 | 0.43 to 0.71 |
+| | With the seams, before weights | 1.0876, 1.0885, 1.0916, 1.0887 | 0.54 to 0.62 |
+| 80109 | f974dc70 | 1.0880, 1.0868, 1.0874, 1.0911 | 0.41 to 0.54 |
+| | With weights and shorter trips | 1.0841, 1.0839, 1.0864, 1.0819 | 0.44 to 0.59 |
+
+No change aimed at the factor, and four runs do not show a gain. One of the newer plans took 10.04 s; the older took 9.61 to 9.82 s on that seed.
+
 ## Estimates
 
 Everything here is **extrapolated**, from the run on 1,000 machines, to the 56 billion drops expected in three years on the same machines.

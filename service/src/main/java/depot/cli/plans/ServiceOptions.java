@@ -38,7 +38,7 @@ final class ServiceOptions {
             case NearestSite _ -> List.<String>of();
             case ShorterTrips trips ->
                 List.of(
-                    "  trips        shortened, for up to %s%% more radius"
+                    "  trips        may take up to %s%% more radius"
                         .formatted(
                             BigDecimal.valueOf(trips.share())
                                 .movePointRight(2)
