@@ -8,14 +8,24 @@ import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.ServiceRule;
 import depot.plan.ServiceRules;
+import depot.plan.ShorterTrips;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /// The options that say which drops are to be served and under which [ServiceRules], for every
 /// command that asks or checks a question, and what those commands print of each rule.
 final class ServiceOptions {
   @Mixin private ScopeOptions scope = new ScopeOptions();
+
+  @Option(
+      names = "--shorten-trips",
+      paramLabel = "SHARE",
+      description = "Give up this much of the radius, such as 5%%, for a lower mean distance.")
+  private @Nullable String shortenTrips;
 
   private final List<DistanceLiteral> lengths = new ArrayList<>();
 
@@ -26,6 +36,14 @@ final class ServiceOptions {
       lines.addAll(
           switch (rule) {
             case NearestSite _ -> List.<String>of();
+            case ShorterTrips trips ->
+                List.of(
+                    "  trips        may take up to %s%% more radius"
+                        .formatted(
+                            BigDecimal.valueOf(trips.share())
+                                .movePointRight(2)
+                                .stripTrailingZeros()
+                                .toPlainString()));
           });
     }
     return lines;
@@ -33,6 +51,9 @@ final class ServiceOptions {
 
   ServiceRules rules() {
     ServiceRules rules = ServiceRules.DEFAULT;
+    if (shortenTrips != null) {
+      rules = rules.with(ShorterTrips.parse(shortenTrips));
+    }
     return rules;
   }
 
