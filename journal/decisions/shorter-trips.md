@@ -41,3 +41,9 @@ and otherwise the limit is no more than that plan's radius or factor. A series t
 
 **Late drops.** They may need the slack that went to the mean, and the repair ignores a growth under 0.3% and has little time. So a default plan goes back to the search's own sites if those are over 0.1% better on the final cut.
 That does not make it equal to a plan without the step, whose repair starts elsewhere: of 24 plans of 20 sites with 2% of late drops, measured without this, five were up to 0.8% worse and two up to 0.7% better. Three of the five were run with it, and stayed as they were.
+
+## Warm plans keep their time
+
+At first every default plan left 4% of its time for this. `HullMethodTest`'s warm plan, on counted work, then moved 16 sites of 150 where it had moved 13, and its radius was 0.2% larger.
+Switching off the shortening alone changed nothing, so the shorter search was the cause, and the time had bought nothing. That is one case, and may be the annealing's luck.
+But a warm plan moves sites only for 2% of the mean, which is rare, so by default it now shortens only in time that its search leaves over.

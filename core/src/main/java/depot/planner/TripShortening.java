@@ -104,8 +104,11 @@ final class TripShortening {
   }
 
   /// How much of its time the search for the radius should leave. None, if that would be too
-  /// little.
+  /// little. By default a warm plan, whose sites are to stay, uses only time that is left over.
   double reservedSeconds(double searchSeconds, double auditSeconds, Cut cut, NetSource nets) {
+    if (!wasAskedFor() && !moves.origin().isEmpty()) {
+      return 0;
+    }
     double seconds = timeShare() * searchSeconds;
     return isWorth(seconds, auditSeconds, cut, nets) ? seconds : 0;
   }
