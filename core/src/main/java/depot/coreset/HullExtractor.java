@@ -93,6 +93,11 @@ public final class HullExtractor {
   }
 
   private boolean isWanted(long key) {
+    return isInSlices(key, slices);
+  }
+
+  /// Whether the cell with this key is in one of some slices.
+  public static boolean isInSlices(long key, long slices) {
     long hash = (key >>> TILE_LEVELS) * 0x9e3779b97f4a7c15L;
     hash = (hash ^ hash >>> 32) * 0xbf58476d1ce4e5b9L;
     return (slices >>> (hash >>> 58) & 1) == 1;

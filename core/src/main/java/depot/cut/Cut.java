@@ -1,5 +1,7 @@
 package depot.cut;
 
+import depot.search.Auditor.AuditFindings;
+import depot.plan.Scope;
 import depot.audit.AuditRequest;
 import depot.audit.AuditResult;
 import depot.coreset.ZOrderRange;
@@ -49,6 +51,12 @@ public record Cut(
   /// A query that has used this share of its time was ended for lack of it. Each level of a tree
   /// stops a little before the one above.
   private static final double OUT_OF_TIME_FRACTION = 0.8;
+
+  private static final double EARLIER_CUT_TIMEOUT_SECONDS = 2;
+
+  /// Every replica is asked at least once. A purged version never comes back, and each value of k
+  /// would wait for it anew, while the final cut ages.
+  private static final double EARLIER_CUT_RETRY_SECONDS = 0.05;
 
   /// Some partitions did not answer in time.
   public static final class UnreachableException extends RuntimeException {
@@ -103,6 +111,19 @@ public record Cut(
     return covered.result();
   }
 
+  /// Asks at earlier versions. Empty if they can no longer be read, as after a purge or a loss.
+  <R> Optional<R> askEarlier(Coverage earlier, PartitionQuery<R> query) {
+    CoveredResult<R> answer =
+        drops.ask(
+            earlier,
+            query,
+            clock.fromNow(EARLIER_CUT_RETRY_SECONDS),
+            clock.fromNow(EARLIER_CUT_TIMEOUT_SECONDS));
+    return answer.coverage().entries().equals(earlier.entries())
+        ? Optional.of(answer.result())
+        : Optional.empty();
+  }
+
   /// Whether every drop of an earlier cut is a drop of this one. It is false across a removal or a
   /// loss, and nothing that was derived from the earlier cut may then be used without a new check.
   public boolean descendsFrom(Coverage earlier) {
@@ -148,6 +169,12 @@ public record Cut(
   /// The same drops at other versions, which somebody must have pinned.
   public Cut at(Coverage versions) {
     return new Cut(drops, versions, clock, timeoutSeconds);
+  }
+
+  /// The same versions, with only the drops of a scope.
+  Cut within(Scope scope) {
+    var some = ScopedDrops.of(drops, scope);
+    return new Cut(some, coverage.restrictedTo(some.partitions()), clock, timeoutSeconds);
   }
 
   Cut restrictedTo(Set<Integer> partitions) {

@@ -87,6 +87,7 @@ public final class HoleFetcher implements HoleSource {
     Extent extent = extentFor(guide, diagonal);
     int level = extent.level();
     List<Long> keys = extent.pageKeys();
+    cache.repairAfterRemovals(cut, level);
     Map<Long, KnownPage> pages = cache.within(cut, level);
     for (Map<Long, KnownPage> answer : fetchMissing(level, keys, Map.copyOf(pages), abandoned)) {
       pages.putAll(answer);
@@ -122,6 +123,18 @@ public final class HoleFetcher implements HoleSource {
                 new HoleFetcher(from, new OccupancyCache(), heapBytes)
                     .fetch(guide, diagonal, abandoned))
         .flatMap(map -> map);
+  }
+
+  /// Brings the remembered pages up to the cut, unless none of a level is left.
+  void updateAll() {
+    for (int level : cache.levels()) {
+      List<Long> keys = cache.keysOf(level);
+      cache.repairAfterRemovals(cut, level);
+      Map<Long, KnownPage> known = cache.within(cut, level);
+      if (!known.isEmpty()) {
+        var _ = fetchMissing(level, keys, known, cut::isCancelled);
+      }
+    }
   }
 
   private Extent extentFor(Points guide, double diagonal) {

@@ -1,5 +1,6 @@
 package depot.cut;
 
+import java.util.function.Predicate;
 import depot.coreset.HullExtractor;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -89,11 +90,10 @@ public final class HullCache {
       }
       int exponent =
           rememberedBetween(minExponent, maxExponent).orElse((int) Math.floor(maxExponent));
-      Remembered known = remembered(exponent).orElse(null);
       CellHulls hulls =
-          known != null && cut.descendsFrom(known.coverage())
-              ? updated(cut, exponent, known)
-              : fetchIfDense(exponent, depots, minFullShare);
+          remembered(exponent)
+              .flatMap(known -> movedTo(cut, exponent, known))
+              .orElseGet(() -> fetchIfDense(exponent, depots, minFullShare));
       keep(exponent, new Remembered(hulls, cut.coverage()));
       if (hulls.overflows() && !coarse) {
         return fetch(radius, depots, minFullShare, true);
@@ -138,6 +138,41 @@ public final class HullCache {
                   Segment.of(guide.get()), exponent, HullExtractor.ALL_SLICES, MAX_CELLS);
       return sample.merge(rest, 2 * MAX_CELLS).merge(missed, 2 * MAX_CELLS);
     }
+  }
+
+  /// Brings every grid up to a cut, or forgets it.
+  void updateAll(Cut cut) {
+    grids()
+        .forEach((exponent, known) -> {
+          CellHulls hulls = movedTo(cut, exponent, known).orElse(CellHulls.EMPTY);
+          if (!cut.isCancelled()) {
+            keep(exponent, new Remembered(hulls, cut.coverage()));
+          }
+        });
+  }
+
+  void copyTo(HullCache other, Predicate<Coverage> wanted) {
+    grids()
+        .forEach((exponent, known) -> {
+          if (wanted.test(known.coverage())) {
+            other.keep(exponent, known);
+          }
+        });
+  }
+
+  private synchronized SequencedMap<Integer, Remembered> grids() {
+    return new LinkedHashMap<>(byExponent);
+  }
+
+  private static Optional<CellHulls> movedTo(Cut cut, int exponent, Remembered known) {
+    if (cut.descendsFrom(known.coverage())) {
+      return Optional.of(updated(cut, exponent, known));
+    }
+    return CutChange.between(known.coverage(), cut)
+        .flatMap(change ->
+            change
+                .repair(known.hulls(), exponent)
+                .map(left -> updated(cut, exponent, new Remembered(left, change.untouched()))));
   }
 
   private static CellHulls updated(Cut cut, int exponent, Remembered known) {

@@ -1,5 +1,10 @@
 package depot.cut;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import depot.plan.Scope;
+import java.util.Set;
 import depot.coreset.Net;
 import depot.geometry.Points;
 import depot.plan.Coverage;
@@ -16,7 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The merged nets that a planner keeps from one plan to the next, one for each level, so that it
-/// fetches only what is new. They are hints: losing them costs time alone.
+/// fetches only what is new; and with them its hulls and bitmaps. Losing them costs time alone.
 public final class NetCache {
   /// Past this much growth, fetching afresh costs little more than fetching the difference.
   private static final double MAX_GROWTH = 1.25;
@@ -49,10 +54,16 @@ public final class NetCache {
   /// is twice the largest net of a plan that has all of it.
   private static final int HEAP_DIVISOR = 16;
 
-  private final long maxCoordinates;
+  private final long heapBytes;
   private final NavigableMap<Integer, CachedNet> byLevel = new TreeMap<>();
 
   private final OccupancyCache occupancy = new OccupancyCache();
+
+  /// The finest net from before a removal, until a search wants it [repaired][CutChange].
+  private @Nullable CachedNet beforeRemoval;
+
+  /// At most one: that of the scheduled question.
+  private final Map<Scope, NetCache> ofScopes = new ConcurrentHashMap<>();
 
   /// A net is *stale* once the drops have grown by [#MAX_GROWTH]. These are the cell counts of the
   /// last such net, for each level that had [#MIN_DROPS_PER_CELL].
@@ -80,7 +91,58 @@ public final class NetCache {
   }
 
   NetCache(long heapBytes) {
-    maxCoordinates = heapBytes / HEAP_DIVISOR / Double.BYTES;
+    this.heapBytes = heapBytes;
+  }
+
+  /// From now on it also keeps the summaries of this scope.
+  public void keepAlso(Scope scope) {
+    ofScopes.keySet().retainAll(Set.of(scope));
+    if (!scope.equals(Scope.EVERYTHING)) {
+      ofScopes.computeIfAbsent(scope, _ -> new NetCache(heapBytes));
+    }
+  }
+
+  /// The cache for only some of the drops. It is a new one unless that scope is [kept][#keepAlso].
+  public NetCache within(Scope scope) {
+    return ofScopes.getOrDefault(scope, new NetCache(heapBytes));
+  }
+
+  /// A new cache, with only the summaries of the cuts that pass a test.
+  public synchronized NetCache retaining(Predicate<Coverage> wanted) {
+    var copy = new NetCache(heapBytes);
+    nets().stream().filter(cached -> wanted.test(cached.coverage())).forEach(copy::put);
+    hulls.copyTo(copy.hulls, wanted);
+    occupancy.copyTo(copy.occupancy, wanted);
+    ofScopes.forEach((scope, cache) -> copy.ofScopes.put(scope, cache.retaining(wanted)));
+    copy.partitionsAlike = partitionsAlike;
+    copy.rememberTally(talliedSites, tallySeconds);
+    return copy;
+  }
+
+  /// How many of these it has: a fine net, hulls and a bitmap; and the same for a kept scope.
+  public int kinds() {
+    return (nets().stream().anyMatch(it -> it.net().size() > NetFetcher.COARSE_CELLS) ? 1 : 0)
+        + (hulls.coverages().isEmpty() ? 0 : 1)
+        + (occupancy.latestCoverages().isEmpty() ? 0 : 1)
+        + ofScopes.values().stream().mapToInt(NetCache::kinds).sum();
+  }
+
+  /// Brings its summaries up to a complete cut, as far as a search would. One that a removal has
+  /// left beyond repair is forgotten.
+  ///
+  /// @param planHeapBytes about the most that a plan's searches may take
+  /// @return false if a partition did not answer, or the cut was cancelled
+  public boolean bringUpTo(Cut cut, long planHeapBytes) {
+    try {
+      new NetFetcher(cut, this, NetQuery.MAX_CELLS).updateAll();
+      hulls.updateAll(cut);
+      new HoleFetcher(cut, this, planHeapBytes).updateAll();
+    } catch (Cut.UnreachableException _) {
+      return false;
+    }
+    return ofScopes.entrySet().stream()
+            .allMatch(kept -> kept.getValue().bringUpTo(cut.within(kept.getKey()), planHeapBytes))
+        && !cut.isCancelled();
   }
 
   /// The remembered outermost drops of a level, if they are drops of a cut that has hardly grown.
@@ -154,6 +216,25 @@ public final class NetCache {
 
   private synchronized void remove(List<CachedNet> lost) {
     byLevel.values().removeAll(lost);
+    // A coarse net is fetched sooner than it is repaired.
+    if (!lost.isEmpty()
+        && lost.getLast().net().size() > NetFetcher.COARSE_CELLS
+        && !lost.getLast().net().exhaustive()) {
+      beforeRemoval = lost.getLast();
+    }
+  }
+
+  /// The cells of the net that awaits its repair; 0 if none does.
+  synchronized int cellsBeforeRemoval() {
+    return beforeRemoval == null ? 0 : beforeRemoval.net().size();
+  }
+
+  synchronized Optional<CachedNet> beforeRemoval() {
+    return Optional.ofNullable(beforeRemoval);
+  }
+
+  synchronized void forgetBeforeRemoval() {
+    beforeRemoval = null;
   }
 
   /// Learns the scale of the drops from another cache's nets, without keeping them.
@@ -198,6 +279,7 @@ public final class NetCache {
         cached,
         (old, newer) -> newer.coverage().drops() >= old.coverage().drops() ? newer : old);
     // A coarse net can be made again from a finer one.
+    long maxCoordinates = heapBytes / HEAP_DIVISOR / Double.BYTES;
     long maxCells = Math.min(MAX_CELLS, maxCoordinates / cached.net().points().space().axes());
     while (byLevel.size() > 1 && cells() > maxCells) {
       byLevel.pollFirstEntry();

@@ -1,5 +1,7 @@
 package depot.cut;
 
+import depot.search.NetSource.Coreset;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import depot.coreset.Net;
@@ -38,7 +40,7 @@ public final class NetFetcher implements NetSource {
   private static final int SLICE_CELLS = 1 << 18;
 
   /// The levels of at most this many cells are brought up to date for every cut.
-  private static final int COARSE_CELLS = 1 << 17;
+  static final int COARSE_CELLS = 1 << 17;
 
   /// A fine level that lacks less than this share of the drops is not brought up to date. Those
   /// drops lie in coarse cells that it does occupy, and audits find the few that matter.
@@ -122,7 +124,7 @@ public final class NetFetcher implements NetSource {
 
   @Override
   public int cachedCells() {
-    return nets.isEmpty() ? 0 : finest().net().size();
+    return Math.max(cache.cellsBeforeRemoval(), nets.isEmpty() ? 0 : finest().net().size());
   }
 
   @Override
@@ -181,8 +183,7 @@ public final class NetFetcher implements NetSource {
     double tolerated =
         net.exhaustive() || net.size() <= updatedCells ? 0 : toleratedGrowth * coverage.drops();
     if (cut.coverage().drops() - coverage.drops() > tolerated) {
-      var growth = new SlicedNetFetcher(cut, SLICE_CELLS, level, NetQuery.MAX_CELLS, coverage);
-      net = net.merge(growth.fetch(net.points(), net.size()), NetQuery.MAX_CELLS);
+      net = withGrowthSince(coverage, net);
       coverage = cut.coverage();
     }
     if (source.net().level() != level || !coverage.entries().equals(source.coverage().entries())) {
@@ -191,9 +192,49 @@ public final class NetFetcher implements NetSource {
     return net;
   }
 
+  private Net withGrowthSince(Coverage known, Net net) {
+    var growth = new SlicedNetFetcher(cut, SLICE_CELLS, net.level(), NetQuery.MAX_CELLS, known);
+    return net.merge(growth.fetch(net.points(), net.size()), NetQuery.MAX_CELLS);
+  }
+
+  /// Brings every cached level up to the cut, however little it lacks.
+  void updateAll() {
+    repairAfterRemoval();
+    if (nets.isEmpty() || nets.values().stream().allMatch(this::isOfCut)) {
+      return;
+    }
+    CachedNet finest = finest();
+    Net net = isOfCut(finest) ? finest.net() : withGrowthSince(finest.coverage(), finest.net());
+    for (CachedNet old : List.copyOf(nets.descendingMap().values())) {
+      net = net.coarsened(old.net().level(), NetQuery.MAX_CELLS);
+      keep(new CachedNet(net, cut.coverage(), old.overflowedBudget()));
+    }
+  }
+
+  private boolean isOfCut(CachedNet cached) {
+    return cached.coverage().entries().equals(cut.coverage().entries());
+  }
+
+  private void repairAfterRemoval() {
+    CachedNet old = cache.beforeRemoval().orElse(null);
+    if (old == null) {
+      return;
+    }
+    CutChange.between(old.coverage(), cut)
+        .flatMap(change ->
+            change.repair(old.net()).map(net -> withGrowthSince(change.untouched(), net)))
+        .ifPresent(net -> keep(new CachedNet(net, cut.coverage(), old.overflowedBudget())));
+    if (!cut.isCancelled()) {
+      cache.forgetBeforeRemoval();
+    }
+  }
+
   private void refine(int wanted, int budget) {
     refineLock.lock();
     try {
+      if (budget > COARSE_CELLS) {
+        repairAfterRemoval();
+      }
       if (nets.isEmpty()) {
         fetchFirst(wanted, Math.min(budget, SLICE_CELLS));
       }

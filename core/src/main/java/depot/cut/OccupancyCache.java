@@ -1,5 +1,8 @@
 package depot.cut;
 
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.function.Predicate;
 import depot.coreset.BitmapHoles;
 import depot.coreset.OccupancyBitmap;
 import depot.coreset.OccupancyBitmap.Page;
@@ -45,12 +48,61 @@ final class OccupancyCache {
   /// The pages whose drops are all in a cut.
   Map<Long, KnownPage> within(Cut cut, int level) {
     Map<Long, KnownPage> usable = copyOf(level);
-    List<Coverage> coverages = coveragesOf(usable);
-    List<Coverage> ancestors = cut.ancestors(coverages);
-    Set<Coverage> kept = Collections.newSetFromMap(new IdentityHashMap<>());
-    coverages.stream().filter(ancestors::contains).forEach(kept::add);
-    usable.values().removeIf(known -> !kept.contains(known.coverage()));
+    retain(usable, cut.ancestors(coveragesOf(usable))::contains);
     return usable;
+  }
+
+  /// Forgets the pages that a removal may have touched. The others then count as pages of the
+  /// untouched partitions alone.
+  void repairAfterRemovals(Cut cut, int level) {
+    Map<Long, KnownPage> pages = copyOf(level);
+    List<Coverage> outdated = new ArrayList<>(coveragesOf(pages).stream().distinct().toList());
+    outdated.removeAll(cut.ancestors(outdated));
+    outdated.removeIf(other -> !cut.missing().isEmpty() || !cut.coverage().isNotBehind(other));
+    for (Coverage earlier : outdated) {
+      var some = new HashMap<>(pages);
+      some.values().removeIf(known -> !known.coverage().equals(earlier));
+      Optional<CutChange> change = CutChange.between(earlier, cut);
+      Set<Long> touched =
+          change.flatMap(it -> it.touchedPages(level, some.keySet())).orElse(some.keySet());
+      if (!cut.isCancelled()) {
+        replace(level, some, touched, change.map(CutChange::untouched).orElse(Coverage.NONE));
+      }
+    }
+  }
+
+  /// Passes over the pages that another plan has replaced meanwhile.
+  private synchronized void replace(
+      int level, Map<Long, KnownPage> old, Set<Long> touched, Coverage untouched) {
+    Map<Long, KnownPage> kept = pagesByLevel.getOrDefault(level, new HashMap<>());
+    old.forEach((key, known) -> {
+      if (kept.remove(key, known) && !touched.contains(key)) {
+        kept.put(key, new KnownPage(known.page(), untouched));
+      }
+    });
+  }
+
+  /// The one that was used longest ago first.
+  synchronized List<Integer> levels() {
+    return List.copyOf(pagesByLevel.keySet());
+  }
+
+  List<Long> keysOf(int level) {
+    return copyOf(level).keySet().stream().sorted().toList();
+  }
+
+  void copyTo(OccupancyCache other, Predicate<Coverage> wanted) {
+    for (int level : levels()) {
+      Map<Long, KnownPage> pages = copyOf(level);
+      retain(pages, wanted);
+      other.keep(level, pages);
+    }
+  }
+
+  private static void retain(Map<Long, KnownPage> pages, Predicate<Coverage> wanted) {
+    Set<Coverage> kept = Collections.newSetFromMap(new IdentityHashMap<>());
+    coveragesOf(pages).stream().filter(wanted).forEach(kept::add);
+    pages.values().removeIf(known -> !kept.contains(known.coverage()));
   }
 
   /// Many pages share one coverage, and comparing coverages takes a step for each partition.

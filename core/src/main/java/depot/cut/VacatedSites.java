@@ -32,12 +32,6 @@ public final class VacatedSites {
   /// A query looks strictly within its distance, which must be positive at the origin too.
   private static final double MIN_WITHIN = 1e-100;
 
-  private static final double EARLIER_CUT_TIMEOUT_SECONDS = 2;
-
-  /// Every replica is asked at least once. A purged version never comes back, and each value of k
-  /// would wait for it anew, while the final cut ages.
-  private static final double EARLIER_CUT_RETRY_SECONDS = 0.05;
-
   private VacatedSites() {}
 
   /// Among all of a plan's sites, its fixed depots too. A search rounds a site that it puts on a
@@ -90,18 +84,12 @@ public final class VacatedSites {
         IntStream.range(0, sites.size())
             .mapToDouble(site -> 2 * ON_A_DROP * scale(sites, site))
             .reduce(MIN_WITHIN, Math::max);
-    CoveredResult<AuditResult> before =
-        cut.drops()
-            .ask(
-                earlier,
-                new NearestDropsQuery(sites, within),
-                cut.clock().fromNow(EARLIER_CUT_RETRY_SECONDS),
-                cut.clock().fromNow(EARLIER_CUT_TIMEOUT_SECONDS));
-    if (!before.coverage().entries().equals(earlier.entries())) {
+    AuditResult before = cut.askEarlier(earlier, new NearestDropsQuery(sites, within)).orElse(null);
+    if (before == null) {
       return Optional.empty();
     }
     List<AuditResult.Finding> under =
-        before.result().findings().stream()
+        before.findings().stream()
             .filter(found -> distance(sites, found) <= ON_A_DROP * scale(sites, found.site()))
             .toList();
     double[] drops =

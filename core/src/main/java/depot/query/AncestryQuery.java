@@ -39,7 +39,7 @@ public record AncestryQuery(Space space, List<Coverage> earlier) implements Bool
     return diverged;
   }
 
-  private static boolean hasAllDropsOf(PartitionSnapshot snapshot, Coverage.Entry entry) {
+  static boolean hasAllDropsOf(PartitionSnapshot snapshot, Coverage.Entry entry) {
     return entry.version() <= snapshot.version()
         && snapshot.hasOnlyGrownSince(entry)
         && snapshot.digests().applyAsLong(entry.version()) == entry.digest();

@@ -121,6 +121,17 @@ public final class CellHulls {
     return merged.size() > maxCells ? OVERFLOW : merged;
   }
 
+  /// Only the cells whose keys pass a test.
+  public CellHulls retaining(LongPredicate wanted) {
+    var kept = new Builder();
+    for (int cell = 0; cell < size(); cell++) {
+      if (wanted.test(keys[cell])) {
+        kept.copyBefore(this, cell, keys[cell] + 1);
+      }
+    }
+    return kept.build();
+  }
+
   private CellHulls union(CellHulls other) {
     var merged = new Builder(size() + other.size(), vertices.length + other.vertices.length);
     var hull = new HullBuilder();

@@ -262,6 +262,25 @@ public final class Timing {
 
     /// A scheduled plan is requested at most this long after it is due.
     public static final Duration SCHEDULE_CHECK_DELAY = Duration.ofSeconds(1);
+
+    /// Between a planner's looks at the partitions' versions, while it has no background work.
+    public static final Duration IDLE_SURVEY_DELAY = Duration.ofSeconds(10);
+
+    /// The same while that work waits for the end of a backfill or of a question.
+    public static final Duration BUSY_SURVEY_DELAY = Duration.ofSeconds(1);
+
+    /// Summaries that lack only a few drops are brought up to date this seldom. It takes a pin, and
+    /// each pin may push out that of an old plan.
+    public static final Duration MAX_SUMMARY_AGE = Duration.ofHours(1);
+
+    /// Between the rounds in which a data node brings its own summaries up to date.
+    public static final Duration SUMMARY_UPKEEP_DELAY = Duration.ofSeconds(15);
+
+    /// Background work begins after this long with no question on any planner.
+    public static final Duration QUIET_BEFORE_BACKGROUND_WORK = Duration.ofMillis(500);
+
+    /// Between its checks for such questions.
+    public static final Duration QUESTION_WATCH_DELAY = Duration.ofMillis(40);
   }
 
   /// Publishing plans, and repairing their copies.

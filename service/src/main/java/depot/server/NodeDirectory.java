@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 /// groups/      the replicas, and the latest starts of their peers
 /// partitions/  the partitions' working files
 /// plans/       the archive's bodies
+/// summaries/   nets, hulls and bitmaps of the large replicas, which can be made again
 /// foreign/N/   what was found here and belongs to another cluster; never read, and deleted
 ///              only by a purge that asks for it
 /// ```
@@ -43,9 +44,10 @@ final class NodeDirectory implements AutoCloseable {
   private static final String IDENTITY = "identity";
   private static final String MAP = "map";
   static final String GROUPS = "groups";
+  static final String SUMMARIES = "summaries";
 
   /// The identity is last, so that a crash while these are set aside leaves the rest foreign.
-  private static final List<String> STATE = List.of(GROUPS, "partitions", "plans", MAP, IDENTITY);
+  private static final List<String> STATE = List.of(GROUPS, "partitions", "plans", SUMMARIES, MAP, IDENTITY);
 
   /// @param seeds their addresses at the last start, in order. Earlier versions recorded none
   @JsonInclude(JsonInclude.Include.NON_ABSENT)

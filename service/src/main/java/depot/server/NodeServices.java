@@ -1,5 +1,6 @@
 package depot.server;
 
+import depot.cluster.membership.PartitionLifecycle.Contents;
 import depot.cluster.archive.LossCheck;
 import depot.cluster.archive.PlanChain;
 import depot.cluster.archive.RecordAdministration;
@@ -67,7 +68,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
       DataPolicy policy)
       throws IOException {
     partitions = new PartitionHost(topology, peers, directory.resolve("partitions"), steadyClock());
-    planning =
+    partitions.keepSummariesIn(directory.resolve(NodeDirectory.SUMMARIES));
+planning =
         new PlanningServices(
             topology, peers, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
     recordRoutes =

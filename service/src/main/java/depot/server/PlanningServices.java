@@ -1,5 +1,8 @@
 package depot.server;
 
+import depot.cluster.jobs.BackgroundPlanner;
+import java.util.List;
+import depot.cluster.partition.PurgePoint;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.RecordCheck;
@@ -65,6 +68,8 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   private volatile Optional<PeriodicTask> nightlyTask = Optional.empty();
   private volatile Optional<Thread> nameReservation = Optional.empty();
   private @Nullable PlanJobServer jobServer;
+  private Optional<BackgroundPlanner> background = Optional.empty();
+  private final Optional<PeriodicTask> backgroundTask;
 
   PlanningServices(
       Topology topology,
@@ -104,7 +109,15 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
       var capacity = new PlannerCapacity(runtime.availableProcessors(), runtime.maxMemory());
       jobServer = new PlanJobServer(topology, peers, capacity, jobRunner, System::nanoTime);
       jobServer.serve();
+      background = Optional.of(jobRunner.background(topology, peers, capacity));
     }
+    backgroundTask =
+        background.map(planner ->
+            PeriodicTask.withFixedDelay(
+                Threads.daemon("background-planner"),
+                Timing.Planning.BUSY_SURVEY_DELAY,
+                Timing.Planning.BUSY_SURVEY_DELAY,
+                planner::step));
     treeKeepAlive =
         PeriodicTask.withFixedDelay(
             Threads.virtual("tree-keep-alive"),
@@ -187,6 +200,11 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   }
 
   @Override
+  public void discardSummaries(List<PurgePoint> points) throws IOException {
+    jobRunner.purge(points);
+  }
+
+  @Override
   public DropSource drops() {
     return tree.drops();
   }
@@ -233,6 +251,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   /// @throws IllegalArgumentException if the schedule's question is not valid for the cluster
   NightlyScheduler startSchedule(NightlySchedule schedule) {
     schedule.question().requireCompatible(drops().space(), drops().partitions());
+    background.ifPresent(planner -> planner.expect(schedule.question()));
     var nightly =
         new NightlyScheduler(
             schedule,
@@ -299,6 +318,8 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
     if (jobServer != null) {
       jobServer.close();
     }
+    background.ifPresent(BackgroundPlanner::close);
+    backgroundTask.ifPresent(PeriodicTask::close);
     planExpiry.ifPresent(PeriodicTask::closeNow);
     nightlyTask.ifPresent(PeriodicTask::closeNow);
     nameReservation.ifPresent(Thread::interrupt);

@@ -6,21 +6,21 @@ import java.util.zip.CRC32C;
 
 /// A CRC-32C in the last four bytes of a record. The record's position is added in, so that a good
 /// record in the wrong place fails too.
-final class RecordChecksum {
-  static final int BYTES = Integer.BYTES;
+public final class RecordChecksum {
+  public static final int BYTES = Integer.BYTES;
 
   private RecordChecksum() {}
 
   /// Appends the checksum to a newly allocated buffer that is full except for those four bytes.
   @SuppressWarnings("ByteBufferBackingArray")
-  static byte[] append(ByteBuffer record, long position) {
+  public static byte[] append(ByteBuffer record, long position) {
     byte[] bytes = record.array();
     record.putInt(checksum(bytes, position));
     return bytes;
   }
 
   /// Verifies the checksum, and returns the record without it.
-  static ByteBuffer verify(byte[] record, long position, String name) {
+  public static ByteBuffer verify(byte[] record, long position, String name) {
     var bytes = ByteBuffer.wrap(record);
     if (record.length < BYTES
         || bytes.getInt(record.length - BYTES) != checksum(record, position)) {

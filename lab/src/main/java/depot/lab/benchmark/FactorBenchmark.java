@@ -38,7 +38,8 @@ public final class FactorBenchmark implements Callable<Integer> {
       description = {
         "Seconds, for a fresh plan with sites anywhere; or with a suffix:",
         "10:drops has sites at drops, 80:two has two threads, 10:kill loses a data node midway,",
-        "and 1:warm first ingests one more day, then starts from the last plan."
+        "and 1:warm first ingests one more day, then starts from the last plan.",
+"30:pause asks nothing for that long."
       })
   private List<String> plans = List.of("1", "10", "60");
 
@@ -48,17 +49,21 @@ public final class FactorBenchmark implements Callable<Integer> {
       bench.ingest();
       try (LiveTraffic traffic = bench.startTraffic()) {
         var answers = new ArrayList<Timed>();
+        var asked = new ArrayList<String>();
         for (String plan : plans) {
-          answers.add(
-              ask(
-                  bench,
-                  Double.parseDouble(plan.split(":", -1)[0]),
-                  plan.replaceFirst("[^:]*:?", "")));
+          double seconds = Double.parseDouble(plan.split(":", -1)[0]);
+          String kind = plan.replaceFirst("[^:]*:?", "");
+          if (kind.equals("pause")) {
+            Thread.sleep((long) (1e3 * seconds));
+          } else {
+            asked.add(plan);
+            answers.add(ask(bench, seconds, kind));
+          }
         }
-        for (int i = 0; i < plans.size(); i++) {
+        for (int i = 0; i < asked.size(); i++) {
           long startNanos = System.nanoTime();
           bench.verify(answers.get(i).plan(), traffic);
-          print(plans.get(i), answers.get(i), (System.nanoTime() - startNanos) / 1e9);
+          print(asked.get(i), answers.get(i), (System.nanoTime() - startNanos) / 1e9);
         }
       }
     }

@@ -1,5 +1,8 @@
 package depot.cluster.jobs;
 
+import depot.cluster.rpc.Peers;
+import depot.cluster.partition.PurgePoint;
+import depot.cluster.catalog.Topology;
 import depot.cluster.archive.ArchivePublisher;
 import depot.cluster.archive.CheckedDrops;
 import depot.cluster.archive.PlanArchive;
@@ -48,7 +51,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
 
   private static final double MAX_PARTIAL_WAIT_SECONDS = 5;
 
-  private final NetCache nets = new NetCache();
+  private final PlannerMemory memory = new PlannerMemory();
   private final AtomicInteger planning = new AtomicInteger();
   private final Map<Requester, PlanHeader> lastPlans = new ConcurrentSkipListMap<>();
   private final AggregationTree tree;
@@ -64,6 +67,20 @@ public final class PlanJobRunner implements PlanJobServer.Work {
   /// Whether a question is being answered.
   public boolean isBusy() {
     return planning.get() > 0;
+  }
+
+  /// What keeps this runner ready between questions.
+  public BackgroundPlanner background(Topology topology, Peers peers, PlannerCapacity capacity) {
+    return new BackgroundPlanner(
+        new BackgroundCluster(tree, archive, new PlannerClient(topology, peers), this::isBusy),
+        memory,
+        BackgroundPlanner.Sizes.of(capacity),
+        System::nanoTime);
+  }
+
+  /// Forgets all that it has kept from before some removals.
+  public void purge(List<PurgePoint> points) {
+    memory.purge(points);
   }
 
   /// The last plan of k sites that this planner has published for each kind of requester.
@@ -84,7 +101,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     PlanOutcome outcome =
         new Planner(tree.drops(), PlanPublisher.ALONE, scratch, DRY_RUN_HEAP_BYTES, calendar, 0)
             .answer(question, now, null, _ -> {});
-    nets.rememberCellCountsOf(scratch);
+    memory.summaries().rememberCellCountsOf(scratch);
     log.info(
         "A dry run of {} gave {}",
         question,
@@ -125,7 +142,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
                     ? AggregationTree.Priority.NORMAL
                     : AggregationTree.Priority.SCHEDULED));
     publication.publishOnlyCutsOf(drops);
-    var planner = new Planner(drops, start, nets, heapBytes, calendar, request.hashCode());
+    var planner = new Planner(drops, start, memory.summaries(), heapBytes, calendar, request.hashCode());
     planning.incrementAndGet();
     // A planner that was down or cut off has not heard of a withdrawal.
     Duration delay = Timing.Planning.CLOSURE_CHECK_DELAY;

@@ -123,6 +123,14 @@ public final class PlannerCapacity {
     this.spareForPartialPlans = new SlotPool(heapBytes / 16, Long.MAX_VALUE);
   }
 
+  int cores() {
+    return cores;
+  }
+
+  long longSlotBytes() {
+    return longSlots.heapBytes;
+  }
+
   Optional<Slot> await(Question question, Requester requester, Deadline deadline, Deadline timeout)
       throws InterruptedException {
     return await(question, requester, false, deadline, timeout);

@@ -111,6 +111,15 @@ record PlannerClient(Topology topology, Peers peers) {
     return () -> Optional.ofNullable(found.get());
   }
 
+  /// False also if it does not answer.
+  boolean hasOpenRequest(String planner) {
+    return !peers.detector().isSuspected(planner)
+        && peers
+            .tryCall(planner, PlanJobServer.LIST, new RpcMethod.Empty(), Timeouts.CALL)
+            .filter(open -> open.length > 0)
+            .isPresent();
+  }
+
   boolean answers(String planner) {
     return !peers.detector().isSuspected(planner)
         && call(planner, PlanJobServer.LIST, new RpcMethod.Empty(), Timeouts.plannerCall(0))

@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import depot.query.PartitionQuery;
 import depot.plan.Coverage;
 import depot.query.CoveredResult;
 import depot.query.PartitionSnapshot;
@@ -41,6 +42,14 @@ public interface PartitionAccess {
   /// @param pinned a version that the replica must have. Without one, it must be the leader
   default Optional<CoveredResult<Marks>> compare(
       int partition, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
+    return Optional.empty();
+  }
+
+  /// Says that a question is at work on this node, so that background work yields to it.
+  default void noteQuestion() {}
+
+  /// A snapshot's answer, if this node keeps a summary that spares it most of the reading.
+  default <R> Optional<R> answerFromSummary(PartitionQuery<R> query, PartitionSnapshot snapshot) {
     return Optional.empty();
   }
 

@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import depot.query.PartitionQuery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cluster.catalog.DiskLevel;
@@ -76,6 +77,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   private final CompactionThrottle throttle =
       new CompactionThrottle(System::nanoTime, LockSupport::parkNanos);
   private final PartitionMaintenance maintenance;
+  private volatile Optional<SummaryUpkeep> upkeep = Optional.empty();
 
   /// Starts with no replica.
   ///
@@ -95,6 +97,11 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     this.quorumPins = new QuorumPins(topology, peers, this::find);
     this.loadRoom = new LoadRoom(topology, peers, this::hasRoomForLoads);
     this.maintenance = new PartitionMaintenance(hosted.values(), throttle);
+  }
+
+  /// From now on it keeps summaries of its large replicas, in a directory of their own.
+  public void keepSummariesIn(Path directory) {
+    upkeep = Optional.of(new SummaryUpkeep(topology, hosted, throttle, directory));
   }
 
   /// Starts a replica.
@@ -309,6 +316,15 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   /// Takes the next step of a purge in this node's own replica, if it has one, and says what still
   /// holds removed drops.
   public Optional<String> purge(PurgePoint point) throws IOException {
+    Optional<String> left = purgeReplica(point);
+    // Afterwards: once the replica is done, no summary can be made from a removed drop.
+    if (upkeep.isPresent()) {
+      upkeep.orElseThrow().summaries().purge(point.partition());
+    }
+    return left;
+  }
+
+  private Optional<String> purgeReplica(PurgePoint point) throws IOException {
     HostedPartition here = hosted.get(point.partition());
     if (here != null) {
       return here.purge(point);
@@ -453,7 +469,6 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
 
   @Override
   public Optional<Coverage> pin(int partition, Duration timeout) {
-    throttle.noteQuery();
     Deadline deadline = Timeouts.after(timeout);
     try {
       PartitionReply answer = pinEitherWay(partition, deadline);
@@ -535,20 +550,31 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
 
   @Override
   public <R> Optional<R> read(int partition, long version, Function<PartitionSnapshot, R> reader) {
-    return read(partition, version, () -> {}, reader);
+    throttle.noteQuery();
+return read(partition, version, () -> {}, reader);
   }
 
   @Override
   public <R> Optional<R> read(
       int partition, long version, Runnable yieldPoint, Function<PartitionSnapshot, R> reader) {
-    throttle.noteQuery();
     return find(partition).flatMap(here -> here.read(version, yieldPoint, reader));
+  }
+
+  @Override
+  public void noteQuestion() {
+    throttle.noteQuery();
+  }
+
+  @Override
+  public <R> Optional<R> answerFromSummary(PartitionQuery<R> query, PartitionSnapshot snapshot) {
+    return upkeep.flatMap(kept -> kept.summaries().answer(query, snapshot));
   }
 
   /// Stops the background work. The working files are deleted at the next start.
   @Override
   public void close() {
     maintenance.close();
+upkeep.ifPresent(SummaryUpkeep::close);
   }
 
   /// From this node's own replica; empty if it cannot serve the version.

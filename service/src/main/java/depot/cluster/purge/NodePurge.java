@@ -1,5 +1,6 @@
 package depot.cluster.purge;
 
+import depot.cluster.catalog.CatalogClient.Outcome;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.UnlistedBodies;
 import depot.cluster.catalog.GroupAssignment;
@@ -62,6 +63,9 @@ public final class NodePurge {
 
     /// Forgets the drafts that it holds for other planners.
     void discardDrafts();
+
+    /// Forgets the summaries that are older than these removals, in memory and on the disk.
+    void discardSummaries(List<PurgePoint> points) throws IOException;
   }
 
   /// What this node knows of one round.
@@ -128,6 +132,7 @@ public final class NodePurge {
     int deleted = 0;
     try {
       purgeReplicas(request.points(), round.outcome, remaining);
+      planning.discardSummaries(request.points());
       if (request.deleteForeign()) {
         DurableFiles.deleteTree(foreign);
       }

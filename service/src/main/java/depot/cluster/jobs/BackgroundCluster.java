@@ -1,0 +1,68 @@
+package depot.cluster.jobs;
+
+import depot.cluster.tree.AggregationTree;
+import depot.cluster.archive.ArchiveUnavailableException;
+import java.util.function.BooleanSupplier;
+import depot.plan.Coverage;
+import depot.query.DropSource;
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.partition.Marks;
+import java.util.Optional;
+import depot.cluster.archive.PlanArchive;
+import depot.cluster.archive.PlanHeader;
+import depot.cluster.archive.PlanListing;
+import depot.plan.Question;
+import java.util.SortedSet;
+import depot.cluster.rpc.Timeouts;
+import depot.runtime.Timing;
+/// The cluster as a [BackgroundPlanner] sees it.
+///
+/// @param busyHere whether this node is answering a question
+record BackgroundCluster(
+    AggregationTree tree, PlanArchive archive, PlannerClient planners, BooleanSupplier busyHere)
+    implements BackgroundPlanner.Cluster {
+  private static final int TYPICAL_SITES = 2_000;
+
+  /// Nodes of an earlier release can be neither surveyed nor asked at a low priority.
+  @Override
+  public Optional<Coverage> survey() {
+    if (planners.topology().map().formatLevel() < FormatLevels.RELEASE_0_2) {
+      return Optional.empty();
+    }
+    SortedSet<Integer> all = tree.drops().partitions();
+    return Optional.of(tree.compareLeaders(all, Marks.NONE, Timeouts.after(Timeouts.CALL)).coverage())
+        .filter(found -> found.partitions().equals(all));
+  }
+
+  @Override
+  public DropSource drops(int turn) {
+    return tree.backgroundDrops(turn);
+  }
+
+  @Override
+  public int likelySites() {
+    try {
+      return archive
+          .latest(null)
+          .first()
+          .map(PlanListing::header)
+          .filter(header -> header.kind() == Question.Kind.PLAN)
+          .map(PlanHeader::k)
+          .orElse(TYPICAL_SITES);
+    } catch (ArchiveUnavailableException _) {
+      return TYPICAL_SITES;
+    }
+  }
+
+  @Override
+  public BackgroundPlanner.Watch watch() throws InterruptedException {
+    var watch = new QuestionWatch(planners, busyHere);
+    try {
+      Thread.sleep(Timing.Planning.QUIET_BEFORE_BACKGROUND_WORK);
+      return watch;
+    } catch (InterruptedException e) {
+      watch.close();
+      throw e;
+    }
+  }
+}

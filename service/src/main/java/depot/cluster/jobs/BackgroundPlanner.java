@@ -1,0 +1,280 @@
+package depot.cluster.jobs;
+
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import depot.plan.Coverage;
+import depot.cut.Cut;
+import depot.search.Deadline;
+import depot.query.DropSource;
+import java.time.Duration;
+import java.time.InstantSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.function.LongSupplier;
+import depot.cut.NetCache;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import depot.plan.Plan;
+import depot.planner.PlanOutcome;
+import depot.planner.PlanPublisher;
+import depot.planner.Planner;
+import depot.plan.Question;
+import depot.runtime.Timing;
+/// Keeps an idle planner ready for the next question. It *rehearses*: it plans for the real drops
+/// and publishes nothing, which fetches the summaries and compiles the code on every node. Later it
+/// only brings the summaries up to date. See journal/decisions/no-cold-plans.md.
+///
+/// It rests while little changes, waits for the end of a backfill, and stops for any question.
+///
+/// One thread calls [#step] repeatedly.
+public final class BackgroundPlanner {
+  private static final Logger log = LoggerFactory.getLogger(BackgroundPlanner.class);
+
+  /// Drops that grow by this share each second are a backfill, which would outdate any summary.
+  private static final double BACKFILL_GROWTH_PER_SECOND = 0.002;
+
+  /// Half of the growth that a plan's own search tolerates in a fine net.
+  private static final double GROWTH_TO_REFRESH = 1.0005;
+
+  /// More drops may suit other summaries, and other methods.
+  private static final double GROWTH_TO_REHEARSE = 1.2;
+
+  /// Under heavy traffic, upkeep rests this many times as long as it has worked.
+  private static final int REST_TO_WORK_RATIO = 20;
+
+  /// The first fetches the summaries, and the second runs the code that uses them.
+  private static final int MIN_REHEARSALS = 2;
+
+  /// Those that were interrupted count by their time.
+  private static final int MAX_REHEARSALS = 6;
+
+  /// A rehearsal that fetched no more than this had the summaries that it wanted.
+  private static final long SETTLED_SUMMARY_BYTES = 2 << 20;
+
+  private static final double BRIEF_REHEARSAL_SHARE = 0.1;
+  private static final int MAX_THREADS = 8;
+  private static final double PIN_TIMEOUT_SECONDS = 2;
+  private static final double QUERY_TIMEOUT_SECONDS = 5;
+  private static final double REFRESH_TIMEOUT_SECONDS = 300;
+
+  /// @param minDrops with fewer, a plan fetches its summaries in a moment, and nothing is prepared
+  /// @param seconds of one rehearsal
+  record Sizes(long minDrops, double seconds, int cores, long heapBytes) {
+    static Sizes of(PlannerCapacity capacity) {
+      return new Sizes(
+          5_000_000, Question.DEFAULT_SECONDS, capacity.cores(), capacity.longSlotBytes());
+    }
+  }
+
+  /// What it needs of the cluster.
+  interface Cluster {
+    /// The version of every partition, with no pin; empty if some do not answer.
+    Optional<Coverage> survey();
+
+    /// Each turn prefers other replicas, so that those which would take over are ready too.
+    DropSource drops(int turn);
+
+    /// How many sites the next question is likely to ask for, if none is scheduled.
+    int likelySites();
+
+    /// Returns once a question that is open now has been seen.
+    Watch watch() throws InterruptedException;
+  }
+
+  /// Looks out for questions until it is closed.
+  interface Watch extends AutoCloseable {
+    /// Once true it stays so.
+    boolean sawQuestion();
+
+    @Override
+    default void close() {}
+  }
+
+  private final Cluster cluster;
+  private final PlannerMemory memory;
+  private final Sizes sizes;
+  private final LongSupplier nanoClock;
+
+  private volatile @Nullable Question scheduled;
+  private volatile boolean closed;
+
+  private @Nullable Coverage surveyed;
+  private Deadline nextSurvey;
+
+  private Coverage refreshed = Coverage.NONE;
+  private Deadline rest;
+  private boolean dropsWereRemoved;
+  private long purgesSeen;
+
+  /// How many drops there were when the latest rehearsals began.
+  private long rehearsedDrops;
+
+  /// How many kinds of summary those left.
+  private int rehearsedKinds;
+
+  private double rehearsals;
+  private boolean settled = true;
+  private int turn;
+
+  BackgroundPlanner(Cluster cluster, PlannerMemory memory, Sizes sizes, LongSupplier nanoClock) {
+    this.cluster = cluster;
+    this.memory = memory;
+    this.sizes = sizes;
+    this.nanoClock = nanoClock;
+    this.nextSurvey = Deadline.after(0, nanoClock);
+    this.rest = nextSurvey;
+  }
+
+  /// Prepares for this question from now on.
+  public void expect(Question question) {
+    memory.summaries().keepAlso(question.scope());
+    scheduled = question;
+  }
+
+  /// Ends the work that is under way.
+  public void close() {
+    closed = true;
+  }
+
+  /// Does one piece of work, if any is due.
+  public void step() throws InterruptedException {
+    if (!nextSurvey.passed()) {
+      return;
+    }
+    Coverage now = surveyIfCalm().orElse(null);
+    if (now == null) {
+      return;
+    }
+    if (now.drops() > GROWTH_TO_REHEARSE * rehearsedDrops && rest.passed()) {
+      rehearseAgain(now);
+    }
+    if (!settled) {
+      work(this::rehearse);
+    } else if (isRefreshDue(now)) {
+      work(this::refresh);
+    }
+  }
+
+  /// Empty while the drops are few, some are out of reach, or a backfill is under way.
+  private Optional<Coverage> surveyIfCalm() {
+    double seconds = nextSurvey.secondsElapsed();
+    Coverage before = surveyed;
+    Coverage now = cluster.survey().orElse(null);
+    nextSurvey = after(Timing.Planning.IDLE_SURVEY_DELAY);
+    if (now == null) {
+      return Optional.empty();
+    }
+    surveyed = now;
+    if (now.drops() < sizes.minDrops()) {
+      return Optional.empty();
+    }
+    dropsWereRemoved |= before != null && hasFewerSomewhere(now, before);
+    if (before == null
+        || now.drops() > before.drops() * (1 + BACKFILL_GROWTH_PER_SECOND * seconds)) {
+      nextSurvey = after(Timing.Planning.BUSY_SURVEY_DELAY);
+      return Optional.empty();
+    }
+    return Optional.of(now);
+  }
+
+  private static boolean hasFewerSomewhere(Coverage now, Coverage before) {
+    return now.entries().stream()
+        .anyMatch(entry ->
+            before.entryOf(entry.partition()).filter(it -> it.drops() > entry.drops()).isPresent());
+  }
+
+  private boolean isRefreshDue(Coverage now) {
+    if (dropsWereRemoved || memory.purges() != purgesSeen) {
+      return true;
+    }
+    boolean old = rest.secondsElapsed() >= Timing.Planning.MAX_SUMMARY_AGE.toSeconds();
+    return rest.passed()
+        && (now.drops() > GROWTH_TO_REFRESH * refreshed.drops()
+            || (old && !now.entries().equals(refreshed.entries())));
+  }
+
+  private void rehearseAgain(Coverage now) {
+    rehearsedDrops = now.drops();
+    rehearsals = 0;
+    settled = false;
+  }
+
+  /// @param task is given the condition on which it must stop
+  private void work(Consumer<BooleanSupplier> task) throws InterruptedException {
+    long purges = memory.purges();
+    try (Watch watch = cluster.watch()) {
+      if (!watch.sawQuestion()) {
+        Deadline begun = Deadline.after(0, nanoClock);
+        task.accept(() -> closed || watch.sawQuestion() || memory.purges() != purges);
+        rest = begun.fromNow(REST_TO_WORK_RATIO * begun.secondsElapsed());
+      }
+    }
+    nextSurvey = nextSurvey.endingAfter(Timing.Planning.BUSY_SURVEY_DELAY.toSeconds());
+  }
+
+  private void rehearse(BooleanSupplier stop) {
+    Question expected = scheduled;
+    Question likely =
+        expected != null && expected.kind() == Question.Kind.PLAN
+            ? Question.sites(expected.k())
+                .withScope(expected.scope())
+                .withFixed(expected.fixed())
+                .withSiting(expected.siting())
+            : Question.sites(cluster.likelySites());
+    DropSource drops = cluster.drops(turn++);
+    Deadline full = Deadline.after(sizes.seconds(), nanoClock);
+    try {
+      for (double share : new double[] {0, 1, BRIEF_REHEARSAL_SHARE, 0}) {
+        var _ = plan(likely.withSeconds(share * sizes.seconds()), drops, stop);
+      }
+    } finally {
+      rehearsals += stop.getAsBoolean() ? full.fraction() : 1;
+      settled = rehearsals >= MAX_REHEARSALS;
+    }
+    settled |=
+        !stop.getAsBoolean()
+            && rehearsals >= MIN_REHEARSALS
+            && drops.summaryBytesMoved() <= SETTLED_SUMMARY_BYTES;
+    rehearsedKinds = memory.summaries().kinds();
+    if (settled) {
+      log.info("Ready for a plan of {} sites", likely.k());
+    }
+  }
+
+  private PlanOutcome plan(Question question, DropSource drops, BooleanSupplier stop) {
+    var planner =
+        new Planner(
+            drops, PlanPublisher.ALONE, memory.summaries(), sizes.heapBytes(), InstantSource.system(), turn);
+    PlanOutcome outcome =
+        planner.answer(
+            question.withThreads(Math.min(MAX_THREADS, sizes.cores())),
+            Deadline.after(question.seconds(), nanoClock).orWhen(stop),
+            null,
+            _ -> {});
+    if (outcome instanceof PlanOutcome.Issued(Plan plan) && question.seconds() >= sizes.seconds()) {
+      log.info("A background plan of {} s reached factor {}", question.seconds(), plan.factor());
+    }
+    return outcome;
+  }
+
+  private void refresh(BooleanSupplier stop) {
+    long purges = memory.purges();
+    DropSource drops = cluster.drops(turn++);
+    Deadline limit = Deadline.after(REFRESH_TIMEOUT_SECONDS, nanoClock).orWhen(stop);
+    var cut =
+        new Cut(drops, drops.pin(limit.fromNow(PIN_TIMEOUT_SECONDS)), limit, QUERY_TIMEOUT_SECONDS);
+    NetCache summaries = memory.summaries();
+    if (cut.missing().isEmpty() && summaries.bringUpTo(cut, sizes.heapBytes())) {
+      refreshed = cut.coverage();
+      dropsWereRemoved = false;
+      purgesSeen = purges;
+      if (summaries.kinds() < rehearsedKinds) {
+        rehearseAgain(refreshed);
+      }
+    }
+  }
+
+  private Deadline after(Duration delay) {
+    return Deadline.after(delay.toSeconds(), nanoClock);
+  }
+}

@@ -1,0 +1,34 @@
+package depot.cluster.jobs;
+
+import java.util.concurrent.atomic.AtomicLong;
+import depot.plan.Coverage;
+import java.util.List;
+import depot.cut.NetCache;
+import depot.cluster.partition.PurgePoint;
+/// What a planner keeps from one question to the next. All of it shows drops.
+final class PlannerMemory {
+  private NetCache summaries = new NetCache();
+  private final AtomicLong purges = new AtomicLong();
+
+  synchronized NetCache summaries() {
+    return summaries;
+  }
+
+  /// How many steps of purges there have been. Work that began before one must keep nothing.
+  long purges() {
+    return purges.get();
+  }
+
+  /// Forgets whatever is older than a removal. Plans that are under way keep the former cache, so
+  /// what they add goes with them.
+  synchronized void purge(List<PurgePoint> points) {
+    purges.incrementAndGet();
+    summaries = summaries.retaining(cut -> points.stream().noneMatch(it -> precedes(cut, it)));
+  }
+
+  private static boolean precedes(Coverage cut, PurgePoint point) {
+    return cut.entryOf(point.partition())
+        .filter(entry -> entry.drops() > 0 && entry.version() < point.removal())
+        .isPresent();
+  }
+}

@@ -1,0 +1,108 @@
+package depot.cluster.partition;
+
+import java.util.concurrent.CancellationException;
+import java.time.Duration;
+import depot.cluster.catalog.FormatLevels;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import depot.query.PartitionSnapshot;
+import depot.query.PartitionSummary;
+import java.nio.file.Path;
+import depot.runtime.PeriodicTask;
+import depot.index.Segment;
+import depot.store.SnapshotHandle;
+import depot.runtime.Threads;
+import depot.runtime.Timing;
+import depot.cluster.catalog.Topology;
+/// Keeps the [KeptSummaries] of this node's replicas up to date, on a thread that yields to plans.
+final class SummaryUpkeep implements AutoCloseable {
+  private final Topology topology;
+  private final Map<Integer, HostedPartition> hosted;
+  private final CompactionThrottle throttle;
+  private final KeptSummaries summaries;
+  private final PeriodicTask task;
+  private volatile boolean closed;
+
+  /// @param hosted a live view, safe for threads
+  SummaryUpkeep(
+      Topology topology, Map<Integer, HostedPartition> hosted, CompactionThrottle throttle, Path directory) {
+    this.topology = topology;
+    this.hosted = hosted;
+    this.throttle = throttle;
+    this.summaries = new KeptSummaries(directory, KeptSummaries.MIN_DROPS);
+    Duration delay = Timing.Planning.SUMMARY_UPKEEP_DELAY;
+    this.task = PeriodicTask.withFixedDelay(Threads.daemon("summaries"), delay, delay, this::update);
+  }
+
+  KeptSummaries summaries() {
+    return summaries;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    task.close();
+  }
+
+  /// The purge of an earlier release, to which this node might yet return, knows no such files.
+  private void update() throws IOException {
+    if (topology.map().formatLevel() >= FormatLevels.RELEASE_0_2) {
+      summaries.update(
+          hosted.entrySet().stream()
+              .filter(here -> here.getValue().replica().status().phase().running())
+              .map(here -> sourceOf(here.getKey(), here.getValue()))
+              .toList(),
+          partition ->
+              topology.map().replicas(partition).stream()
+                  .anyMatch(node -> node.id().equals(topology.self().id())));
+    }
+  }
+
+  private KeptSummaries.Source sourceOf(int partition, HostedPartition here) {
+    return new KeptSummaries.Source() {
+      @Override
+      public int partition() {
+        return partition;
+      }
+
+      @Override
+      public List<Long> dropsByRun() throws IOException {
+        return here.machine()
+            .use(store -> {
+              try (SnapshotHandle runs = store.peek()) {
+                return Optional.of(runs.snapshot().segments().stream().map(Segment::drops).toList());
+              }
+            })
+            .orElse(List.of());
+      }
+
+      @Override
+      public Optional<PartitionSummary> summarise(PartitionSummary.Kind kind) {
+        return here.machine()
+            .store()
+            .flatMap(store -> here.read(store.version(), () -> {}, snapshot -> read(kind, snapshot)))
+            .flatMap(found -> found);
+      }
+    };
+  }
+
+  private Optional<PartitionSummary> read(PartitionSummary.Kind kind, PartitionSnapshot snapshot) {
+    Runnable pace = throttle.yieldPoint();
+    Runnable yieldPoint =
+        () -> {
+          pace.run();
+          if (closed) {
+            throw new CancellationException("the node is shutting down");
+          }
+        };
+    try {
+      return Optional.of(
+          PartitionSummary.of(
+              kind, topology.map().space(), snapshot.mapSegments(it -> it.withYieldPoint(yieldPoint))));
+    } catch (CancellationException _) {
+      return Optional.empty();
+    }
+  }
+}
