@@ -19,6 +19,38 @@ public interface DraftHandover {
   /// The last draft of a planner that was lost while it worked on this question.
   Optional<SearchDraft> inherited();
 
+  /// The draft of a background search for the same goal, rules, scope and constraints. It serves
+  /// only a cut that has all of its drops. It has no sites if they would not do as a start.
+  default Optional<SearchDraft> prepared() {
+    return Optional.empty();
+  }
+
+  /// The same handover, with a [#prepared] draft.
+  default DraftHandover withPrepared(Optional<SearchDraft> prepared) {
+    DraftHandover same = this;
+    return new DraftHandover() {
+      @Override
+      public Optional<SearchDraft> inherited() {
+        return same.inherited();
+      }
+
+      @Override
+      public Optional<SearchDraft> prepared() {
+        return prepared;
+      }
+
+      @Override
+      public void offer(SearchDraft draft) {
+        same.offer(draft);
+      }
+
+      @Override
+      public DraftHandover forK(int k) {
+        return same.forK(k);
+      }
+    };
+  }
+
   /// Called by the searches with each better draft, so it must not block.
   void offer(SearchDraft draft);
 

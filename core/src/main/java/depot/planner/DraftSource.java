@@ -1,5 +1,6 @@
 package depot.planner;
 
+import java.util.OptionalDouble;
 import static java.util.Objects.requireNonNullElse;
 
 import depot.audit.AuditResult;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Keeps a strategy's draft of k sites, and makes it valid on each cut that it is wanted for.
 ///
-/// The first draft is a lost planner's, an earlier plan's, the question's own sites, or else a
+/// The first draft is a lost planner's, a background search's, an earlier plan's, the question's own sites, or else a
 /// greedy solution. A draft outlives any one cut, so that a silent partition or a failed
 /// publication costs only the step that it interrupted. After a removal it loses the sites and rows
 /// that showed a removed drop, and its bound is proved again.
@@ -44,6 +45,9 @@ final class DraftSource {
   private Certificate forAnyCentre;
 
   private Coverage forAnyCentreSource = Coverage.NONE;
+
+  /// The radius of the background search whose sites the first draft has, if it has such.
+  private OptionalDouble preparedRadius = OptionalDouble.empty();
 
   DraftSource(StrategyContext context, Problem problem) {
     this.context = context;
@@ -70,6 +74,10 @@ final class DraftSource {
 
   SiteExchange exchange() {
     return exchange;
+  }
+
+  OptionalDouble preparedRadius() {
+    return preparedRadius;
   }
 
   MoveLimit limit() {
@@ -144,6 +152,15 @@ final class DraftSource {
   }
 
   private DraftPlan firstDraft(Cut cut) {
+    preparedRadius = OptionalDouble.empty();
+    SearchDraft prepared =
+        context.handover().prepared().filter(it -> cut.descendsFrom(it.cut())).orElse(null);
+    if (prepared != null && !prepared.sites().isEmpty()) {
+      preparedRadius = OptionalDouble.of(prepared.radius());
+      return new DraftPlan(problem, prepared.sites(), prepared.certificate(), prepared.cut(), true);
+    } else if (prepared != null && prepared.certificate().centres() == Certificate.Centres.ANYWHERE) {
+      keepForAnyCentre(prepared.certificate(), prepared.cut());
+    }
     // A partial plan keeps what it can of the earlier certificate, like any other draft.
     if (earlier != null && (!cut.missing().isEmpty() || cut.descendsFrom(earlier.coverage()))) {
       return new DraftPlan(

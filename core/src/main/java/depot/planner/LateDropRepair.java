@@ -137,21 +137,22 @@ final class LateDropRepair {
 
   /// Gives sites to the places that are new since an earlier plan, and sets spare sites aside.
   DraftPlan withRoomForNewPlaces(DraftPlan start, Cut cut, NetSource nets) {
-    unchangedSites = limit.origin().isEmpty() ? limit.origin() : start.sites();
+    boolean warm = !limit.origin().isEmpty() || drafts.preparedRadius().isPresent();
+    unchangedSites = warm ? start.sites() : limit.origin();
     int k = problem.k();
     int wanted =
         cut.drops().acceptsWrites() && !limit.binds()
             ? Math.min(
                 k / MIN_SITES_PER_SPARE, Math.max(USUAL_SPARE_SITES, k / MAX_SITES_PER_SPARE))
             : 0;
-    if (wanted == 0 && limit.origin().isEmpty()) {
+    if (wanted == 0 && !warm) {
       return start;
     }
     Points net = DraftPlan.coarseNet(problem, nets);
     Points sites = start.sites();
-    if (!limit.origin().isEmpty()) {
-      // Given sites come with a greedy bound, and farthest-first reaches twice that.
-      double radius = earlier != null ? earlier.radius() : 2 * start.certificate().lowerBound();
+    if (warm) {
+ // Given sites come with a greedy bound, and farthest-first reaches twice that.
+      double radius = drafts.preparedRadius().orElse(earlier != null ? earlier.radius() : 2 * start.certificate().lowerBound());
       sites = exchange.covering(sites, net, net, radius, limit.movesLeft(sites, radius / 2));
     }
     displacedSites = exchange.countMoved(start.sites(), sites);
@@ -252,12 +253,30 @@ final class LateDropRepair {
   /// Goes back to the sites that the plan started from if they are better. Setting spare sites
   /// aside leaves gaps, which a short search may not close.
   private AuditedDraft orUnchanged(AuditedDraft changed, Cut cut) {
+    if (unchangedSites.isEmpty()) {
+ return changed;
+ } else if (drafts.preparedRadius().isEmpty()) {
+      return orEarlier(unchangedSites, changed, cut);
+    }
+    AuditedDraft best =
+        drafts.preparedRadius().getAsDouble() >= changed.radius()
+            ? changed
+            : orBackTo(
+                filled(changed.draft().withSites(unchangedSites), changed.tally().drops(problem.space())).sites(),
+                changed,
+                changed.radius(),
+                cut);
+    return earlier != null && cut.descendsFrom(earlier.coverage())
+        ? orEarlier(earlier.newSites(), best, cut)
+        : best;
+  }
+
+  private AuditedDraft orEarlier(Points sites, AuditedDraft changed, Cut cut) {
     boolean knownNoBetter =
-        !unchangedSites.isEmpty()
-            && earlier != null
+        earlier != null
             && cut.descendsFrom(earlier.coverage())
             && earlier.radius() >= Rounding.radiusUp(changed.radius());
-    return knownNoBetter ? changed : orBackTo(unchangedSites, changed, changed.radius(), cut);
+    return knownNoBetter ? changed : orBackTo(sites, changed, changed.radius(), cut);
   }
 
   /// Goes back to some sites of the searched cut, if there are any and they are within a radius.

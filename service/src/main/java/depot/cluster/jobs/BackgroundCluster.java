@@ -1,5 +1,7 @@
 package depot.cluster.jobs;
 
+import java.io.IOException;
+import depot.plan.Plan;
 import depot.cluster.tree.AggregationTree;
 import depot.cluster.archive.ArchiveUnavailableException;
 import java.util.function.BooleanSupplier;
@@ -21,7 +23,7 @@ import depot.runtime.Timing;
 record BackgroundCluster(
     AggregationTree tree, PlanArchive archive, PlannerClient planners, BooleanSupplier busyHere)
     implements BackgroundPlanner.Cluster {
-  private static final int TYPICAL_SITES = 2_000;
+  
 
   /// Nodes of an earlier release can be neither surveyed nor asked at a low priority.
   @Override
@@ -40,18 +42,13 @@ record BackgroundCluster(
   }
 
   @Override
-  public int likelySites() {
-    try {
-      return archive
-          .latest(null)
-          .first()
-          .map(PlanListing::header)
-          .filter(header -> header.kind() == Question.Kind.PLAN)
-          .map(PlanHeader::k)
-          .orElse(TYPICAL_SITES);
-    } catch (ArchiveUnavailableException _) {
-      return TYPICAL_SITES;
-    }
+  public Optional<PlanListing> newestPlan() throws IOException {
+    return archive.before(Long.MAX_VALUE, null, 1).first();
+  }
+
+  @Override
+  public Optional<Plan> earlier(Question question) throws IOException {
+    return archive.earlier(question);
   }
 
   @Override

@@ -1,5 +1,10 @@
 package depot.cluster.jobs;
 
+import depot.planner.DraftHandover;
+import java.io.IOException;
+import depot.cluster.archive.PlanHeader;
+import depot.cluster.archive.PlanListing;
+import java.util.function.Supplier;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import depot.plan.Coverage;
@@ -22,7 +27,7 @@ import depot.plan.Question;
 import depot.runtime.Timing;
 /// Keeps an idle planner ready for the next question. It *rehearses*: it plans for the real drops
 /// and publishes nothing, which fetches the summaries and compiles the code on every node. Later it
-/// only brings the summaries up to date. See journal/decisions/no-cold-plans.md.
+/// only brings the summaries up to date, and runs the [BackgroundSearch]. See journal/decisions/no-cold-plans.md.
 ///
 /// It rests while little changes, waits for the end of a backfill, and stops for any question.
 ///
@@ -42,6 +47,8 @@ public final class BackgroundPlanner {
   /// Under heavy traffic, upkeep rests this many times as long as it has worked.
   private static final int REST_TO_WORK_RATIO = 20;
 
+private static final double MAX_REST_SECONDS = 900;
+
   /// The first fetches the summaries, and the second runs the code that uses them.
   private static final int MIN_REHEARSALS = 2;
 
@@ -52,7 +59,8 @@ public final class BackgroundPlanner {
   private static final long SETTLED_SUMMARY_BYTES = 2 << 20;
 
   private static final double BRIEF_REHEARSAL_SHARE = 0.1;
-  private static final int MAX_THREADS = 8;
+  private static final int TYPICAL_SITES = 2_000;
+private static final int MAX_THREADS = 8;
   private static final double PIN_TIMEOUT_SECONDS = 2;
   private static final double QUERY_TIMEOUT_SECONDS = 5;
   private static final double REFRESH_TIMEOUT_SECONDS = 300;
@@ -74,8 +82,11 @@ public final class BackgroundPlanner {
     /// Each turn prefers other replicas, so that those which would take over are ready too.
     DropSource drops(int turn);
 
-    /// How many sites the next question is likely to ask for, if none is scheduled.
-    int likelySites();
+    /// The plan that was published last, of any question.
+    Optional<PlanListing> newestPlan() throws IOException;
+
+    /// The published plan from which a question would start.
+    Optional<Plan> earlier(Question question) throws IOException;
 
     /// Returns once a question that is open now has been seen.
     Watch watch() throws InterruptedException;
@@ -90,12 +101,17 @@ public final class BackgroundPlanner {
     default void close() {}
   }
 
+  private interface Task {
+    void run(BooleanSupplier stop) throws IOException;
+  }
+
   private final Cluster cluster;
   private final PlannerMemory memory;
   private final Sizes sizes;
   private final LongSupplier nanoClock;
+private final BackgroundSearch search;
 
-  private volatile @Nullable Question scheduled;
+  private volatile Supplier<Optional<Question>> schedule = Optional::empty;
   private volatile boolean closed;
 
   private @Nullable Coverage surveyed;
@@ -116,6 +132,9 @@ public final class BackgroundPlanner {
   private boolean settled = true;
   private int turn;
 
+private Optional<Question> expected = Optional.empty();
+private long newestPlanId;
+
   BackgroundPlanner(Cluster cluster, PlannerMemory memory, Sizes sizes, LongSupplier nanoClock) {
     this.cluster = cluster;
     this.memory = memory;
@@ -123,12 +142,14 @@ public final class BackgroundPlanner {
     this.nanoClock = nanoClock;
     this.nextSurvey = Deadline.after(0, nanoClock);
     this.rest = nextSurvey;
+this.search = new BackgroundSearch(memory, sizes.seconds());
   }
 
-  /// Prepares for this question from now on.
-  public void expect(Question question) {
-    memory.summaries().keepAlso(question.scope());
-    scheduled = question;
+  /// Prepares for a schedule's question from now on.
+  ///
+  /// @param next gives the question that it will ask next
+  public void expect(Supplier<Question> next) {
+    schedule = () -> Optional.of(next.get());
   }
 
   /// Ends the work that is under way.
@@ -145,14 +166,47 @@ public final class BackgroundPlanner {
     if (now == null) {
       return;
     }
-    if (now.drops() > GROWTH_TO_REHEARSE * rehearsedDrops && rest.passed()) {
+    Optional<Question> next = schedule.get();
+    if (!next.equals(expected) || (now.drops() > GROWTH_TO_REHEARSE * rehearsedDrops && rest.passed())) {
+      expected = next;
+      next.ifPresent(question -> memory.keepAlso(question.scope()));
       rehearseAgain(now);
     }
-    if (!settled) {
-      work(this::rehearse);
-    } else if (isRefreshDue(now)) {
-      work(this::refresh);
+    try {
+      Question warm = expected.filter(Question::startsWarm).orElse(null);
+      if (!settled) {
+        work(this::rehearse);
+      } else if (isRefreshDue(now)) {
+        work(this::refresh);
+      } else if (warm != null && isSearchDue(warm)) {
+        work(stop -> search(warm, stop));
+      }
+    } catch (IOException e) {
+      log.debug("Background work waits for the catalog: {}", e.getMessage());
     }
+  }
+
+  private boolean isSearchDue(Question question) throws IOException {
+    long newest = cluster.newestPlan().map(PlanListing::id).orElse(0L);
+    if (newest != newestPlanId
+        && memory
+            .preparedFor(question, cluster.earlier(question).orElse(null))
+            .filter(draft -> draft.sites().isEmpty())
+            .isPresent()) {
+      search.wake();
+    }
+    newestPlanId = newest;
+    return !search.isResting();
+  }
+
+  private void search(Question question, BooleanSupplier stop) throws IOException {
+    long purges = memory.purges();
+    search.runRound(
+        question,
+        cluster.earlier(question).orElse(null),
+        purges,
+        stop,
+        (asked, earlier, drafts) -> plan(asked, earlier, drafts, cluster.drops(turn++), stop));
   }
 
   /// Empty while the drops are few, some are out of reach, or a backfill is under way.
@@ -168,7 +222,7 @@ public final class BackgroundPlanner {
     if (now.drops() < sizes.minDrops()) {
       return Optional.empty();
     }
-    dropsWereRemoved |= before != null && hasFewerSomewhere(now, before);
+    dropsWereRemoved |= before != null && showsRemoval(now, before);
     if (before == null
         || now.drops() > before.drops() * (1 + BACKFILL_GROWTH_PER_SECOND * seconds)) {
       nextSurvey = after(Timing.Planning.BUSY_SURVEY_DELAY);
@@ -177,10 +231,14 @@ public final class BackgroundPlanner {
     return Optional.of(now);
   }
 
-  private static boolean hasFewerSomewhere(Coverage now, Coverage before) {
+  /// Each batch adds a version and at least one drop.
+  private static boolean showsRemoval(Coverage now, Coverage before) {
     return now.entries().stream()
         .anyMatch(entry ->
-            before.entryOf(entry.partition()).filter(it -> it.drops() > entry.drops()).isPresent());
+            before
+                .entryOf(entry.partition())
+                .filter(old -> entry.drops() - old.drops() < entry.version() - old.version())
+                .isPresent());
   }
 
   private boolean isRefreshDue(Coverage now) {
@@ -197,35 +255,43 @@ public final class BackgroundPlanner {
     rehearsedDrops = now.drops();
     rehearsals = 0;
     settled = false;
-  }
+search.wake();
+}
 
-  /// @param task is given the condition on which it must stop
-  private void work(Consumer<BooleanSupplier> task) throws InterruptedException {
+  private void work(Task task) throws IOException, InterruptedException {
     long purges = memory.purges();
     try (Watch watch = cluster.watch()) {
       if (!watch.sawQuestion()) {
         Deadline begun = Deadline.after(0, nanoClock);
-        task.accept(() -> closed || watch.sawQuestion() || memory.purges() != purges);
-        rest = begun.fromNow(REST_TO_WORK_RATIO * begun.secondsElapsed());
+        task.run(() -> closed || watch.sawQuestion() || memory.purges() != purges);
+        rest = begun.fromNow(Math.min(MAX_REST_SECONDS, REST_TO_WORK_RATIO * begun.secondsElapsed()));
       }
     }
     nextSurvey = nextSurvey.endingAfter(Timing.Planning.BUSY_SURVEY_DELAY.toSeconds());
   }
 
-  private void rehearse(BooleanSupplier stop) {
-    Question expected = scheduled;
-    Question likely =
-        expected != null && expected.kind() == Question.Kind.PLAN
-            ? Question.sites(expected.k())
-                .withScope(expected.scope())
-                .withFixed(expected.fixed())
-                .withSiting(expected.siting())
-            : Question.sites(cluster.likelySites());
+  /// A plain one that needs the same summaries as the scheduled question, or else as the last plan.
+  private Question likelyQuestion() throws IOException {
+    Question next = expected.filter(it -> it.kind() == Question.Kind.PLAN).orElse(null);
+    if (next != null) {
+      return Question.sites(next.k()).withScope(next.scope()).withFixed(next.fixed()).withSiting(next.siting());
+    }
+    return Question.sites(
+        cluster
+            .newestPlan()
+            .map(PlanListing::header)
+            .filter(header -> header.kind() == Question.Kind.PLAN)
+            .map(PlanHeader::k)
+            .orElse(TYPICAL_SITES));
+  }
+
+  private void rehearse(BooleanSupplier stop) throws IOException {
+    Question likely = likelyQuestion();
     DropSource drops = cluster.drops(turn++);
     Deadline full = Deadline.after(sizes.seconds(), nanoClock);
     try {
       for (double share : new double[] {0, 1, BRIEF_REHEARSAL_SHARE, 0}) {
-        var _ = plan(likely.withSeconds(share * sizes.seconds()), drops, stop);
+        var _ = plan(likely.withSeconds(share * sizes.seconds()), null, DraftHandover.NONE, drops, stop);
       }
     } finally {
       rehearsals += stop.getAsBoolean() ? full.fraction() : 1;
@@ -241,7 +307,7 @@ public final class BackgroundPlanner {
     }
   }
 
-  private PlanOutcome plan(Question question, DropSource drops, BooleanSupplier stop) {
+  private PlanOutcome plan(Question question, @Nullable Plan earlier, DraftHandover drafts, DropSource drops, BooleanSupplier stop) {
     var planner =
         new Planner(
             drops, PlanPublisher.ALONE, memory.summaries(), sizes.heapBytes(), InstantSource.system(), turn);
@@ -249,8 +315,7 @@ public final class BackgroundPlanner {
         planner.answer(
             question.withThreads(Math.min(MAX_THREADS, sizes.cores())),
             Deadline.after(question.seconds(), nanoClock).orWhen(stop),
-            null,
-            _ -> {});
+            earlier, _ -> {}, drafts);
     if (outcome instanceof PlanOutcome.Issued(Plan plan) && question.seconds() >= sizes.seconds()) {
       log.info("A background plan of {} s reached factor {}", question.seconds(), plan.factor());
     }
@@ -268,6 +333,7 @@ public final class BackgroundPlanner {
       refreshed = cut.coverage();
       dropsWereRemoved = false;
       purgesSeen = purges;
+search.wake();
       if (summaries.kinds() < rehearsedKinds) {
         rehearseAgain(refreshed);
       }

@@ -181,8 +181,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
                   question,
                   open.orWhen(start::mustRestart).orWhen(drops::mustRestart),
                   start.earlier(),
-                  progress,
-                  handover);
+                  progress, handover.withPrepared(memory.preparedFor(question, start.earlier())));
         }
         return search.next();
       }

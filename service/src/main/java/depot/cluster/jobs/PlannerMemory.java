@@ -1,5 +1,11 @@
 package depot.cluster.jobs;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.plan.Scope;
+import depot.planner.SearchDraft;
 import java.util.concurrent.atomic.AtomicLong;
 import depot.plan.Coverage;
 import java.util.List;
@@ -8,10 +14,26 @@ import depot.cluster.partition.PurgePoint;
 /// What a planner keeps from one question to the next. All of it shows drops.
 final class PlannerMemory {
   private NetCache summaries = new NetCache();
-  private final AtomicLong purges = new AtomicLong();
+  private Optional<PreparedAnswer> prepared = Optional.empty();
+private final AtomicLong purges = new AtomicLong();
 
   synchronized NetCache summaries() {
     return summaries;
+  }
+
+  synchronized void keepAlso(Scope scope) {
+    summaries.keepAlso(scope);
+  }
+
+  synchronized Optional<SearchDraft> preparedFor(Question question, @Nullable Plan earlier) {
+    return prepared.flatMap(answer -> answer.draftFor(question, earlier));
+  }
+
+  /// @param purgesBefore the [#purges] when its search began
+  synchronized void keep(PreparedAnswer answer, long purgesBefore) {
+    if (purges.get() == purgesBefore) {
+      prepared = Optional.of(answer);
+    }
   }
 
   /// How many steps of purges there have been. Work that began before one must keep nothing.
@@ -23,6 +45,7 @@ final class PlannerMemory {
   /// what they add goes with them.
   synchronized void purge(List<PurgePoint> points) {
     purges.incrementAndGet();
+prepared = Optional.empty();
     summaries = summaries.retaining(cut -> points.stream().noneMatch(it -> precedes(cut, it)));
   }
 

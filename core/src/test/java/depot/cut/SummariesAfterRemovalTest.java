@@ -1,0 +1,139 @@
+package depot.cut;
+
+import depot.spatial.CellHulls;
+import depot.query.DropLookupQuery;
+import depot.search.HoleMap;
+import java.util.List;
+import depot.query.NetQuery;
+import org.junit.jupiter.params.ParameterizedTest;
+import depot.geometry.Points;
+import java.util.function.Predicate;
+import depot.plan.Scope;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+/// A planner's summaries show no removed drop, and keep what a removal did not touch.
+class SummariesAfterRemovalTest {
+  private static final int FINE_CELLS = 1 << 18;
+  private static final long HEAP_BYTES = 1L << 30;
+  private static final double BITMAP_DIAGONAL = 4e-4;
+  private static final Predicate<double[]> CORNER = drop -> drop[0] < 0.125 && drop[1] < 0.125;
+
+  private final ChangingDrops drops = new ChangingDrops(100_000);
+  private final NetCache cache = new NetCache();
+
+  /// Partition 1 has drops in the erased corner too, which must take the place of those that go.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFineNetHasExactlyTheCellsThatAreLeft(boolean purged) {
+    drops.save(1, ChangingDrops.strip(20_000, 0, 9));
+    var _ = fineNet(cache);
+    long wholeBytes = drops.summaryBytes.getAndSet(0);
+    erase(purged);
+
+    Points repaired = fineNet(cache);
+
+    assertThat(drops.summaryBytes.get() < wholeBytes / 2).isEqualTo(!purged);
+    assertThat(drops.cut().ask(new DropLookupQuery(repaired)).cardinality())
+        .isEqualTo(repaired.size())
+        .isEqualTo(fineNet(new NetCache()).size())
+        .isGreaterThan(NetFetcher.COARSE_CELLS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBitmapShowsTheHole(boolean purged) {
+    double[] middle = {0.06, 0.06};
+    assertThat(holes(cache).bound(middle, 0.02)).isLessThan(0.01);
+    long wholeBytes = drops.summaryBytes.getAndSet(0);
+    erase(purged);
+
+    HoleMap repaired = holes(cache);
+
+    assertThat(drops.summaryBytes.get() < 0.6 * wholeBytes).isEqualTo(!purged);
+    assertThat(repaired.bound(middle, 0.02)).isGreaterThan(0.01);
+    assertSameHoles(repaired, holes(new NetCache()));
+  }
+
+  /// The pages that the first removal left must still be known to depend on partition 2.
+  @Test
+  void aSecondRemovalElsewhereShowsToo() {
+    var _ = holes(cache);
+    var _ = fineNet(cache);
+    erase(false);
+    assertThat(cache.bringUpTo(drops.cut(), HEAP_BYTES)).isTrue();
+    drops.remove(2, drop -> drop[1] > 0.8);
+
+    assertSameHoles(holes(cache), holes(new NetCache()));
+    assertThat(fineNet(cache).size()).isEqualTo(fineNet(new NetCache()).size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hullsLoseTheEmptiedCells(boolean purged) {
+    int before = hulls(cache).size();
+    erase(purged);
+
+    assertThat(hulls(cache).size()).isEqualTo(hulls(new NetCache()).size()).isLessThan(before);
+  }
+
+  @Test
+  void afterUpkeepAPlanFetchesNothing() {
+    fetchAll();
+    drops.save(3, ChangingDrops.strip(20_000, 0.75, 7));
+    erase(false);
+
+    assertThat(cache.bringUpTo(drops.cut(), HEAP_BYTES)).isTrue();
+    drops.summaryBytes.set(0);
+    fetchAll();
+
+    assertThat(drops.summaryBytes.get()).isZero();
+  }
+
+  @Test
+  void aCopyHasOnlyTheSummariesOfTheWantedCuts() {
+    var scope = new Scope(List.of(0, 1, 2, 3), List.of(), List.of());
+    cache.keepAlso(scope);
+    var _ = hulls(cache.within(scope));
+    fetchAll();
+
+    assertThat(cache.retaining(_ -> true).kinds()).isEqualTo(4);
+    NetCache purged = cache.retaining(cut -> cut.versionOf(0) > 1);
+    assertThat(purged.kinds()).isZero();
+    assertThat(purged.cells() + purged.within(scope).cells()).isZero();
+  }
+
+  private void fetchAll() {
+    var _ = List.of(fineNet(cache), hulls(cache), holes(cache));
+  }
+
+  private void erase(boolean purged) {
+    drops.remove(0, CORNER);
+    if (purged) {
+      drops.purge();
+    }
+  }
+
+  private static void assertSameHoles(HoleMap found, HoleMap expected) {
+    var random = new SplittableRandom(1);
+    for (int probe = 0; probe < 200; probe++) {
+      double[] centre = random.doubles(2).toArray();
+      assertThat(found.bound(centre, 0.02)).isEqualTo(expected.bound(centre, 0.02));
+    }
+  }
+
+  private Points fineNet(NetCache from) {
+    double error = 1.01 * Math.sqrt(2) / 512;
+    return new NetFetcher(drops.cut(), from, NetQuery.MAX_CELLS).fetch(error, 4 * FINE_CELLS).points();
+  }
+
+  private CellHulls hulls(NetCache from) {
+    return new NetFetcher(drops.cut(), from, FINE_CELLS).hulls().fetch(0.06, 100, 0.1, false).orElseThrow().hulls();
+  }
+
+  private HoleMap holes(NetCache from) {
+    Points guide = new Points(ChangingDrops.PLANE, new SplittableRandom(2).doubles(4_000).toArray());
+    return new HoleFetcher(drops.cut(), from, HEAP_BYTES).fetch(guide, BITMAP_DIAGONAL, () -> false).orElseThrow();
+  }
+}

@@ -1,0 +1,240 @@
+package depot.cluster.jobs;
+
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import depot.plan.Coverage;
+import depot.cut.Cut;
+import depot.search.Deadline;
+import depot.query.DropSource;
+import java.util.concurrent.ForkJoinPool;
+import java.time.Instant;
+import java.util.List;
+import depot.query.LocalDropSource;
+import depot.cut.NetFetcher;
+import java.util.Optional;
+import depot.query.PartitionSnapshot;
+import depot.plan.Plan;
+import depot.cluster.archive.PlanListing;
+import depot.geometry.Points;
+import depot.cluster.partition.PurgePoint;
+import depot.plan.Question;
+import depot.plan.Scope;
+import depot.planner.SearchDraft;
+import depot.index.Segment;
+import depot.plan.Siting;
+import depot.geometry.Space;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import depot.search.schedule.WorkClock;
+import static org.assertj.core.api.Assertions.assertThat;
+/// A background planner on counted work, with one partition in memory.
+class BackgroundPlannerTest {
+  private static final Space PLANE = Space.EUCLIDEAN_2;
+  private static final int DROPS = 4_000;
+  private static final Question NIGHTLY = Question.of(6, 1).withName("nightly");
+
+  private final WorkClock clock = new WorkClock();
+  private final PlannerMemory memory = new PlannerMemory();
+  private final OnePartition cluster = new OnePartition();
+  private final BackgroundPlanner planner =
+      new BackgroundPlanner(cluster, memory, new BackgroundPlanner.Sizes(DROPS, 0.01, 1, 64 << 20), clock);
+
+  @BeforeEach
+  void schedule() {
+    planner.expect(() -> NIGHTLY);
+  }
+
+  @Test
+  void aSmallClusterIsOnlySurveyedNowAndThen() throws Exception {
+    cluster.save(DROPS - 1);
+
+    assertThat(piecesOfWorkIn(100)).isZero();
+    assertThat(cluster.surveys).isEqualTo(10);
+  }
+
+  @Test
+  void itPreparesAndThenRestsUntilEnoughHasChanged() throws Exception {
+    settle();
+    assertThat(cachedCells()).isPositive();
+    assertThat(piecesOfWorkIn(600)).isZero();
+
+    cluster.save(1);
+    assertThat(piecesOfWorkIn(600)).isZero();
+    assertThat(piecesOfWorkIn(3_600)).isPositive();
+    assertThat(piecesOfWorkIn(10_000)).isZero();
+
+    cluster.save(10);
+    assertThat(piecesOfWorkIn(60)).isPositive();
+    assertThat(prepared().orElseThrow().cut().drops()).isEqualTo(DROPS + 11);
+  }
+
+  @Test
+  void itWaitsForTheEndOfABackfill() throws Exception {
+    for (int second = 0; second < 40; second++) {
+      cluster.save(DROPS / 10);
+      assertThat(piecesOfWorkIn(1)).isZero();
+    }
+
+    assertThat(piecesOfWorkIn(2)).isPositive();
+  }
+
+  @Test
+  void itBeginsNothingWhileAnyPlannerHasAQuestion() throws Exception {
+    cluster.save(DROPS);
+    cluster.questionOpen = true;
+    assertThat(piecesOfWorkIn(60)).isZero();
+
+    cluster.questionOpen = false;
+    assertThat(piecesOfWorkIn(2)).isPositive();
+  }
+
+  @Test
+  void aQuestionEndsTheWorkThatIsUnderWay() throws Exception {
+    cluster.save(DROPS);
+    cluster.asksOnceWorkBegins = true;
+
+    assertThat(piecesOfWorkIn(60)).isOne();
+    assertThat(cachedCells()).isZero();
+  }
+
+  @Test
+  void onlyTheSameQuestionStartsFromTheSearch() throws Exception {
+    settle();
+
+    assertThat(memory.preparedFor(Question.of(6, 60).withThreads(3), null)).isPresent();
+    assertThat(
+            List.of(
+                NIGHTLY.withFresh(true),
+                Question.of(7, 1),
+                Question.sites(List.of(5, 6)),
+                NIGHTLY.withFrom(Points.of(PLANE, 0, 0)),
+                NIGHTLY.withFixed(Points.of(PLANE, 0, 0)),
+                NIGHTLY.withSiting(Siting.AT_DROPS),
+                NIGHTLY.withShorterTrips(0.05),
+                NIGHTLY.withScope(new Scope(List.of(0), List.of(), List.of()))))
+        .allMatch(other -> memory.preparedFor(other, null).isEmpty());
+  }
+
+  @Test
+  void aFreshScheduleGetsSummariesAndNoSearch() throws Exception {
+    planner.expect(() -> NIGHTLY.withFresh(true));
+    settle();
+
+    assertThat(cachedCells()).isPositive();
+    assertThat(prepared()).isEmpty();
+  }
+
+  @Test
+  void theSitesServeOnlyThePublishedPlanThatTheyStartedFrom() throws Exception {
+    settle();
+    Plan published =
+        Plan.builder(NIGHTLY, Points.of(PLANE, 0, 0), 2).build().published(3, Instant.EPOCH);
+
+    SearchDraft draft = memory.preparedFor(NIGHTLY, published).orElseThrow();
+
+    assertThat(draft.sites().size()).isZero();
+    assertThat(draft.certificate().lowerBound()).isPositive();
+  }
+
+  @Test
+  void aRemovalIsFollowedAtOnce() throws Exception {
+    settle();
+    cluster.removeOne();
+
+    assertThat(piecesOfWorkIn(15)).isPositive();
+    assertThat(prepared().orElseThrow().cut().drops()).isEqualTo(DROPS);
+  }
+
+  @Test
+  void aPurgeForgetsWhatIsOlderThanItsRemovalAndThatIsPreparedAgain() throws Exception {
+    settle();
+    cluster.removeOne();
+
+    memory.purge(List.of(new PurgePoint(0, cluster.version, 0)));
+
+    assertThat(prepared()).isEmpty();
+    assertThat(new NetFetcher(cluster.first, memory.summaries(), 1).cachedCells()).isZero();
+    assertThat(piecesOfWorkIn(60)).isPositive();
+    assertThat(prepared()).isPresent();
+  }
+
+  private void settle() throws InterruptedException {
+    cluster.save(DROPS);
+    cluster.first = cluster.cut();
+    assertThat(piecesOfWorkIn(60)).isPositive();
+  }
+
+  private Optional<SearchDraft> prepared() {
+    return memory.preparedFor(NIGHTLY, null);
+  }
+
+  private int cachedCells() {
+    return new NetFetcher(cluster.cut(), memory.summaries(), 1).cachedCells();
+  }
+
+  private int piecesOfWorkIn(int seconds) throws InterruptedException {
+    int before = cluster.turns;
+    for (int second = 0; second < seconds; second++) {
+      clock.advance(1_000_000_000);
+      planner.step();
+    }
+    return cluster.turns - before;
+  }
+
+  private static final class OnePartition implements BackgroundPlanner.Cluster {
+    private final List<PartitionSnapshot.Layer> layers = new ArrayList<>();
+    long version;
+    private long lastRemoval;
+    Cut first = cut();
+    int surveys;
+    int turns;
+    volatile boolean questionOpen;
+    boolean asksOnceWorkBegins;
+
+    void save(int drops) {
+      double[] coordinates = new SplittableRandom(++version).doubles(2L * drops).toArray();
+      layers.add(new PartitionSnapshot.Layer(Segment.of(new Points(PLANE, coordinates)), version));
+    }
+
+    /// Its drop arrived and went between two surveys, so only the version has changed.
+    void removeOne() {
+      version += 2;
+      lastRemoval = version;
+    }
+
+    Cut cut() {
+      var snapshot = new PartitionSnapshot(0, version, layers, _ -> 0, lastRemoval);
+      var drops = new LocalDropSource(PLANE, List.of(snapshot), ForkJoinPool.commonPool());
+      Deadline never = Deadline.after(1, () -> 0);
+      return new Cut(drops, drops.pin(never), never, 1);
+    }
+
+    @Override
+    public Optional<Coverage> survey() {
+      surveys++;
+      return Optional.of(cut().coverage());
+    }
+
+    @Override
+    public DropSource drops(int turn) {
+      turns++;
+      questionOpen = asksOnceWorkBegins;
+      return cut().drops();
+    }
+
+    @Override
+    public Optional<PlanListing> newestPlan() {
+      return Optional.empty();
+    }
+
+    @Override
+    public Optional<Plan> earlier(Question question) {
+      return Optional.empty();
+    }
+
+    @Override
+    public BackgroundPlanner.Watch watch() {
+      return () -> questionOpen;
+    }
+  }
+}
