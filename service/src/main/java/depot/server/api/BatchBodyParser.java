@@ -27,6 +27,12 @@ final class BatchBodyParser {
   private static final String CSV = "text/csv";
   private static final String JSON = "application/json";
 
+  /// The same, for a batch whose URL names a column. Release 0.1.0 would ignore that name, but
+  /// refuses these types.
+  private static final String NAMED_CSV = DropBinary.MEDIA_TYPE + "+csv";
+
+  private static final String NAMED_JSON = DropBinary.MEDIA_TYPE + "+json";
+
   private BatchBodyParser() {}
 
   /// @throws ProblemException 400, 413 or 415
@@ -59,14 +65,21 @@ final class BatchBodyParser {
           }
           batch.add(drops);
         };
+    String type = mediaType(contentType, body);
+    if (weightColumn.isPresent() && (type.equals(CSV) || type.equals(JSON))) {
+      throw new ProblemException(
+          415,
+          "send a batch whose URL names a column with Content-Type: %s; nothing was saved"
+              .formatted(type.equals(CSV) ? NAMED_CSV : NAMED_JSON));
+    }
     try {
-      switch (mediaType(contentType, body)) {
-        case CSV ->
+      switch (type) {
+        case CSV, NAMED_CSV ->
             DropCsv.read("batch", body, space, weightColumn, sink)
                 .ifPresent(ambiguity -> {
                   throw ambiguity;
                 });
-        case JSON -> DropJson.read(space, body, weightColumn, sink);
+        case JSON, NAMED_JSON -> DropJson.read(space, body, weightColumn, sink);
         case DropBinary.MEDIA_TYPE -> {
           if (weightColumn.isPresent()) {
             throw refusal(

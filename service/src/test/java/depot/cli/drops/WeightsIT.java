@@ -107,6 +107,8 @@ class WeightsIT {
       assertThat(
               send(cluster, "PUT", "0/batches/b?weightColumn=kg", "[[1,2,1],[3,4,1]]").statusCode())
           .isEqualTo(200);
+      assertThat(send(cluster, "PUT", "0/batches/c?weightColumn=kg", kilos, "text/csv").body())
+          .contains("415", "application/vnd.depot.drops+csv");
       assertThat(send(cluster, "PUT", "0/batches/c?weight=kg", kilos).body())
           .contains("weightColumn");
       assertThat(send(cluster, "PUT", "0/batches/c" + named, kilos).body())
@@ -148,10 +150,23 @@ class WeightsIT {
 
   private static HttpResponse<String> send(
       TestCluster cluster, String method, String path, String body) {
+    String type = "application/vnd.depot.drops+" + (body.startsWith("[") ? "json" : "csv");
+    return send(cluster, method, path, body, type);
+  }
+
+  private static HttpResponse<String> send(
+      TestCluster cluster, String method, String path, String body, String type) {
     return Awaitility.await()
         .atMost(TestCluster.TIMEOUT)
         .until(
-            () -> cluster.send(cluster.nodes().getFirst(), method, "/v1/partitions/" + path, body),
+            () ->
+                cluster.send(
+                    cluster.nodes().getFirst(),
+                    method,
+                    "/v1/partitions/" + path,
+                    body,
+                    "Content-Type",
+                    type),
             reply -> reply.statusCode() != 429 && reply.statusCode() != 503);
   }
 
