@@ -42,7 +42,10 @@ A planner that hears no other planner has no witness. It is marked too, but work
 To name none whenever all peers are silent would be wrong for two dead nodes of three. Incoming calls are no evidence either, since an idle cluster makes none. Its replicas are: one that has a leader in a group of several proves that peers are up.
 Such a planner now counts as cut off from all that it cannot pin.
 
+**A path that loses only full packets** let the pins through, so the planner blamed the partitions for its lost queries. Its own probes and the witnesses' now carry 10 kB each way.
+To repeat the stalled query at a witness would find more, but costs as much as the query, when the cluster may be stalling from load.
+
 **Left.** An asker of 0.1.0 does not move a question that has begun: it gets the refusal that names the planner, and its next question goes elsewhere. Nodes of 0.1.0 are no witnesses.
-A fault that lets pins through and loses large replies is not detected, since witnesses only pin. A cut in the last 2 s before the refusal is not judged in time.
+A cut in the last 2 s before the refusal is not judged in time.
 
 Tests: `CutOffPlannerTest`.

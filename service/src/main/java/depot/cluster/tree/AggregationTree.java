@@ -1,6 +1,7 @@
 package depot.cluster.tree;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Marks;
@@ -191,7 +192,12 @@ public final class AggregationTree {
 
   /// A pin whose failure is noted nowhere. Returns the partitions that answered.
   private Set<Integer> probe(SortedSet<Integer> partitions, Deadline deadline) {
-    return new Root(Priority.NORMAL, _ -> {}).pinOnCurrentMap(partitions, deadline).partitions();
+    boolean padded = topology.map().formatLevel() >= FormatLevels.RELEASE_0_2;
+    var pin =
+        new TreeOperation.Pin(padded ? TreeOperation.Kind.PADDED_PIN : TreeOperation.Kind.PIN);
+    return new Root(Priority.NORMAL, _ -> {})
+        .pinOnCurrentMap(pin, partitions, deadline)
+        .partitions();
   }
 
   /// Pings tell this far more cheaply than pins.
@@ -291,7 +297,7 @@ public final class AggregationTree {
     @Override
     public Coverage pin(SortedSet<Integer> wanted, Deadline deadline) {
       long startNanos = nanoClock.getAsLong();
-      Coverage cut = pinOnCurrentMap(wanted, deadline);
+      Coverage cut = pinOnCurrentMap(new TreeOperation.Pin(), wanted, deadline);
       // A pin that was cancelled says nothing of the partitions that it did not wait for.
       if (!deadline.cancelled().getAsBoolean() && !Thread.currentThread().isInterrupted()) {
         outages.note(wanted, cut.partitions(), startNanos, nanoClock.getAsLong());
@@ -301,15 +307,14 @@ public final class AggregationTree {
 
     /// A task names the replicas of one map. So what is left is asked anew when the map changes: a
     /// partition may have been placed or moved meanwhile.
-    private Coverage pinOnCurrentMap(SortedSet<Integer> wanted, Deadline deadline) {
+    private Coverage pinOnCurrentMap(
+        TreeOperation.Pin pin, SortedSet<Integer> wanted, Deadline deadline) {
       Coverage cut = Coverage.NONE;
       var rest = new TreeSet<>(wanted);
       do {
         long epoch = topology.map().epoch();
         Deadline retryUntil = deadline.orWhen(() -> topology.map().epoch() != epoch);
-        Coverage more =
-            run(new TreeOperation.Pin(), tasksFor(unpinned(rest), false), retryUntil, deadline)
-                .coverage();
+        Coverage more = run(pin, tasksFor(unpinned(rest), false), retryUntil, deadline).coverage();
         cut = cut.disjointUnion(more);
         rest.removeAll(more.partitions());
       } while (!rest.isEmpty() && !deadline.passed() && !Thread.currentThread().isInterrupted());

@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
 ///
 /// The planner is cut off from a partition if a witness pins it both before and after a pin of its
 /// own that fails. So neither a partition that comes back nor one that goes down meanwhile is
-/// blamed on the planner. No call is made until a partition is in doubt.
+/// blamed on the planner. No call is made until a partition is in doubt. These pins are padded, so
+/// they also show a path that loses only large messages.
 ///
 /// A planner that can call nobody has no witness. If its replicas still hear their peers, the fault
 /// is its own, and it counts as cut off from every partition that it cannot pin.

@@ -29,7 +29,9 @@ sealed interface TreeOperation<R> {
     @JsonProperty("compare-pinned")
     COMPARE_PINNED,
     @JsonProperty("compare-leaders")
-    COMPARE_LEADERS
+    COMPARE_LEADERS,
+    @JsonProperty("padded-pin")
+    PADDED_PIN
   }
 
   /// What an operation may use on the node that runs it.
@@ -40,7 +42,7 @@ sealed interface TreeOperation<R> {
 
   static TreeOperation<?> of(Kind kind, byte[] encodedQuery) {
     return switch (kind) {
-      case PIN -> new Pin();
+      case PIN, PADDED_PIN -> new Pin(kind);
       case KEEP_ALIVE -> new KeepAlive();
       case COMPARE_PINNED, COMPARE_LEADERS -> new Compare(kind, Marks.decode(encodedQuery));
       case QUERY -> new Query<>(PartitionQuery.decode(ByteBuffer.wrap(encodedQuery)), encodedQuery);
@@ -105,10 +107,25 @@ sealed interface TreeOperation<R> {
   }
 
   /// Asks for the current version.
-  record Pin() implements CoverageOnly {
+  ///
+  /// @param kind a padded pin fails where a query would, on a path that loses only full packets. It
+  ///   needs format level 5
+  record Pin(Kind kind) implements CoverageOnly {
+    /// More than a jumbo frame.
+    private static final int PADDING_BYTES = 10_000;
+
+    Pin() {
+      this(Kind.PIN);
+    }
+
     @Override
-    public Kind kind() {
-      return Kind.PIN;
+    public byte[] encodedQuery() {
+      return new byte[kind == Kind.PADDED_PIN ? PADDING_BYTES : 0];
+    }
+
+    @Override
+    public byte[] encodeResult(CoverageOnly result) {
+      return encodedQuery();
     }
 
     @Override

@@ -83,6 +83,7 @@ class CutOffPlannerTest {
   private FakeNetwork network = new FakeNetwork(NODES, PARTITIONS);
   private final AtomicLong skippedNanosOnPlanners = new AtomicLong();
   private volatile boolean hearsPeers;
+  private volatile int largestReplyToFirstBytes = Integer.MAX_VALUE;
 
   @ParameterizedTest
   @CsvSource({"USER,false", "USER,true", "SCHEDULE,false"})
@@ -95,6 +96,18 @@ class CutOffPlannerTest {
     assertThat(planOf(end).missing()).isEmpty();
     assertThat(runners.getFirst().lastPlans()).isEmpty();
     awaitUntil(() -> reachOfFirst().unreached().equals(List.of(3)));
+  }
+
+  @Test
+  void aPlannerThatLosesOnlyLargeRepliesIsReplacedToo() throws Exception {
+    largestReplyToFirstBytes = 600;
+    startNodes();
+
+    Future<RequestState> end = ask(QUICK, USER);
+
+    awaitUntil(() -> reachOfFirst().isCutOff());
+    assertThat(planOf(end.get()).missing()).isEmpty();
+    assertThat(runners.getFirst().lastPlans()).isEmpty();
   }
 
   @Test
@@ -258,7 +271,11 @@ class CutOffPlannerTest {
             if (hiddenFromFirst.contains(to.node())) {
               throw new RpcException(RpcException.Kind.UNREACHABLE, "rejected by a firewall");
             }
-            return open.send(to, method, request, timeout);
+            byte[] reply = open.send(to, method, request, timeout);
+            if (reply.length > largestReplyToFirstBytes) {
+              throw new RpcException(RpcException.Kind.UNREACHABLE, "the reply was lost");
+            }
+            return reply;
           }
 
           @Override
