@@ -23,6 +23,9 @@ On three real processes, one replica applied an altered batch and returned 70,40
 
 One of 20 runs of the new tests failed in their fixture: the differing replica won an election, and could not hand over to the peer that it was cut off from. Making it lead reproduced that, and the fixture now hands over to the other peer first.
 
+**The catalog** has a version for each plan: its id, with the time of its publication for a digest (`TableVersions`). That is 16 bytes a plan, shows no drop, and begins at level 5.
+Plans are what the catalog confirms as saved, so a replica with a plan that its peers lack is set aside with its files, however old the difference.
+
 ## Options that were not taken
 
 | Option | Why not |
@@ -30,11 +33,11 @@ One of 20 runs of the new tests failed in their fixture: the differing replica w
 | Ask the source before copying its checkpoint | A source need not run, and one of 0.1.0 cannot answer. Either the copy waits for ever, or the check has a hole |
 | Compare before a replica writes a checkpoint of its own | That destroys nothing: the checkpoint has the batch and the digest. A dead peer would hold up trimming |
 | Replay the log before each start, in place of the file | It restores the store twice, and needs disk space that a stopped replica may lack |
-| Chain the catalog's state too | It forgets deleted plans on purpose, so it would need a new list with a digest of every command, which only grows and outlasts a purge. Release 0.1.0 refuses a checkpoint with a file that it does not know, so the list could only begin at level 5 |
+| Chain every command of the catalog | It forgets deleted plans on purpose, so it would need a new list with a digest of every command, which only grows and outlasts a purge. Release 0.1.0 refuses a checkpoint with a file that it does not know, so the list could only begin at level 5 |
 | Delete the digests of entries, and the history of terms | The catalog has nothing else. They also cover what makes no version, such as members and loads, and a stopped peer can answer for them |
 
 ## What remains
 
-- In the catalog, a difference in content alone is still found only within 32,768 entries. That takes a bug or a fault beyond the model. A declared loss shows in the terms.
+- In the catalog, a difference that touches no plan is still found only within 32,768 entries. That takes a bug or a fault beyond the model. A declared loss shows in the terms.
 - A crash forgets up to half a second of what was applied. Those entries then pass for an uncommitted tail, as before.
 - The digest covers the receipts, not the stored drops. A bug that applies the same batch differently is left to the checksums and the verifier.

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.archive.PlanChainReply.TicketState;
 import depot.cluster.catalog.CatalogTable;
 import depot.cluster.catalog.LeaderTime;
+import depot.cluster.catalog.TableVersions;
 import depot.cluster.partition.Marks;
 import depot.plan.Coverage;
 import depot.store.UnknownFormatException;
@@ -65,7 +66,8 @@ public final class PlanChain implements CatalogTable {
       List<PublicationQueue.Reservation> queue,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Long, Long> listedAtNanos,
       @JsonInclude(JsonInclude.Include.NON_NULL) PartitionRecords.@Nullable Stored records,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Numbering numbering) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Numbering numbering,
+      @JsonInclude(JsonInclude.Include.NON_NULL) TableVersions.@Nullable Stored publications) {
     Saved {
       Objects.requireNonNull(time, "time");
       latestIds = new TreeMap<>(Map.copyOf(latestIds));
@@ -109,6 +111,10 @@ public final class PlanChain implements CatalogTable {
 
   /// Absent until the first [PlanChainCommand.TakeSiteIds].
   private @Nullable Numbering numbering;
+
+  /// The id and the time of each plan, deleted or not. It begins with the [#numbering]. A
+  /// checkpoint omits it while the listings say the same.
+  private volatile @Nullable TableVersions publications;
 
   private RequestNotes notes = new RequestNotes();
 
@@ -218,7 +224,22 @@ public final class PlanChain implements CatalogTable {
       return numbering;
     }
     notes.removeLevel4SiteIds();
+    beginPublications();
     return Numbering.first(seriesKey, newestId > 0);
+  }
+
+  private void beginPublications() {
+    publications = new TableVersions();
+    listings.values().forEach(this::recordPublication);
+  }
+
+  private void recordPublication(PlanListing listing) {
+    versions().ifPresent(it -> it.add(listing.id(), listing.publishedAt().toEpochMilli()));
+  }
+
+  @Override
+  public Optional<TableVersions> versions() {
+    return Optional.ofNullable(publications);
   }
 
   private void beginLevel3() {
@@ -328,10 +349,12 @@ public final class PlanChain implements CatalogTable {
     newest(other -> Objects.equals(other.name(), header.name()))
         .ifPresent(old -> put(old.asSuperseded()));
     LeaderTime cutBegan = listedAtNanos == null ? null : publish.ticket().cutBegan();
-    recordListingTime(
+    PlanListing listing =
         put(
             new PlanListing(
-                ++newestId, publishedAt, header, publish.holders(), false, 0, cutBegan, null)));
+                ++newestId, publishedAt, header, publish.holders(), false, 0, cutBegan, null));
+    recordListingTime(listing);
+    recordPublication(listing);
     if (listedAtNanos != null) {
       // The listing says what became of it. Its note would push out that of a request that runs.
       notes.removeIfOpen(header.request());
@@ -512,7 +535,11 @@ public final class PlanChain implements CatalogTable {
                 queue.reservations(),
                 listedAtNanos,
                 records.stored(),
-                numbering));
+                numbering,
+                versions()
+                    .map(TableVersions::stored)
+                    .filter(all -> all.versions().length > listings.size())
+                    .orElse(null)));
   }
 
   @Override
@@ -532,6 +559,10 @@ public final class PlanChain implements CatalogTable {
     saved.listings().forEach(this::put);
     floors = saved.floors();
     numbering = saved.numbering();
+    publications = saved.publications() == null ? null : new TableVersions(saved.publications());
+    if (publications == null && numbering != null) {
+      beginPublications();
+    }
     records = new PartitionRecords(saved.records());
     notes = new RequestNotes(saved.notes());
     listedAtNanos = saved.listedAtNanos() == null ? null : new TreeMap<>(saved.listedAtNanos());

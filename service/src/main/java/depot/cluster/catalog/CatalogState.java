@@ -5,6 +5,7 @@ import depot.raft.StateMachine;
 import depot.store.Digest;
 import depot.store.DurableFiles;
 import depot.store.UnknownFormatException;
+import depot.store.VersionDigest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,8 +13,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ public final class CatalogState implements StateMachine {
 
   private final Map<String, Supplier<CatalogTable>> tableFactories;
   private final Consumer<CatalogMap> onChange;
-  private final Map<String, CatalogTable> tables = new TreeMap<>();
+  private final Map<String, CatalogTable> tables = new ConcurrentSkipListMap<>();
 
   /// By file name: the digests of what the last checkpoint wrote.
   private final Map<String, byte[]> written = new ConcurrentHashMap<>();
@@ -133,6 +134,37 @@ public final class CatalogState implements StateMachine {
   private void adopt(CatalogMap next) {
     map = next;
     onChange.accept(next);
+  }
+
+  @Override
+  public VersionDigest latest() {
+    return versionUpTo(Long.MAX_VALUE);
+  }
+
+  @Override
+  public Optional<Long> digestAt(long version) {
+    return Optional.of(versionUpTo(version))
+        .filter(found -> found.version() == version)
+        .map(VersionDigest::digest);
+  }
+
+  @Override
+  public VersionDigest latestIn(Path checkpoint, long limit) throws IOException {
+    var copy = new CatalogState(tableFactories, _ -> {});
+    try {
+      copy.restore(checkpoint);
+    } catch (IllegalArgumentException damaged) {
+      throw new IOException(checkpoint + " cannot be read", damaged);
+    }
+    return copy.versionUpTo(limit);
+  }
+
+  private VersionDigest versionUpTo(long limit) {
+    return tables.values().stream()
+        .flatMap(table -> table.versions().stream())
+        .map(versions -> versions.upTo(limit))
+        .findFirst()
+        .orElse(VersionDigest.INITIAL);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package depot.cluster.catalog;
 
 import depot.store.UnknownFormatException;
+import java.util.Optional;
 
 /// A named part of the catalog's replicated state, such as the chain of plans. Called from one
 /// thread at a time. Deterministic: no clock but the entry's, no randomness, no I/O.
@@ -20,6 +21,11 @@ public interface CatalogTable {
 
   /// Called when a command has declared a node lost, after which saved batches may be gone.
   default void nodeDeclaredLost() {}
+
+  /// Those by which the catalog's replicas are compared. Only one table has any.
+  default Optional<TableVersions> versions() {
+    return Optional.empty();
+  }
 
   /// The whole state, for a checkpoint.
   byte[] save();

@@ -22,7 +22,9 @@ import depot.planner.SiteIdRequest;
 import depot.query.LocalDropSource;
 import depot.query.PartitionSnapshot;
 import depot.search.Deadline;
+import depot.store.VersionDigest;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -104,6 +106,25 @@ class SiteIdsTest {
     }
 
     assertThat(ids).hasSize(24).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void theChainsReplicasCanBeComparedByAPlanThatIsLongGone() throws IOException {
+    VersionDigest own = versionOfADeletedPlan();
+    found(Duration.ofDays(1));
+    VersionDigest other = versionOfADeletedPlan();
+
+    assertThat(own.version()).isOne().isEqualTo(other.version());
+    assertThat(own.digest()).isNotEqualTo(other.digest());
+  }
+
+  private VersionDigest versionOfADeletedPlan() throws IOException {
+    plan(0, only(0));
+    plan(0, only(1));
+    archives.getFirst().delete(1);
+    var restored = new PlanChain();
+    restored.restore(catalog.checkpoint().getBytes(StandardCharsets.UTF_8));
+    return restored.versions().orElseThrow().upTo(1);
   }
 
   @Test

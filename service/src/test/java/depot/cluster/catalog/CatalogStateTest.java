@@ -10,12 +10,15 @@ import depot.cluster.catalog.CatalogState.Command;
 import depot.cluster.catalog.CatalogState.Verdict;
 import depot.cluster.rpc.JsonCodec;
 import depot.store.UnknownFormatException;
+import depot.store.VersionDigest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +27,13 @@ class CatalogStateTest {
   /// Counts its commands since the last declared loss.
   private static final class Counter implements CatalogTable {
     private byte count;
+
+    @Override
+    public Optional<TableVersions> versions() {
+      var versions = new TableVersions();
+      IntStream.rangeClosed(1, count).forEach(i -> versions.add(10L * i, i));
+      return Optional.of(versions);
+    }
 
     @Override
     public int validate(byte[] command) {
@@ -59,6 +69,21 @@ class CatalogStateTest {
   void found() throws IOException {
     state.restore(checkpoint);
     state.apply(CatalogState.founding(TestClusterMaps.founding(nodes(3), 4)));
+  }
+
+  @Test
+  void itsVersionsAreThoseOfItsTable() throws IOException {
+    assertThat(state.latest()).isEqualTo(VersionDigest.INITIAL);
+    apply("identity", "counter", new byte[0]);
+    apply("identity", "counter", new byte[0]);
+    state.checkpoint(checkpoint);
+    apply("identity", "counter", new byte[0]);
+
+    assertThat(state.latestIn(checkpoint, 19)).isEqualTo(new VersionDigest(10, 1));
+    assertThat(state.latestIn(checkpoint, 30)).isEqualTo(new VersionDigest(20, 2));
+    assertThat(state.latest()).isEqualTo(new VersionDigest(30, 3));
+    assertThat(state.digestAt(20)).contains(2L);
+    assertThat(state.digestAt(21)).isEmpty();
   }
 
   @Test
