@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -26,14 +25,7 @@ import java.util.stream.LongStream;
 ///
 /// It is solved by the proximal point method, with one sweep of the [TileSolver] for each step. The
 /// solver is heuristic. A bound rests on the [TileProof] and the [HoleMap] alone.
-public final class RasterLp {
-  private static final double TILE_SIDE_BOUNDS = 0.9;
-
-  /// The tiles and tables serve bounds in this range, as multiples of the first.
-  private static final double MIN_BOUND_RATIO = 0.85;
-
-  private static final double MAX_BOUND_RATIO = 1.2;
-
+public final class RasterLp extends TiledLp {
   /// On the sphere, the error of a vector is a billionth of this.
   private static final double MIN_BOUND_METRES = 20;
 
@@ -64,12 +56,7 @@ public final class RasterLp {
 
   private static final double CERTIFICATE_UNITS_PER_WEIGHT = 0x1p24;
 
-  /// Twice the margin that a certificate with discs must leave, on weights and on distances.
-  private static final double MARGIN = 1 + 2 * Slack.CHECKABLE;
-
-  final Space space;
   final TileSet tiles;
-  final KernelTables kernels;
   HoleMap holes;
 
   private final int k;
@@ -77,11 +64,8 @@ public final class RasterLp {
   private final KdTree depotTree;
   private final double minBound;
   private final double maxBound;
-  private final List<TileWorker> workers = new ArrayList<>();
-  private double bound;
+  private final List<RowPricing> pricings = new ArrayList<>();
   private int rounds;
-  private Round round = Round.generating(Round.Effort.of(1), 0);
-  private RowArrays rows = new RowArrays(0);
 
   /// The rows of [#startFrom], until the first candidates give them their tiles.
   private List<Row> inherited = List.of();
@@ -89,23 +73,37 @@ public final class RasterLp {
   /// @param work that of the whole search: see [Round.Effort#of]
   public RasterLp(
       Problem problem, double firstBound, HoleMap holes, double work, ParallelLoop loop) {
-    int proofNodes = Round.Effort.proofNodes(work);
+    this(
+        problem,
+        new LpScale(problem.space(), firstBound, Round.Effort.proofNodes(work)),
+        holes,
+        loop);
+    bound = firstBound;
+  }
+
+  private RasterLp(Problem problem, LpScale scale, HoleMap holes, ParallelLoop loop) {
+    super(scale, scale.newTables());
     this.holes = holes;
-    space = problem.space();
     k = problem.k();
     depots = Vectors.of(problem.fixed());
     depotTree = new KdTree(depots);
-    bound = firstBound;
-    minBound = MIN_BOUND_RATIO * firstBound;
-    maxBound = MAX_BOUND_RATIO * firstBound;
-    tiles = new TileSet(space, TILE_SIDE_BOUNDS * firstBound, MARGIN * maxBound, loop);
-    double maxScale =
-        KernelTables.scale(
-            space, KernelTables.SIZES - 1, (1 + RowPricing.MAX_HOLE_BOUNDS) * maxBound);
-    kernels = new KernelTables(space, tiles.side, proofNodes, minBound, maxScale);
+    minBound = scale.minBound();
+    maxBound = scale.maxBound();
+    tiles = new TileSet(space, side, MARGIN * maxBound, loop);
     for (int thread = 0; thread < loop.threads(); thread++) {
-      workers.add(new TileWorker(this, loop.random().split()));
+      var worker = new TileWorker(this, loop.random().split());
+      workers.add(worker);
+      pricings.add(new RowPricing(this, worker));
     }
+  }
+
+  @Override
+  void forEachTile(BiConsumer<TileWorker, Tile> task) {
+    tiles.forEach(workers, task);
+  }
+
+  private RowPricing pricing(TileWorker worker) {
+    return pricings.get(workers.indexOf(worker));
   }
 
   /// Whether a programme can start at this bound.
@@ -132,14 +130,6 @@ public final class RasterLp {
   /// How many have been run.
   public int rounds() {
     return rounds;
-  }
-
-  Round round() {
-    return round;
-  }
-
-  RowArrays rows() {
-    return rows;
   }
 
   /// Changes to another map of the same cut. The next round measures every disc on it.
@@ -179,7 +169,7 @@ public final class RasterLp {
       tiles.setNet(net);
     }
     tiles.setExtremes(extremes);
-    forEachUnseeded((worker, tile) -> worker.pricing.probeDiscs(tile));
+    forEachUnseeded((worker, tile) -> pricing(worker).probeDiscs(tile));
     var rowsByTile = new LinkedHashMap<Tile, List<Row>>();
     for (Row row : inherited) {
       tiles
@@ -193,7 +183,7 @@ public final class RasterLp {
         tiles.all().stream().filter(tile -> !tile.seeded && tile.largestDisc > Row.DROP).toList(),
         tile -> kernels.maxReach(tile.largestDisc));
     forEachUnseeded((worker, tile) -> {
-      worker.pricing.seed(tile);
+      pricing(worker).seed(tile);
       tile.seeded = true;
     });
     if (!inherited.isEmpty()) {
@@ -222,22 +212,31 @@ public final class RasterLp {
     round = first ? Round.converging(next.effort(), 0) : next;
     double before = bound;
     bound = Math.clamp(wanted, minBound, maxBound);
-    float scale = (float) StrictMath.pow(before / bound, WEIGHT_SCALING_EXPONENT);
+    float factor = (float) StrictMath.pow(before / bound, WEIGHT_SCALING_EXPONENT);
     for (int row = 0; row < rows.rows.length; row++) {
-      rows.rows[row].weight = Math.max(0, scale * rows.anchors[row]);
+      rows.rows[row].weight = Math.max(0, factor * rows.anchors[row]);
     }
-    tiles.forEach(workers, (worker, tile) -> worker.pricing.renew(tile));
+    tiles.forEach(workers, (worker, tile) -> pricing(worker).renew(tile));
     round = next;
     numberRows();
-    tiles.forEach(workers, (worker, tile) -> worker.solver.build(tile));
-    sweep(first ? FIRST_SWEEPS : SWEEPS_BEFORE_SCAN);
-    for (TileWorker worker : workers) {
-      worker.solver.overloadSum = 0;
-      worker.solver.overloadCount = 0;
+    build();
+    for (Sweep sweep : sweeps(first)) {
+      sweep(sweep);
+      rows.moveAnchors();
     }
-    tiles.forEach(workers, (worker, tile) -> worker.solver.sweepAndAddBalls(tile));
-    rows.moveAnchors();
-    sweep(SWEEPS_AFTER_SCAN);
+  }
+
+  private static List<Sweep> sweeps(boolean first) {
+    var sweeps = new ArrayList<>(plainSweeps(first ? FIRST_SWEEPS : SWEEPS_BEFORE_SCAN));
+    sweeps.add(Sweep.SCAN);
+    sweeps.addAll(plainSweeps(SWEEPS_AFTER_SCAN));
+    return sweeps;
+  }
+
+  private static List<Sweep> plainSweeps(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(sweep -> sweep % IDLE_BALL_PERIOD == 0 ? Sweep.ALL_BALLS : Sweep.ACTIVE_BALLS)
+        .toList();
   }
 
   /// By how much the balls that the last round added were too heavy, on average.
@@ -249,18 +248,10 @@ public final class RasterLp {
   /// Makes the weights of the last round feasible. Returns their certificate, if they still add up
   /// to more than k.
   public Optional<Certificate> prove() {
-    // A weight that is not a number becomes 0.
-    var proved = new AtomicIntegerArray(rows.anchors.length);
-    for (int row = 0; row < rows.anchors.length; row++) {
-      proved.set(
-          row, rows.anchors[row] > 0 ? Float.floatToIntBits(Math.min(rows.anchors[row], 8)) : 0);
-    }
-    int lines = round.effort().proofLines();
-    tiles.forEach(workers, (worker, tile) -> worker.proof.prove(tile, lines, proved));
+    makeFeasible();
     var units = new long[rows.anchors.length];
     double total = 0;
     for (int row = 0; row < units.length; row++) {
-      rows.anchors[row] = Float.intBitsToFloat(proved.get(row));
       units[row] = (long) (rows.anchors[row] * CERTIFICATE_UNITS_PER_WEIGHT);
       total += units[row] * rows.worths[row];
     }
@@ -306,10 +297,6 @@ public final class RasterLp {
     return KernelTables.radius(size) * KernelTables.scale(space, size, bound + hole);
   }
 
-  double reachChord(int size, double hole) {
-    return kernels.reachChord(size, KernelTables.scale(space, size, bound + hole));
-  }
-
   /// The share of a row's weight that no fixed depot takes, rounded down.
   double worth(Row row) {
     if (depots.size() == 0) {
@@ -331,10 +318,6 @@ public final class RasterLp {
           taken[0] += KernelTables.at(row.size, distance / scale) + Slack.CHECKABLE;
         });
     return Math.max(0, 1 - taken[0]);
-  }
-
-  private double dropChord() {
-    return space.toChord(MARGIN * bound);
   }
 
   private void numberRows() {
@@ -359,13 +342,10 @@ public final class RasterLp {
         });
   }
 
-  private void place(Row row, int number, double dropChord) {
-    rows.rows[number] = row;
-    System.arraycopy(row.vector, 0, rows.vectors, 3 * number, 3);
-    rows.reachChords[number] = row.isDrop() ? dropChord : reachChord(row.size, row.hole);
-    rows.tables[number] = row.isDrop() ? -1 : KernelTables.offset(row.size);
+  @Override
+  void place(Row row, int number, double dropChord) {
+    super.place(row, number, dropChord);
     rows.worths[number] = worth(row);
-    rows.anchors[number] = row.weight;
     float dropFloor = row.age == 0 ? NEW_DROP_STEP_FLOOR : DROP_STEP_FLOOR;
     rows.steps[number] =
         round.step()
@@ -373,13 +353,5 @@ public final class RasterLp {
                 ? row.weight + dropFloor
                 : DISC_STEP_FACTOR * (row.weight + DISC_STEP_FLOOR));
     rows.trials[number] = row.weight + rows.steps[number] * (float) rows.worths[number];
-  }
-
-  private void sweep(int count) {
-    for (int sweep = 0; sweep < count; sweep++) {
-      float ignoreBelow = sweep % IDLE_BALL_PERIOD == 0 ? -1 : 1 - round.tolerance();
-      tiles.forEach(workers, (worker, tile) -> worker.solver.sweep(tile, ignoreBelow));
-      rows.moveAnchors();
-    }
   }
 }

@@ -27,7 +27,7 @@ final class TileSolver {
 
   int overloadCount;
 
-  private final RasterLp lp;
+  private final TiledLp lp;
   private final TileWorker worker;
   private final double[] seen = new double[2];
   private int[] dropValues = {};
@@ -37,7 +37,7 @@ final class TileSolver {
   private float[] discsBefore = {};
   private int[] entries = {};
 
-  TileSolver(RasterLp lp, TileWorker worker) {
+  TileSolver(TiledLp lp, TileWorker worker) {
     this.lp = lp;
     this.worker = worker;
   }
@@ -114,7 +114,7 @@ final class TileSolver {
   private void listDrops(Tile tile) {
     RowArrays rows = lp.rows();
     Chart chart = tile.chart;
-    double side = lp.tiles.side;
+    double side = lp.side;
     double widening = lp.round().effort().widening();
     tile.nearDrops.count = 0;
     for (Tile source : tile.dropSources) {
@@ -142,7 +142,7 @@ final class TileSolver {
     for (Tile source : tile.discSources) {
       for (int row = source.firstDisc; row < source.endRow; row++) {
         if (projectIfNear(tile, rows, row)) {
-          double chord = rows.reachChords[row] / lp.tiles.side;
+          double chord = rows.reachChords[row] / lp.side;
           double squared = chord * chord * chart.stretch(seen[0], seen[1]);
           if (Tile.meets(seen[0], seen[1], Math.sqrt(squared * chart.stretch(0.5, 0.5)))) {
             tile.nearDiscs.add(row, seen[0], seen[1], KernelTables.ENTRIES / squared, rows);
@@ -155,7 +155,7 @@ final class TileSolver {
 
   private boolean projectIfNear(Tile tile, RowArrays rows, int row) {
     double[] vectors = rows.vectors;
-    double limit = rows.reachChords[row] + (TileSet.DIAGONAL_SIDES / 2 + 0.01) * lp.tiles.side;
+    double limit = rows.reachChords[row] + (TileSet.DIAGONAL_SIDES / 2 + 0.01) * lp.side;
     if (Vectors.squaredChord(vectors, 3 * row, tile.chart.origin, 0, 3) > limit * limit) {
       return false;
     }

@@ -7,17 +7,15 @@ final class TileWorker {
   final SplittableRandom random;
   final TileSolver solver;
   final Raster raster;
-  final RowPricing pricing;
   final TileProof proof;
 
   /// For a `WorkClock`.
   long operations;
 
-  TileWorker(RasterLp lp, SplittableRandom random) {
+  TileWorker(TiledLp lp, SplittableRandom random) {
     this.random = random;
     raster = new Raster(lp.kernels, this);
     solver = new TileSolver(lp, this);
-    pricing = new RowPricing(lp, this);
     proof = new TileProof(lp.kernels, this);
   }
 

@@ -39,6 +39,10 @@ public final class ParallelLoop {
     this.random = new SplittableRandom(scheduler.seed());
   }
 
+  Scheduler scheduler() {
+    return scheduler;
+  }
+
   public int threads() {
     return scheduler.threads();
   }

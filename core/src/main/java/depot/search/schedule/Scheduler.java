@@ -1,6 +1,7 @@
 package depot.search.schedule;
 
 import depot.search.Deadline;
+import depot.search.Workers;
 import java.util.ArrayList;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -24,14 +25,21 @@ public final class Scheduler {
   private final int threads;
   private final Deadline deadline;
   private final long seed;
+  private final Workers workers;
 
   public Scheduler(int threads, Deadline deadline, long seed) {
+    this(threads, deadline, seed, Workers.NONE);
+  }
+
+  /// @param workers threads of other nodes, beside this process's `threads`
+  public Scheduler(int threads, Deadline deadline, long seed, Workers workers) {
     if (threads < 1) {
       throw new IllegalArgumentException("threads must be at least 1, not " + threads);
     }
     this.threads = threads;
     this.deadline = deadline;
     this.seed = seed;
+    this.workers = workers;
   }
 
   /// For work that is small and ends by itself.
@@ -134,7 +142,7 @@ public final class Scheduler {
           if (side == 0) {
             sites.accept(new Scheduler(threads - boundThreads, shared, seed));
           } else {
-            bound.accept(new Scheduler(boundThreads, shared, seed));
+            bound.accept(new Scheduler(boundThreads, shared, seed, workers));
           }
         });
   }
@@ -174,6 +182,10 @@ public final class Scheduler {
     return deadline.secondsElapsed();
   }
 
+  Workers workers() {
+    return workers;
+  }
+
   long seed() {
     return seed;
   }
@@ -188,6 +200,6 @@ public final class Scheduler {
   }
 
   Scheduler with(Deadline other) {
-    return new Scheduler(threads, other, seed);
+    return new Scheduler(threads, other, seed, workers);
   }
 }
