@@ -1,6 +1,7 @@
 package depot.spatial;
 
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /// The convex hull of the drops in each occupied cell of a square grid, on a surface. Immutable.
 ///

@@ -18,7 +18,6 @@ class SummariesAfterRemovalTest {
   private static final int FINE_CELLS = 1 << 18;
   private static final long HEAP_BYTES = 1L << 30;
   private static final double BITMAP_DIAGONAL = 4e-4;
-  private static final Predicate<double[]> CORNER = drop -> drop[0] < 0.125 && drop[1] < 0.125;
 
   private final ChangingDrops drops = new ChangingDrops(100_000);
   private final NetCache cache = new NetCache();
@@ -109,7 +108,7 @@ class SummariesAfterRemovalTest {
   }
 
   private void erase(boolean purged) {
-    drops.remove(0, CORNER);
+    drops.remove(0, drop -> drop[0] < 0.125 && drop[1] < 0.125);
     if (purged) {
       drops.purge();
     }

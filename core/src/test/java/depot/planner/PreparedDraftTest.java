@@ -28,7 +28,7 @@ class PreparedDraftTest {
 
     Plan brief = plan(BRIEF.withSeconds(seconds), published, latest);
 
-    assertThat(brief.factor()).isLessThanOrEqualTo(searched.factor()).isLessThan(0.8 * published.factor());
+    assertThat(brief.factor()).isLessThanOrEqualTo(searched.factor()).isLessThan(plan(BRIEF.withSeconds(seconds), published, Optional.empty()).factor());
     Plan.Movement movement = requireNonNull(brief.movement());
     assertThat(movement.fromPlan()).isEqualTo(published.id());
     assertThat(movement.moved()).isPositive();

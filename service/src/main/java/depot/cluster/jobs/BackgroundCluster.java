@@ -38,7 +38,7 @@ record BackgroundCluster(
 
   @Override
   public DropSource drops(int turn) {
-    return tree.backgroundDrops(turn);
+    return tree.drops();
   }
 
   @Override

@@ -56,8 +56,7 @@ record BranchCaller(
       Consumer<Optional<TreeResponse<R>>> onEnd) {
     TreeOperation<R> operation = parent.operation();
     boolean local = isSelf(branch.node());
-    if (parent.owner().priority() != AggregationTree.Priority.BACKGROUND
-        && (operation instanceof TreeOperation.Query || operation instanceof TreeOperation.Pin)) {
+    if (operation instanceof TreeOperation.Query || operation instanceof TreeOperation.Pin) {
       partitions.noteQuestion();
     }
     if (local && operation instanceof TreeOperation.Query) {

@@ -222,7 +222,7 @@ sealed interface TreeOperation<R> {
           snapshot -> {
             try {
               return Optional.of(
-                  context.cache().run(query, encodedQuery, snapshot, context.yieldPoint()));
+                  runOn(snapshot, context));
             } catch (CancellationException _) {
               return Optional.empty();
             }
@@ -231,6 +231,16 @@ sealed interface TreeOperation<R> {
           .partitions()
           .read(entry.partition(), entry.version(), context.yieldPoint(), reader)
           .flatMap(found -> found);
+    }
+
+    private CoveredResult<R> runOn(PartitionSnapshot snapshot, Context context) {
+      Runnable yieldPoint = context.yieldPoint();
+      return Optional.of(snapshot)
+          .filter(_ -> query.returnsSummary())
+          .map(whole -> QueryResultCache.yielding(whole, yieldPoint))
+          .flatMap(view -> context.partitions().answerFromSummary(query, view))
+          .map(result -> new CoveredResult<>(Coverage.of(snapshot.entry()), result))
+          .orElseGet(() -> context.cache().run(query, encodedQuery, snapshot, yieldPoint));
     }
 
     @Override
