@@ -17,6 +17,7 @@
     <module>core</module>
     <module>client</module>
     <module>files</module>
+    <module>osm</module>
     <module>service</module>
     <module>lab</module>
   </modules>

@@ -60,6 +60,12 @@
       <artifactId>logback-classic</artifactId>
       <version>1.6.8</version>
     </dependency>
+    <!-- The last, so that no other command searches GraphHopper's jars for its classes. -->
+    <dependency>
+      <groupId>depot</groupId>
+      <artifactId>depot-osm</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>

@@ -65,6 +65,7 @@ class LayersTest {
           "raft",
           "store",
           "runtime",
+          "osm",
           "files",
           "client",
           "formats",
@@ -72,6 +73,7 @@ class LayersTest {
           "planner",
           "cut",
           "query",
+          "roadsearch",
           "solver",
           "bound",
           "search",
@@ -80,6 +82,7 @@ class LayersTest {
           "index",
           "load",
           "plan",
+          "roads",
           "workload",
           "spatial",
           "geometry");
@@ -110,7 +113,7 @@ class LayersTest {
 
   @Test
   void theLayersWithinALayerDependOneWay() {
-    oneWay("cli", "plans", "drops", "nodes", "local", "common");
+    oneWay("cli", "plans", "roads", "drops", "nodes", "local", "common");
     oneWay("server", "api", "http");
     oneWay(
         "cluster",
@@ -137,6 +140,7 @@ class LayersTest {
             "cut",
             "query",
             "plan",
+"roads","roadsearch",
             "solver",
             "bound",
             "search",
@@ -161,7 +165,7 @@ class LayersTest {
   void onlyTheSchedulerReadsTheClockOrStartsThreads() {
     noClasses()
         .that()
-        .resideInAnyPackage(layers(List.of("solver", "bound", "search.workingset")))
+        .resideInAnyPackage(layers(List.of("roadsearch", "solver", "bound", "search.workingset")))
         .should()
         .dependOnClassesThat(
             belongToAnyOf(
@@ -176,7 +180,7 @@ class LayersTest {
         .check(SHIPPED);
     noClasses()
         .that()
-        .resideInAnyPackage(layers(List.of("solver", "bound", "search")))
+        .resideInAnyPackage(layers(List.of("roadsearch", "solver", "bound", "search")))
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()
@@ -211,7 +215,7 @@ class LayersTest {
   void theSearchesComputeTheSameOnEveryMachine() {
     noClasses()
         .that()
-        .resideInAnyPackage(layers(List.of("solver", "bound", "search", "planner", "cut")))
+        .resideInAnyPackage(layers(List.of("solver", "bound", "search", "planner", "cut", "roads", "roadsearch")))
         .should()
         .callMethodWhere(
             target(owner(equivalentTo(Math.class)))
@@ -265,6 +269,11 @@ class LayersTest {
         .dependOnClassesThat()
         .resideInAPackage("org.apache.ratis..")
         .check(SHIPPED);
+  }
+
+  @Test
+  void onlyTheImporterUsesGraphHopper() {
+    forbid(LAYERS.stream().filter(layer -> !layer.equals("osm")).toList(), "com.graphhopper..");
   }
 
   @Test

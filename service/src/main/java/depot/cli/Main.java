@@ -1,5 +1,6 @@
 package depot.cli;
 
+import depot.cli.roads.RoadsCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cli.common.ExitCode;
@@ -44,6 +45,7 @@ import picocli.CommandLine.Command;
       ScoreCommand.class,
       VerifyCommand.class,
       AssignCommand.class,
+      RoadsCommand.class,
       GenerateCommand.class,
       IngestCommand.class,
       LoadsCommand.class,

@@ -1,5 +1,6 @@
 package depot.cli.common;
 
+import depot.formats.DraftFile;
 import depot.files.DropDirectory;
 import depot.formats.BadInputException;
 import depot.formats.PlanFiles;
@@ -58,6 +59,20 @@ public final class InputPaths {
             "%s would overwrite it; choose another %s".formatted(option, REJECTS_OPTION));
       }
     }
+  }
+
+  /// The hidden file beside `--out` that a command writes, and then moves there.
+  ///
+  /// @throws BadInputException if `--out` is an input, or is there and is no plain file
+  public static DraftFile draftOfOutput(CommandSpec command, Path out) throws IOException {
+    requireNotAnInput(command, "--out", out);
+    // The move would replace a link itself, even /dev/stdout.
+    if (Files.isSymbolicLink(out) || (Files.exists(out) && !Files.isRegularFile(out))) {
+      throw new BadInputException(out.toString(), "--out must be a plain file, and no link to one");
+    }
+    return new DraftFile(
+        out.resolveSibling(
+            ".%s.%s.draft".formatted(out.getFileName(), ProcessHandle.current().pid())));
   }
 
   private static boolean isSame(Path one, Path other) throws IOException {

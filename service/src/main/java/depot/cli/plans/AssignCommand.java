@@ -84,14 +84,11 @@ public final class AssignCommand implements Callable<Integer> {
         var spool = new PipeSpool()) {
       reading.restoreColumns(paths, directory, terminal);
       DropFiles given = spool.withoutPipes(reading.files(paths));
-      requireNotAnInput();
+      DraftFile draft = InputPaths.draftOfOutput(spec, out);
       DropFiles files = reading.withColumnsOfPlan(given, directory, terminal).asTables();
       requireKnownPartitions(files, plan);
       var assignment = new Assignment(plan, columnsOf(files, plan, terminal));
-      Path hidden =
-          out.resolveSibling(
-              ".%s.%s.draft".formatted(out.getFileName(), ProcessHandle.current().pid()));
-      try (var draft = new DraftFile(hidden)) {
+      try (draft) {
         try (CsvWriter csv =
             CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(draft.open())) {
           csv.writeRecord(assignment.header());
@@ -101,7 +98,7 @@ public final class AssignCommand implements Callable<Integer> {
             reading.readAgain(one, threads.here(), chunk -> assignment.write(chunk, csv));
           }
         }
-        Files.move(hidden, out, REPLACE_EXISTING);
+        Files.move(draft.path(), out, REPLACE_EXISTING);
       }
       terminal.result("%s. They are in %s".formatted(assignment.summary(), out));
       return ExitCode.DONE;
@@ -120,14 +117,6 @@ public final class AssignCommand implements Callable<Integer> {
             file.toString(),
             "the plan covers only some partitions, and this file is not named for one, as 17.csv is; rename it, or give --partition-column");
       }
-    }
-  }
-
-  private void requireNotAnInput() throws IOException {
-    InputPaths.requireNotAnInput(spec, "--out", out);
-    // The rows would replace a link itself, even /dev/stdout.
-    if (Files.isSymbolicLink(out) || (Files.exists(out) && !Files.isRegularFile(out))) {
-      throw new BadInputException(out.toString(), "--out must be a plain file, and no link to one");
     }
   }
 

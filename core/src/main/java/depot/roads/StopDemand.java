@@ -1,0 +1,150 @@
+package depot.roads;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import java.util.Arrays;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/// Drops, summarised by the stop to which they snap. Sums and maxima merge in any order without
+/// error, and the radius, the bound and each site's demand follow from them exactly.
+///
+/// Each array has an element for each stop that has drops. Its index is called a *client*.
+///
+/// @param stops ascending
+/// @param drops how many snap to the stop
+/// @param weights what they weigh, in thousandths
+/// @param legMillis the time of their longest leg
+/// @param farthest a drop with that leg: the least by latitude, longitude and partition
+/// @param partitions the partition of that drop
+/// @param offMap by partition, the drops that snap to no stop
+public record StopDemand(
+    int[] stops,
+    long[] drops,
+    long[] weights,
+    int[] legMillis,
+    Points farthest,
+    int[] partitions,
+    SortedMap<Integer, OffMap> offMap) {
+  /// How many drops are off the map, and the least of them by latitude and longitude.
+  public record OffMap(long drops, double latitude, double longitude) {
+    OffMap plus(OffMap other) {
+      OffMap least = compare(latitude, longitude, other.latitude, other.longitude) <= 0 ? this : other;
+      return new OffMap(drops + other.drops, least.latitude, least.longitude);
+    }
+  }
+
+  /// With room for some clients, which the caller fills in.
+  public static StopDemand ofSize(int size) {
+    return new StopDemand(
+        new int[size],
+        new long[size],
+        new long[size],
+        new int[size],
+        new Points(Space.GEO, new double[2 * size]),
+        new int[size],
+        new TreeMap<>());
+  }
+
+  public int size() {
+    return stops.length;
+  }
+
+  public StopDemand merge(StopDemand other) {
+    if (size() == 0 && offMap.isEmpty()) {
+      return other;
+    }
+    int distinct = 0;
+    for (int own = 0, theirs = 0; own < size() || theirs < other.size(); distinct++) {
+      int stop = Math.min(stopAt(own), other.stopAt(theirs));
+      own += stopAt(own) == stop ? 1 : 0;
+      theirs += other.stopAt(theirs) == stop ? 1 : 0;
+    }
+    StopDemand merged = ofSize(distinct);
+    for (int client = 0, own = 0, theirs = 0; client < distinct; client++) {
+      int stop = Math.min(stopAt(own), other.stopAt(theirs));
+      if (stopAt(own) == stop) {
+        merged.add(client, this, own++);
+      }
+      if (other.stopAt(theirs) == stop) {
+        merged.add(client, other, theirs++);
+      }
+    }
+    merged.offMap.putAll(offMap);
+    other.offMap.forEach((partition, more) -> merged.offMap.merge(partition, more, OffMap::plus));
+    return merged;
+  }
+
+  private int stopAt(int client) {
+    return client < stops.length ? stops[client] : Integer.MAX_VALUE;
+  }
+
+  private void add(int client, StopDemand source, int from) {
+    double[] own = farthest.coordinates();
+    double[] theirs = source.farthest.coordinates();
+    int order = drops[client] == 0 ? -1 : legMillis[client] - source.legMillis[from];
+    if (order == 0) {
+      order = compare(theirs[2 * from], theirs[2 * from + 1], own[2 * client], own[2 * client + 1]);
+    }
+    if (order < 0 || (order == 0 && source.partitions[from] < partitions[client])) {
+      legMillis[client] = source.legMillis[from];
+      Points.copy(theirs, 2 * from, own, 2 * client, 2);
+      partitions[client] = source.partitions[from];
+    }
+    stops[client] = source.stops[from];
+    drops[client] += source.drops[from];
+    weights[client] += source.weights[from];
+  }
+
+  private static int compare(double north, double east, double otherNorth, double otherEast) {
+    int order = Double.compare(north, otherNorth);
+    return order != 0 ? order : Double.compare(east, otherEast);
+  }
+
+  /// Snaps the drops of one partition, in any order.
+  public static final class Builder {
+    private final StopIndex.Snapper snapper;
+    private final IntMap entries = new IntMap();
+    private final StopDemand place = ofSize(1);
+    private StopDemand unsorted = ofSize(16);
+
+    public Builder(StopIndex index, int partition) {
+      snapper = index.new Snapper();
+      place.partitions[0] = partition;
+    }
+
+    /// Adds the drops at one place, which weigh this many thousandths together.
+    public void add(double[] coordinates, int offset, long drops, long weight) {
+      int stop = snapper.snap(coordinates, offset);
+      if (stop == StopIndex.OFF_MAP) {
+        var lost = new OffMap(drops, coordinates[offset], coordinates[offset + 1]);
+        place.offMap.merge(place.partitions[0], lost, OffMap::plus);
+        return;
+      }
+      place.stops[0] = stop;
+      place.drops[0] = drops;
+      place.weights[0] = weight;
+      place.legMillis[0] = snapper.legMillis();
+      Points.copy(coordinates, offset, place.farthest.coordinates(), 0, 2);
+      int entry = entries.entry(stop, 0);
+      if (entry == unsorted.size()) {
+        StopDemand full = unsorted;
+        unsorted = ofSize(2 * entry);
+        for (int i = 0; i < entry; i++) {
+          unsorted.add(i, full, i);
+        }
+      }
+      unsorted.add(entry, place, 0);
+    }
+
+    public StopDemand build() {
+      int[] stops = Arrays.stream(unsorted.stops, 0, entries.size()).sorted().toArray();
+      StopDemand sorted = ofSize(stops.length);
+      for (int client = 0; client < stops.length; client++) {
+        sorted.add(client, unsorted, entries.find(stops[client]));
+      }
+      sorted.offMap.putAll(place.offMap);
+      return sorted;
+    }
+  }
+}

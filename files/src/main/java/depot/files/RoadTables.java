@@ -1,0 +1,195 @@
+package depot.files;
+
+import static depot.formats.BadInputException.quote;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import depot.RoadMaps;
+import depot.formats.BadInputException;
+import depot.formats.ColumnHeader;
+import depot.formats.CsvRowParser;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+
+/// Reads a user's own roads from two CSV files: `id,lat,lon[,stop]` and `from,to,seconds`.
+///
+/// The text is kept as bytes, one to a character, so that ids differ in any encoding if their bytes
+/// do.
+public final class RoadTables {
+  private static final int PEEKED_BYTES = 4 << 10;
+  private static final int ROWS_PER_REPORT = 1 << 16;
+
+  private RoadTables() {}
+
+  /// @param progress gets numbers of rows as they are read
+  /// @throws BadInputException naming the file and the line
+  public static void read(Path vertices, Path arcs, RoadMaps.Builder map, LongConsumer progress) {
+    var numbers = new HashMap<String, Integer>();
+    readRows(
+        vertices,
+        List.of("id", "lat", "lon"),
+        progress,
+        row -> {
+          int vertex = map.addVertex(row.number("lat"), row.number("lon"), row.isStop());
+          if (numbers.put(row.text("id"), vertex) != null) {
+            throw row.fault("id", "is that of an earlier vertex");
+          }
+        });
+    readRows(
+        arcs,
+        List.of("from", "to", "seconds"),
+        progress,
+        row -> {
+          double seconds = row.number("seconds");
+          if (seconds < 0) {
+            throw row.fault("seconds", "is negative");
+          }
+          map.addArc(row.vertex("from", numbers), row.vertex("to", numbers), Math.round(1000 * seconds));
+        });
+  }
+
+  private static void readRows(
+      Path path, List<String> required, LongConsumer progress, Consumer<Row> sink) {
+    String source = path.toString();
+    try (var file = new BufferedInputStream(DropFile.of(path).open())) {
+      byte[] start = peek(file);
+      ForeignFormat.refusal(source, start)
+          .ifPresent(refusal -> {
+            throw refusal;
+          });
+      var text = new TextInput(file, StrictGzipInputStream.isGzip(start));
+      if (parse(source, new BufferedInputStream(text.utf8()), required, progress, sink) == 0) {
+        throw new BadInputException(
+            source, "it needs the header %s, and some rows".formatted(String.join(",", required)));
+      }
+    } catch (IOException e) {
+      throw BadInputException.unreadable(source, e);
+    } catch (UncheckedIOException e) {
+      throw BadInputException.unreadable(source, e.getCause());
+    } catch (CsvParseException e) {
+      throw new BadInputException(source, "it is not CSV: " + e.getMessage());
+    }
+  }
+
+  /// Returns the number of rows.
+  private static long parse(
+      String source, InputStream text, List<String> required, LongConsumer progress, Consumer<Row> sink)
+      throws IOException {
+    String start = new String(peek(text), UTF_8);
+    text.skipNBytes(start.startsWith("\uFEFF") ? 3 : 0);
+    String header = start.strip().lines().findFirst().orElse("");
+    char separator =
+        Stream.of(',', ';', '\t', '|')
+            .max(Comparator.comparingLong(mark -> header.chars().filter(it -> it == mark).count()))
+            .orElseThrow();
+    List<String> names = List.of();
+    long rows = 0;
+    for (CsvRecord record :
+        CsvReader.builder()
+            .fieldSeparator(separator)
+            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .ofCsvRecord(text, ISO_8859_1)) {
+      List<String> fields = record.getFields();
+      try {
+        if (fields.stream().allMatch(String::isBlank)) {
+          continue;
+        } else if (names.isEmpty()) {
+          names = names(fields, required);
+          continue;
+        }
+        sink.accept(new Row(names, fields, separator != ','));
+      } catch (IllegalArgumentException e) {
+        throw new BadInputException(
+            source,
+            record.getStartingLineNumber(),
+            String.valueOf(e.getMessage()),
+            BadInputException.Fault.OTHER);
+      }
+      if (++rows % ROWS_PER_REPORT == 0) {
+        progress.accept(ROWS_PER_REPORT);
+      }
+    }
+    return rows;
+  }
+
+  private static List<String> names(List<String> header, List<String> required) {
+    List<String> names = header.stream().map(ColumnHeader::canonicalName).toList();
+    for (String name : required) {
+      if (!names.contains(name) || names.indexOf(name) != names.lastIndexOf(name)) {
+        throw new IllegalArgumentException(
+            "the header needs one column '%s', as in %s".formatted(name, String.join(",", required)));
+      }
+    }
+    return names;
+  }
+
+  private static byte[] peek(InputStream in) throws IOException {
+    in.mark(PEEKED_BYTES);
+    byte[] start = in.readNBytes(PEEKED_BYTES);
+    in.reset();
+    return start;
+  }
+
+  private record Row(List<String> names, List<String> fields, boolean allowsDecimalComma) {
+    Row {
+      if (fields.size() != names.size()) {
+        throw new IllegalArgumentException(
+            "the row has %s fields, and the header %s".formatted(fields.size(), names.size()));
+      }
+    }
+
+    String text(String name) {
+      String text = fields.get(names.indexOf(name)).strip();
+      if (text.isEmpty()) {
+        throw new IllegalArgumentException("the column '%s' is empty".formatted(name));
+      }
+      return text;
+    }
+
+    double number(String name) {
+      char[] text = (allowsDecimalComma ? text(name).replace(',', '.') : text(name)).toCharArray();
+      double value = CsvRowParser.parseDecimal(text, 0, text.length);
+      if (!Double.isFinite(value)) {
+        throw fault(name, "is not a number");
+      }
+      return value;
+    }
+
+    boolean isStop() {
+      return switch (names.contains("stop") ? text("stop").toLowerCase(Locale.ROOT) : "1") {
+        case "1", "true", "yes" -> true;
+        case "0", "false", "no" -> false;
+        default -> throw fault("stop", "is none of 1, 0, true, false, yes and no");
+      };
+    }
+
+    int vertex(String name, Map<String, Integer> numbers) {
+      Integer vertex = numbers.get(text(name));
+      if (vertex == null) {
+        throw fault(name, "is not the id of any vertex");
+      }
+      return vertex;
+    }
+
+    IllegalArgumentException fault(String name, String problem) {
+      String text = new String(text(name).getBytes(ISO_8859_1), UTF_8);
+      return new IllegalArgumentException("%s %s %s".formatted(name, quote(text), problem));
+    }
+  }
+}

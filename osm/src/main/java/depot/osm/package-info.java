@@ -1,0 +1,2 @@
+/// Reads OpenStreetMap. No other package uses GraphHopper.
+package depot.osm;

@@ -1,0 +1,2 @@
+/// The commands that make road maps.
+package depot.cli.roads;
