@@ -55,7 +55,8 @@ final class RoadMapFormat {
   static RoadMap named(String credit, RoadGraph graph, Hierarchy hierarchy) {
     try {
       var digest = MessageDigest.getInstance("SHA-256");
-      new Output(new DigestOutputStream(OutputStream.nullOutputStream(), digest)).graph(credit, graph);
+      new Output(new DigestOutputStream(OutputStream.nullOutputStream(), digest))
+          .graph(credit, graph);
       String hash = HexFormat.of().formatHex(digest.digest());
       return new RoadMap(hash, credit, graph, hierarchy, new StopIndex(graph));
     } catch (IOException e) {

@@ -16,9 +16,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RoadMapsTest {
   /// The map of [#ring] in the first format, which must always open under the same name.
-  private static final String STORED = "REVQT1RNQVABAAAAiBMAAAQAAACpAAAAIAAAAFUAAABzAAAAAwAAACC8vgCAlpgAgGln/wMAAACAxE6VAC0xAUB4fQEBAAAAAwAAAAQAAAAAAAAAAQAAAAIAAAADAAAAAwAAAAEAAAACAAAAAAAAAAMAAAAeAAAACgAAABQAAAABAAAAAwAAAAEAAAACAAAAAAAAAAQAAAAAAAAAAAAAAAEAAAACAAAAAgAAAAIAAAAAAAAAAgAAAB4AAAAKAAAABAAAAAAAAAAAAAAAAQAAAAIAAAACAAAAAAAAAAAAAAACAAAAFAAAADIAAADfYNW5";
+  private static final String STORED =
+      "REVQT1RNQVABAAAAiBMAAAQAAACpAAAAIAAAAFUAAABzAAAAAwAAACC8vgCAlpgAgGln/wMAAACAxE6VAC0xAUB4fQEBAAAAAwAAAAQAAAAAAAAAAQAAAAIAAAADAAAAAwAAAAEAAAACAAAAAAAAAAMAAAAeAAAACgAAABQAAAABAAAAAwAAAAEAAAACAAAAAAAAAAQAAAAAAAAAAAAAAAEAAAACAAAAAgAAAAIAAAAAAAAAAgAAAB4AAAAKAAAABAAAAAAAAAAAAAAAAQAAAAIAAAACAAAAAAAAAAAAAAACAAAAFAAAADIAAADfYNW5";
 
-  private static final String HASH = "6fa237ae1f256cfc55d009783ee165b0e7dd4b26598f88d2ba377f8acea99975";
+  private static final String HASH =
+      "6fa237ae1f256cfc55d009783ee165b0e7dd4b26598f88d2ba377f8acea99975";
 
   @TempDir Path directory;
 
@@ -42,7 +44,8 @@ class RoadMapsTest {
     for (int at = 0; at < whole.length; at++) {
       byte[] flipped = whole.clone();
       flipped[at] ^= (byte) (1 << (at / 4 % 8));
-      for (byte[] damaged : List.of(flipped, Arrays.copyOf(whole, at), Arrays.copyOf(whole, whole.length + 1))) {
+      for (byte[] damaged :
+          List.of(flipped, Arrays.copyOf(whole, at), Arrays.copyOf(whole, whole.length + 1))) {
         Path file = Files.write(directory.resolve("map"), damaged);
         assertThatIllegalArgumentException()
             .isThrownBy(() -> RoadMaps.read(file))

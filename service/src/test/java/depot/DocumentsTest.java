@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 /// What the documents point at exists.
 class DocumentsTest {
   private static final Path ROOT = Path.of(System.getProperty("depot.root")).toAbsolutePath();
-  private static final List<String> MODULES = List.of("core", "client", "files", "osm", "service", "lab");
+  private static final List<String> MODULES =
+      List.of("core", "client", "files", "osm", "service", "lab");
 
   /// Names that look like our classes but are not: the JDK's classes, HTTP headers and so on.
   private static final Set<String> EXTERNAL_NAMES =

@@ -73,7 +73,6 @@ class LayersTest {
           "planner",
           "cut",
           "query",
-          "roadsearch",
           "solver",
           "bound",
           "search",
@@ -140,7 +139,7 @@ class LayersTest {
             "cut",
             "query",
             "plan",
-"roads","roadsearch",
+            "roads",
             "solver",
             "bound",
             "search",
@@ -165,7 +164,7 @@ class LayersTest {
   void onlyTheSchedulerReadsTheClockOrStartsThreads() {
     noClasses()
         .that()
-        .resideInAnyPackage(layers(List.of("roadsearch", "solver", "bound", "search.workingset")))
+        .resideInAnyPackage(layers(List.of("solver", "bound", "search.workingset")))
         .should()
         .dependOnClassesThat(
             belongToAnyOf(
@@ -180,7 +179,7 @@ class LayersTest {
         .check(SHIPPED);
     noClasses()
         .that()
-        .resideInAnyPackage(layers(List.of("roadsearch", "solver", "bound", "search")))
+        .resideInAnyPackage(layers(List.of("solver", "bound", "search")))
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()
@@ -215,7 +214,8 @@ class LayersTest {
   void theSearchesComputeTheSameOnEveryMachine() {
     noClasses()
         .that()
-        .resideInAnyPackage(layers(List.of("solver", "bound", "search", "planner", "cut", "roads", "roadsearch")))
+        .resideInAnyPackage(
+            layers(List.of("solver", "bound", "search", "planner", "cut", "roads")))
         .should()
         .callMethodWhere(
             target(owner(equivalentTo(Math.class)))

@@ -47,7 +47,10 @@ public record RoadGraph(
       }
       for (int arc = 0; valid && arc < heads.length; arc++) {
         valid =
-            heads[arc] >= 0 && heads[arc] < vertices && millis[arc] >= 0 && millis[arc] < UNREACHABLE;
+            heads[arc] >= 0
+                && heads[arc] < vertices
+                && millis[arc] >= 0
+                && millis[arc] < UNREACHABLE;
       }
       if (!valid) {
         throw new IllegalArgumentException(
@@ -68,7 +71,9 @@ public record RoadGraph(
       throw new IllegalArgumentException("the map has no vertex at which a van may stop");
     }
     int vertices = arcs.vertices();
-    if (latitudes.length != vertices || longitudes.length != vertices || stops.length() > vertices) {
+    if (latitudes.length != vertices
+        || longitudes.length != vertices
+        || stops.length() > vertices) {
       throw new IllegalArgumentException(
           "the coordinates and stops are not those of %s vertices".formatted(vertices));
     }

@@ -87,7 +87,9 @@ public final class GraphBuilder {
           int from = task * STOPS_PER_TASK;
           int[] some = Arrays.copyOfRange(all, from, Math.min(all.length, from + STOPS_PER_TASK));
           int[] snapped = index.snap(graph.places(some));
-          return IntStream.range(0, some.length).filter(i -> snapped[i] != some[i]).map(i -> some[i]);
+          return IntStream.range(0, some.length)
+              .filter(i -> snapped[i] != some[i])
+              .map(i -> some[i]);
         })
         .toArray();
   }

@@ -29,7 +29,8 @@ public record StopDemand(
   /// How many drops are off the map, and the least of them by latitude and longitude.
   public record OffMap(long drops, double latitude, double longitude) {
     OffMap plus(OffMap other) {
-      OffMap least = compare(latitude, longitude, other.latitude, other.longitude) <= 0 ? this : other;
+      OffMap least =
+          compare(latitude, longitude, other.latitude, other.longitude) <= 0 ? this : other;
       return new OffMap(drops + other.drops, least.latitude, least.longitude);
     }
   }

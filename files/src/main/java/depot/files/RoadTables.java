@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -59,7 +60,8 @@ public final class RoadTables {
           if (seconds < 0) {
             throw row.fault("seconds", "is negative");
           }
-          map.addArc(row.vertex("from", numbers), row.vertex("to", numbers), Math.round(1000 * seconds));
+          map.addArc(
+              row.vertex("from", numbers), row.vertex("to", numbers), Math.round(1000 * seconds));
         });
   }
 
@@ -80,7 +82,7 @@ public final class RoadTables {
     } catch (IOException e) {
       throw BadInputException.unreadable(source, e);
     } catch (UncheckedIOException e) {
-      throw BadInputException.unreadable(source, e.getCause());
+      throw BadInputException.unreadable(source, Objects.requireNonNull(e.getCause()));
     } catch (CsvParseException e) {
       throw new BadInputException(source, "it is not CSV: " + e.getMessage());
     }
@@ -88,7 +90,11 @@ public final class RoadTables {
 
   /// Returns the number of rows.
   private static long parse(
-      String source, InputStream text, List<String> required, LongConsumer progress, Consumer<Row> sink)
+      String source,
+      InputStream text,
+      List<String> required,
+      LongConsumer progress,
+      Consumer<Row> sink)
       throws IOException {
     String start = new String(peek(text), UTF_8);
     text.skipNBytes(start.startsWith("\uFEFF") ? 3 : 0);
@@ -133,7 +139,8 @@ public final class RoadTables {
     for (String name : required) {
       if (!names.contains(name) || names.indexOf(name) != names.lastIndexOf(name)) {
         throw new IllegalArgumentException(
-            "the header needs one column '%s', as in %s".formatted(name, String.join(",", required)));
+            "the header needs one column '%s', as in %s"
+                .formatted(name, String.join(",", required)));
       }
     }
     return names;

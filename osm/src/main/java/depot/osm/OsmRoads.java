@@ -75,7 +75,7 @@ public final class OsmRoads {
       hopper.importOrLoad();
     } catch (RuntimeException failure) {
       Throwable cause = failure;
-      while (cause.getCause() instanceof Throwable deeper) {
+      for (Throwable deeper = failure; deeper != null; deeper = deeper.getCause()) {
         cause = deeper;
       }
       if (cause instanceof Error error) {
@@ -103,7 +103,8 @@ public final class OsmRoads {
     var vertices = new int[graph.getNodes()];
     used.stream()
         .forEach(node ->
-            vertices[node] = map.addVertex(places.getLat(node), places.getLon(node), stops.get(node)));
+            vertices[node] =
+                map.addVertex(places.getLat(node), places.getLon(node), stops.get(node)));
     for (AllEdgesIterator edge = graph.getAllEdges(); edge.next(); ) {
       if (isOpen(edge, false) || isOpen(edge, true)) {
         addInPieces(edge, vertices[edge.getBaseNode()], vertices[edge.getAdjNode()]);

@@ -18,21 +18,25 @@ final class PbfFraming {
 
   static void requireWhole(Path file) throws IOException {
     long size = Files.size(file);
-    long whole = Files.isRegularFile(file) && file.toString().endsWith(".pbf") ? wholeBytes(file) : 0;
+    long whole =
+        Files.isRegularFile(file) && file.toString().endsWith(".pbf") ? wholeBytes(file) : 0;
     if (whole == 0) {
       throw new IllegalArgumentException(
           file + ": this is not an OpenStreetMap extract in the PBF format, named *.osm.pbf");
     }
     if (whole != size) {
       throw new IllegalArgumentException(
-          "%s: it is cut short or damaged after %,d bytes. Download it again".formatted(file, whole));
+          "%s: it is cut short or damaged after %,d bytes. Download it again"
+              .formatted(file, whole));
     }
   }
 
   private static long wholeBytes(Path file) throws IOException {
     long whole = 0;
     try (var in = new DataInputStream(Files.newInputStream(file))) {
-      for (int header = in.readInt(); header > 0 && header <= MAX_HEADER_BYTES; header = in.readInt()) {
+      for (int header = in.readInt();
+          header > 0 && header <= MAX_HEADER_BYTES;
+          header = in.readInt()) {
         int body = Fileformat.BlobHeader.parseFrom(in.readNBytes(header)).getDatasize();
         in.skipNBytes(body);
         whole += (long) Integer.BYTES + header + body;

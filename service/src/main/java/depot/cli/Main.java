@@ -1,6 +1,5 @@
 package depot.cli;
 
-import depot.cli.roads.RoadsCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cli.common.ExitCode;
@@ -23,6 +22,7 @@ import depot.cli.plans.AssignCommand;
 import depot.cli.plans.PlanCommand;
 import depot.cli.plans.ScoreCommand;
 import depot.cli.plans.VerifyCommand;
+import depot.cli.roads.RoadsCommand;
 import depot.formats.DraftFile;
 import depot.planner.JitFault;
 import depot.runtime.Release;

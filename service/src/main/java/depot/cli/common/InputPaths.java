@@ -1,8 +1,8 @@
 package depot.cli.common;
 
-import depot.formats.DraftFile;
 import depot.files.DropDirectory;
 import depot.formats.BadInputException;
+import depot.formats.DraftFile;
 import depot.formats.PlanFiles;
 import java.io.IOException;
 import java.nio.file.Files;

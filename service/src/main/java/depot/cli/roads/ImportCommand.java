@@ -1,9 +1,5 @@
 package depot.cli.roads;
 
-import depot.runtime.Threads;
-import java.util.concurrent.atomic.AtomicInteger;
-import depot.runtime.PeriodicTask;
-import java.time.Duration;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import depot.RoadMaps;
@@ -17,12 +13,16 @@ import depot.geometry.RoadGraph;
 import depot.geometry.Space;
 import depot.osm.OsmRoads;
 import depot.plan.RoadMap;
+import depot.runtime.PeriodicTask;
+import depot.runtime.Threads;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -96,7 +96,8 @@ final class ImportCommand implements Callable<Integer> {
       RoadGraph graph = map.graph();
       terminal.result(
           "%,d vertices, of which %,d are stops, and %,d arcs"
-              .formatted(graph.vertices(), graph.stops().cardinality(), graph.arcs().heads().length));
+              .formatted(
+                  graph.vertices(), graph.stops().cardinality(), graph.arcs().heads().length));
       if (builder.vertices() > graph.vertices()) {
         terminal.result(
             "LEFT OUT: %,d vertices, in groups of under %,d that cannot be both reached and left. Drops there snap to the nearest road that is kept; see --min-component"
@@ -115,11 +116,16 @@ final class ImportCommand implements Callable<Integer> {
       RoadTables.read(vertices, arcs, builder, terminal.meter("Reading", 0, "rows"));
     } else if (extract != null) {
       // GraphHopper says nothing of how far it is.
-      String work = "Reading %,d MB of OpenStreetMap".formatted(Math.ceilDiv(Files.size(extract), 1_000_000));
+      String work =
+          "Reading %,d MB of OpenStreetMap".formatted(Math.ceilDiv(Files.size(extract), 1_000_000));
       var seconds = new AtomicInteger();
       Duration second = Duration.ofSeconds(1);
-      try (var _ = PeriodicTask.withFixedDelay(Threads.virtual("progress"), second, second,
-          () -> terminal.progress("%s: %s s".formatted(work, seconds.incrementAndGet())))) {
+      try (var _ =
+          PeriodicTask.withFixedDelay(
+              Threads.virtual("progress"),
+              second,
+              second,
+              () -> terminal.progress("%s: %s s".formatted(work, seconds.incrementAndGet())))) {
         OsmRoads.read(extract, builder);
       }
     }

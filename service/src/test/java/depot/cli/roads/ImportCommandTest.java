@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ImportCommandTest {
-  private static final Path ANDORRA = Path.of(System.getProperty("depot.root"), "docs/examples/andorra.osm.pbf");
+  private static final Path ANDORRA =
+      Path.of(System.getProperty("depot.root"), "docs/examples/andorra.osm.pbf");
   private static final String VERTICES = "id,lat,lon,stop\nå,1.5,2,1\nb,1.6,2,0\nc,1.7,2,1\n";
   private static final String ARCS = "from,to,seconds\nå,b,1.25\nb,c,2\nc,å,3\n";
 
@@ -26,7 +27,8 @@ class ImportCommandTest {
   @Test
   void anExtractGivesTheRoadsThatCarsCanReachAndLeave() throws IOException {
     assertThat(depot("roads", "import", ANDORRA, "--max-leg=1km", "--out", out()).exits(0).out())
-        .contains("3,209 vertices", "3,181 are stops", "LEFT OUT: 121", "OpenStreetMap contributors");
+        .contains(
+            "3,209 vertices", "3,181 are stops", "LEFT OUT: 121", "OpenStreetMap contributors");
 
     RoadMap map = RoadMaps.read(out());
     assertThat(map.graph().maxLegMetres()).isEqualTo(1_000);
@@ -41,7 +43,13 @@ class ImportCommandTest {
     flipped[whole.length / 2] ^= 1;
     Path damaged = directory.resolve("damaged.osm.pbf");
     for (byte[] bytes :
-        new byte[][] {flipped, Arrays.copyOf(whole, whole.length - 9), Arrays.copyOf(whole, whole.length + 2), {}, "<osm/>".getBytes(UTF_8)}) {
+        new byte[][] {
+          flipped,
+          Arrays.copyOf(whole, whole.length - 9),
+          Arrays.copyOf(whole, whole.length + 2),
+          {},
+          "<osm/>".getBytes(UTF_8)
+        }) {
       Files.write(damaged, bytes);
       assertThat(depot("roads", "import", damaged, "--out", out()).exits(2).err())
           .containsPattern("damaged.osm.pbf: .*(ownload it again|not an OpenStreetMap extract)");
@@ -52,17 +60,22 @@ class ImportCommandTest {
 
   @Test
   void tablesAsPeopleSaveThemGiveTheSameMap() throws IOException {
-    assertThat(tables(VERTICES, ARCS).exits(0).out()).contains("3 vertices, of which 2 are stops, and 3 arcs");
+    assertThat(tables(VERTICES, ARCS).exits(0).out())
+        .contains("3 vertices, of which 2 are stops, and 3 arcs");
     RoadMap clean = RoadMaps.read(out());
     assertThat(clean.graph().arcs().millis()).containsExactlyInAnyOrder(1_250, 2_000, 3_000);
 
-    String saved = "Longitude;Latitude;\"ID\";Note;Stop\r\n2;1,5; å ;x;TRUE\r\n2;1,6;b;;no\r\n2;1,7;c;;1\r\n;;;;\r\n";
+    String saved =
+        "Longitude;Latitude;\"ID\";Note;Stop\r\n2;1,5; å ;x;TRUE\r\n2;1,6;b;;no\r\n2;1,7;c;;1\r\n;;;;\r\n";
     Path vertices = Files.writeString(directory.resolve("v.csv"), saved, UTF_16);
     Path arcs = directory.resolve("a.csv.gz");
     try (var zipped = new GZIPOutputStream(Files.newOutputStream(arcs))) {
       zipped.write(("\uFEFF" + ARCS.replace(',', '\t').strip()).getBytes(UTF_8));
     }
-    assertThat(depot("roads", "import", "--vertices", vertices, "--arcs", arcs, "--out", out()).exits(0).out())
+    assertThat(
+            depot("roads", "import", "--vertices", vertices, "--arcs", arcs, "--out", out())
+                .exits(0)
+                .out())
         .contains(clean.hash());
   }
 
