@@ -17,14 +17,24 @@ public final class DepotProcess {
   ///
   /// @throws IOException if it fails
   public static void run(Object... arguments) throws IOException, InterruptedException {
-    var command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:+UnlockDiagnosticVMOptions",
-                "-XX:-ReduceAllocationMerges",
-                "-jar",
-                root().resolve("service/target/depot.jar").toString()));
+    execute(
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:-ReduceAllocationMerges",
+            "-jar",
+            jar().toString()),
+        arguments);
+  }
+
+  /// The same through the `depot` script, for a command whose start is measured.
+  public static void launch(Object... arguments) throws IOException, InterruptedException {
+    execute(List.of(Path.of(System.getProperty("depot.root", "."), "depot").toString()), arguments);
+  }
+
+  private static void execute(List<String> program, Object[] arguments)
+      throws IOException, InterruptedException {
+    var command = new ArrayList<>(program);
     Arrays.stream(arguments).map(String::valueOf).forEach(command::add);
     Process process = new ProcessBuilder(command).redirectError(Redirect.INHERIT).start();
     try (var output = process.getInputStream()) {
@@ -54,7 +64,8 @@ public final class DepotProcess {
     return ClusterFile.read(directory);
   }
 
-  private static Path root() {
-    return Path.of(System.getProperty("depot.root", "")).toAbsolutePath();
+  public static Path jar() {
+    return Path.of(System.getProperty("depot.root", ""), "service/target/depot.jar")
+        .toAbsolutePath();
   }
 }

@@ -10,6 +10,7 @@ import depot.lab.benchmark.MainBenchmark;
 import depot.lab.benchmark.OverloadBenchmark;
 import depot.lab.benchmark.PeakTrafficBenchmark;
 import depot.lab.benchmark.PlannerMemoryBenchmark;
+import depot.lab.benchmark.RegionsBenchmark;
 import depot.lab.benchmark.RestartBenchmark;
 import depot.lab.bound.BoundCurve;
 import depot.lab.faults.CheckHistoryCommand;
@@ -54,6 +55,7 @@ import picocli.CommandLine.Command;
       CertificateBench.class,
       MainBenchmark.class,
       FactorBenchmark.class,
+      RegionsBenchmark.class,
       FailoverBenchmark.class,
       RestartBenchmark.class,
       PeakTrafficBenchmark.class,

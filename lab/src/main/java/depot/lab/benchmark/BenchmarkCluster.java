@@ -2,6 +2,7 @@ package depot.lab.benchmark;
 
 import depot.cli.local.ClusterFile;
 import depot.cli.local.LocalCluster;
+import depot.cli.local.LocalCredentials;
 import depot.cli.local.NodeProcesses;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
@@ -10,6 +11,7 @@ import depot.client.PlanClient;
 import depot.cluster.membership.ClusterStatus;
 import depot.formats.QuestionJson;
 import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.lab.DepotProcess;
 import depot.lab.benchmark.NewPlaceTraffic.SavedBatch;
 import depot.lab.faults.rig.FaultyCluster;
@@ -30,7 +32,6 @@ import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,35 +78,60 @@ final class BenchmarkCluster implements AutoCloseable {
 
   private boolean removed;
 
+  /// Starts the nodes of a cluster in a directory, and returns once it is healthy.
+  @FunctionalInterface
+  interface Starter {
+    ClusterFile start(Path directory, Space space) throws IOException, InterruptedException;
+  }
+
   BenchmarkCluster(BenchmarkOptions options, long seed) throws IOException, InterruptedException {
+    this(
+        options,
+        seed,
+        options.newDirectory(),
+        (directory, space) ->
+            DepotProcess.up(directory, options.nodes, options.zones, options.partitions, space));
+  }
+
+  BenchmarkCluster(BenchmarkOptions options, long seed, Path directory, Starter starter)
+      throws IOException, InterruptedException {
     this.options = options;
     this.seed = seed;
     workload = Workload.named(options.workload, options.drops, options.partitions, seed);
-    directory = Files.createTempDirectory(Files.createDirectories(options.directory), "depot-");
+    this.directory = directory;
     Runtime.getRuntime().addShutdownHook(shutdownHook);
-    clusterFile =
-        DepotProcess.up(
-            directory, options.nodes, options.zones, options.partitions, workload.space());
-    List<URI> urls = clusterFile.nodes().stream().map(node -> URI.create(node.url())).toList();
-    connection =
-        new ClusterConnection(urls, Optional.empty(), ClusterConnection.DEFAULT_RETRY_TIMEOUT);
+    clusterFile = starter.start(directory, workload.space());
+    connection = clusterFile.connect(ClusterConnection.DEFAULT_RETRY_TIMEOUT);
     newPlaces = new NewPlaceTraffic(new PartitionClient(connection), workload, options.k, seed);
   }
 
   /// Runs `depot generate`, and returns the drops acknowledged for each second that it took.
   double ingest() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    DepotProcess.run(
-        "generate",
-        options.workload,
-        "--points=" + options.drops,
-        "--partitions=" + options.partitions,
-        "--seed=" + seed,
-        "--url=" + clusterFile.nodes().getFirst().url());
+    var arguments =
+        new ArrayList<>(
+            List.of(
+                "generate",
+                options.workload,
+                "--points=" + options.drops,
+                "--partitions=" + options.partitions,
+                "--seed=" + seed,
+                "--url=" + clusterFile.nodes().getFirst().url()));
+    arguments.addAll(credentialOptions());
+    DepotProcess.run(arguments.toArray());
     double dropsPerSecond = workload.drops() / secondsSince(startNanos);
     // Otherwise the first plan's wait would include this client's own start-up.
     connection.send(ApiRequest.get("/healthz"));
     return dropsPerSecond;
+  }
+
+  /// What a command needs to reach this cluster, beside a URL.
+  List<String> credentialOptions() {
+    Path secrets = LocalCredentials.directory(directory);
+    return clusterFile.hasTls()
+        ? List.of(
+            "--ca-file=" + secrets.resolve("ca.crt"), "--token-file=" + secrets.resolve("secret"))
+        : List.of();
   }
 
   /// Saves a three-hundredth more, as one batch for each partition, and opens new areas.

@@ -1,5 +1,7 @@
 package depot.lab.benchmark;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
@@ -46,6 +48,10 @@ final class BenchmarkOptions {
     this.nodes = nodes;
     this.partitions = partitions;
     this.trafficDropsPerSecond = trafficDropsPerSecond;
+  }
+
+  Path newDirectory() throws IOException {
+    return Files.createTempDirectory(Files.createDirectories(directory), "depot-");
   }
 
   @Override

@@ -101,7 +101,7 @@ public final class FactorBenchmark implements Callable<Integer> {
         showSteps ? steps(plan) : "");
   }
 
-  private static String steps(Plan plan) {
+  static String steps(Plan plan) {
     return plan.steps().stream()
         .map(step -> String.format(Locale.ROOT, "%s %.2f", step.name(), step.seconds()))
         .collect(Collectors.joining(", ", " (", ")"));

@@ -272,6 +272,7 @@ public final class ArchivePublisher implements PlanPublisher {
         return fail("a restore began meanwhile. Ask again when it has ended");
       }
       savedBodies++;
+      log.debug("Saving a body of {} bytes", body.bytes().length);
       List<String> holders = bodies.save(body, header.body()).orElse(null);
       if (holders == null) {
         log.warn("Too few machines saved the plan for request {}", request);

@@ -12,12 +12,16 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
 
 /// The [PlanChain], from any node. Reads pass through the catalog's log, so none is stale.
 final class PlanChainClient {
   /// A reply is limited to 32 MiB, and named plans may never expire, so long lists come in pages.
   static final int PAGE_PLANS = 2_000;
+
+  private static final Logger log = LoggerFactory.getLogger(PlanChainClient.class);
 
   /// @param newestId of all plans, when the first page was read
   record Listed(List<PlanListing> plans, long newestId) {}
@@ -107,7 +111,12 @@ final class PlanChainClient {
             .submit(PlanChain.NAME, JsonMapper.shared().writeValueAsBytes(command), timeout)
             .orElseThrow(() -> noAnswer(timeout));
     PlanChainReply decoded = JsonMapper.shared().readValue(reply, PlanChainReply.class);
-    clocks.observe(decoded.time(), sentNanos, System.nanoTime());
+    long receivedNanos = System.nanoTime();
+    log.debug(
+        "{} took {} ms",
+        command.getClass().getSimpleName(),
+        (receivedNanos - sentNanos) / 1_000_000);
+    clocks.observe(decoded.time(), sentNanos, receivedNanos);
     newestSeen.accumulateAndGet(decoded.newestId(), Math::max);
     return decoded;
   }

@@ -36,12 +36,17 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// This node's place in the tree that carries pins and queries to the partitions. Any node can be
 /// the root, an inner node or a leaf, and keeps no state between operations.
 public final class AggregationTree {
-  /// The most children of a node; see journal/decisions/tree-against-flat-merge.md.
-  public static final int FAN_IN = 16;
+  /// The most children of a node; see journal/decisions/tree-against-flat-merge.md. The lab lowers
+  /// it, to give a few nodes the deep tree of many.
+  public static final int FAN_IN = Integer.getInteger("depot.fanIn", 16);
+
+  private static final Logger log = LoggerFactory.getLogger(AggregationTree.class);
 
   /// Replies are reckoned at their largest, which few reach.
   private static final int HEAP_PER_REPLY_BYTE = 4;
@@ -366,8 +371,17 @@ public final class AggregationTree {
               : List.of();
       boolean bulk = operation instanceof TreeOperation.Query<R> asked && asked.query().isBulk();
       var request = new TreeRequest<>(operation, bulk ? bulkOwner : owner, tasks, 0, suspects);
+      long startNanos = nanoClock.getAsLong();
       TreeResponse<R> response =
           new ScatterGather<>(caller, fanIn, request, retryUntil, deadline, onStall).run();
+      log.debug(
+          "{} of {} partitions took {} ms and {} bytes",
+          operation instanceof TreeOperation.Query<R> asked
+              ? asked.query().type()
+              : operation.kind(),
+          tasks.size(),
+          (nanoClock.getAsLong() - startNanos) / 1_000_000,
+          response.bytesMoved());
       bytesMoved.addAndGet(response.bytesMoved());
       slowest.accumulateAndGet(response.slowest(), NodeTime::longer);
       if (operation instanceof TreeOperation.Query<R> asked && asked.query().returnsSummary()) {

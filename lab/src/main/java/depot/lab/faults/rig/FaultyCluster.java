@@ -19,7 +19,7 @@ import java.util.function.UnaryOperator;
 /// A cluster of real processes whose disks, clocks and links can be made to fail.
 public final class FaultyCluster implements AutoCloseable {
   private final List<FaultyMachine> machines = new CopyOnWriteArrayList<>();
-  private final FaultyNetwork network = new FaultyNetwork();
+  private final FaultyNetwork network;
   private final Thread cleanUp = new Thread(() -> machines.forEach(FaultyMachine::kill));
   private final UnaryOperator<List<String>> commands;
   private final SplittableRandom random;
@@ -31,6 +31,13 @@ public final class FaultyCluster implements AutoCloseable {
   /// @param commands changes each node's command
   public FaultyCluster(Path directory, UnaryOperator<List<String>> commands, long seed)
       throws IOException, InterruptedException {
+    this(directory, commands, new FaultyNetwork(), seed);
+  }
+
+  public FaultyCluster(
+      Path directory, UnaryOperator<List<String>> commands, FaultyNetwork network, long seed)
+      throws IOException, InterruptedException {
+    this.network = network;
     this.commands = commands;
     random = new SplittableRandom(seed);
     library = HardwareShim.compile(directory);

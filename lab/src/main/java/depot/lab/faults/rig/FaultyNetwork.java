@@ -1,9 +1,12 @@
 package depot.lab.faults.rig;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 
 /// The links between machines. Clients stand outside it and reach every machine, so they also hear
@@ -66,6 +69,19 @@ public final class FaultyNetwork implements AutoCloseable {
 
   private final List<Route> routes = new ArrayList<>();
   private final List<Impairment> impairments = new ArrayList<>();
+
+  private final BiFunction<FaultyMachine, FaultyMachine, Optional<Duration>> latency;
+
+  /// Every link can fail, and takes no time while it is sound.
+  public FaultyNetwork() {
+    this((_, _) -> Optional.of(Duration.ZERO));
+  }
+
+  /// @param latency one way between two machines. If it is empty they are connected directly, which
+  ///   costs no processor time, and their link cannot be impaired
+  public FaultyNetwork(BiFunction<FaultyMachine, FaultyMachine, Optional<Duration>> latency) {
+    this.latency = latency;
+  }
 
   /// Gives a machine a link to each of the others.
   synchronized void connect(FaultyMachine machine, List<FaultyMachine> others, long seed)
@@ -134,9 +150,15 @@ public final class FaultyNetwork implements AutoCloseable {
   }
 
   private void addRoutes(FaultyMachine caller, FaultyMachine callee, long seed) throws IOException {
+    Optional<Duration> oneWay = latency.apply(caller, callee);
+    if (oneWay.isEmpty()) {
+      return;
+    }
     for (Ports ports : List.of(Ports.CALLS, Ports.REPLICATION)) {
       int port = ports == Ports.CALLS ? callee.url().getPort() : callee.node().raftPort();
-      routes.add(new Route(caller, callee, ports, port, new TcpRelay(port, seed + routes.size())));
+      routes.add(
+          new Route(
+              caller, callee, ports, port, new TcpRelay(port, oneWay.get(), seed + routes.size())));
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /// Whole directory trees, which a running node may be changing meanwhile.
-final class FileTrees {
+public final class FileTrees {
   private FileTrees() {}
 
   static void empty(Path directory) throws IOException {
@@ -29,7 +29,7 @@ final class FileTrees {
     return (Long) Files.getAttribute(file, "unix:ino");
   }
 
-  static void copy(Path from, Path to) throws IOException {
+  public static void copy(Path from, Path to) throws IOException {
     Files.createDirectories(to);
     for (Path child : children(from)) {
       Path copy = to.resolve(child.getFileName());

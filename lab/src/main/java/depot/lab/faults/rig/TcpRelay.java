@@ -28,8 +28,11 @@ final class TcpRelay implements AutoCloseable {
   private final ServerSocket entrance = new ServerSocket(0, 1_024, LOOPBACK);
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final int targetPort;
+  private final Duration latency;
 
-  TcpRelay(int targetPort, long seed) throws IOException {
+  /// @param latency of each direction, whatever the state of the link
+  TcpRelay(int targetPort, Duration latency, long seed) throws IOException {
+    this.latency = latency;
     this.targetPort = targetPort;
     Thread.startVirtualThread(() -> acceptAll(new SplittableRandom(seed)));
   }
@@ -89,7 +92,7 @@ final class TcpRelay implements AutoCloseable {
 
   private void carry(Socket from, Socket to, Lane lane, SplittableRandom random) {
     var packet = new byte[PACKET_BYTES];
-    try {
+    try (var line = new DelayLine(to, latency)) {
       to.setTcpNoDelay(true);
       for (int length = 0; length >= 0; ) {
         length = readOrEnd(from, packet);
@@ -100,8 +103,9 @@ final class TcpRelay implements AutoCloseable {
           Thread.sleep(Duration.ofNanos(transitNanos));
         }
         awaitPassage(lane, FaultyLink::cut, to);
-        to.getOutputStream().write(packet, 0, Math.max(length, 0));
+        line.send(packet, Math.max(length, 0));
       }
+      line.drain();
       to.shutdownOutput();
     } catch (IOException | InterruptedException broken) {
       reset(from);
