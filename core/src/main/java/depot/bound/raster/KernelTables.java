@@ -71,26 +71,6 @@ final class KernelTables {
     return size * (ENTRIES + 1);
   }
 
-  /// The entries of one disc's table at some points of a chart.
-  ///
-  /// @param shrinks 1/[Chart#stretch] at each point
-  /// @param scale the disc's factor from a squared distance to an entry
-  static void findEntries(
-      float[] xs,
-      float[] ys,
-      float[] shrinks,
-      int count,
-      float x,
-      float y,
-      float scale,
-      int[] into) {
-    for (int point = 0; point < count; point++) {
-      float dx = xs[point] - x;
-      float dy = ys[point] - y;
-      into[point] = Math.min(ENTRIES, (int) ((dx * dx + dy * dy) * shrinks[point] * scale));
-    }
-  }
-
   /// The radius of the solid part of a disc, in units of its scale.
   static double radius(int size) {
     return DiscKernel.PROVED.get(size).size();

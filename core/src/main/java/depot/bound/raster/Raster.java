@@ -1,6 +1,9 @@
 package depot.bound.raster;
 
+import static depot.bound.raster.TileLoops.LINE_BITS;
+
 import depot.bound.raster.Tile.NearRows;
+import depot.search.VectorSwitch;
 import java.util.Arrays;
 
 /// The weight of the ball at every point of a raster over one tile, and the heaviest point in each
@@ -19,14 +22,52 @@ final class Raster {
   /// A weight overflows at 128.
   private static final float UNITS_PER_WEIGHT = 0x1p24f;
 
-  /// The low bits of a peak hold its line within its box.
-  private static final int LINE_BITS = 127;
+  /// Each index as a float.
+  static final float[] NUMBERS = new float[MAX_LINES + VectorSwitch.MAX_LANES];
+
+  static {
+    for (int index = 0; index < NUMBERS.length; index++) {
+      NUMBERS[index] = index;
+    }
+  }
+
+  /// The running sums of a scan, with an element for each column.
+  static final class Sums {
+    int columns;
+
+    /// For each line, how much each column gains on reaching it. All zero between scans.
+    int[] differences = {};
+
+    final int[] dropWeights = new int[MAX_LINES];
+
+    /// The discs' weight along the lines of nodes on either side of a band. The first is used up.
+    int[] discsBelow = new int[NUMBERS.length];
+
+    int[] discsAbove = new int[NUMBERS.length];
+
+    /// Scratch space.
+    final int[] slopes = new int[MAX_LINES];
+
+    final int[] changes = new int[MAX_LINES];
+
+    void resize(int lines) {
+      columns = lines;
+      if (differences.length < (lines + 1) * stride()) {
+        differences = new int[(lines + 1) * stride()];
+      }
+    }
+
+    /// From one line to the next. A power of two would put a column into one set of the cache.
+    int stride() {
+      return columns + VectorSwitch.MAX_LANES;
+    }
+  }
 
   private final KernelTables kernels;
   private final TileWorker worker;
 
   /// The discs' weight at each node, line by line.
-  private final float[] field = new float[(MAX_NODES + 1) * (MAX_NODES + 1)];
+  private final float[] field = new float[VectorSwitch.padded((MAX_NODES + 1) * (MAX_NODES + 1))];
 
   private final float[] rises = new float[field.length];
   private final float[] nodeXs = new float[field.length];
@@ -34,16 +75,15 @@ final class Raster {
   private final int[] entries = new int[field.length];
   private final float[] nodeShrinks = new float[field.length];
 
-  /// For each line, how much each column gains on reaching it. All zero between scans.
-  private int[][] differences = {};
+  private final Sums sums = new Sums();
+
+  /// Before the first line, how much each column has more than the one before it.
+  private final int[] firstSteps = new int[MAX_LINES + 1];
 
   private final int[][] peaks = new int[MAX_BOXES][MAX_LINES];
-  private final int[] weights = new int[MAX_LINES];
-  private final int[] slopes = new int[MAX_LINES];
-  private final int[] discWeights = new int[MAX_LINES];
-  private final int[] nextDiscWeights = new int[MAX_LINES];
   private final int[] crossings = new int[MAX_LINES];
-  private final float[] columnNumbers = new float[MAX_LINES];
+  private final int[] rampFirsts = new int[MAX_NODES];
+  private final int[] rampSteps = new int[MAX_NODES];
 
   /// The boxes above a limit: the negated peak, then the row of boxes × lines + the column.
   private final long[] ranked = new long[MAX_BOXES * MAX_BOXES];
@@ -58,23 +98,21 @@ final class Raster {
   Raster(KernelTables kernels, TileWorker worker) {
     this.kernels = kernels;
     this.worker = worker;
-    for (int column = 0; column < MAX_LINES; column++) {
-      columnNumbers[column] = column;
-    }
   }
 
   /// Sums the discs that have a positive weight at the corners of `count` × `count` squares.
   void sumDiscs(Tile tile, float[] weightByDisc, int count) {
-    nodes = count;
     hasDiscs = tile.nearDiscs.count > 0;
     Arrays.fill(field, 0, (count + 1) * (count + 1), 0);
-    for (int line = 0, node = 0; hasDiscs && line <= count; line++) {
+    // All charts have the same stretch.
+    for (int line = 0, node = 0; count != nodes && line <= count; line++) {
       for (int column = 0; column <= count; column++, node++) {
         nodeXs[node] = (float) column / count - 0.5f;
         nodeYs[node] = (float) line / count - 0.5f;
         nodeShrinks[node] = 1 / (float) tile.chart.stretch(nodeXs[node], nodeYs[node]);
       }
     }
+    nodes = count;
     for (int disc = 0; disc < tile.nearDiscs.count; disc++) {
       if (weightByDisc[disc] > 0) {
         addKernel(tile.nearDiscs, disc, weightByDisc[disc]);
@@ -85,15 +123,17 @@ final class Raster {
 
   private void addKernel(NearRows discs, int disc, float weight) {
     int count = (nodes + 1) * (nodes + 1);
-    KernelTables.findEntries(
-        nodeXs,
-        nodeYs,
-        nodeShrinks,
-        count,
-        discs.xs[disc],
-        discs.ys[disc],
-        discs.scales[disc],
-        entries);
+    TileLoops.FASTEST
+        .get()
+        .findEntries(
+            nodeXs,
+            nodeYs,
+            nodeShrinks,
+            count,
+            discs.xs[disc],
+            discs.ys[disc],
+            discs.scales[disc],
+            entries);
     float[] upper = kernels.upper;
     int table = discs.tables[disc];
     for (int node = 0; node < count; node++) {
@@ -136,25 +176,23 @@ final class Raster {
     boxes = boxCount;
     offsetX = x;
     offsetY = y;
-    if (differences.length <= lines) {
-      differences = new int[lines + 1][lines];
-    }
-    int everywhere = 0;
+    sums.resize(lines);
+    Arrays.fill(firstSteps, 0, lines + 1, 0);
     for (int drop = 0; drop < drops.count; drop++) {
       if (dropWeights[drop] > 0) {
-        everywhere += markCircle(drops, drop, (int) (dropWeights[drop] * UNITS_PER_WEIGHT) + 1);
+        markCircle(drops, drop, (int) (dropWeights[drop] * UNITS_PER_WEIGHT) + 1);
       }
     }
-    Arrays.fill(differences[lines], 0);
-    Arrays.fill(weights, 0, lines, everywhere);
-    Arrays.fill(slopes, 0, lines, 0);
-    Arrays.fill(discWeights, 0, lines, 0);
+    Arrays.fill(sums.differences, lines * sums.stride(), (lines + 1) * sums.stride(), 0);
+    for (int column = 0, weight = 0; column < lines; column++) {
+      weight += firstSteps[column];
+      sums.dropWeights[column] = weight;
+    }
     sumLines();
     worker.operations += (long) lines * lines / 4 + (hasDiscs ? 2L * lines * nodes : 0);
   }
 
-  /// Returns the weight instead of marking it, if the circle holds the whole raster.
-  private int markCircle(NearRows drops, int drop, int weight) {
+  private void markCircle(NearRows drops, int drop, int weight) {
     float x = (drops.xs[drop] + 0.5f) * lines - offsetX;
     float y = (drops.ys[drop] + 0.5f) * lines - offsetY;
     float squaredRadius = drops.scales[drop] * lines * lines;
@@ -164,28 +202,32 @@ final class Raster {
     // Columns within the outer half-chord meet the circle. Those within the inner one lie in it.
     float outer = (float) Math.sqrt(Math.max(0, squaredRadius - nearest * nearest));
     float inner = (float) Math.sqrt(Math.max(0, squaredRadius - farthest * farthest));
-    int from = Math.clamp((long) Math.ceil(x - outer), 0, lines);
-    int to = Math.clamp((long) Math.ceil(x + outer), from, lines);
-    int wholeFrom = Math.clamp((long) Math.ceil(x - inner), from, to);
-    int wholeTo = Math.clamp((long) Math.ceil(x + inner), wholeFrom, to);
-    if (wholeTo - wholeFrom == lines) {
-      return weight;
-    }
+    int from = columnAtOrAfter(x - outer, 0, lines);
+    int to = columnAtOrAfter(x + outer, from, lines);
+    int wholeFrom = columnAtOrAfter(x - inner, from, to);
+    int wholeTo = columnAtOrAfter(x + inner, wholeFrom, to);
     if (wholeFrom == wholeTo) {
-      markColumns(from, to, x, y, squaredRadius, weight);
-    } else {
+      wholeFrom = to;
+      wholeTo = to;
+    }
+    addFromFirstLine(wholeFrom, wholeTo, weight);
+    if (from < wholeFrom) {
       markColumns(from, wholeFrom, x, y, squaredRadius, weight);
-      add(differences[0], wholeFrom, wholeTo, weight);
+    }
+    if (wholeTo < to) {
       markColumns(wholeTo, to, x, y, squaredRadius, weight);
     }
-    return 0;
+  }
+
+  private static int columnAtOrAfter(float x, int min, int max) {
+    return Math.min(Math.max((int) Math.ceil(x), min), max);
   }
 
   private void markColumns(int from, int to, float x, float y, float squaredRadius, int weight) {
     if (y > 0) {
       markArc(from, to, x, y, squaredRadius, -1, weight);
     } else {
-      add(differences[0], from, to, weight);
+      addFromFirstLine(from, to, weight);
     }
     if (y < lines - 1) {
       markArc(from, to, x, y, squaredRadius, 1, -weight);
@@ -196,94 +238,53 @@ final class Raster {
   private void markArc(
       int from, int to, float x, float y, float squaredRadius, float side, int change) {
     int[] past = crossings;
-    float[] numbers = columnNumbers;
-    int last = lines;
-    for (int column = from; column < to; column++) {
-      float dx = numbers[column] - x;
-      // Rounding can make the square slightly negative, at the very edge of the circle.
-      float halfChord = (float) Math.sqrt(Math.abs(squaredRadius - dx * dx));
-      past[column] = Math.min(Math.max((int) (side * halfChord + (y + 1)), 0), last);
-    }
-    int[][] byLine = differences;
-    for (int column = from; column < to; column++) {
-      byLine[past[column]][column] += change;
+    TileLoops.FASTEST.get().findCrossings(from, to, x, y, squaredRadius, side, lines, past);
+    int[] differences = sums.differences;
+    int stride = sums.stride();
+    for (int at = 0; at < to - from; at++) {
+      differences[past[at] * stride + from + at] += change;
     }
     worker.operations += 10 + to - from;
   }
 
-  private static void add(int[] line, int from, int to, int weight) {
-    for (int column = from; column < to; column++) {
-      line[column] += weight;
-    }
+  private void addFromFirstLine(int from, int to, int weight) {
+    firstSteps[from] += weight;
+    firstSteps[to] -= weight;
   }
 
   private void sumLines() {
-    int linesPerNode = lines / nodes;
+    int shift = Integer.numberOfTrailingZeros(lines / nodes);
     int linesPerBox = lines / boxes;
-    if (hasDiscs) {
-      interpolate(0, nextDiscWeights);
-    }
-    for (int line = 0; line < lines; line++) {
-      if (hasDiscs && line % linesPerNode == 0) {
-        System.arraycopy(nextDiscWeights, 0, discWeights, 0, lines);
-        interpolate(line / linesPerNode + 1, nextDiscWeights);
-        startSlopes(Integer.numberOfTrailingZeros(linesPerNode));
-      }
+    interpolate(0, sums.discsAbove);
+    for (int band = 0; band < nodes; band++) {
+      int[] used = sums.discsBelow;
+      sums.discsBelow = sums.discsAbove;
+      sums.discsAbove = used;
+      interpolate(band + 1, sums.discsAbove);
+      int line = band << shift;
       int[] boxPeaks = peaks[line / linesPerBox];
       if (line % linesPerBox == 0) {
         Arrays.fill(boxPeaks, 0, lines, 0);
       }
-      advance(weights, differences[line], lines);
-      notePeaks(boxPeaks, line % linesPerBox);
-      if (hasDiscs) {
-        addSlopes();
-      }
+      TileLoops.FASTEST.get().sumBand(sums, line, shift, offsetY, line % linesPerBox, boxPeaks);
     }
   }
 
   /// The discs' weight at each column, along one line of nodes.
   private void interpolate(int nodeLine, int[] into) {
+    if (!hasDiscs) {
+      Arrays.fill(into, 0, lines, 0);
+      return;
+    }
     int columnsPerNode = lines / nodes;
-    for (int node = 0, column = 0; node < nodes; node++) {
+    for (int node = 0; node < nodes; node++) {
       float left = field[nodeLine * (nodes + 1) + node] * UNITS_PER_WEIGHT;
       float right = field[nodeLine * (nodes + 1) + node + 1] * UNITS_PER_WEIGHT;
       float slope = (right - left) / columnsPerNode;
-      int value = (int) (left + slope * offsetX);
-      int step = (int) slope + 1;
-      for (int end = column + columnsPerNode; column < end; column++, value += step) {
-        into[column] = value;
-      }
+      rampFirsts[node] = (int) (left + slope * offsetX);
+      rampSteps[node] = (int) slope + 1;
     }
-  }
-
-  /// Slopes are rounded up.
-  private void startSlopes(int shift) {
-    float offset = offsetY;
-    for (int column = 0, count = lines; column < count; column++) {
-      slopes[column] = ((nextDiscWeights[column] - discWeights[column]) >> shift) + 1;
-      discWeights[column] += (int) (slopes[column] * offset);
-    }
-  }
-
-  private static void advance(int[] sums, int[] changes, int count) {
-    for (int column = 0; column < count; column++) {
-      sums[column] += changes[column];
-      changes[column] = 0;
-    }
-  }
-
-  private void addSlopes() {
-    for (int column = 0, count = lines; column < count; column++) {
-      discWeights[column] += slopes[column];
-    }
-  }
-
-  private void notePeaks(int[] boxPeaks, int lineInBox) {
-    for (int column = 0, count = lines; column < count; column++) {
-      boxPeaks[column] =
-          Math.max(
-              boxPeaks[column], ((weights[column] + discWeights[column]) | LINE_BITS) - lineInBox);
-    }
+    TileLoops.FASTEST.get().writeRamps(rampFirsts, rampSteps, nodes, columnsPerNode, into);
   }
 
   /// Counts the boxes whose peak exceeds a limit, and ranks them from the heaviest.
@@ -293,12 +294,16 @@ final class Raster {
     for (int row = 0; row < boxes; row++) {
       int[] columns = peaks[row];
       for (int from = 0; from < lines; from += width) {
-        int best = from;
+        int peak = columns[from];
         for (int column = from + 1; column < from + width; column++) {
-          best = columns[column] > columns[best] ? column : best;
+          peak = Math.max(peak, columns[column]);
         }
-        if (columns[best] > limit * UNITS_PER_WEIGHT) {
-          ranked[count++] = ((long) -columns[best] << Integer.SIZE) | (row * lines + best);
+        if (peak > limit * UNITS_PER_WEIGHT) {
+          int best = from;
+          while (columns[best] != peak) {
+            best++;
+          }
+          ranked[count++] = ((long) -peak << Integer.SIZE) | (row * lines + best);
         }
       }
     }

@@ -1,6 +1,5 @@
 package depot.bound.raster;
 
-import depot.bound.raster.Tile.Balls;
 import depot.geometry.Points;
 import depot.search.HoleMap;
 import java.util.Arrays;
@@ -16,7 +15,6 @@ final class RowPricing {
   private static final double USUAL_HOLE_BOUNDS = 0.025;
   private static final float MIN_DISC_WEIGHT = 0.002f;
   private static final float MAX_DISC_PRICE = 0.997f;
-  private static final float MIN_BALL_COVER = 1e-4f;
 
   private static final int EXTREME_TRIES = 64;
   private static final int NET_TRIES = 200;
@@ -32,14 +30,7 @@ final class RowPricing {
   private final TileWorker worker;
   private final double[] vector = new double[3];
   private final double[] seen = new double[2];
-
-  /// The balls of the cover that are near the tile, in its chart.
-  private int balls;
-
-  private float[] xs = {};
-  private float[] ys = {};
-  private float[] shrinks = {};
-  private float[] covers = {};
+  private final NearBalls balls = new NearBalls();
   private int[] entries = {};
 
   RowPricing(RasterLp lp, TileWorker worker) {
@@ -150,50 +141,9 @@ final class RowPricing {
 
   /// @param reach in sides
   private void gatherBalls(Tile tile, List<Tile> others, double reach) {
-    balls = 0;
-    double radius = reach * tile.chart.stretch(reach + 1, 0);
-    for (Tile other : others) {
-      if (!tile.isWithin((reach + TileSet.DIAGONAL_SIDES) * lp.tiles.side, other)) {
-        continue;
-      }
-      Balls theirs = other.balls;
-      reserve(balls + theirs.count);
-      // Over one tile, the map between two charts is very nearly a rotation and a translation.
-      seeFrom(tile, other, 0.5);
-      float rightX = (float) seen[0];
-      float rightY = (float) seen[1];
-      seeFrom(tile, other, -0.5);
-      float cosine = rightX - (float) seen[0];
-      float sine = rightY - (float) seen[1];
-      float middleX = rightX - cosine / 2;
-      float middleY = rightY - sine / 2;
-      float shrink = (float) (1 / tile.chart.stretch(middleX, middleY));
-      for (int ball = 0; ball < theirs.count; ball++) {
-        float x = middleX + cosine * theirs.xs[ball] - sine * theirs.ys[ball];
-        float y = middleY + sine * theirs.xs[ball] + cosine * theirs.ys[ball];
-        xs[balls] = x;
-        ys[balls] = y;
-        shrinks[balls] = shrink;
-        covers[balls] = theirs.covers[ball];
-        balls += theirs.covers[ball] > MIN_BALL_COVER && Tile.meets(x, y, radius) ? 1 : 0;
-      }
-      worker.operations += 50 + 3L * theirs.count;
-    }
-  }
-
-  /// Writes where a point on the other tile's first axis lies in this tile's chart.
-  private void seeFrom(Tile tile, Tile other, double x) {
-    other.chart.locate(x, 0, vector);
-    tile.chart.project(vector[0], vector[1], vector[2], seen);
-  }
-
-  private void reserve(int count) {
-    if (xs.length < count) {
-      xs = Arrays.copyOf(xs, 2 * count);
-      ys = Arrays.copyOf(ys, 2 * count);
-      shrinks = Arrays.copyOf(shrinks, 2 * count);
-      covers = Arrays.copyOf(covers, 2 * count);
-      entries = new int[2 * count];
+    worker.operations += balls.gather(tile, others, reach, lp.tiles.side);
+    if (entries.length < balls.xs.length) {
+      entries = new int[balls.xs.length];
     }
   }
 
@@ -260,7 +210,7 @@ final class RowPricing {
             rows[square] = row;
           }
         }
-        worker.operations += 80 + balls / 4;
+        worker.operations += 80 + balls.count / 4;
       }
     }
 
@@ -273,20 +223,9 @@ final class RowPricing {
     private float price(float x, float y) {
       float slope = (float) (-1 / (2 * radius * softness * tile.chart.stretch(x, y)));
       float offset = (float) (0.7 + radius / (2 * softness));
-      return softCover(x, y, slope, offset);
+      return TileLoops.FASTEST.get().softCover(balls, x, y, slope, offset)
+          / TileLoops.UNITS_PER_PRICE;
     }
-  }
-
-  /// The sum is of ints, so that the JIT vectorises it.
-  private float softCover(float x, float y, float slope, float offset) {
-    int sum = 0;
-    for (int ball = 0, count = balls; ball < count; ball++) {
-      float dx = xs[ball] - x;
-      float dy = ys[ball] - y;
-      int depth = (int) ((dx * dx + dy * dy) * shrinks[ball] * (256 * slope) + 256 * offset);
-      sum += Math.min(Math.max(depth, 0), 256) * (int) (covers[ball] * 0x1p16f);
-    }
-    return sum * 0x1p-24f;
   }
 
   /// Tries discs of one size anywhere in the tile, and then near the best. Holes are looked up only
@@ -330,14 +269,17 @@ final class RowPricing {
   private float discPrice(Tile tile, double x, double y, int size, double hole) {
     double chord = lp.reachChord(size, hole) / lp.tiles.side;
     float scale = (float) (KernelTables.ENTRIES / (chord * chord * tile.chart.stretch(x, y)));
-    KernelTables.findEntries(xs, ys, shrinks, balls, (float) x, (float) y, scale, entries);
+    TileLoops.FASTEST
+        .get()
+        .findEntries(
+            balls.xs, balls.ys, balls.shrinks, balls.count, (float) x, (float) y, scale, entries);
     float[] upper = lp.kernels.upper;
     int table = KernelTables.offset(size);
     float price = 0;
-    for (int ball = 0, count = balls; ball < count; ball++) {
-      price += covers[ball] * upper[table + entries[ball]];
+    for (int ball = 0, count = balls.count; ball < count; ball++) {
+      price += balls.covers[ball] * upper[table + entries[ball]];
     }
-    worker.operations += 50 + balls;
+    worker.operations += 50 + balls.count;
     return price;
   }
 }

@@ -1,5 +1,6 @@
 package depot.bound.raster;
 
+import depot.search.VectorSwitch;
 import depot.spatial.Vectors;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,7 +31,7 @@ final class Tile {
 
     void add(int row, double x, double y, double scale, RowArrays all) {
       if (count == rows.length) {
-        int capacity = count + count / 2 + 16;
+        int capacity = VectorSwitch.padded(count + count / 2 + 1);
         rows = Arrays.copyOf(rows, capacity);
         xs = Arrays.copyOf(xs, capacity);
         ys = Arrays.copyOf(ys, capacity);
@@ -49,12 +50,21 @@ final class Tile {
       count++;
     }
 
-    /// A disc's entry of the [KernelTables] at a point, where `shrink` is 1/[Chart#stretch].
-    int entry(int disc, float x, float y, float shrink) {
-      float dx = xs[disc] - x;
-      float dy = ys[disc] - y;
-      return tables[disc]
-          + Math.min(KernelTables.ENTRIES, (int) ((dx * dx + dy * dy) * scales[disc] * shrink));
+    /// Ends the list. The [TileLoops] then change no value in its padding.
+    void finish() {
+      Arrays.fill(steps, count, VectorSwitch.padded(count), 0);
+    }
+
+    /// Looks up each disc's kernel at a point, where `shrink` is 1/[Chart#stretch].
+    ///
+    /// @param table one of the [KernelTables]
+    /// @param entries scratch space
+    void findKernels(float[] table, float x, float y, float shrink, int[] entries, float[] into) {
+      TileLoops.FASTEST.get().findEntries(xs, ys, scales, count, x, y, shrink, entries);
+      int[] offsets = tables;
+      for (int disc = 0, end = count; disc < end; disc++) {
+        into[disc] = table[offsets[disc] + entries[disc]];
+      }
     }
   }
 
@@ -148,8 +158,9 @@ final class Tile {
   final NearRows nearDiscs = new NearRows();
   final Balls balls = new Balls();
 
-  /// For each ball, the kernel of each near disc, in fixed point.
-  short[] kernels = {};
+  /// For each two balls, a word for each near disc. Its halves are the disc's kernel at those
+  /// balls, in fixed point.
+  int[] kernels = {};
 
   /// For each 32 balls, a word for each near drop. Its bits, from the highest, say which of those
   /// balls hold the drop.
@@ -164,13 +175,34 @@ final class Tile {
     return Vectors.squaredChord(chart.origin, 0, other.chart.origin, 0, 3) <= chord * chord;
   }
 
+  /// Where a ball's words begin in [#kernels].
+  int firstKernel(int ball) {
+    return (ball >> 1) * VectorSwitch.padded(nearDiscs.count);
+  }
+
+  /// Where a ball's kernel lies in a word of [#kernels].
+  static int kernelShift(int ball) {
+    return (ball & 1) * Short.SIZE;
+  }
+
+  /// All ones if a ball's bit is set in a word of [#holders], and otherwise zero. Java shifts an
+  /// int by the low five bits of the distance.
+  static int holds(int holders, int ball) {
+    return (holders << ball) >> 31;
+  }
+
   /// Whether a circle of the chart meets the square.
   static boolean meets(double x, double y, double radius) {
+    return squaredGap(x, y) < radius * radius;
+  }
+
+  /// The squared distance from a point of the chart to the square.
+  static double squaredGap(double x, double y) {
     double across = Math.abs(x) - 0.5;
     double up = Math.abs(y) - 0.5;
     // Twice the positive parts, without a branch.
     across += Math.abs(across);
     up += Math.abs(up);
-    return across * across + up * up < 4 * radius * radius;
+    return (across * across + up * up) / 4;
   }
 }

@@ -1,6 +1,7 @@
 package depot.bound.raster;
 
 import depot.bound.raster.Tile.NearRows;
+import depot.search.VectorSwitch;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
@@ -94,6 +95,7 @@ final class TileProof {
   private final TileWorker worker;
   private final Part drops = new Part();
   private final Part discs = new Part();
+  private int[] entries = {};
 
   TileProof(KernelTables kernels, TileWorker worker) {
     this.kernels = kernels;
@@ -140,9 +142,10 @@ final class TileProof {
           (int) ((dx * dx + dy * dy - near.scales[drop]) * 0x1p24f) >>> 31;
     }
     float shrink = (float) (1 / tile.chart.stretch(x, y));
-    for (int disc = 0; disc < discs.count; disc++) {
-      discs.leastCoefficients[disc] = kernels.lower[tile.nearDiscs.entry(disc, x, y, shrink)];
+    if (entries.length < discs.count) {
+      entries = new int[VectorSwitch.padded(2 * discs.count)];
     }
+    tile.nearDiscs.findKernels(kernels.lower, x, y, shrink, entries, discs.leastCoefficients);
   }
 
   private void removeExcess(float boxWeight) {

@@ -1,21 +1,16 @@
 package depot.bound.raster;
 
+import static depot.bound.raster.TileLoops.UNITS_PER_WEIGHT;
+
 import depot.bound.raster.Tile.Balls;
 import depot.bound.raster.Tile.NearRows;
+import depot.search.VectorSwitch;
 import depot.spatial.Vectors;
 import java.util.Arrays;
 
 /// Hildreth's row-action method on the balls of one tile at a time, with a dense copy of the trial
 /// values of the rows that reach it.
-///
-/// The inner loops are written so that the JIT vectorises them: sums are of ints, an array that is
-/// written shares its index with all others of its type, and a float becomes an int only by a cast.
 final class TileSolver {
-  private static final float UNITS_PER_WEIGHT = 0x1p26f;
-
-  /// No kernel reaches 2. The proof does not use these rounded values.
-  private static final float KERNEL_UNITS = 0x1p14f;
-
   /// The share of a ball's excess that one step removes.
   private static final float BALL_RELAXATION = 0.55f;
 
@@ -36,6 +31,7 @@ final class TileSolver {
   private float[] discValues = {};
   private float[] discsBefore = {};
   private int[] entries = {};
+  private float[] kernels = {};
 
   TileSolver(RasterLp lp, TileWorker worker) {
     this.lp = lp;
@@ -46,6 +42,8 @@ final class TileSolver {
   void build(Tile tile) {
     listDrops(tile);
     listDiscs(tile);
+    tile.nearDrops.finish();
+    tile.nearDiscs.finish();
     Round round = lp.round();
     float nearlyFull = 1 - round.tolerance() * (round.generating() ? 2 : 5);
     tile.balls.removeIdle(nearlyFull, round.generating() ? 2 : 4);
@@ -175,56 +173,19 @@ final class TileSolver {
     if (tile.holders[word].length < drops.count) {
       tile.holders[word] = new int[drops.xs.length];
     }
-    int start = ball * discs.count;
-    if (tile.kernels.length < start + discs.count) {
-      tile.kernels = Arrays.copyOf(tile.kernels, (tile.balls.count + 16) * discs.count * 9 / 8);
+    if (tile.kernels.length < tile.firstKernel(ball + 2)) {
+      tile.kernels = Arrays.copyOf(tile.kernels, tile.firstKernel(tile.balls.count + 18) * 9 / 8);
     }
     float x = tile.balls.xs[ball];
     float y = tile.balls.ys[ball];
-    markHeld(drops, tile.holders[word], Integer.MIN_VALUE >>> ball, x, y);
-    float norm = stepsOfHeld(drops, tile.holders[word], ball);
-    findEntries(discs, entries, x, y, (float) (1 / tile.chart.stretch(x, y)));
-    float[] upper = lp.kernels.upper;
-    for (int disc = 0; disc < discs.count; disc++) {
-      float kernel = upper[entries[disc]];
-      tile.kernels[start + disc] = (short) (kernel * KERNEL_UNITS + 0.5f);
-      norm += kernel * kernel * discs.steps[disc];
-    }
-    tile.balls.gains[ball] = BALL_RELAXATION / (norm + 1e-9f);
+    float shrink = (float) (1 / tile.chart.stretch(x, y));
+    discs.findKernels(lp.kernels.upper, x, y, shrink, entries, kernels);
+    TileLoops loops = TileLoops.FASTEST.get();
+    int norm =
+        loops.markHeld(drops, tile.holders[word], ball, x, y)
+            + loops.packKernels(tile, ball, kernels);
+    tile.balls.gains[ball] = BALL_RELAXATION * TileLoops.UNITS_PER_STEP / (norm + 1);
     worker.operations += 60 + discs.count + drops.count / 3;
-  }
-
-  private static void markHeld(NearRows drops, int[] holders, int bit, float x, float y) {
-    float[] xs = drops.xs;
-    float[] ys = drops.ys;
-    float[] squaredRadii = drops.scales;
-    for (int drop = 0, count = drops.count; drop < count; drop++) {
-      float dx = xs[drop] - x;
-      float dy = ys[drop] - y;
-      int inside = (int) ((dx * dx + dy * dy - squaredRadii[drop]) * 0x1p24f) >> 31;
-      holders[drop] = (holders[drop] & ~bit) | (inside & bit);
-    }
-  }
-
-  /// All ones if a ball's bit is set in a word of [Tile#holders], and otherwise zero. Java shifts
-  /// an int by the low five bits of the distance.
-  private static int holds(int holders, int ball) {
-    return (holders << ball) >> 31;
-  }
-
-  private static float stepsOfHeld(NearRows drops, int[] holders, int ball) {
-    float[] steps = drops.steps;
-    int sum = 0;
-    for (int drop = 0, count = drops.count; drop < count; drop++) {
-      sum += (int) (steps[drop] * 0x1p22f) & holds(holders[drop], ball);
-    }
-    return sum * 0x1p-22f;
-  }
-
-  private static void findEntries(NearRows discs, int[] into, float x, float y, float shrink) {
-    for (int disc = 0, count = discs.count; disc < count; disc++) {
-      into[disc] = discs.entry(disc, x, y, shrink);
-    }
   }
 
   private void projectAll(Tile tile, float ignoreBelow) {
@@ -243,10 +204,8 @@ final class TileSolver {
   /// Changes one ball's share of the cover, so that its weight moves towards 1.
   private void project(Tile tile, int ball) {
     Balls balls = tile.balls;
-    int discs = tile.nearDiscs.count;
     float weight =
-        weightOfDrops(dropValues, tile.holders[ball / Integer.SIZE], tile.nearDrops.count, ball)
-            + weightOfDiscs(discValues, tile.kernels, ball * discs, discs);
+        TileLoops.FASTEST.get().weigh(tile, ball, dropValues, discValues) / UNITS_PER_WEIGHT;
     balls.weights[ball] = weight;
     float change = Math.max((weight - 1) * balls.gains[ball], -balls.covers[ball]);
     if (change != 0) {
@@ -256,48 +215,8 @@ final class TileSolver {
     worker.operations += 60 + (tile.nearDiscs.count + tile.nearDrops.count) / 5;
   }
 
-  private static float weightOfDrops(int[] values, int[] holders, int count, int ball) {
-    int sum = 0;
-    for (int drop = 0; drop < count; drop++) {
-      sum += Math.max(values[drop], 0) & holds(holders[drop], ball);
-    }
-    return sum / UNITS_PER_WEIGHT;
-  }
-
-  private static float weightOfDiscs(float[] values, short[] kernels, int start, int count) {
-    int sum = 0;
-    for (int disc = 0; disc < count; disc++) {
-      float twicePositivePart = values[disc] + Math.abs(values[disc]);
-      sum +=
-          (int)
-              (twicePositivePart
-                  * (0.5f * UNITS_PER_WEIGHT / KERNEL_UNITS)
-                  * kernels[start + disc]);
-    }
-    return sum / UNITS_PER_WEIGHT;
-  }
-
   private void addCover(Tile tile, int ball, float cover) {
-    int[] holders = tile.holders[ball / Integer.SIZE];
-    lowerDrops(tile.nearDrops, dropValues, holders, ball, cover * UNITS_PER_WEIGHT);
-    int start = ball * tile.nearDiscs.count;
-    lowerDiscs(tile.nearDiscs, discValues, tile.kernels, start, cover / KERNEL_UNITS);
-  }
-
-  private static void lowerDrops(
-      NearRows drops, int[] values, int[] holders, int ball, float units) {
-    float[] steps = drops.steps;
-    for (int drop = 0, count = drops.count; drop < count; drop++) {
-      values[drop] -= (int) (steps[drop] * units) & holds(holders[drop], ball);
-    }
-  }
-
-  private static void lowerDiscs(
-      NearRows discs, float[] values, short[] kernels, int start, float cover) {
-    float[] steps = discs.steps;
-    for (int disc = 0, count = discs.count; disc < count; disc++) {
-      values[disc] -= cover * steps[disc] * kernels[start + disc];
-    }
+    TileLoops.FASTEST.get().addCover(tile, ball, cover, dropValues, discValues);
   }
 
   private void gather(Tile tile) {
@@ -305,14 +224,17 @@ final class TileSolver {
     NearRows drops = tile.nearDrops;
     NearRows discs = tile.nearDiscs;
     if (dropValues.length < drops.count || discValues.length < discs.count) {
-      int capacity = 2 * Math.max(dropValues.length, Math.max(drops.count, discs.count));
+      int capacity = VectorSwitch.padded(2 * Math.max(drops.count, discs.count));
       dropValues = new int[capacity];
       dropsBefore = new int[capacity];
       dropWeights = new float[capacity];
       discValues = new float[capacity];
       discsBefore = new float[capacity];
       entries = new int[capacity];
+      kernels = new float[capacity];
     }
+    Arrays.fill(dropValues, drops.count, VectorSwitch.padded(drops.count), 0);
+    Arrays.fill(discValues, discs.count, VectorSwitch.padded(discs.count), 0);
     for (int drop = 0; drop < drops.count; drop++) {
       dropValues[drop] = (int) (trials[drops.rows[drop]] * UNITS_PER_WEIGHT);
     }
