@@ -97,6 +97,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [TLS](decisions/tls.md) | The JDK alone, a handshake with itself to test a node's files, and reloading without a restart |
 | [A tree against a flat merge](decisions/tree-against-flat-merge.md) | A fan-in of 16, because of the size of the request going down |
 | [Typed calls between nodes](decisions/typed-calls.md) | Calls carry their deadline; one failure detector and one replica selector |
+| [Vector loops](decisions/vector-loops.md) | Twins of the inner loops in the Vector API, with the same bits, no flag and no warning |
 | [How the verifier checks a certificate](decisions/verifying-certificates.md) | Branch and bound over regions of centres |
 | [Verifying solid discs](decisions/verifying-discs.md) | A Taylor bound on the discs' weight, and a tree of regions for their holes |
 | [Old versions must not hold compaction back](decisions/versions-under-compaction.md) | Merges mostly ignore pins, and one file serves many versions |

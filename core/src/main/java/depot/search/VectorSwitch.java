@@ -18,6 +18,11 @@ public final class VectorSwitch<T> {
   /// Arrays are padded to a multiple of this many elements, so that no loop has a tail.
   public static final int MAX_LANES = 16;
 
+  /// A system property that keeps a JVM on the plain loops, and so saves a rehearsal of a second.
+  /// It is off because searches are then slower. Set it to true while an AOT cache is recorded,
+  /// which cannot hold a module that was loaded late. See journal/decisions/vector-loops.md.
+  public static final String PLAIN_LOOPS_PROPERTY = "depot.plainLoops";
+
   private static final String MODULE = "jdk.incubator.vector";
   private static final int MIN_LANES = 4;
 
@@ -28,7 +33,7 @@ public final class VectorSwitch<T> {
   /// loops are queued for compilation, more rehearsals only take a core from the compiler.
   private static final long PAUSE_NANOS_PER_MEGABYTE = 200;
 
-  private static final boolean AVAILABLE = loadModule() && hasUsableLanes();
+  private static final boolean AVAILABLE = !Boolean.getBoolean(PLAIN_LOOPS_PROPERTY) && loadModule() && hasUsableLanes();
 
   private volatile T current;
 

@@ -22,6 +22,8 @@ class TileLoops {
   /// The low bits of a peak hold its line within its box.
   static final int LINE_BITS = 127;
 
+  /// Another thread initialises the subclass, and nothing here waits for it.
+  @SuppressWarnings("ClassInitializationDeadlock")
   static final VectorSwitch<TileLoops> FASTEST =
       new VectorSwitch<>(new TileLoops(), () -> VectorTileLoops.create(), TileRehearsal::new);
 

@@ -1,5 +1,6 @@
 package depot.cli.local;
 
+import depot.search.VectorSwitch;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -55,6 +56,7 @@ public final class AotCache {
       var command = new ArrayList<>(without(program));
       command.removeIf(option -> option.startsWith("-Xlog:aot"));
       command.add(1, "-XX:AOTCacheOutput=" + output);
+      command.add(1, "-D" + VectorSwitch.PLAIN_LOOPS_PROPERTY + "=true");
       command.addAll(List.of("train", RECORD_OPTION, scratch.toString()));
       Process process =
           new ProcessBuilder(command)
