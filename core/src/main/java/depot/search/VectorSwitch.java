@@ -33,7 +33,8 @@ public final class VectorSwitch<T> {
   /// loops are queued for compilation, more rehearsals only take a core from the compiler.
   private static final long PAUSE_NANOS_PER_MEGABYTE = 200;
 
-  private static final boolean AVAILABLE = !Boolean.getBoolean(PLAIN_LOOPS_PROPERTY) && loadModule() && hasUsableLanes();
+  private static final boolean AVAILABLE =
+      !Boolean.getBoolean(PLAIN_LOOPS_PROPERTY) && loadModule() && hasUsableLanes();
 
   private volatile T current;
 
