@@ -214,8 +214,7 @@ class LayersTest {
   void theSearchesComputeTheSameOnEveryMachine() {
     noClasses()
         .that()
-        .resideInAnyPackage(
-            layers(List.of("solver", "bound", "search", "planner", "cut", "roads")))
+        .resideInAnyPackage(layers(List.of("solver", "bound", "search", "planner", "cut", "roads")))
         .should()
         .callMethodWhere(
             target(owner(equivalentTo(Math.class)))
