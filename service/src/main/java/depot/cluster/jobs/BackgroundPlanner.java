@@ -214,10 +214,12 @@ this.search = new BackgroundSearch(memory, sizes.seconds());
     double seconds = nextSurvey.secondsElapsed();
     Coverage before = surveyed;
     Coverage now = cluster.survey().orElse(null);
-    nextSurvey = after(Timing.Planning.IDLE_SURVEY_DELAY);
     if (now == null) {
+      // A backfill may have kept the answer from coming in time.
+      nextSurvey = nextSurvey.endingAfter(seconds + Math.min(seconds, Timing.Planning.IDLE_SURVEY_DELAY.toSeconds()));
       return Optional.empty();
     }
+    nextSurvey = after(Timing.Planning.IDLE_SURVEY_DELAY);
     surveyed = now;
     if (now.drops() < sizes.minDrops()) {
       return Optional.empty();
@@ -318,6 +320,7 @@ search.wake();
             earlier, _ -> {}, drafts);
     if (outcome instanceof PlanOutcome.Issued(Plan plan) && question.seconds() >= sizes.seconds()) {
       log.info("A background plan of {} s reached factor {}", question.seconds(), plan.factor());
+ log.debug("Its steps were {}", plan.steps());
     }
     return outcome;
   }
