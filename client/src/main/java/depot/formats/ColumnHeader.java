@@ -20,14 +20,15 @@ import org.jspecify.annotations.Nullable;
 /// The names of a file's columns, which say what space its points are in and where their
 /// coordinates are.
 ///
-/// A row is read into *slots*: one for each axis, and then those of its partition, its count and
-/// its weight.
+/// A row is read into *slots*: one for each axis, and then those of its partition, its count, its
+/// weight and its day.
 ///
 /// @param names each column's name as it is written, made distinct
 /// @param slotByColumn -1 for a column that fills no slot
 /// @param partitionSlot -1 if rows name no partition
 /// @param countSlot -1 if each row is one drop
 /// @param weightSlot -1 if each drop weighs 1
+/// @param dateSlot -1 if no column has dates
 /// @param namedByUser whether the coordinates' columns were given, and not inferred
 public record ColumnHeader(
     String source,
@@ -36,8 +37,7 @@ public record ColumnHeader(
     int[] slotByColumn,
     int partitionSlot,
     int countSlot,
-    int weightSlot,
-    boolean namedByUser,
+    int weightSlot, int dateSlot, DateSource dates, boolean namedByUser,
     CsvLayout layout) {
   /// In the weight's slot: the row has none, so each of its drops weighs 1.
   public static final double NO_WEIGHT = -Double.MIN_VALUE;
@@ -72,6 +72,8 @@ public record ColumnHeader(
     columns.count().ifPresent(wanted::add);
     int weightSlot = columns.weight().isPresent() ? wanted.size() : -1;
     columns.weight().ifPresent(wanted::add);
+ int dateSlot = columns.dates().column().isPresent() ? wanted.size() : -1;
+ columns.dates().column().ifPresent(wanted::add);
     var slotByColumn = new int[names.size()];
     Arrays.fill(slotByColumn, -1);
     for (int slot = 0; slot < wanted.size(); slot++) {
@@ -104,12 +106,14 @@ public record ColumnHeader(
         slotByColumn,
         partitionSlot,
         countSlot,
-        weightSlot,
-        columns.space().isPresent(),
+        weightSlot, dateSlot, columns.dates(), columns.space().isPresent(),
         CsvLayout.PLAIN);
   }
 
-  ColumnHeader with(CsvLayout other) {
+  /// @param rows the first of the file, which may show how its dates are written
+  ColumnHeader with(CsvLayout other, List<List<String>> rows) {
+    int column = Arrays.stream(slotByColumn).boxed().toList().indexOf(dateSlot);
+    DateSource seen = dateSlot < 0 ? dates : dates.seeing(rows.stream().filter(row -> column < row.size()).map(row -> row.get(column)));
     return new ColumnHeader(
         source,
         space,
@@ -117,9 +121,7 @@ public record ColumnHeader(
         slotByColumn,
         partitionSlot,
         countSlot,
-        weightSlot,
-        namedByUser,
-        other);
+        weightSlot, dateSlot, seen, namedByUser, other);
   }
 
   /// The same with only its first columns.
@@ -131,9 +133,7 @@ public record ColumnHeader(
         Arrays.copyOf(slotByColumn, columns),
         partitionSlot,
         countSlot,
-        weightSlot,
-        named,
-        layout);
+        weightSlot, dateSlot, dates, named, layout);
   }
 
   char separator() {
@@ -175,7 +175,9 @@ public record ColumnHeader(
   public boolean allows(int slot, double value) {
     if (slot == weightSlot) {
       return value == NO_WEIGHT || (value == 0 && countSlot >= 0) || Weights.thousandths(value) > 0;
-    }
+ } else if (slot == dateSlot) {
+ return value >= 0;
+ }
     return slot < space.axes()
         ? space.allows(slot, value)
         : value >= 0 && value <= maxWholeNumber(slot) && value == Math.rint(value);
@@ -208,6 +210,27 @@ public record ColumnHeader(
         : Weights.thousandths(slots[weightSlot]);
   }
 
+  /// Its [day][Days].
+  int day(double[] slots) {
+    return dateSlot < 0 ? dates.dayOfAll() : (int) slots[dateSlot];
+  }
+
+  /// The value for the date's slot.
+  ///
+  /// @throws BadInputException if it is ambiguous. To set such rows aside would lose the first
+  ///   twelve days of every month
+  public int parseDay(char[] text, int offset, int length, long line) {
+    int day = dates.format().parse(text, offset, length);
+    if (day == DateFormat.AMBIGUOUS) {
+      throw new BadInputException(source, line, dates.format().error(new String(text, offset, length)), Fault.OTHER);
+    }
+    return day;
+  }
+
+  public int parseDay(String text, long line) {
+    return parseDay(text.toCharArray(), 0, text.length(), line);
+  }
+
   /// Why slots that are each allowed do not make a row, if they do not.
   public @Nullable String errorIn(double[] slots) {
     return weightSlot < 0 || countSlot < 0 || Segment.canWeigh(count(slots), weight(slots))
@@ -220,6 +243,8 @@ public record ColumnHeader(
   public String describeError(int slot, double value, String text) {
     if (slot == weightSlot) {
       return WeightText.error(text, layout);
+ } else if (slot == dateSlot) {
+ return dates.format().error(text);
     } else if (slot >= space.axes()) {
       return "%s %s is not a whole number from 0 to %s"
           .formatted(

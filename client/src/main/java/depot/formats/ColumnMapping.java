@@ -20,7 +20,7 @@ public record ColumnMapping(
     SortedMap<String, String> byAxis,
     Optional<String> partition,
     Optional<String> count,
-    Optional<String> weight) {
+    Optional<String> weight, DateSource dates) {
   public static final ColumnMapping DEFAULT = parse("", Optional.empty());
 
   public ColumnMapping {
@@ -42,23 +42,27 @@ public record ColumnMapping(
             "name each axis's column once, as in lat=north,lon=east, not " + quote(coordinates));
       }
     }
-    return new ColumnMapping(byAxis, partition, Optional.empty(), Optional.empty());
+    return new ColumnMapping(byAxis, partition, Optional.empty(), Optional.empty(), DateSource.NONE);
   }
 
   public ColumnMapping withAxes(SortedMap<String, String> columns) {
-    return new ColumnMapping(columns, partition, count, weight);
+    return new ColumnMapping(columns, partition, count, weight, dates);
   }
 
   public ColumnMapping withoutPartition() {
-    return new ColumnMapping(byAxis, Optional.empty(), count, weight);
+    return new ColumnMapping(byAxis, Optional.empty(), count, weight, dates);
   }
 
   public ColumnMapping withCount(Optional<String> column) {
-    return new ColumnMapping(byAxis, partition, column, weight);
+    return new ColumnMapping(byAxis, partition, column, weight, dates);
   }
 
   public ColumnMapping withWeight(Optional<String> column) {
-    return new ColumnMapping(byAxis, partition, count, column);
+    return new ColumnMapping(byAxis, partition, count, column, dates);
+  }
+
+  public ColumnMapping withDates(DateSource source) {
+    return new ColumnMapping(byAxis, partition, count, weight, source);
   }
 
   /// Empty if no coordinates are named.

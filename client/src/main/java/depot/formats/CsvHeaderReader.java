@@ -107,7 +107,7 @@ final class CsvHeaderReader {
   }
 
   private CsvGeometryColumns geometryOf(List<List<String>> rows) {
-    return new CsvGeometryColumns(source, rows.getFirst(), rows.subList(1, rows.size()));
+    return new CsvGeometryColumns(source, rows.getFirst(), rows.subList(1, Math.min(rows.size(), 1 + SAMPLE_ROWS)));
   }
 
   private ColumnHeader headerOf(List<List<String>> rows, char separator, int line, int offset) {
@@ -123,7 +123,7 @@ final class CsvHeaderReader {
                 offset,
                 decimalMark(choice.header(), geometry.sample(), separator),
                 choice.column(),
-                choice.ordinateByAxis()));
+                choice.ordinateByAxis()), rows.subList(1, rows.size()));
   }
 
   private static char decimalMark(ColumnHeader header, List<List<String>> sample, char separator) {
@@ -176,8 +176,8 @@ final class CsvHeaderReader {
     return end + (end + 1 < start.length && start[end] == '\r' && start[end + 1] == '\n' ? 2 : 1);
   }
 
-  /// Those before any broken quotes.
-  private static List<CsvRecord> firstRows(String text, char separator) {
+  /// Those before any broken quotes. It may take many to show how dates are written.
+ private List<CsvRecord> firstRows(String text, char separator) {
     var rows = new ArrayList<CsvRecord>();
     try {
       CsvReader.builder()
@@ -186,7 +186,7 @@ final class CsvHeaderReader {
           .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
           .ofCsvRecord(text)
           .stream()
-          .limit(1 + SAMPLE_ROWS)
+          .limit(columns.dates().column().isPresent() ? MAX_BYTES : 1 + SAMPLE_ROWS)
           .forEach(rows::add);
     } catch (CsvParseException _) {
       // Reading the rows will say where.

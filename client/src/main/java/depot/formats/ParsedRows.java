@@ -39,7 +39,7 @@ public final class ParsedRows {
     if (count == 0) {
       return;
     }
-    drops.add(slots, 0, count, header.weight(slots));
+    drops.add(slots, 0, count, header.weight(slots), header.day(slots));
     if (header.partitionSlot() >= 0) {
       partitions.add((int) slots[header.partitionSlot()]);
     }
@@ -120,11 +120,7 @@ public final class ParsedRows {
     for (int row = 0; row < rows.size(); row++) {
       split
           .computeIfAbsent(partitions.get(row), _ -> new Drops.Builder(rows.space(), 1))
-          .add(
-              rows.places().coordinates(),
-              rows.places().offset(row),
-              rows.count(row),
-              rows.weight(row));
+          .add(rows, row, row + 1);
     }
     var byPartition = new TreeMap<Integer, Drops>();
     split.forEach((partition, builder) -> byPartition.put(partition, builder.build()));

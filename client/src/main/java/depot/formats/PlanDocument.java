@@ -122,7 +122,7 @@ record PlanDocument(
           entry.drops(),
           onlyIf(entry.digest() != 0, HexFormat.of().toHexDigits(entry.digest())),
           onlyIf(
-              plan.question().scope().hasArea(),
+              plan.question().scope().filters(),
               plan.leftOut().getOrDefault(entry.partition(), 0L)));
     }
 
@@ -207,7 +207,7 @@ record PlanDocument(
         Optional.of(plan.statistics() != null),
         plan.coverage().drops(),
         plan.weight(),
-        onlyIf(scope.hasArea(), plan.dropsLeftOut()),
+        onlyIf(scope.filters(), plan.dropsLeftOut()),
         plan.rejectedRows().stream().boxed().findAny(),
         plan.radius(),
         onlyIf(asked.kind() == Question.Kind.PLAN, plan.lowerBound()),
@@ -482,7 +482,7 @@ record PlanDocument(
     if (!asked.scope().hasAllPartitions()) {
       requireEqual("only", required("only", only), asked.scope().only(), "the question's ");
     }
-    if (leftOut.isPresent() || asked.scope().hasArea()) {
+    if (leftOut.isPresent() || asked.scope().filters()) {
       long stated = required("leftOut", leftOut);
       requireEqual("leftOut", stated, plan.dropsLeftOut(), "the partitions' total of ");
     }

@@ -49,7 +49,7 @@ public final class QuestionJson {
                   "threads",
                   "name",
                   "columns"),
-              RuleJson.fields().stream())
+              Stream.concat(WindowJson.FIELDS.stream(), RuleJson.fields().stream()))
           .toList();
 
   private QuestionJson() {}
@@ -136,6 +136,7 @@ public final class QuestionJson {
     }
     putPlaces(tree, question);
     putScope(tree, question.scope());
+ WindowJson.write(question.scope().window(), tree);
     RuleJson.write(question.rules(), tree);
     return tree;
   }
@@ -164,7 +165,7 @@ public final class QuestionJson {
     return new Question(
         goal,
         RuleJson.read(json, space),
-        new Scope(only(json), polygons(json, "within", check), polygons(json, "exclude", check)),
+        new Scope(only(json), polygons(json, "within", check), polygons(json, "exclude", check), WindowJson.read(json)),
         new SiteConstraints(
             siting(json, () -> candidates.apply(space.get())),
             fixed.map(GivenSitesJson::points).orElse(null)),

@@ -75,7 +75,10 @@ record RowShape(ColumnHeader header, boolean lenient) {
       return header.allows(
           slot, WeightText.parse(value.toCharArray(), 0, value.length(), header.layout()));
     }
-    char[] number =
+    if (slot == header.dateSlot()) {
+ return header.dates().format().parse(value) != DateFormat.BAD;
+ }
+ char[] number =
         (header.allowsDecimalComma(slot) ? value.replace(',', '.') : value).toCharArray();
     return header.allows(slot, CsvRowParser.parseDecimal(number, 0, number.length));
   }

@@ -1,5 +1,7 @@
 package depot.audit;
 
+import depot.geometry.Drops;
+import depot.index.DatedSegments;
 import depot.geometry.Points;
 import depot.index.Segment;
 import depot.index.SegmentLeaf;
@@ -44,8 +46,18 @@ public final class DropLookup {
     return new Found(lookup.counts, lookup.weights);
   }
 
+  /// The same for the place of each row, on its day alone.
+  public static Found onTheirDays(Drops rows, Segment segment) {
+    if (!rows.isDated() && !segment.hasDates()) {
+      return at(rows.places(), List.of(segment));
+    }
+    var found = new Found(new long[rows.size()], new long[rows.size()]);
+    DatedSegments.lookUp(segment, rows, found.counts(), found.weights());
+    return found;
+  }
+
   private void visit(SegmentReader reader, SegmentNode node, int[] candidates) {
-    int[] inside = IntStream.of(candidates).filter(point -> isInBox(point, node)).toArray();
+    int[] inside = IntStream.of(candidates).filter(point -> node.contains(points.coordinates(), points.offset(point))).toArray();
     if (inside.length == 0) {
       return;
     }
@@ -79,15 +91,5 @@ public final class DropLookup {
         low = middle + 1;
       }
     }
-  }
-
-  private boolean isInBox(int point, SegmentNode node) {
-    for (int axis = 0; axis < axes; axis++) {
-      double value = points.coordinate(point, axis);
-      if (value < node.low(axis) || value > node.high(axis)) {
-        return false;
-      }
-    }
-    return true;
   }
 }

@@ -165,6 +165,12 @@ public record Cut(
     return counted;
   }
 
+  /// For a cut with a window: how many drops pass its other filters and have no date.
+  public long undatedDrops() {
+    var undated = new Cut(((ScopedDrops) drops).onlyUndated(), coverage, clock, timeoutSeconds);
+    return inArea().drops() == coverage.drops() ? 0 : undated.inArea().drops();
+  }
+
   /// Audits new sites together with some fixed depots.
   public Auditor withFixed(Points fixed) {
     return fixed.isEmpty() ? this : new FixedDepotAuditor(this, fixed);

@@ -1,5 +1,7 @@
 package depot.cut;
 
+import java.util.ArrayList;
+import depot.query.DayFilter;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
@@ -29,12 +31,20 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, List<Dr
   }
 
   public static ScopedDrops of(DropSource all, Scope scope) {
-    return new ScopedDrops(
-        all,
-        scope.hasAllPartitions() ? all.partitions() : new TreeSet<>(scope.only()),
-        scope.hasArea()
-            ? List.of(new AreaFilter(new Area(all.space(), scope.within(), scope.exclude())))
-            : List.of());
+    var filters = new ArrayList<DropFilter>();
+    if (scope.hasArea()) {
+      filters.add(new AreaFilter(new Area(all.space(), scope.within(), scope.exclude())));
+    }
+    if (scope.window().filters()) {
+      filters.add(DayFilter.of(all.space(), scope.window()));
+    }
+    return new ScopedDrops(all, scope.hasAllPartitions() ? all.partitions() : new TreeSet<>(scope.only()), filters);
+  }
+
+  /// With the drops that have no date, in place of those of its window.
+  ScopedDrops onlyUndated() {
+    return new ScopedDrops(all, partitions,
+        filters.stream().map(filter -> filter instanceof DayFilter ? DayFilter.onlyUndated(space()) : filter).toList());
   }
 
   Optional<Area> area() {

@@ -1,13 +1,14 @@
 package depot.geometry;
 
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// Rows of drops: each has a place, a count of the drops there, and their weight together. The
-/// arrays are shared, not copied, so do not change them.
+/// Rows of drops: each has a place, a count of the drops there, their weight together, and their
+/// day. The arrays are shared, not copied, so do not change them.
 ///
 /// An array that says nothing becomes null, so the same drops are always equal.
 ///
@@ -15,17 +16,23 @@ import org.jspecify.annotations.Nullable;
 /// @param counts null if each row is one drop
 /// @param thousandths each row's [weight][Weights], at least one for each of its drops; null if
 ///   every drop weighs 1
+/// @param days each row's [day][Days], or [Days#NONE]; null if no row has a date
 @SuppressWarnings("exports") // Users need not have the nullness annotations.
-public record Drops(Points places, long @Nullable [] counts, long @Nullable [] thousandths) {
+public record Drops(Points places, long @Nullable [] counts, long @Nullable [] thousandths, int @Nullable [] days) {
   private static final int MAX_SINGLE_ROWS = 1 << 16;
 
-  /// Checks the counts and the weights.
+  /// Drops without dates.
   public Drops(Points places, long @Nullable [] counts, long @Nullable [] thousandths) {
+    this(places, counts, thousandths, null);
+  }
+
+  /// Checks the counts, the weights and the days.
+  public Drops(Points places, long @Nullable [] counts, long @Nullable [] thousandths, int @Nullable [] days) {
     int rows = places.size();
     if ((counts != null && counts.length != rows)
-        || (thousandths != null && thousandths.length != rows)) {
+        || (thousandths != null && thousandths.length != rows) || (days != null && days.length != rows)) {
       throw new IllegalArgumentException(
-          "%s places need as many counts and weights, if they have any".formatted(rows));
+          "%s places need as many counts, weights and days, if they have any".formatted(rows));
     }
     boolean counted = false;
     boolean weighted = false;
@@ -45,6 +52,19 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
     this.places = places;
     this.counts = counted ? counts : null;
     this.thousandths = weighted ? thousandths : null;
+    this.days = days != null && anyIsDay(days) ? days : null;
+  }
+
+  private static boolean anyIsDay(int[] days) {
+    boolean any = false;
+    for (int row = 0; row < days.length; row++) {
+      if (days[row] != Days.NONE && !Days.isDay(days[row])) {
+        throw new IllegalArgumentException(
+            "the day of row %s, %s, is not %s".formatted(row, LocalDate.ofEpochDay(days[row]), Days.RULE));
+      }
+      any |= days[row] != Days.NONE;
+    }
+    return any;
   }
 
   /// One drop of weight 1 at each point.
@@ -64,6 +84,40 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
       }
     }
     return new Drops(places, null, thousandths);
+  }
+
+  /// The same drops with a date for each row, or null for one that has none.
+  ///
+  /// @throws IllegalArgumentException unless each date is from 1971 to 2099
+  public Drops dated(@Nullable LocalDate... dates) {
+    var numbers = new int[dates.length];
+    for (int row = 0; row < dates.length; row++) {
+      LocalDate date = dates[row];
+      numbers[row] = date == null ? Days.NONE : Days.of(date);
+    }
+    return new Drops(places, counts, thousandths, numbers);
+  }
+
+  /// The same drops, all on one date.
+  public Drops on(LocalDate date) {
+    var numbers = new int[size()];
+    Arrays.fill(numbers, Days.of(date));
+    return new Drops(places, counts, thousandths, numbers);
+  }
+
+  /// The same drops without their dates.
+  public Drops undated() {
+    return days == null ? this : new Drops(places, counts, thousandths);
+  }
+
+  /// Whether some row has a date.
+  public boolean isDated() {
+    return days != null;
+  }
+
+  /// A row's [day][Days], or [Days#NONE].
+  public int day(int row) {
+    return days == null ? Days.NONE : days[row];
   }
 
   /// The space of the places.
@@ -123,12 +177,12 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
     return other instanceof Drops that
         && places.equals(that.places)
         && Arrays.equals(counts, that.counts)
-        && Arrays.equals(thousandths, that.thousandths);
+        && Arrays.equals(thousandths, that.thousandths) && Arrays.equals(days, that.days);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(places, Arrays.hashCode(counts), Arrays.hashCode(thousandths));
+    return Objects.hash(places, Arrays.hashCode(counts), Arrays.hashCode(thousandths), Arrays.hashCode(days));
   }
 
   @Override
@@ -154,7 +208,7 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
         long heavier = rows.weight(row) % count;
         int offset = rows.places.offset(row);
         for (; room > 0 && taken < count; room--, taken++) {
-          part.add(rows.places.coordinates(), offset, 1, taken < heavier ? each + 1 : each);
+          part.add(rows.places.coordinates(), offset, 1, taken < heavier ? each + 1 : each, rows.day(row));
         }
         if (taken == count) {
           row++;
@@ -165,11 +219,12 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
     }
   }
 
-  /// Collects rows, growing as needed. It keeps no counts or weights until a row has one.
+  /// Collects rows, growing as needed. It keeps no counts, weights or days until a row has one.
   public static final class Builder {
     private final Points.Builder places;
     private long @Nullable [] counts;
     private long @Nullable [] thousandths;
+    private int @Nullable [] days;
     private int size;
 
     /// Starts with no rows, and room for this many.
@@ -181,7 +236,18 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
     ///
     /// @param weight in thousandths
     public Builder add(double[] source, int offset, long count, long weight) {
+      return add(source, offset, count, weight, Days.NONE);
+    }
+
+    /// The same for a row with a [day][Days].
+    public Builder add(double[] source, int offset, long count, long weight, int day) {
       places.add(source, offset);
+      if (days != null || day != Days.NONE) {
+        if (days == null || size == days.length) {
+          days = Arrays.copyOf(days == null ? new int[0] : days, size + size / 2 + 16);
+        }
+        days[size] = day;
+      }
       if (counts != null || count != 1) {
         counts = withRoom(counts, 1);
         counts[size] = count;
@@ -196,7 +262,7 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
 
     /// Adds the rows in `[from, to)` of some drops.
     public Builder add(Drops drops, int from, int to) {
-      if (counts == null && thousandths == null && drops.counts == null && !drops.isWeighted()) {
+      if (counts == null && thousandths == null && days == null && drops.counts == null && !drops.isWeighted() && !drops.isDated()) {
         places.addAll(drops.places, from, to);
         size += to - from;
         return this;
@@ -206,7 +272,7 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
             drops.places.coordinates(),
             drops.places.offset(row),
             drops.count(row),
-            drops.weight(row));
+            drops.weight(row), drops.day(row));
       }
       return this;
     }
@@ -220,8 +286,7 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
     public void clear() {
       places.clear();
       counts = null;
-      thousandths = null;
-      size = 0;
+      thousandths = null; days = null; size = 0;
     }
 
     /// A copy of the rows so far.
@@ -229,7 +294,7 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
       return new Drops(
           places.build(),
           counts == null ? null : Arrays.copyOf(counts, size),
-          thousandths == null ? null : Arrays.copyOf(thousandths, size));
+          thousandths == null ? null : Arrays.copyOf(thousandths, size), days == null ? null : Arrays.copyOf(days, size));
     }
 
     /// @param earlier the value of the rows so far, if there is no column yet

@@ -1,5 +1,7 @@
 package depot.index;
 
+import java.util.function.Consumer;
+import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /// under the binary tree of the [NestedGrid]'s cells. The same bytes serve on the heap and in a
 /// mapped file.
 ///
+/// If some drops have dates, each month has a tree of its own as well: see [DatedSegments]. Views,
+/// merges and pages keep the dates, and [#reader] and [#places] see the drops of all time.
+///
 /// Coordinates are kept without loss, except that -0.0 becomes 0.0. Whatever is read is checked
 /// against its checksum first, so any reader may throw [DamagedSegmentException].
 public final class Segment {
@@ -28,6 +33,8 @@ public final class Segment {
   }
 
   private final MemorySegment bytes;
+  private final MonthDirectory directory;
+  private final @Nullable Area area;
   private final SegmentFormat.Layout layout;
   private final Space space;
   private final long drops;
@@ -35,20 +42,25 @@ public final class Segment {
   private final @Nullable SegmentClipper clipping;
   private final Runnable yieldPoint;
 
-  private Segment(MemorySegment bytes, @Nullable SegmentClipper clipping, Runnable yieldPoint) {
+  private Segment(MemorySegment bytes, MonthDirectory directory, @Nullable Area area, Runnable yieldPoint) {
     this.bytes = bytes;
-    this.clipping = clipping;
+    this.directory = directory;
+    this.area = area;
     this.yieldPoint = yieldPoint;
-    this.layout = SegmentFormat.readTrailer(bytes);
+    this.layout = SegmentFormat.readTrailer(directory.allTime());
+    this.clipping = area == null ? null : new SegmentClipper(directory.allTime(), layout, area, yieldPoint);
     this.space = layout.space();
     Optional<SegmentNode> root = reader().root();
     this.drops = root.map(SegmentNode::drops).orElse(0L);
     this.weight = root.map(SegmentNode::weight).orElse(0L);
+    if (area == null && hasDates() && drops != months().stream().mapToLong(month -> month.drops).sum()) {
+      throw new DamagedSegmentException("the months do not add up to %s drops".formatted(drops));
+    }
   }
 
   /// Reads only the end of the bytes; [#check] reads all of them.
   public static Segment open(MemorySegment bytes) {
-    return new Segment(bytes, null, () -> {});
+    return new Segment(bytes, MonthDirectory.read(bytes), null, () -> {});
   }
 
   /// A segment on the heap.
@@ -72,9 +84,18 @@ public final class Segment {
 
   /// Sorts the drops, which takes 12 bytes of heap for each row.
   public static void write(Drops drops, Sink sink) {
+    int[] order = ZOrder.of(drops.places());
+    if (drops.isDated()) {
+      DatedSegmentWriter.write(drops, order, sink, allTime -> writeTree(drops, order, allTime));
+    } else {
+      writeTree(drops, order, sink);
+    }
+  }
+
+  private static void writeTree(Drops drops, int[] order, Sink sink) {
     var writer = new SegmentWriter(drops.space(), drops.isWeighted(), sink);
     Points places = drops.places();
-    for (int row : ZOrder.of(places)) {
+    for (int row : order) {
       writer.add(places.coordinates(), places.offset(row), drops.count(row), drops.weight(row));
     }
     writer.finish();
@@ -82,17 +103,34 @@ public final class Segment {
 
   /// Streams the drops of all the parts into one segment, in a few kilobytes for each part.
   public static void merge(Space space, List<Segment> parts, Sink sink) {
-    merge(space, parts, Optional.empty(), Long.MAX_VALUE, sink);
+    withMonths(space, parts, List.of(), sink, tree -> mergeTrees(space, parts, Optional.empty(), Long.MAX_VALUE, tree));
+  }
+
+  /// Writes the tree of all time, and if any part has dates, its months.
+  private static void withMonths(Space space, List<Segment> parts, List<Segment> taken, Sink sink, Consumer<Sink> allTime) {
+    if (anyHasDates(parts) || anyHasDates(taken)) {
+      DatedSegmentWriter.merge(space, parts, taken, sink, allTime);
+    } else {
+      allTime.accept(sink);
+    }
+  }
+
+  private static boolean anyHasDates(List<Segment> parts) {
+    return parts.stream().anyMatch(Segment::hasDates);
   }
 
   /// A segment on the heap with the next places of all the parts, in Z-order. It depends on their
   /// drops alone, not on how the parts divide them.
   ///
   /// @param after the last place of the page before
+  /// @param maxRows it ends with the place that brings it to so many [rows][#toDrops]
   public static Segment page(
-      Space space, List<Segment> parts, Optional<double[]> after, int maxPlaces) {
+      Space space, List<Segment> parts, Optional<double[]> after, int maxRows) {
+    if (anyHasDates(parts)) {
+      return of(DatedSegments.rows(space, parts, after, maxRows));
+    }
     var sink = new HeapSink();
-    merge(space, parts, after, maxPlaces, sink);
+    mergeTrees(space, parts, after, maxRows, sink);
     Segment page = sink.segment();
     // A part may have a column of weights that no drop of this page needs.
     return page.hasWeights() ? of(page.toDrops()) : page;
@@ -102,6 +140,10 @@ public final class Segment {
   ///
   /// @throws IllegalArgumentException if a place does not have what is taken from it
   public static void difference(Space space, List<Segment> parts, List<Segment> taken, Sink sink) {
+    withMonths(space, parts, taken, sink, tree -> subtractTrees(space, parts, taken, tree));
+  }
+
+  private static void subtractTrees(Space space, List<Segment> parts, List<Segment> taken, Sink sink) {
     List<PlaceCursor> cursors = start(space, taken, Optional.empty());
     Set<PlaceCursor> negative = Set.copyOf(cursors);
     cursors.addAll(start(space, parts, Optional.empty()));
@@ -117,18 +159,24 @@ public final class Segment {
         weight += sign * merged.least().weight();
         merged.advance();
       } while (merged.splitBefore() == NestedGrid.NEVER);
-      if (count < 0) {
-        throw new IllegalArgumentException(
-            "%s more drops are taken from a place than it has".formatted(-count));
-      } else if (!canWeigh(count, weight)) {
-        throw new IllegalArgumentException(
-            "%s drops are left at a place, with a weight of %s"
-                .formatted(count, Weights.decimal(weight)));
-      } else if (count > 0) {
+      requireRemainder(count, weight);
+ if (count > 0) {
         writer.add(place, 0, count, weight);
       }
     }
     writer.finish();
+  }
+
+  /// @throws IllegalArgumentException unless this can be what is left at a place
+  static void requireRemainder(long count, long weight) {
+    if (count < 0) {
+      throw new IllegalArgumentException(
+          "%s more drops are taken from a place than it has".formatted(-count));
+    } else if (!canWeigh(count, weight)) {
+      throw new IllegalArgumentException(
+          "%s drops are left at a place, with a weight of %s"
+              .formatted(count, Weights.decimal(weight)));
+    }
   }
 
   /// Whether so many drops can have a weight of so many thousandths.
@@ -136,7 +184,7 @@ public final class Segment {
     return drops == 0 ? weight == 0 : weight >= drops;
   }
 
-  private static boolean anyHasWeights(List<Segment> parts) {
+  static boolean anyHasWeights(List<Segment> parts) {
     return parts.stream().anyMatch(Segment::hasWeights);
   }
 
@@ -157,7 +205,7 @@ public final class Segment {
     return started;
   }
 
-  private static void merge(
+  private static void mergeTrees(
       Space space, List<Segment> parts, Optional<double[]> after, long maxPlaces, Sink sink) {
     var writer = new SegmentWriter(space, anyHasWeights(parts), sink);
     long remaining = maxPlaces;
@@ -192,14 +240,15 @@ public final class Segment {
     return layout.weighted();
   }
 
-  /// A row for each place, on the heap.
+  /// Whether any drop has a date. For a clipped view, any of the whole.
+  public boolean hasDates() {
+    return !directory.months().isEmpty();
+  }
+
+  /// A row for each place, or with dates for each place and day, on the heap.
   public Drops toDrops() {
-    var rows = new Drops.Builder(space, 16);
-    for (PlaceCursor places = places(); places.next(); ) {
-      rows.add(places.coordinates(), places.offset(), places.count(), places.weight());
-    }
     try {
-      return rows.build();
+      return DatedSegments.rows(space, List.of(this), Optional.empty(), Integer.MAX_VALUE);
     } catch (IllegalArgumentException impossible) {
       throw new DamagedSegmentException(String.valueOf(impossible.getMessage()));
     }
@@ -211,12 +260,43 @@ public final class Segment {
 
   /// A reader of the tree, for one thread.
   public SegmentReader reader() {
-    return clipping == null ? new SegmentReader(bytes, layout, yieldPoint) : clipping.reader();
+    return clipping == null ? new SegmentReader(directory.allTime(), layout, yieldPoint) : clipping.reader();
   }
 
   /// A view of the drops in an area, for reading: its [#bytes] are still those of the whole.
   public Segment clippedTo(Area area) {
-    return new Segment(bytes, new SegmentClipper(bytes, layout, area, yieldPoint), yieldPoint);
+    return new Segment(bytes, directory, area, yieldPoint);
+  }
+
+  Segment unclipped() {
+    return area == null ? this : new Segment(bytes, directory, null, yieldPoint);
+  }
+
+  Segment undated() {
+    return viewOf(directory.allTime(), List.of());
+  }
+
+  /// Another tree, with this view's area and yield point.
+  Segment viewOf(MemorySegment tree, List<SegmentMonth> months) {
+    MonthDirectory other = MonthDirectory.of(tree, months);
+    return other.equals(directory) ? this : new Segment(bytes, other, area, yieldPoint);
+  }
+
+  /// Those of the whole, even if this view is clipped.
+  List<SegmentMonth> months() {
+    return hasDates()
+        ? directory.months()
+        : List.of(new SegmentMonth(Days.NONE, 1, unclipped().drops, directory.allTime(), MemorySegment.NULL));
+  }
+
+  /// For a view of one month, or a segment without dates.
+  SegmentMonth onlyMonth() {
+    return months().getFirst();
+  }
+
+  /// The number of that month.
+  int month() {
+    return onlyMonth().number;
   }
 
   /// A view whose readers call `yieldPoint` before each small piece of work. It may block to pause
@@ -225,7 +305,7 @@ public final class Segment {
     if (clipping != null) {
       throw new IllegalStateException("a segment takes its yield point before it is clipped");
     }
-    return new Segment(bytes, null, yieldPoint);
+    return new Segment(bytes, directory, null, yieldPoint);
   }
 
   /// Every place, in Z-order.
@@ -235,7 +315,10 @@ public final class Segment {
 
   /// Reads every byte against its checksum, and checks the order and the totals of the places.
   public void check() {
-    SegmentFormat.readTrailer(bytes);
+    SegmentFormat.readTrailer(directory.allTime());
+    if (hasDates()) {
+      DatedSegments.check(this);
+    }
     long counted = 0;
     long weighed = 0;
     double[] last = null;
@@ -262,25 +345,6 @@ public final class Segment {
       throw new DamagedSegmentException(
           "%s drops in a segment of %s, weighing %s of its %s"
               .formatted(counted, drops, Weights.decimal(weighed), Weights.decimal(weight)));
-    }
-  }
-
-  private static final class HeapSink implements Sink {
-    private byte[] all = new byte[1024];
-    private int size;
-
-    @Override
-    public void append(byte[] bytes, int length) {
-      int needed = Math.addExact(size, length);
-      if (needed > all.length) {
-        all = Arrays.copyOf(all, Math.max(needed, size + size / 2));
-      }
-      System.arraycopy(bytes, 0, all, size, length);
-      size = needed;
-    }
-
-    Segment segment() {
-      return open(MemorySegment.ofArray(Arrays.copyOf(all, size)));
     }
   }
 }

@@ -1,5 +1,6 @@
 package depot.index;
 
+import java.util.Arrays;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
@@ -22,7 +23,7 @@ import java.util.zip.CRC32C;
 /// ```
 ///
 /// `columns` has a bit for each optional column, and the weights' is the lowest. The version is 1
-/// with none of them, and otherwise 2.
+/// with none of them, and otherwise 2. Version 3, whose last byte is 0, ends a [MonthDirectory].
 ///
 /// A checksum is the CRC-32C of the rest, plus the offset, so that a misplaced write fails too.
 final class SegmentFormat {
@@ -36,6 +37,7 @@ final class SegmentFormat {
   private static final int MAGIC = 'D' | 'S' << 8 | 'E' << 16 | 'G' << 24;
   private static final byte VERSION = 1;
   private static final byte VERSION_WITH_COLUMNS = 2;
+  private static final byte VERSION_WITH_MONTHS = 3;
   private static final int WEIGHTS_COLUMN = 1 << 4;
   private static final int BOX_OFFSET = 24;
   private static final int WEIGHTS_BYTES = Long.BYTES + Short.BYTES;
@@ -67,14 +69,14 @@ final class SegmentFormat {
       LONG.set(record, weights, node.weight());
       SHORT.set(record, weights + Long.BYTES, (short) node.weightCoding());
     }
-    writeChecksum(record, node.offset());
+    writeChecksum(record, record.length, node.offset());
   }
 
   /// Reads the record that ends the subtree in `[start, end)`, through the scratch array `record`.
   static SegmentNode readRecord(
       MemorySegment segment, long start, long end, int axes, byte[] record) {
     long offset = end - record.length;
-    readChecked(segment, start, offset, record);
+    readChecked(segment, start, offset, record, record.length);
     var box = new double[2 * axes];
     for (int i = 0; i < box.length; i++) {
       box[i] = Double.longBitsToDouble((long) LONG.get(record, BOX_OFFSET + i * Double.BYTES));
@@ -100,13 +102,30 @@ final class SegmentFormat {
     INT.set(trailer, 4, MAGIC);
     trailer[8] = layout.weighted ? VERSION_WITH_COLUMNS : VERSION;
     trailer[9] = (byte) (layout.space.ordinal() + (layout.weighted ? WEIGHTS_COLUMN : 0));
-    writeChecksum(trailer, offset);
+    writeChecksum(trailer, TRAILER_BYTES, offset);
+    return trailer;
+  }
+
+  /// It still lacks its checksum.
+  static byte[] uncheckedTrailerOfMonths() {
+    var trailer = new byte[TRAILER_BYTES];
+    INT.set(trailer, 4, MAGIC);
+    trailer[8] = VERSION_WITH_MONTHS;
+    return trailer;
+  }
+
+  static boolean hasMonths(MemorySegment segment) {
+    return Arrays.equals(trailerOf(segment), 4, TRAILER_BYTES, uncheckedTrailerOfMonths(), 4, TRAILER_BYTES);
+  }
+
+  private static byte[] trailerOf(MemorySegment segment) {
+    var trailer = new byte[TRAILER_BYTES];
+    readChecked(segment, 0, segment.byteSize() - TRAILER_BYTES, trailer, TRAILER_BYTES);
     return trailer;
   }
 
   static Layout readTrailer(MemorySegment segment) {
-    var trailer = new byte[TRAILER_BYTES];
-    readChecked(segment, 0, segment.byteSize() - TRAILER_BYTES, trailer);
+    byte[] trailer = trailerOf(segment);
     boolean weighted = trailer[8] == VERSION_WITH_COLUMNS;
     int space = Byte.toUnsignedInt(trailer[9]) ^ (weighted ? WEIGHTS_COLUMN : 0);
     if ((int) INT.get(trailer, 4) != MAGIC
@@ -124,17 +143,17 @@ final class SegmentFormat {
     return (int) crc.getValue();
   }
 
-  private static void writeChecksum(byte[] bytes, long offset) {
-    INT.set(bytes, 0, checksum(bytes, Integer.BYTES, bytes.length) + (int) offset);
+  static void writeChecksum(byte[] bytes, int length, long offset) {
+    INT.set(bytes, 0, checksum(bytes, Integer.BYTES, length) + (int) offset);
   }
 
   /// Copies before it checks, so what is used is what was checked.
-  private static void readChecked(MemorySegment segment, long start, long offset, byte[] bytes) {
+  static void readChecked(MemorySegment segment, long start, long offset, byte[] bytes, int length) {
     if (offset < start) {
       throw new DamagedSegmentException("no room for a record at offset " + offset);
     }
     MemorySegment.copy(segment, JAVA_BYTE, offset, bytes, 0, bytes.length);
-    if ((int) INT.get(bytes, 0) != checksum(bytes, Integer.BYTES, bytes.length) + (int) offset) {
+    if ((int) INT.get(bytes, 0) != checksum(bytes, Integer.BYTES, length) + (int) offset) {
       throw new DamagedSegmentException(
           "the record at offset %s fails its checksum".formatted(offset));
     }

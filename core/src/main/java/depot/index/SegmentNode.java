@@ -30,6 +30,16 @@ public record SegmentNode(
     return box.length / 2;
   }
 
+  /// Whether a point is in its box.
+  public boolean contains(double[] point, int offset) {
+    for (int axis = 0; axis < axes(); axis++) {
+      if (point[offset + axis] < low(axis) || point[offset + axis] > high(axis)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public double low(int axis) {
     return box[axis];
   }

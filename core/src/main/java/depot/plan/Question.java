@@ -1,5 +1,6 @@
 package depot.plan;
 
+import java.time.LocalDate;
 import static depot.plan.Arguments.refuse;
 import static depot.plan.Arguments.require;
 
@@ -167,6 +168,16 @@ public record Question(
     return with(copy -> copy.scope = drops);
   }
 
+  /// Restricts the question to the drops of some days, within the rest of its scope.
+  public Question withWindow(DateWindow days) {
+    return withScope(scope.withWindow(days));
+  }
+
+  /// The same with a first day in place of its window's [length][DateWindow#last], if it has one.
+  public Question askedOn(LocalDate today) {
+    return scope.window().last() == null ? this : withWindow(scope.window().askedOn(today));
+  }
+
   /// Says what it means to serve the drops, which by default is [NearestSite].
   public Question withRules(ServiceRules service) {
     return with(copy -> copy.rules = service);
@@ -316,7 +327,7 @@ public record Question(
 
   /// The least [FormatLevel] at which a cluster can answer it: the greatest that any part needs.
   public int formatLevel() {
-    return rules.formatLevel();
+    return scope.window().equals(DateWindow.ALL_TIME) ? rules.formatLevel() : Math.max(rules.formatLevel(), FormatLevel.RELEASE_0_2);
   }
 
   /// The factor that every plan of k sites keeps, however little time it had: 2 + ε, or 3 + ε among
@@ -335,7 +346,7 @@ public record Question(
   }
 
   /// Whether the sites of a plan for one, and their ids, carry over to a plan for the other: both
-  /// have the same k, rules, siting, fixed depots, partitions and polygons.
+  /// have the same k, rules, siting, fixed depots, partitions, polygons and months of the year.
   public boolean isOfSameSeries(Question other) {
     return k() == other.k()
         && rules.equals(other.rules)

@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 /// @param only the numbers of the partitions
 /// @param within a drop must be in one of these
 /// @param exclude a drop must be in none of these
-public record Scope(List<Integer> only, List<Polygon> within, List<Polygon> exclude) {
+/// @param window a drop must be of one of its days
+public record Scope(List<Integer> only, List<Polygon> within, List<Polygon> exclude, DateWindow window) {
 
   /// All the drops.
   public static final Scope EVERYTHING = new Scope(List.of(), List.of(), List.of());
@@ -36,6 +37,21 @@ public record Scope(List<Integer> only, List<Polygon> within, List<Polygon> excl
     }
   }
 
+  /// The drops of all time.
+  public Scope(List<Integer> only, List<Polygon> within, List<Polygon> exclude) {
+    this(only, within, exclude, DateWindow.ALL_TIME);
+  }
+
+  /// The same partitions and polygons, on other days.
+  public Scope withWindow(DateWindow days) {
+    return new Scope(only, within, exclude, days);
+  }
+
+  /// Whether polygons or a window may leave out some drops of a partition.
+  public boolean filters() {
+    return hasArea() || window.filters();
+  }
+
   /// Whether no partition is left out.
   public boolean hasAllPartitions() {
     return only.isEmpty();
@@ -54,7 +70,7 @@ public record Scope(List<Integer> only, List<Polygon> within, List<Polygon> excl
   /// Whether one plan's sites, and their ids, can follow from another's over these two scopes. A
   /// part of a scope that moves from night to night is not compared.
   boolean isOfSameSeries(Scope other) {
-    return only.equals(other.only) && within.equals(other.within) && exclude.equals(other.exclude);
+    return only.equals(other.only) && within.equals(other.within) && exclude.equals(other.exclude) && window.months().equals(other.window.months());
   }
 
   /// Checks the partitions of the scope against those that exist.
@@ -93,7 +109,7 @@ public record Scope(List<Integer> only, List<Polygon> within, List<Polygon> excl
 
   @Override
   public String toString() {
-    return "Scope[only=%s, within=%s polygons, exclude=%s polygons]"
-        .formatted(only, within.size(), exclude.size());
+    return "Scope[only=%s, within=%s polygons, exclude=%s polygons, %s]"
+        .formatted(only, within.size(), exclude.size(), window);
   }
 }

@@ -1,5 +1,7 @@
 package depot.planner;
 
+import java.time.ZoneOffset;
+import java.time.LocalDate;
 import depot.cut.NetCache;
 import depot.cut.ScopedDrops;
 import depot.plan.Certificate;
@@ -68,13 +70,13 @@ public record Planner(
   }
 
   /// The same, for a caller that makes the attempts itself.
-  public PlanAttempts begin(
-      Question question,
+  public PlanAttempts begin(Question asked,
       Deadline deadline,
       @Nullable Plan earlier,
       Consumer<PlanProgress> progress,
       DraftHandover handover) {
-    question.requireCompatible(drops.space(), drops.partitions());
+    Question question = asked.askedOn(LocalDate.ofInstant(wallClock.instant(), ZoneOffset.UTC));
+ question.requireCompatible(drops.space(), drops.partitions());
     Plan start = earlier == null ? null : usablePart(earlier, question);
     if (question.maxMoved() < question.k() && start == null && question.from() == null) {
       return () ->

@@ -1,5 +1,7 @@
 package depot.query;
 
+import java.util.ArrayList;
+import java.util.function.Function;
 import depot.index.Segment;
 import depot.plan.Coverage;
 import java.util.List;
@@ -42,11 +44,16 @@ public record PartitionSnapshot(
 
   /// The same snapshot, seen through a view of each segment.
   public PartitionSnapshot mapSegments(UnaryOperator<Segment> view) {
-    List<Layer> views =
-        layers.stream()
-            .map(layer -> new Layer(view.apply(layer.segment()), layer.version()))
-            .toList();
-    return withLayers(views);
+    return splitSegments(segment -> List.of(view.apply(segment)));
+  }
+
+  /// The same with any number of views of each.
+  public PartitionSnapshot splitSegments(Function<Segment, List<Segment>> views) {
+    var split = new ArrayList<Layer>();
+    for (Layer layer : layers) {
+      views.apply(layer.segment()).forEach(view -> split.add(new Layer(view, layer.version())));
+    }
+    return withLayers(split);
   }
 
   /// The same version with the same history, but other layers.

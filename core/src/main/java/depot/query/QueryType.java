@@ -27,10 +27,11 @@ public enum QueryType {
   OCCUPANCY(12, FormatLevel.FIRST, OccupancyQuery::decode),
   HULLS(13, FormatLevel.FIRST, HullQuery::decode),
   OUTERMOST_DROPS(14, FormatLevel.FIRST, OutermostDropsQuery::decode),
-  COUNTED_CELLS(15, FormatLevel.RELEASE_0_2, CountedCellsQuery::decode);
+  COUNTED_CELLS(15, FormatLevel.RELEASE_0_2, CountedCellsQuery::decode),
+  DAYS(24, FormatLevel.RELEASE_0_2, DayFilter::decode);
 
   /// The types of [FilteredQuery], from the innermost to the outermost.
-  static final List<QueryType> FILTERS = List.of(AREA);
+  static final List<QueryType> FILTERS = List.of(AREA, DAYS);
 
   private static final byte VERSION = 1;
   private static final int HEADER_BYTES = 3;

@@ -1,5 +1,10 @@
 package depot.verify;
 
+import depot.geometry.Days;
+import depot.plan.DateWindow;
+import java.util.concurrent.atomic.LongAdder;
+import depot.geometry.Drops;
+import java.time.LocalDate;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Scope;
@@ -9,15 +14,40 @@ import java.util.stream.IntStream;
 final class ReferenceScope {
   private final ReferencePointInPolygon within;
   private final ReferencePointInPolygon exclude;
+ private final DateWindow window;
+ private final LongAdder undecided = new LongAdder();
 
   ReferenceScope(Scope scope) {
     within = new ReferencePointInPolygon(scope.within());
     exclude = new ReferencePointInPolygon(scope.exclude());
+ window = scope.window();
   }
 
-  /// The indexes of the places that are in the scope.
-  int[] select(Points places) {
-    return IntStream.range(0, places.size()).filter(place -> isInArea(places, place)).toArray();
+  /// The indexes of the rows that are in the scope.
+  int[] select(Drops rows) {
+    return IntStream.range(0, rows.size()).filter(row -> isInArea(rows.places(), row) && isInWindow(rows.day(row))).toArray();
+  }
+
+  void report(VerificationErrors errors) {
+    errors.require(window.last() == null, "the plan's window, %s, has no first day", window);
+    errors.require(
+        undecided.sum() == 0,
+        "some drops have no date, and the plan's window does not say whether they count");
+  }
+
+  private boolean isInWindow(int day) {
+    LocalDate since = window.since();
+    LocalDate until = window.until();
+    if (since == null && until == null && window.months().isEmpty()) {
+      return day != Days.NONE || window.undated() != DateWindow.Undated.EXCLUDE;
+    } else if (day == Days.NONE) {
+      undecided.add(window.undated() == DateWindow.Undated.UNSTATED ? 1 : 0);
+      return window.undated() == DateWindow.Undated.INCLUDE;
+    }
+    LocalDate date = LocalDate.ofEpochDay(day);
+    return (since == null || !date.isBefore(since))
+        && (until == null || !date.isAfter(until))
+        && (window.months().isEmpty() || window.months().contains(date.getMonthValue()));
   }
 
   private boolean isInArea(Points places, int place) {

@@ -98,11 +98,11 @@ public final class Verifier {
     }
     if (!inFirstPass) {
       if (discsNeedPass) {
-        certificate.acceptForDiscs(geometry.vectors(places.select(scope.select(places))));
+        certificate.acceptForDiscs(geometry.vectors(places.select(scope.select(rows))));
       }
       return;
     }
-    int[] inScope = scope.select(places);
+    int[] inScope = scope.select(rows);
     long[] counts = IntStream.of(inScope).mapToLong(rows::count).toArray();
     long[] weights = IntStream.of(inScope).mapToLong(rows::weight).toArray();
     long drops = Arrays.stream(counts).sum();
@@ -128,9 +128,15 @@ public final class Verifier {
   /// Takes drops only to fill the certificate's solid discs, which one verifier must see for
   /// itself. They are not counted, so they must also arrive in a [PartialVerification].
   public void acceptForDiscs(int partition, Points drops) {
+    acceptForDiscs(partition, Drops.of(drops));
+  }
+
+  /// The same for drops that may have dates.
+  public void acceptForDiscs(int partition, Drops rows) {
+    Points drops = rows.places();
     // Counted drops of a partition that the plan does not list would show in the counts.
     if (includes(partition, drops) && plan.coverage().partitions().contains(partition)) {
-      certificate.acceptForDiscs(geometry.vectors(drops.select(scope.select(drops))));
+      certificate.acceptForDiscs(geometry.vectors(drops.select(scope.select(rows))));
     }
   }
 
@@ -167,7 +173,8 @@ public final class Verifier {
   /// @param threads for the check of the certificate
   public VerificationResult finish(Set<Integer> partitions, int threads) {
     var errors = new VerificationErrors();
-    coverage.report(partitions, errors);
+    scope.report(errors);
+coverage.report(partitions, errors);
     rules.forEach(rule -> rule.report(errors));
     sitesAtDrops
         .unmatched()

@@ -1,5 +1,7 @@
 package depot.files;
 
+import depot.geometry.Days;
+import java.util.TreeSet;
 import static depot.formats.BadInputException.quote;
 
 import depot.formats.BadInputException;
@@ -62,7 +64,10 @@ final class GeoJsonChunkReader implements ChunkReader {
   private @Nullable PositionResolver positions;
   private boolean axesAreProperties;
   private boolean hasSeenFeature;
-  private boolean hasSeenWeight;
+  
+  /// The properties that a feature may lack, and that none has had yet.
+  private final Set<String> unseen = new TreeSet<>();
+
   private long outerLine;
   private String outerSystem = "";
   private boolean hasFeatures;
@@ -74,10 +79,12 @@ final class GeoJsonChunkReader implements ChunkReader {
     this.options = options;
     ColumnMapping columns = options.columns();
     properties =
-        Stream.of(columns.partition(), columns.count(), columns.weight())
+        Stream.of(columns.partition(), columns.count(), columns.weight(), columns.dates().column())
             .flatMap(Optional::stream)
             .toList();
     this.source = source;
+ columns.weight().ifPresent(unseen::add);
+ columns.dates().column().ifPresent(unseen::add);
     axesAreProperties = !GEOMETRY_COLUMNS.containsAll(columns.byAxis().values());
     namedAxes =
         axesAreProperties ? columns.byAxis().values().stream().distinct().toList() : List.of();
@@ -123,11 +130,11 @@ final class GeoJsonChunkReader implements ChunkReader {
       throw refusal(
           "it is cut off or not JSON: " + quote(String.valueOf(bad.getOriginalMessage())));
     }
-    if (header.weightSlot() >= 0 && rows.rowCount() > 0 && !hasSeenWeight) {
+    if (rows.rowCount() > 0 && !unseen.isEmpty()) {
       close();
       throw refusal(
           "none of its first %,d points has the property %s"
-              .formatted(rows.rowCount(), quote(properties.getLast())));
+              .formatted(rows.rowCount(), quote(unseen.iterator().next())));
     }
     return Optional.of(new RawChunk(nextChunkNumber++, text.takeBytesRead(), () -> rows));
   }
@@ -281,7 +288,14 @@ final class GeoJsonChunkReader implements ChunkReader {
     for (int column = 0; column < slots.length; column++) {
       int slot = header.slotByColumn()[column];
       JsonNode value = valueOf(column, position, feature);
-      slots[slot] = slot == header.weightSlot() ? weight(value) : number(value);
+      if (slot >= header.space().axes() && !value.isMissingNode()) {
+        unseen.remove(nameOf(column));
+      }
+      if (slot == header.dateSlot()) {
+        slots[slot] = value.isMissingNode() || value.isNull() ? Days.NONE : header.parseDay(written(value), line);
+      } else {
+        slots[slot] = slot == header.weightSlot() ? weight(value) : number(value);
+      }
     }
     positions(rows).resolve(system, slots);
     for (int column = 0; column < slots.length; column++) {
@@ -304,12 +318,12 @@ final class GeoJsonChunkReader implements ChunkReader {
   }
 
   private boolean hasWeight(JsonNode feature) {
-    return header.weightSlot() >= 0
-        && weight(feature.path("properties").path(properties.getLast())) != ColumnHeader.NO_WEIGHT;
+    Optional<String> given = options.columns().weight().filter(name -> weight(feature.path("properties").path(name)) != ColumnHeader.NO_WEIGHT);
+    given.ifPresent(unseen::remove);
+    return given.isPresent();
   }
 
-  private double weight(JsonNode value) {
-    hasSeenWeight |= !value.isMissingNode();
+  private static double weight(JsonNode value) {
     return value.isMissingNode() || value.isNull() || written(value).isBlank()
         ? ColumnHeader.NO_WEIGHT
         : number(value);

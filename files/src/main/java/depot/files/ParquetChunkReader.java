@@ -1,5 +1,13 @@
 package depot.files;
 
+import java.time.LocalDateTime;
+import java.time.Instant;
+import depot.geometry.Days;
+import depot.formats.DateFormat;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.nio.ByteBuffer;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static depot.formats.BadInputException.quote;
 
 import depot.formats.BadInputException;
@@ -33,6 +41,13 @@ final class ParquetChunkReader implements ChunkReader {
   private static final int CHUNK_ROWS = 131_072;
 
   private static final int DECODER_THREADS = 2;
+
+  private static final int SECONDS_PER_DAY = 86_400;
+
+  /// Spark's timestamps: the nanoseconds of the day, and then the Julian day.
+  private static final int INT96_BYTES = 12;
+
+  private static final long JULIAN_DAY_OF_1970 = 2_440_588;
 
   /// Hardwood logs to stderr which decoders it chose. A logger keeps its level only while it is
   /// held.
@@ -172,7 +187,11 @@ final class ParquetChunkReader implements ChunkReader {
   private void add(RowReader row, double[] slots, ParsedRows parsed, PositionResolver positions) {
     for (int slot = 0; slot < slots.length; slot++) {
       Object value = schema.fields().get(slot).valueIn(row);
-      slots[slot] = slot == header().weightSlot() ? weight(value) : ParquetField.number(value);
+      if (slot == header().dateSlot()) {
+ slots[slot] = day(value);
+ } else {
+ slots[slot] = slot == header().weightSlot() ? weight(value) : ParquetField.number(value);
+ }
     }
     if (schema.xyColumns().size() == 2) {
       requireAgreementWithXy(row, slots, positions);
@@ -205,6 +224,20 @@ final class ParquetChunkReader implements ChunkReader {
       List<String> values = schema.textFields().stream().map(field -> field.textIn(row)).toList();
       parsed.addText(new RowText(textNames, values, coordinateNames));
     }
+  }
+
+  /// A timestamp of Parquet keeps no zone, so its day is the one that it is stored with.
+  private int day(@Nullable Object value) {
+    return switch (value) {
+      case null -> Days.NONE;
+      case LocalDate date -> DateFormat.checked(date.toEpochDay());
+      case LocalDateTime time -> day(time.toLocalDate());
+      case Instant time -> DateFormat.checked(Math.floorDiv(time.getEpochSecond(), SECONDS_PER_DAY));
+      case byte[] int96 when int96.length == INT96_BYTES ->
+          DateFormat.checked(ByteBuffer.wrap(int96).order(LITTLE_ENDIAN).getInt(Long.BYTES) - JULIAN_DAY_OF_1970);
+      case Double number when Double.isFinite(number) -> day(BigDecimal.valueOf(number).toPlainString());
+      default -> header().parseDay(value.toString(), rowsRead);
+    };
   }
 
   private static double weight(@Nullable Object value) {

@@ -67,6 +67,14 @@ record ParquetField(String name, ColumnSchema column, int ordinate) {
     };
   }
 
+  /// Whether its type can hold dates, if only as text or numbers.
+  boolean mayHoldDates() {
+    return isNumeric()
+        || column.type() == PhysicalType.INT96
+        || column.logicalType() instanceof LogicalType.DateType
+        || column.logicalType() instanceof LogicalType.TimestampType;
+  }
+
   String textIn(StructAccessor row) {
     Object value = valueIn(row);
     return value instanceof byte[] bytes

@@ -87,10 +87,12 @@ record ParquetProjection(
             .sorted(Comparator.comparingInt(field -> header.slotByColumn()[field]))
             .map(all::get)
             .toList();
-    for (ParquetField field : fields) {
-      if (!field.isNumeric()) {
+    for (int slot = 0; slot < fields.size(); slot++) {
+      ParquetField field = fields.get(slot);
+      boolean isDate = slot == header.dateSlot();
+      if (!(isDate ? field.mayHoldDates() : field.isNumeric())) {
         throw new BadInputException(
-            source, "the column %s is not of a type for numbers".formatted(quote(field.name())));
+            source, "the column %s is not of a type for %s".formatted(quote(field.name()), isDate ? "dates" : "numbers"));
       }
     }
     List<ParquetField> textFields = keepText ? textFields(file, all, fields) : List.of();

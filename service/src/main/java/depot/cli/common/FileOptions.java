@@ -1,5 +1,6 @@
 package depot.cli.common;
 
+import depot.formats.DateSource;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.files.DropFile;
 import depot.files.DropFiles;
@@ -50,7 +51,10 @@ public final class FileOptions {
       @Nullable String columns,
       @Nullable String partitionColumn,
       @Nullable String countColumn,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String weightColumn) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String weightColumn,
+@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dateColumn,
+@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dateFormat,
+@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String date) {}
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
@@ -81,6 +85,15 @@ public final class FileOptions {
       description =
           "The column with each row's weight, such as parcels or kilograms, to a thousandth (default: a drop weighs 1).")
   private @Nullable String weight;
+
+  @Option(names = "--date-column", paramLabel = "NAME", description = "The column with each row's date or timestamp (default: drops have no date).")
+  private @Nullable String dateColumn;
+
+  @Option(names = "--date-format", paramLabel = "PATTERN", description = "How those are written, if that is ambiguous: such as dd/MM/yyyy, or excel, epoch-days, epoch-seconds or epoch-millis.")
+  private @Nullable String dateFormat;
+
+  @Option(names = "--date", paramLabel = "DAY", description = "In place of a column: the day of every row, such as 2026-12-31.")
+  private @Nullable String date;
 
   @Option(
       names = "--rejects",
@@ -148,7 +161,7 @@ public final class FileOptions {
   public ColumnMapping columns() {
     return ColumnMapping.parse(coordinates, Optional.ofNullable(partition))
         .withCount(Optional.ofNullable(count))
-        .withWeight(Optional.ofNullable(weight));
+        .withWeight(Optional.ofNullable(weight)).withDates(DateSource.of(Optional.ofNullable(dateColumn), Optional.ofNullable(dateFormat), Optional.ofNullable(date)));
   }
 
   /// Reads a table of sites in order: by `--columns` if it has those, and otherwise by the usual
@@ -217,7 +230,7 @@ public final class FileOptions {
     if (!siteCounts.isEmpty()
         && partition == null
         && count == null
-        && weight == null
+        && weight == null && columns().dates().equals(DateSource.NONE)
         && !limits.statesRows()) {
       if (rejects != null) {
         InputPaths.requireNotAnInput(command, "--rejects", rejects);
@@ -228,7 +241,7 @@ public final class FileOptions {
       }
     } else if (!columns().equals(ColumnMapping.DEFAULT) || rejects != null || limits.statesRows()) {
       throw new IllegalArgumentException(
-          "--columns, --partition-column, --count-column, --weight-column, --rejects and --rows are for files, not for --url");
+          "--columns, --partition-column, --count-column, --weight-column, --date-column, --date, --rejects and --rows are for files, not for --url");
     }
   }
 
@@ -242,7 +255,7 @@ public final class FileOptions {
     if (!paths.isEmpty() && !columns().equals(ColumnMapping.DEFAULT)) {
       JsonMapper.shared()
           .writeValue(
-              note, new SavedColumns(namesOf(paths), coordinates, partition, count, weight));
+              note, new SavedColumns(namesOf(paths), coordinates, partition, count, weight, dateColumn, dateFormat, date));
     }
   }
 
@@ -260,6 +273,9 @@ public final class FileOptions {
       partition = saved.partitionColumn();
       count = saved.countColumn();
       weight = saved.weightColumn();
+ dateColumn = saved.dateColumn();
+ dateFormat = saved.dateFormat();
+ date = saved.date();
       announce(note, terminal);
     }
   }
@@ -268,7 +284,7 @@ public final class FileOptions {
   /// columns that they have, unless an option names another.
   public DropFiles withColumnsOfPlan(DropFiles files, Path planDirectory, Terminal terminal) {
     Path note = planDirectory.resolve(PlanFiles.COLUMNS);
-    if (!Files.exists(note) || (!coordinates.isEmpty() && partition != null)) {
+    if (!Files.exists(note) ) {
       return files;
     }
     SavedColumns saved = readNote(note);
@@ -283,6 +299,12 @@ public final class FileOptions {
         && files.anyHas(ColumnMapping.parse(coordinates, Optional.of(saved.partitionColumn())))) {
       partition = saved.partitionColumn();
     }
+    if (columns().dates().equals(DateSource.NONE)
+        && saved.dateColumn() != null
+        && files.anyHas(columns().withDates(DateSource.of(Optional.of(saved.dateColumn()), Optional.ofNullable(saved.dateFormat()), Optional.empty())))) {
+      dateColumn = saved.dateColumn();
+      dateFormat = saved.dateFormat();
+    }
     if (!columns().equals(files.columns())) {
       announce(note, terminal);
     }
@@ -295,7 +317,10 @@ public final class FileOptions {
         (coordinates.isEmpty() ? "" : " --columns " + BadInputException.quote(coordinates))
             + (partition == null ? "" : " --partition-column " + BadInputException.quote(partition))
             + (count == null ? "" : " --count-column " + BadInputException.quote(count))
-            + (weight == null ? "" : " --weight-column " + BadInputException.quote(weight));
+            + (weight == null ? "" : " --weight-column " + BadInputException.quote(weight))
+ + (dateColumn == null ? "" : " --date-column " + BadInputException.quote(dateColumn))
+ + (dateFormat == null ? "" : " --date-format " + BadInputException.quote(dateFormat))
+ + (date == null ? "" : " --date " + BadInputException.quote(date));
     terminal.result(
         "Reading the columns that the plan read, as noted in %s:%s. If you mean others, give them"
             .formatted(note, options));
@@ -306,7 +331,7 @@ public final class FileOptions {
       SavedColumns saved = JsonMapper.shared().readValue(note, SavedColumns.class);
       // Earlier releases also noted the columns of a table of sites, with no files of drops.
       return saved == null || List.of().equals(saved.files())
-          ? new SavedColumns(null, null, null, null, null)
+          ? new SavedColumns(null, null, null, null, null, null, null, null)
           : saved;
     } catch (JacksonException bad) {
       throw new BadInputException(note.toString(), "it is damaged; delete it, and give --columns");

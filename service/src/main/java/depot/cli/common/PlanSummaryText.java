@@ -207,10 +207,11 @@ public final class PlanSummaryText {
     if (!scope.hasAllPartitions()) {
       lines.add("ONLY the partitions " + scope.only());
     }
-    if (scope.hasArea()) {
-      lines.add(
-          "LEFT OUT by the polygons: %s in %s"
-              .formatted(
+    if (scope.window().filters()) {
+      lines.add("WINDOW: " + scope.window());
+    }
+    if (scope.filters()) {
+      lines.add("LEFT OUT by the %s: %s in %s".formatted(!scope.hasArea() ? "window" : scope.window().filters() ? "window and the polygons" : "polygons",
                   count(plan.dropsLeftOut(), "drop"), count(plan.leftOut().size(), "partition")));
     }
     return lines;

@@ -1,5 +1,8 @@
 package depot.cli.plans;
 
+import depot.geometry.Days;
+import depot.plan.DateWindow;
+import depot.query.DayFilter;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
@@ -160,6 +163,7 @@ public final class AssignCommand implements Callable<Integer> {
     private final List<String> columns;
     private final Scope scope;
     private final Area area;
+ private final DayFilter days;
     private final AuditRequest audit;
     private final boolean mayLeaveOut;
     private final boolean hasCodes;
@@ -172,7 +176,8 @@ public final class AssignCommand implements Callable<Integer> {
       this.columns = columns;
       this.scope = plan.question().scope();
       this.area = new Area(plan.space(), scope.within(), scope.exclude());
-      this.audit = AuditRequest.counting(plan.sites());
+      this.days = DayFilter.of(plan.space(), scope.window());
+ this.audit = AuditRequest.counting(plan.sites());
       this.mayLeaveOut = !scope.equals(Scope.EVERYTHING) || !plan.complete();
       this.hasCodes = plan.labels().stream().anyMatch(label -> !label.code().isEmpty());
     }
@@ -210,7 +215,7 @@ public final class AssignCommand implements Callable<Integer> {
         int partition = chunk.partitions()[drop];
         if (!scope.includes(partition)
             || plan.missing().contains(partition)
-            || !area.contains(drops.coordinates(), drops.offset(drop))) {
+            || !area.contains(drops.coordinates(), drops.offset(drop)) || isOutsideWindow(chunk.drops().day(drop))) {
           leftOut++;
           fields.addAll(added("", "", "true", ""));
         } else {
@@ -224,6 +229,11 @@ public final class AssignCommand implements Callable<Integer> {
         }
         csv.writeRecord(fields);
       }
+    }
+
+    /// A row without a date may be a new order, and gets a site unless the plan excluded such.
+    private boolean isOutsideWindow(int day) {
+      return day == Days.NONE ? scope.window().undated() == DateWindow.Undated.EXCLUDE : !days.passes(day);
     }
 
     String summary() {

@@ -1,5 +1,9 @@
 package depot.cli.plans;
 
+import depot.plan.Plan;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import depot.plan.DateWindow;
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.RuleJson;
@@ -48,8 +52,10 @@ final class ExpectedQuestion {
   }
 
   /// How a plan's question differs from the options that were given. Order and repeats are ignored.
-  /// The options of a scope go together: with any of them, the others count as empty.
-  List<String> differencesFrom(Question asked) {
+  /// The partitions and polygons go together: with any of them, the others count as empty. So do
+  /// the options of a window.
+  List<String> differencesFrom(Plan plan) {
+ Question asked = plan.question();
     var faults = new ArrayList<String>();
     Siting siting = ownSiting == null ? asked.siting() : ownSiting;
     if (siting instanceof Siting.Among own && asked.siting() instanceof Siting.Among stated) {
@@ -61,7 +67,10 @@ final class ExpectedQuestion {
       compare("fixed depots", "--fixed", asked.fixedIn(ownFixed.space()), ownFixed, faults);
     }
     Scope own = ownScope;
-    if (!own.equals(Scope.EVERYTHING)) {
+    if (!own.window().equals(DateWindow.ALL_TIME) && !mayHaveBecome(own.window(), plan)) {
+      faults.add("the plan's window is %s, not %s".formatted(asked.scope().window(), own.window()));
+    }
+    if (!service.scope().isEmpty()) {
       compare("partitions", "--only", asked.scope().only(), own.only(), faults);
       compare("polygons", "--within", asked.scope().within(), own.within(), faults);
       compare("polygons", "--exclude", asked.scope().exclude(), own.exclude(), faults);
@@ -71,6 +80,12 @@ final class ExpectedQuestion {
       faults.add("the plan was not asked with exactly the rules " + RuleJson.text(rules));
     }
     return faults;
+  }
+
+  /// `--last` became a date on the day of the question, in some time zone.
+  private static boolean mayHaveBecome(DateWindow own, Plan plan) {
+    LocalDate issued = LocalDate.ofInstant(plan.issuedAt(), ZoneOffset.UTC);
+    return issued.minusDays(1).datesUntil(issued.plusDays(2)).map(own::askedOn).anyMatch(plan.question().scope().window()::equals);
   }
 
   /// The options that would check the parts of a question that were taken from the plan itself.
@@ -87,6 +102,9 @@ final class ExpectedQuestion {
     }
     if (service.scope().isEmpty() && !asked.scope().exclude().isEmpty()) {
       options.add("--exclude");
+    }
+    if (ownScope.window().equals(DateWindow.ALL_TIME) && asked.scope().window().filters()) {
+      options.add("the options of its window");
     }
     if (service.rules().equals(ServiceRules.DEFAULT)
         && !asked.rules().equals(ServiceRules.DEFAULT)) {

@@ -1,5 +1,7 @@
 package depot.cli.plans;
 
+import java.time.LocalDate;
+import java.time.ZoneId;
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
@@ -54,12 +56,12 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
               checkSpace.accept(drops.space());
               question.requireCompatible(drops.space(), expected);
               if (asked.isEmpty() || asked.contains(partition)) {
-                accumulators.computeIfAbsent(partition, _ -> new SegmentAccumulator()).add(drops);
+                accumulators.computeIfAbsent(partition, _ -> new SegmentAccumulator()).add(scope.window().filters() ? drops : drops.undated());
               }
             });
     reading.requireFewRejects(_ -> true);
     scope.requireAmong(accumulators.keySet());
-    return plan(question, space, accumulators);
+    return plan(question.askedOn(LocalDate.now(ZoneId.systemDefault())), space, accumulators);
   }
 
   private boolean hasPartitionColumn() {

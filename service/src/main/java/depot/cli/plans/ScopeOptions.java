@@ -35,7 +35,10 @@ final class ScopeOptions {
 
   @Mixin private PolygonFiles polygons = new PolygonFiles();
 
-  boolean isEmpty() {
+  @Mixin private WindowOptions window = new WindowOptions();
+
+ /// Whether no partitions and no polygons are given.
+ boolean isEmpty() {
     return only.isEmpty() && within.isEmpty() && exclude.isEmpty();
   }
 
@@ -43,6 +46,6 @@ final class ScopeOptions {
     return new Scope(
         PartitionRanges.parse("--only", only, MAX_PARTITIONS),
         polygons.read(within, reader),
-        polygons.read(exclude, reader));
+        polygons.read(exclude, reader), window.window());
   }
 }

@@ -89,7 +89,7 @@ public final class VerifyCommand implements Callable<Integer> {
     } catch (BadInputException malformed) {
       return reject(List.of(String.valueOf(malformed.getMessage())), terminal);
     }
-    var faults = new ArrayList<>(expected.differencesFrom(plan.question()));
+    var faults = new ArrayList<>(expected.differencesFrom(plan));
     var notes = new ArrayList<String>();
     if (source instanceof ClusterPlanSource cluster) {
       PlanFreshnessCheck check = PlanFreshnessCheck.of(plan, cluster.connection(), threads);

@@ -1,0 +1,269 @@
+package depot.formats;
+
+import java.util.regex.Matcher;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.regex.Pattern;
+import java.util.Locale;
+import depot.geometry.Days;
+import java.util.Map;
+import java.time.ZoneOffset;
+import java.time.Month;
+import java.time.DateTimeException;
+import java.text.ParsePosition;
+import java.time.format.DateTimeFormatter;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.time.ZonedDateTime;
+import java.time.LocalDate;
+import java.time.format.ResolverStyle;
+import java.time.YearMonth;
+import static depot.formats.BadInputException.quote;
+
+/// How the dates of drops are written. By default it reads those of warehouses and spreadsheets,
+/// such as `2026-03-04`, `20260304`, `4.3.2026`, `04-MAR-26` or `March 4, 2026`. A time of day and
+/// a zone may follow, and are ignored: the day is the one that was written.
+public final class DateFormat {
+  public static final DateFormat USUAL = new DateFormat("", null, Order.UNKNOWN);
+
+  /// In place of a day: the text is no date.
+  public static final int BAD = -1;
+
+  /// In place of a day: it can be read in two ways, and so can others like it.
+  public static final int AMBIGUOUS = -2;
+
+  private static final String TIME =
+      "(?:(?:[T:_]|,? +(?:at )?)\\d{1,2}(?:[:.]?\\d\\d){0,2}(?:[.,]\\d+)?(?:\\h*[-+/\\[\\]():\\w]+){0,3}+)?";
+  private static final Pattern ONLY_TIME = Pattern.compile(TIME);
+  private static final Pattern YEAR_FIRST = withTime("(\\d{4})([-/.])(\\d\\d?)\\2(\\d\\d?)Z?");
+  private static final Pattern COMPACT = withTime("(\\d{4})(\\d\\d)(\\d\\d)(?:\\d{6}|\\.0)?");
+  private static final Pattern YEAR_LAST = withTime("(\\d\\d?)([-/.]) ?(\\d\\d?)\\2 ?(\\d{4})");
+  private static final String WEEKDAY = "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?";
+  private static final Pattern DAY_AND_NAME = withTime(WEEKDAY + "(\\d\\d?)[- /]?([a-z]{3,9})[- /]?(\\d{4}|\\d\\d)");
+  private static final Pattern NAME_AND_DAY = withTime(WEEKDAY + "([a-z]{3,9})\\.? (\\d\\d?),? (\\d{4})");
+
+  /// A year of two digits, or a number of days or seconds since some day.
+  private static final Pattern UNDECIDABLE = withTime("(?:\\d\\d?([-/.])\\d\\d?\\1\\d\\d|(?:\\d{5}|\\d{9,10}|\\d{12,13})(?:[.,]\\d+)?)");
+
+  private static final int ISO_CHARS = "2026-03-04".length();
+  private static final int MAX_CHARS = 80;
+  private static final int EXCEL_DAY_OF_1970 = 25_569;
+
+  /// The formats that are numbers, each with its units in a day.
+  private static final Map<String, Double> UNITS_PER_DAY =
+      Map.of("excel", 1.0, "epoch-days", 1.0, "epoch-seconds", 86_400.0, "epoch-millis", 86_400e3);
+
+  private static final Map<String, String> STRFTIME =
+      Map.of("Y", "yyyy", "y", "yy", "m", "MM", "d", "dd", "e", "d", "b", "MMM", "B", "MMMM", "H", "HH", "M", "mm", "S", "ss");
+
+  /// Of the first two numbers in a date such as `03/04/2026`.
+  private enum Order {
+    UNKNOWN,
+    DAY_FIRST,
+    MONTH_FIRST
+  }
+
+  private final String name;
+  private final @Nullable DateTimeFormatter formatter;
+  private final Order order;
+
+  private DateFormat(String name, @Nullable DateTimeFormatter formatter, Order order) {
+    this.name = name;
+    this.formatter = formatter;
+    this.order = order;
+  }
+
+  private static Pattern withTime(String date) {
+    return Pattern.compile(date + TIME, Pattern.CASE_INSENSITIVE);
+  }
+
+  /// @param pattern such as `dd/MM/yyyy`, `MM/DD/YY` or `%d.%m.%Y`; or `excel`, `epoch-days`,
+  ///   `epoch-seconds` or `epoch-millis`
+  public static DateFormat of(String pattern) {
+    if (UNITS_PER_DAY.containsKey(pattern)) {
+      return new DateFormat(pattern, null, Order.UNKNOWN);
+    }
+    var refusal = new IllegalArgumentException(
+        "a date format has a day, a month and a year, as dd/MM/yyyy has, or is excel, epoch-days, epoch-seconds or epoch-millis; not " + quote(pattern));
+    if (pattern.length() > MAX_CHARS) {
+      throw refusal;
+    }
+    try {
+      DateTimeFormatter formatter =
+          new DateTimeFormatterBuilder().parseCaseInsensitive().parseLenient()
+              .appendPattern(inJavaLetters(pattern))
+              .toFormatter(Locale.ENGLISH)
+              .withResolverStyle(ResolverStyle.STRICT);
+      var sample = ZonedDateTime.of(2026, 11, 23, 14, 35, 46, 0, ZoneOffset.UTC);
+      if (LocalDate.parse(formatter.format(sample), formatter).equals(sample.toLocalDate())) {
+        return new DateFormat(pattern, formatter, Order.UNKNOWN);
+      }
+    } catch (IllegalArgumentException | DateTimeException cause) {
+      refusal.addSuppressed(cause);
+    }
+    throw refusal;
+  }
+
+  /// SQL and spreadsheets write `DD/MM/YYYY` or `dd/mm/yyyy`, which mean other things to Java.
+  private static String inJavaLetters(String pattern) {
+    char[] letters = Pattern.compile("%-?(.)").matcher(pattern).replaceAll(code -> STRFTIME.getOrDefault(code.group(1), "#")).toCharArray();
+    boolean hasMonth = new String(letters).contains("M");
+    boolean quoted = false;
+    boolean inTime = false;
+    for (int at = 0; at < letters.length; at++) {
+      quoted ^= letters[at] == '\'';
+      if (!quoted) {
+        inTime |= letters[at] == 'H' || letters[at] == 'h';
+        letters[at] =
+            switch (letters[at]) {
+              case 'Y', 'y' -> 'u';
+              case 'D' -> 'd';
+              case 'm' -> hasMonth || inTime ? 'm' : 'M';
+              default -> letters[at];
+            };
+      }
+    }
+    return new String(letters);
+  }
+
+  /// The same for a file that has these dates, of which one such as `13/04/2026` may show that the
+  /// day comes first in all.
+  DateFormat seeing(Stream<String> dates) {
+    Order shown = dates.map(text -> YEAR_LAST.matcher(text.strip())).filter(Matcher::matches)
+            .map(DateFormat::orderOf).filter(it -> it != Order.UNKNOWN).findFirst().orElse(Order.UNKNOWN);
+    return new DateFormat(name, formatter, shown);
+  }
+
+  private static Order orderOf(Matcher yearLast) {
+    int year = number(yearLast, 4);
+    boolean dayFirst = dayOf(year, number(yearLast, 3), number(yearLast, 1)) != BAD;
+    boolean monthFirst = dayOf(year, number(yearLast, 1), number(yearLast, 3)) != BAD;
+    return dayFirst == monthFirst ? Order.UNKNOWN : dayFirst ? Order.DAY_FIRST : Order.MONTH_FIRST;
+  }
+
+  /// The same as [#parse(String)], and with no garbage for the usual `2026-03-04`.
+  int parse(char[] text, int offset, int length) {
+    if (name.isEmpty() && length >= ISO_CHARS && text[offset + 4] == '-' && text[offset + 7] == '-'
+        && (length == ISO_CHARS
+            || (length >= "2026-03-04T05:06".length() && (text[offset + 10] == 'T' || text[offset + 10] == ' ') && text[offset + 13] == ':'))) {
+      int day = dayOf(digits(text, offset, 4), digits(text, offset + 5, 2), digits(text, offset + 8, 2));
+      if (day != BAD) {
+        return day;
+      }
+    }
+    return parse(new String(text, offset, length));
+  }
+
+  /// 0 unless they are all digits.
+  private static int digits(char[] text, int offset, int count) {
+    int value = 0;
+    for (int at = offset; at < offset + count; at++) {
+      if (text[at] < '0' || text[at] > '9') {
+        return 0;
+      }
+      value = 10 * value + text[at] - '0';
+    }
+    return value;
+  }
+
+  /// A [day][Days], which is [Days#NONE] for a blank or a null; or [#BAD] or [#AMBIGUOUS].
+  public int parse(String written) {
+    String text = written.strip();
+    if (CsvGeometryColumns.isNull(text) || text.equals("NaT")) {
+      return Days.NONE;
+    } else if (text.length() > MAX_CHARS) {
+      return BAD;
+    } else if (formatter != null) {
+      return byPattern(text, formatter);
+    }
+    Double units = UNITS_PER_DAY.get(name);
+    if (units == null) {
+      return byShape(text);
+    }
+    double number = CsvRowParser.parseDecimal(text.replace(',', '.').toCharArray(), 0, text.length());
+    return checked((long) Math.floor(number / units) - (name.equals("excel") ? EXCEL_DAY_OF_1970 : 0));
+  }
+
+  private static int byPattern(String text, DateTimeFormatter formatter) {
+    try {
+      var end = new ParsePosition(0);
+      LocalDate date = LocalDate.from(formatter.parse(text, end));
+      return ONLY_TIME.matcher(text.substring(end.getIndex())).matches() ? checked(date.toEpochDay()) : BAD;
+    } catch (DateTimeException _) {
+      return BAD;
+    }
+  }
+
+  private int byShape(String text) {
+    Matcher date = YEAR_FIRST.matcher(text);
+    if (date.matches()) {
+      return dayOf(number(date, 1), number(date, 3), number(date, 4));
+    } else if (date.usePattern(YEAR_LAST).matches()) {
+      return byOrder(date);
+    } else if (date.usePattern(COMPACT).matches()) {
+      return dayOf(number(date, 1), number(date, 2), number(date, 3));
+    } else if (date.usePattern(DAY_AND_NAME).matches()) {
+      int year = number(date, 3);
+      int century = date.group(3).length() > 2 ? 0 : year < 70 ? 2000 : 1900;
+      return dayOf(century + year, monthNamed(date.group(2)), number(date, 1));
+    } else if (date.usePattern(NAME_AND_DAY).matches()) {
+      return dayOf(number(date, 3), monthNamed(date.group(1)), number(date, 2));
+    }
+    return UNDECIDABLE.matcher(text).matches() ? AMBIGUOUS : BAD;
+  }
+
+  /// No country that writes dots puts the month first.
+  private int byOrder(Matcher date) {
+    Order own = orderOf(date);
+    Order expected = order == Order.UNKNOWN && date.group(2).equals(".") ? Order.DAY_FIRST : order;
+    int dayFirst = dayOf(number(date, 4), number(date, 3), number(date, 1));
+    int monthFirst = dayOf(number(date, 4), number(date, 1), number(date, 3));
+    if (own != Order.UNKNOWN && expected != Order.UNKNOWN && own != expected) {
+      return AMBIGUOUS;
+    }
+    return switch (own == Order.UNKNOWN ? expected : own) {
+      case DAY_FIRST -> dayFirst;
+      case MONTH_FIRST -> monthFirst;
+      case UNKNOWN -> dayFirst == monthFirst ? dayFirst : AMBIGUOUS;
+    };
+  }
+
+  private static int number(Matcher date, int group) {
+    return Integer.parseInt(date.group(group));
+  }
+
+  /// 0 unless it begins the English name of one.
+  private static int monthNamed(String name) {
+    String start = name.toUpperCase(Locale.ROOT);
+    return Stream.of(Month.values()).filter(month -> month.name().startsWith(start)).mapToInt(Month::getValue).sum();
+  }
+
+  private static int dayOf(int year, int month, int day) {
+    return month >= 1 && month <= 12 && YearMonth.of(year, month).isValidDay(day)
+        ? checked(LocalDate.of(year, month, day).toEpochDay())
+        : BAD;
+  }
+
+  /// The day that is so many after 1970-01-01, or [#BAD] if no drop may have it.
+  public static int checked(long day) {
+    return Days.isDay(day) ? (int) day : BAD;
+  }
+
+  /// Why a text is [#BAD] or [#AMBIGUOUS].
+  public String error(String text) {
+    if (parse(text) == AMBIGUOUS) {
+      return "the date %s is ambiguous, or unlike the others; say how dates are written with --date-format (over HTTP, dateFormat), such as dd/MM/yyyy, MM/dd/yy, excel or epoch-seconds".formatted(quote(text));
+    }
+    return "%s is not %s, written %s".formatted(quote(text), Days.RULE,
+        name.isEmpty() ? "like 2026-12-31 or as --date-format says" : "as " + quote(name));
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof DateFormat that && name.equals(that.name) && order == that.order;
+  }
+
+  @Override
+  public int hashCode() {
+    return name.hashCode();
+  }
+}
