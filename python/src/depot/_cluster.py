@@ -1,6 +1,7 @@
 """Saving drops and asking for plans."""
 
 import contextlib
+import datetime
 import functools
 import os
 import re
@@ -26,7 +27,7 @@ _CODE_HEADER = re.compile(
 _BATCH_ROWS = 65_536
 _BATCHES_IN_FLIGHT = 8
 _LOAD_ID_HEX_DIGITS = 32
-_FORMAT_LEVEL_OF_WEIGHTS = 5
+_LEVEL_OF_COLUMNS = 5
 _BULK_TIMEOUT_SECONDS = 60.0
 # A node answers a poll within a quarter of a second, unless it is paused.
 _POLL_TIMEOUT_SECONDS = 3.0
@@ -66,18 +67,20 @@ class Cluster:
     def status(self):
         return self._connection.json("GET", "/v1/status")
 
-    def ingest(self, drops, partition, load=None, columns=None, progress=None, weights=None):
+    def ingest(self, drops, partition, load=None, columns=None, progress=None, weights=None, dates=None):
         """Saves drops as one load of a partition, and returns how many rows were new.
 
         A load counts once, so after any failure call this again. `load` is its id, by default a
         hash of the rows, the same that `depot ingest` gives a file of them. `columns` names a data
         frame's coordinates, latitude first. `progress` gets the rows saved and the rows in all.
-        `weights` names a frame's column of weights, or has one for each row.
+        `weights` names a frame's column of weights, or has one for each row. So does `dates`, which
+        may also be one date for all.
         """
         objections = []
         array = _points.to_array(drops, self.space, columns, objections.append)
         thousandths = _points.to_thousandths(drops, weights, len(array))
-        sha256 = _points.hash_rows(array, thousandths)
+        days = _points.to_days(drops, dates, len(array))
+        sha256 = _points.hash_rows(array, thousandths, days)
         load = sha256[:_LOAD_ID_HEX_DIGITS] if load is None else load
         path = f"/v1/partitions/{partition:d}/loads/{quote(load, safe='')}"
         manifest = {"rows": len(array), "batchRows": _BATCH_ROWS, "sha256": sha256}
@@ -90,8 +93,8 @@ class Cluster:
             )
         if objections and not self._has_load(partition, load, sha256):
             raise ValueError(objections[0])
-        if _points.is_weighted(thousandths):
-            self._require_weights()
+        if _points.is_weighted(thousandths) or days.any():
+            self._require_columns()
         own = {"partition": partition, "id": load, "rows": len(array), "savedRows": int}
         opened = self._connection.json("PUT", path, manifest, expect=own)
         if opened["savedRows"] == len(array):
@@ -100,11 +103,12 @@ class Cluster:
         sender = uuid.uuid4().hex
 
         def save(start):
-            rows = array[start : start + batch_rows]
+            batch = slice(start, start + batch_rows)
+            rows = array[batch]
             self._connection.json(
                 "PUT",
                 f"{path}/batches/{start // batch_rows}?sender={sender}",
-                _points.encode(rows, thousandths[start : start + batch_rows]),
+                _points.encode(rows, thousandths[batch], days[batch]),
                 {"Content-Type": _points.MEDIA_TYPE},
                 _BULK_TIMEOUT_SECONDS,
                 expect={"partition": partition, "version": int, "drops": len(rows)},
@@ -127,12 +131,12 @@ class Cluster:
             raise DepotError(detail, 409, {"detail": detail})
         return saved["rowsBySender"].get(sender, 0)
 
-    def _require_weights(self) -> None:
+    def _require_columns(self) -> None:
         """Otherwise a load would be opened, and every batch of it refused."""
         shape = self._connection.json("GET", "/v1/partitions", expect={"space": str})
-        if shape.get("formatLevel", 0) < _FORMAT_LEVEL_OF_WEIGHTS:
+        if shape.get("formatLevel", 0) < _LEVEL_OF_COLUMNS:
             detail = (
-                f"weights need format level {_FORMAT_LEVEL_OF_WEIGHTS}, and the cluster is below it;"
+                f"dates and weights need format level {_LEVEL_OF_COLUMNS}, and the cluster is below it;"
                 " nothing was sent. Upgrade or remove the nodes that 'depot status' shows at a lower level"
             )
             raise DepotError(detail, 409, {"detail": detail})
@@ -175,6 +179,8 @@ class Cluster:
     def _to_json(self, name, value):
         if name in _FIELDS_OF_POINTS and not isinstance(value, str):
             value = _points.to_array(value.sites if isinstance(value, Plan) else value, self.space)
+        if isinstance(value, (datetime.date, np.datetime64)):
+            return str(value)[: len("2026-12-31")]
         return value.tolist() if hasattr(value, "tolist") else value
 
     def _wait(self, path, progress, start):

@@ -1,5 +1,6 @@
 """Arrays and data frames as points of a space."""
 
+import datetime
 import hashlib
 import re
 import struct
@@ -22,6 +23,13 @@ _MAX_THOUSANDTHS = 400_000_000_000 * _UNIT
 _WEIGHT_ROUNDING_ERROR = 1e-6
 _MAX_WRITTEN_BINARY_PLACES = 6
 _PLACES_HEX_DIGITS = 32
+
+# Days count from 1970-01-01, which stands for none.
+_EPOCH = datetime.date(1970, 1, 1)
+_FIRST_DAY = (datetime.date(1971, 1, 1) - _EPOCH).days
+_LAST_DAY = (datetime.date(2099, 12, 31) - _EPOCH).days
+_ISO_DATE = re.compile(r"(\d{4}-\d\d-\d\d)([T ]\d\d.*)?")
+_GAPS = {"", "None", "nan", "NaT", "<NA>", "--"}
 
 MEDIA_TYPE = "application/vnd.depot.drops"
 
@@ -137,23 +145,61 @@ def _is_whole(values: np.ndarray) -> np.ndarray:
     return np.less_equal(np.abs(values - np.rint(values)), error)
 
 
+def to_days(drops: Any, dates: Any, rows: int) -> np.ndarray:
+    """Each drop's day, from a frame's column of that name, a sequence or one date. A gap gives 0."""
+    if dates is None:
+        return np.broadcast_to(np.int64(0), rows)
+    if isinstance(dates, str) and dates in list(getattr(drops, "columns", [])):
+        dates = drops[dates]
+    elif isinstance(dates, str) and not _ISO_DATE.fullmatch(dates):
+        raise ValueError(f"the drops have no column {dates!r}")
+    elif np.ndim(dates) == 0:
+        return np.broadcast_to(to_days(drops, [dates], 1), rows)
+    # A day is that of the timestamp's own zone, and numpy would take the day in UTC.
+    dtype = getattr(dates, "dtype", None)
+    zoned = getattr(dtype, "tz", None) or getattr(dtype, "time_zone", None)
+    given = np.asarray(list(dates), dtype=object) if zoned or np.ma.isMaskedArray(dates) else np.asarray(dates)
+    if given.shape != (rows,):
+        raise ValueError(f"expected a date for each of {rows} rows, not the shape {given.shape}")
+    if given.dtype.kind != "M":
+        given = np.array([_date_text(value) for value in given])
+    given = given.astype("datetime64[D]")
+    days = np.where(np.isnat(given), 0, given.astype(np.int64))
+    allowed = np.isnat(given) | ((days >= _FIRST_DAY) & (days <= _LAST_DAY))
+    if not allowed.all():
+        row = int(np.argmin(allowed))
+        raise ValueError(f"the date of row {row}, {given[row]}, is not from 1971 to 2099")
+    return days
+
+
+def _date_text(value: Any) -> str:
+    text = str(value).strip()
+    if text in _GAPS:
+        return "NaT"
+    if not (match := _ISO_DATE.fullmatch(text)):
+        raise ValueError(f"{text!r} is not a date such as 2026-12-31; convert it, as with pandas.to_datetime")
+    return match[1]
+
+
 def is_weighted(thousandths: np.ndarray) -> bool:
     return bool((thousandths != _UNIT).any())
 
 
-def hash_rows(array: np.ndarray, thousandths: np.ndarray) -> str:
+def hash_rows(array: np.ndarray, thousandths: np.ndarray, days: np.ndarray) -> str:
     """The hash of a load, whose first half depends on the places alone."""
     places = hashlib.sha256(array.astype(">f8", order="C").data).hexdigest()
-    rows = np.flatnonzero(thousandths != _UNIT)
+    rows, kinds = np.nonzero(np.column_stack([thousandths != _UNIT, days != 0]))
     if len(rows) == 0:
         return places
-    pairs = np.column_stack([rows, thousandths[rows]]).astype(">i8", order="C")
-    weights = hashlib.sha256(pairs.data).hexdigest()
-    return places[:_PLACES_HEX_DIGITS] + weights[:_PLACES_HEX_DIGITS]
+    values = np.where(kinds == 0, thousandths[rows], -days[rows])
+    pairs = np.column_stack([rows, values]).astype(">i8", order="C")
+    columns = hashlib.sha256(pairs.data).hexdigest()
+    return places[:_PLACES_HEX_DIGITS] + columns[:_PLACES_HEX_DIGITS]
 
 
-def encode(array: np.ndarray, thousandths: np.ndarray) -> bytes:
+def encode(array: np.ndarray, thousandths: np.ndarray, days: np.ndarray) -> bytes:
     """The binary form of a batch."""
     column = b"W\x08" + thousandths.astype("<i8").tobytes() if is_weighted(thousandths) else b""
+    column += b"D\x02" + days.astype("<u2").tobytes() if days.any() else b""
     header = struct.pack("<3sBBBI", b"DRP", 2 if column else 1, array.shape[1], 8, len(array))
     return header + array.astype("<f8").tobytes() + column

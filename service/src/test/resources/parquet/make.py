@@ -59,3 +59,11 @@ pq.write_table(pa.table({"lat": [1, 2, 3], "lon": [4, 5, 6], "double": [0.1, Non
                          "large": pa.array([200000.1, None, 1048576.1], pa.float32()),
                          "decimal": pa.array(["0.1", None, "12.3"]).cast(pa.decimal128(9, 3)),
                          "text": ["0.1", "", "12.3"]}), "weights.parquet")
+
+times = pa.array(["2026-03-04 23:30:00", None, "2026-12-31 00:00:00"]).cast(pa.timestamp("us"))
+dates = pa.table({"lat": [1, 2, 3], "lon": [4, 5, 6], "date": times.cast(pa.date32()), "local": times,
+                  "utc": times.cast(pa.timestamp("ms", "UTC")), "nanos": times.cast(pa.timestamp("ns")),
+                  "text": times.cast(pa.string()), "key": [20260304, None, 20261231]})
+pq.write_table(dates, "dates.parquet", store_schema=False)
+pq.write_table(dates.select(["lat", "lon", "nanos"]), "dates-int96.parquet", store_schema=False,
+               use_deprecated_int96_timestamps=True)

@@ -40,7 +40,7 @@ public final class PartitionClient {
   /// A page of drops as the bytes of a [Segment].
   public static final String SEGMENT_MEDIA_TYPE = "application/vnd.depot.segment";
 
-  /// A page of drops with fewer places is the last. One with so many links to the next.
+  /// A page of drops with fewer [rows][Segment#toDrops] is the last. Any other links to the next.
   public static final int PAGE_PLACES = 65_536;
 
   /// By then a paused leader has been replaced, and another node can do better.
@@ -84,14 +84,14 @@ public final class PartitionClient {
             polygons -> new Area(Space.named(shape.path("space").asString()), polygons, List.of()));
   }
 
-  /// Call it before opening a load of weighted drops, which would otherwise stay open and empty.
+  /// Call it before opening a load of weighted or dated drops, which would otherwise stay open and empty.
   ///
-  /// @throws IOException unless the cluster can store weights
-  public void requireWeights() throws IOException {
+  /// @throws IOException unless the cluster can store weights and dates
+ public void requireColumns() throws IOException {
     // A node of release 0.1 does not state the level.
     if (shapeJson().path("formatLevel").asInt(0) < FormatLevel.RELEASE_0_2) {
       throw new IOException(
-          "weights need format level %s, and the cluster is below it; nothing was sent. Upgrade or remove the nodes that 'depot status' shows at a lower level"
+          "dates and weights need format level %s, and the cluster is below it; nothing was sent. Upgrade or remove the nodes that 'depot status' shows at a lower level"
               .formatted(FormatLevel.RELEASE_0_2));
     }
   }
@@ -111,10 +111,10 @@ public final class PartitionClient {
     return save(partition, id, Drops.of(drops));
   }
 
-  /// The same for drops that may have weights, with one drop to a row. Other weights under the same
+  /// The same for drops that may have weights and dates, with one drop to a row. Others under the same
   /// id are other drops.
   ///
-  /// @throws ClusterException also with status 409 if the cluster is too old for weights
+  /// @throws ClusterException also with status 409 if the cluster is too old for them
   public BatchAcknowledgment save(int partition, String id, Drops drops) throws IOException {
     return put(
         partition, "/v1/partitions/%s/batches/%s".formatted(partition, pathSegment(id)), drops);
@@ -199,20 +199,12 @@ public final class PartitionClient {
       pages.accept(places);
       next = nextPage(page);
       version = page.headers().firstValueAsLong("Depot-Version").orElse(-1);
-      if (next.isEmpty() && (version < 0 || isFull(places))) {
+      if (next.isEmpty() && (version < 0 || places.toDrops().size() >= PAGE_PLACES)) {
         throw new IOException(
             "the page of drops from %s lacks a node's headers, so it may not be the last. Any proxy must pass on Link and Depot-Version"
                 .formatted(page.uri().getAuthority()));
       }
     }
     return version;
-  }
-
-  private static boolean isFull(Segment page) {
-    int places = 0;
-    for (PlaceCursor cursor = page.places(); cursor.next(); ) {
-      places++;
-    }
-    return places >= PAGE_PLACES;
   }
 }

@@ -1,5 +1,6 @@
 package depot.client;
 
+import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Weights;
@@ -13,19 +14,19 @@ import org.jspecify.annotations.Nullable;
 /// The SHA-256 of a load's rows: every coordinate in order, as a big-endian IEEE double, with -0.0
 /// as 0.0. Nothing else of the file counts. Not thread-safe.
 ///
-/// If any drop weighs other than 1, the hash's second half is instead the first half of another
-/// SHA-256: that of each such drop's number, from 0, and its thousandths, as big-endian longs. So
+/// If any drop weighs other than 1 or has a date, the hash's second half is instead the first half of another
+/// SHA-256: that of each such drop's number, from 0, and its thousandths or its day negated, as big-endian longs. A drop with both gives two such pairs, the weight's first. So
 /// the first half always says whether two loads have the same places.
 public final class RowHasher {
   private static final int BUFFER_BYTES = 4096;
 
   private final MessageDigest sha256 = newSha256();
-  private @Nullable MessageDigest weights;
+  private @Nullable MessageDigest columns;
   private long rows;
 
   /// The hashes of some rows, in hexadecimal.
   ///
-  /// @param ofPlaces what `whole` would be if every drop weighed 1
+  /// @param ofPlaces what `whole` would be if every drop weighed 1 and had no date
   public record Hashes(String whole, String ofPlaces) {}
 
   private static MessageDigest newSha256() {
@@ -52,19 +53,25 @@ public final class RowHasher {
         return;
       }
       int count = (int) Math.min(single.size(), maxRows - rows);
-      addWeights(single, count);
+      addColumns(single, count);
       addPlaces(single.places(), count);
       rows += count;
     }
   }
 
-  private void addWeights(Drops drops, int count) {
-    var pair = new byte[2 * Long.BYTES];
-    for (int row = 0; drops.isWeighted() && row < count; row++) {
+  private void addColumns(Drops drops, int count) {
+    var pairs = ByteBuffer.allocate(BUFFER_BYTES);
+    for (int row = 0; (drops.isWeighted() || drops.isDated()) && row < count; row++) {
       if (drops.weight(row) != Weights.UNIT) {
-        weights = weights == null ? newSha256() : weights;
-        ByteBuffer.wrap(pair).putLong(rows + row).putLong(drops.weight(row));
-        weights.update(pair);
+        pairs.putLong(rows + row).putLong(drops.weight(row));
+      }
+      if (drops.day(row) != Days.NONE) {
+        pairs.putLong(rows + row).putLong(-drops.day(row));
+      }
+      if (pairs.position() > 0 && (pairs.remaining() < 4 * Long.BYTES || row == count - 1)) {
+        columns = columns == null ? newSha256() : columns;
+        columns.update(pairs.flip());
+        pairs.clear();
       }
     }
   }
@@ -95,10 +102,9 @@ public final class RowHasher {
     String places = HexFormat.of().formatHex(sha256.digest());
     int half = LoadManifest.PLACES_HEX_DIGITS;
     return new Hashes(
-        weights == null
-            ? places
+        columns == null ? places
             : places.substring(0, half)
-                + HexFormat.of().formatHex(weights.digest()).substring(0, half),
+                + HexFormat.of().formatHex(columns.digest()).substring(0, half),
         places);
   }
 }

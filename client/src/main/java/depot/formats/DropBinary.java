@@ -1,5 +1,7 @@
 package depot.formats;
 
+import depot.geometry.Days;
+import java.time.LocalDate;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import depot.geometry.Drops;
@@ -13,12 +15,14 @@ import java.util.Arrays;
 ///
 /// ```
 /// block   = "DRP" format:1 axes:1 width:1 drops:4 (coordinate:width)* columns
-/// columns = nothing in format 1; in format 2, `weights`
+/// columns = nothing in format 1; in format 2, `weights`, `days` or both, in that order
 /// weights = 'W' width:1 (thousandths:width)*
+/// days    = 'D' 2 (day:2)*
 /// ```
 ///
 /// Coordinates go drop by drop, latitude first. Width 8 is an IEEE double, and width 4 a signed
-/// number of ten-millionths. A weight is a signed integer of either width.
+/// number of ten-millionths. A weight is a signed integer of either width. A day is the unsigned
+/// number of days since 1970-01-01, or 0 for none.
 public final class DropBinary {
   public static final String MEDIA_TYPE = "application/vnd.depot.drops";
   public static final int HEADER_BYTES = 10;
@@ -28,6 +32,7 @@ public final class DropBinary {
   private static final int PLAIN = MAGIC | 1 << 24;
   private static final int WITH_COLUMNS = MAGIC | 2 << 24;
   private static final byte WEIGHTS = 'W';
+ private static final byte DAYS = 'D';
   private static final int COLUMN_HEADER_BYTES = 2;
   private static final double UNITS_PER_ONE = 1e7;
 
@@ -38,7 +43,11 @@ public final class DropBinary {
   /// Empty if every drop weighs 1.
   private final ByteBuffer weights;
 
-  private DropBinary(Space space, ByteBuffer values, int width, ByteBuffer weights) {
+  /// Empty if no drop has a date.
+ private final ByteBuffer days;
+
+ private DropBinary(Space space, ByteBuffer values, int width, ByteBuffer weights, ByteBuffer days) {
+ this.days = days;
     this.weights = weights;
     this.space = space;
     this.values = values;
@@ -65,9 +74,15 @@ public final class DropBinary {
     long coordinateBytes = drops * axes * width;
     long length = coordinateBytes;
     long weightBytes = 0;
-    if (start == WITH_COLUMNS) {
+    if (start == WITH_COLUMNS && !beginsDays(bytes, HEADER_BYTES + length)) {
       weightBytes = drops * widthOfWeights(bytes, HEADER_BYTES + coordinateBytes);
       length += COLUMN_HEADER_BYTES + weightBytes;
+    }
+    long weightsEnd = HEADER_BYTES + length;
+    long dayBytes = 0;
+    if (start == WITH_COLUMNS && beginsDays(bytes, weightsEnd)) {
+      dayBytes = drops * Character.BYTES;
+      length += COLUMN_HEADER_BYTES + dayBytes;
     }
     if (length != bytes.remaining()) {
       throw new IllegalArgumentException(
@@ -78,7 +93,12 @@ public final class DropBinary {
         space,
         bytes.slice(HEADER_BYTES, (int) coordinateBytes).order(LITTLE_ENDIAN),
         width,
-        bytes.slice(bytes.limit() - (int) weightBytes, (int) weightBytes).order(LITTLE_ENDIAN));
+        bytes.slice((int) (weightsEnd - weightBytes), (int) weightBytes).order(LITTLE_ENDIAN),
+ bytes.slice(bytes.limit() - (int) dayBytes, (int) dayBytes).order(LITTLE_ENDIAN));
+  }
+
+  private static boolean beginsDays(ByteBuffer bytes, long at) {
+    return at + COLUMN_HEADER_BYTES <= bytes.limit() && bytes.get((int) at) == DAYS && bytes.get((int) at + 1) == Character.BYTES;
   }
 
   private static int widthOfWeights(ByteBuffer bytes, long at) {
@@ -86,7 +106,7 @@ public final class DropBinary {
     int width = begins ? bytes.get((int) at + 1) : 0;
     if (width != Integer.BYTES && width != Long.BYTES) {
       throw new IllegalArgumentException(
-          "in format 2, the coordinates are followed by 'W', a width of 4 or 8, and the weights");
+          "in format 2, the coordinates are followed by 'W', a width of 4 or 8, and the weights; or by 'D', 2 and the days; or by both");
     }
     return width;
   }
@@ -101,7 +121,7 @@ public final class DropBinary {
     return encode(Drops.of(drops));
   }
 
-  /// The same, in format 1 if every drop weighs 1.
+  /// The same, in format 1 if every drop weighs 1 and none has a date.
   ///
   /// @throws IllegalArgumentException if a row stands for several drops
   public static byte[] encode(Drops drops) {
@@ -111,11 +131,12 @@ public final class DropBinary {
     double[] coordinates = drops.places().coordinates();
     boolean narrow = areTenMillionths(coordinates);
     int width = narrow ? Integer.BYTES : Double.BYTES;
-    byte[] columns = columnsOf(drops);
+    byte[] weights = weightsOf(drops);
+ byte[] days = daysOf(drops);
     var bytes =
-        ByteBuffer.allocate(HEADER_BYTES + coordinates.length * width + columns.length)
+        ByteBuffer.allocate(HEADER_BYTES + coordinates.length * width + weights.length + days.length)
             .order(LITTLE_ENDIAN);
-    bytes.putInt(columns.length == 0 ? PLAIN : WITH_COLUMNS);
+    bytes.putInt(weights.length + days.length == 0 ? PLAIN : WITH_COLUMNS);
     bytes.put((byte) drops.space().axes()).put((byte) width).putInt(drops.size());
     for (double coordinate : coordinates) {
       if (narrow) {
@@ -124,10 +145,22 @@ public final class DropBinary {
         bytes.putDouble(coordinate + 0.0);
       }
     }
-    return bytes.put(columns).array();
+    return bytes.put(weights).put(days).array();
   }
 
-  private static byte[] columnsOf(Drops drops) {
+  private static byte[] daysOf(Drops drops) {
+    if (!drops.isDated()) {
+      return new byte[0];
+    }
+    var column = new byte[COLUMN_HEADER_BYTES + drops.size() * Character.BYTES];
+    ByteBuffer bytes = ByteBuffer.wrap(column).order(LITTLE_ENDIAN).put(DAYS).put((byte) Character.BYTES);
+    for (int drop = 0; drop < drops.size(); drop++) {
+      bytes.putChar((char) drops.day(drop));
+    }
+    return column;
+  }
+
+  private static byte[] weightsOf(Drops drops) {
     long[] weights = drops.thousandths();
     if (weights == null) {
       return new byte[0];
@@ -152,7 +185,7 @@ public final class DropBinary {
 
   /// Decodes the drops in `[from, to)`.
   ///
-  /// @throws BadRowException for the first that the space does not allow, or whose weight is none
+  /// @throws BadRowException for the first that the space does not allow, or with a bad weight or day
   public Drops drops(int from, int to) {
     int axes = space.axes();
     var coordinates = new double[(to - from) * axes];
@@ -170,7 +203,19 @@ public final class DropBinary {
       }
     }
     return new Drops(
-        new Points(space, coordinates), null, weights.hasRemaining() ? weights(from, to) : null);
+        new Points(space, coordinates), null, weights.hasRemaining() ? weights(from, to) : null, days.hasRemaining() ? days(from, to) : null);
+  }
+
+  private int[] days(int from, int to) {
+    var read = new int[to - from];
+    for (int drop = from; drop < to; drop++) {
+      int day = days.getChar(drop * Character.BYTES);
+      if (day != Days.NONE && !Days.isDay(day)) {
+        throw new BadRowException(drop + 1, "%s is not %s".formatted(LocalDate.ofEpochDay(day), Days.RULE));
+      }
+      read[drop - from] = day;
+    }
+    return read;
   }
 
   private long[] weights(int from, int to) {

@@ -33,18 +33,18 @@ public final class DropCsv {
 
   /// Hands over the drops in order, a few megabytes at a time, however short the rows are.
   ///
-  /// @param weightColumn none if every drop weighs 1
+  /// @param columns where any weights and dates are
   /// @return why the drops may not be those that were meant: see [AmbiguityCheck]
   /// @throws BadInputException also if the header is not of the cluster's space
   public static Optional<BadInputException> read(
-      String source, byte[] csv, Space space, Optional<String> weightColumn, Consumer<Drops> sink) {
+      String source, byte[] csv, Space space, ColumnMapping columns, Consumer<Drops> sink) {
     var rules =
         new RowRules(false, false, () -> space != Space.GEO, Reprojection.Catalog.WGS84_ONLY);
     try (var blocks =
         new CsvBlockReader(
             source,
             new ByteArrayInputStream(csv),
-            ColumnMapping.DEFAULT.withWeight(weightColumn),
+            columns,
             rules)) {
       ColumnHeader header = blocks.header().requireSpace(space, "the cluster");
       var buffer = new byte[Math.min(csv.length + 1, CsvBlockReader.BLOCK_BYTES)];

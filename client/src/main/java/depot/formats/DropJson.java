@@ -14,7 +14,7 @@ import tools.jackson.databind.json.JsonMapper;
 /// A batch as JSON: `{"drops": [...]}`, or the bare array. Each drop is an array of coordinates,
 /// latitude first, or an object such as `{"lat": 40.7, "lon": -74.0}`, whose other members are
 /// ignored, except for a [count][DropCounts]. If weights are named, an object may have that member,
-/// and an array a weight after its coordinates.
+/// and an array a weight after its coordinates. The same goes for a date, which comes last.
 public final class DropJson {
   private static final int CHUNK_DROPS = 4096;
 
@@ -23,6 +23,12 @@ public final class DropJson {
   private final boolean literal;
   private final double[] drop;
   private final Optional<String> weightName;
+  private final DateSource dates;
+
+  /// Of the current drop; negative until it has been read.
+  private int day;
+
+  private boolean sawDate;
 
   /// Of the current drop, in thousandths; 0 until it has been read.
   private long weight;
@@ -31,8 +37,9 @@ public final class DropJson {
   private long row;
   private boolean inRows;
 
-  private DropJson(Space space, JsonParser json, boolean literal, Optional<String> weightName) {
-    this.weightName = weightName;
+  private DropJson(Space space, JsonParser json, boolean literal, ColumnMapping columns) {
+ this.weightName = columns.weight();
+ this.dates = columns.dates();
     this.literal = literal;
     this.space = space;
     this.json = json;
@@ -44,23 +51,22 @@ public final class DropJson {
   /// @throws BadRowException at the first bad drop
   /// @throws IllegalArgumentException if the document around the drops is bad
   public static void read(
-      Space space, byte[] document, Optional<String> weightName, Consumer<Drops> sink) {
-    read(space, document, false, weightName, sink);
+      Space space, byte[] document, ColumnMapping columns, Consumer<Drops> sink) {
+    read(space, document, false, columns, sink);
   }
 
   /// The same, as release 0.1.0 read it: see [LiteralCsv].
   public static void readLiterally(Space space, byte[] document, Consumer<Drops> sink) {
-    read(space, document, true, Optional.empty(), sink);
+    read(space, document, true, ColumnMapping.DEFAULT, sink);
   }
 
   private static void read(
       Space space,
       byte[] document,
-      boolean literal,
-      Optional<String> weightName,
+      boolean literal, ColumnMapping columns,
       Consumer<Drops> sink) {
     try (JsonParser json = JsonMapper.shared().createParser(document)) {
-      new DropJson(space, json, literal, weightName).readOrExplain(sink);
+      new DropJson(space, json, literal, columns).readOrExplain(sink);
     } catch (JacksonException e) {
       throw new IllegalArgumentException("the body is not JSON: " + e.getOriginalMessage(), e);
     }
@@ -103,8 +109,7 @@ public final class DropJson {
     inRows = true;
     for (row = 1; json.nextToken() != JsonToken.END_ARRAY; row++) {
       Arrays.fill(drop, Double.NaN);
-      weight = 0;
-      if (json.isExpectedStartArrayToken()) {
+      weight = 0; day = -1; if (json.isExpectedStartArrayToken()) {
         readArray();
       } else if (json.isExpectedStartObjectToken()) {
         readObject();
@@ -114,7 +119,7 @@ public final class DropJson {
           throw wrongShape();
         }
       }
-      if (chunk.add(drop, 0, 1, weight == 0 ? Weights.UNIT : weight).size() == CHUNK_DROPS) {
+      if (chunk.add(drop, 0, 1, weight == 0 ? Weights.UNIT : weight, day < 0 ? dates.dayOfAll() : day).size() == CHUNK_DROPS) {
         sink.accept(chunk.build());
         chunk.clear();
       }
@@ -125,13 +130,19 @@ public final class DropJson {
           "no drop has the member %s, or a weight after its coordinates"
               .formatted(BadInputException.quote(weightName.get())));
     }
+    if (dates.column().isPresent() && !sawDate && row > 1) {
+      throw new IllegalArgumentException("no drop has the member %s, or a date after its coordinates".formatted(BadInputException.quote(dates.column().get())));
+    }
     sink.accept(chunk.build());
   }
 
   private void readArray() {
     for (int axis = 0; json.nextToken() != JsonToken.END_ARRAY; axis++) {
-      if (axis == drop.length && weightName.isPresent()) {
+      boolean mayBeDate = axis >= drop.length && dates.column().isPresent();
+      if (axis == drop.length && weightName.isPresent() && !(mayBeDate && json.hasToken(JsonToken.VALUE_STRING))) {
         readWeight();
+      } else if (mayBeDate) {
+        readDate();
       } else {
         readCoordinate(axis);
       }
@@ -148,6 +159,8 @@ public final class DropJson {
         readCoordinate(axis);
       } else if (weightName.isPresent() && weightName.get().equals(name)) {
         readWeight();
+ } else if (name.equals(dates.column().orElse(null))) {
+ readDate();
       } else if (!literal && DropCounts.isCount(name)) {
         requireOne(name, row);
       }
@@ -178,6 +191,17 @@ public final class DropJson {
     }
     if (weight == 0) {
       throw new BadRowException(row, WeightText.error(json.getString()));
+    }
+  }
+
+  private void readDate() {
+    if (day >= 0) {
+      throw new BadRowException(row, "it has two dates");
+    }
+    sawDate = true;
+    day = dates.format().parse(json.getStringCharacters(), json.getStringOffset(), json.getStringLength());
+    if (day < 0) {
+      throw new BadRowException(row, dates.format().error(json.getString()));
     }
   }
 

@@ -45,6 +45,11 @@ public final class Days {
     return (int) date.toEpochDay();
   }
 
+  /// A day such as `2026-12-31`, or nothing for [#NONE].
+  public static String text(int day) {
+    return day == NONE ? "" : LocalDate.ofEpochDay(day).toString();
+  }
+
   /// The month of a day, or [#NONE] for none.
   public static int monthOf(int day) {
     return MONTH_BY_DAY[day];

@@ -2,6 +2,7 @@ package depot.index;
 
 import java.util.function.IntPredicate;
 import java.util.ArrayList;
+import java.util.function.IntUnaryOperator;
 import depot.geometry.Days;
 import java.util.Optional;
 import depot.geometry.Points;

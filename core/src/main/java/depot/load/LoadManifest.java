@@ -12,7 +12,7 @@ public record LoadManifest(String id, long rows, int batchRows, String sha256, b
   public static final int MAX_BATCH_ROWS = 65_536;
   public static final int MAX_BATCHES = 1 << 18;
 
-  /// So much of the hash, from its start, depends on the places alone and not on their weights.
+  /// So much of the hash, from its start, depends on the places alone and not on weights or dates.
   public static final int PLACES_HEX_DIGITS = 32;
 
   public LoadManifest {
@@ -51,12 +51,12 @@ public record LoadManifest(String id, long rows, int batchRows, String sha256, b
     return index < 0 ? 0 : Math.clamp(rows - (long) index * batchRows, 0, batchRows);
   }
 
-  /// Whether a hash is of these rows, with any weights.
+  /// Whether a hash is of these rows, with any weights and dates.
   public boolean hasPlacesOf(String hash) {
     return sha256.regionMatches(0, hash, 0, PLACES_HEX_DIGITS);
   }
 
-  /// Whether the rows are the same, or differ only in their weights.
+  /// Whether the rows are the same, or differ only in their weights or dates.
   public boolean hasSamePlacesAs(LoadManifest other) {
     return rows == other.rows && hasPlacesOf(other.sha256) && restore == other.restore;
   }

@@ -186,11 +186,11 @@ final class RemovalTable {
     Space space = drops.space();
     Drops wanted = drops.toDrops();
     Points places = wanted.places();
-    DropLookup.Found present = DropLookup.at(places, List.of(newer));
+    DropLookup.Found present = DropLookup.onTheirDays(wanted, newer);
     var erased = new BitSet();
     for (SortedRun run : runs.reversed()) {
       int sign = signOf(run);
-      DropLookup.Found inRun = DropLookup.at(places, List.of(run.segment()));
+      DropLookup.Found inRun = DropLookup.onTheirDays(wanted, run.segment());
       var notErased = new Area(space, List.of(), erasedBy(run));
       for (int place = 0; place < places.size(); place++) {
         if (!erased.get(place)) {
@@ -206,7 +206,7 @@ final class RemovalTable {
       long weight = count < wanted.count(place) ? present.weights()[place] : wanted.weight(place);
       if (count > 0
           && Segment.canWeigh(present.counts()[place] - count, present.weights()[place] - weight)) {
-        found.add(places.coordinates(), places.offset(place), count, weight);
+        found.add(places.coordinates(), places.offset(place), count, weight, wanted.day(place));
       }
     }
     Drops all = found.build();

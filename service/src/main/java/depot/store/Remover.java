@@ -169,7 +169,7 @@ final class Remover {
     Segment present = contents.removals.presentIn(drops, contents.runs.live(), newest);
     if (rules == EntryRules.STRICT && present.drops() < drops.drops()) {
       throw new RefusedException(
-          "the partition lacks %s of this batch's drops, or their weights, since the backup or its restore was incomplete. A retraction might take another load's drops; use 'depot erase' instead"
+          "the partition lacks %s of this batch's drops, or their weights or dates, since the backup or its restore was incomplete. A retraction might take another load's drops; use 'depot erase' instead"
               .formatted(drops.drops() - present.drops()));
     }
     return present;

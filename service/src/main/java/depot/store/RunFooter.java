@@ -12,8 +12,9 @@ import java.nio.ByteBuffer;
 /// ```
 /// run      = segment receipt* arrivals? footer               one for each batch, by id
 /// receipt  = id:16 content:16 version:8 drops:4 crc:4
-/// arrivals = (drops so far:4)* (coordinate:8)* weights?      batch by batch, as they came
+/// arrivals = (drops so far:4)* (coordinate:8)* weights? days?  batch by batch, as they came
 /// weights  = (thousandths:8)*                                only if the segment has them
+/// days     = (day:4)*                                        likewise
 /// footer   = "DRUN" format:1 from:8 to:8 segmentBytes:8 arrivalsBytes:4 bodyChecksum:4 crc:4
 /// ```
 record RunFooter(

@@ -85,7 +85,8 @@ final class SortedRun {
     int drops = arrivals.asIntBuffer().get((int) (version - range().from()) - 1);
     var values = arrivals.position((int) range().batches() * Integer.BYTES).asDoubleBuffer();
     Space space = segment.space();
-    int all = values.remaining() / (space.axes() + (segment.hasWeights() ? 1 : 0));
+    int placeBytes = space.axes() * Double.BYTES;
+    int all = arrivals.remaining() / (placeBytes + (segment.hasWeights() ? Long.BYTES : 0) + (segment.hasDates() ? Integer.BYTES : 0));
     if (drops < 0 || drops > all) {
       throw new DamagedSegmentException(
           "%s is too short for the %s drops that it lists in order of arrival"
@@ -99,13 +100,18 @@ final class SortedRun {
         .ifPresent(objection -> {
           throw new DamagedSegmentException(path + ": " + objection);
         });
-    if (!segment.hasWeights()) {
-      return Drops.of(points);
+    long[] weights = null;
+    if (segment.hasWeights()) {
+      weights = new long[drops];
+      arrivals.position(arrivals.position() + all * placeBytes).asLongBuffer().get(weights);
     }
-    var weights = new long[drops];
-    arrivals.position(arrivals.limit() - all * Long.BYTES).asLongBuffer().get(weights);
+    int[] days = null;
+    if (segment.hasDates()) {
+      days = new int[drops];
+      arrivals.position(arrivals.limit() - all * Integer.BYTES).asIntBuffer().get(days);
+    }
     try {
-      return new Drops(points, null, weights);
+      return new Drops(points, null, weights, days);
     } catch (IllegalArgumentException impossible) {
       throw new DamagedSegmentException(path + ": " + impossible.getMessage());
     }

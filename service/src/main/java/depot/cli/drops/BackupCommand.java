@@ -1,5 +1,7 @@
 package depot.cli.drops;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
@@ -70,8 +72,8 @@ public final class BackupCommand implements Callable<Integer> {
 
   private record Export(long version, long drops, BackupRows layout, boolean unchecked) {}
 
-  /// The files have the column of weights only if one needs it, which only its pages can show.
-  private static final class UnexpectedWeights extends RuntimeException {}
+  /// The files have a column of weights or dates only if one needs it, which only its pages show.
+  private static final class UnexpectedColumn extends RuntimeException {}
 
   @Spec private CommandSpec command;
   @Mixin private ClusterOptions cluster;
@@ -83,7 +85,8 @@ public final class BackupCommand implements Callable<Integer> {
       description = "The directory for the backup; it must be new or empty.")
   private Path directory;
 
-  private final AtomicBoolean sawWeights = new AtomicBoolean();
+  /// With every column that a page has needed so far.
+ private final AtomicReference<BackupRows> widest = new AtomicReference<>();
 
   @Override
   public Integer call() throws IOException {
@@ -149,19 +152,20 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /// Every file gets the same columns, so that one `--weight-column` reads them all. Those that
-  /// were written before the first weight was seen are copied again.
+  /// were written before a column was first seen are copied again.
   private Collection<Copy> copyAll(
       ClusterConnection connection, Space space, List<Integer> partitions, Terminal terminal)
       throws IOException {
-    var copies = new ConcurrentHashMap<Integer, Copy>();
+    widest.set(new BackupRows(space, false, false));
+ var copies = new ConcurrentHashMap<Integer, Copy>();
     ParallelTasks.Work<Integer> copyOne =
         partition -> {
-          copies.put(partition, copyWhole(connection, space, partition, terminal));
+          copies.put(partition, copyWhole(connection, partition, terminal));
           terminal.progress(
               "Copied %s of %s partitions".formatted(copies.size(), partitions.size()));
         };
     ParallelTasks.forEach(partitions, PARTITIONS_AT_ONCE, copyOne);
-    copies.values().removeIf(copy -> copy.layout().weighted() != sawWeights.get());
+    copies.values().removeIf(copy -> !copy.layout().equals(widest.get()));
     ParallelTasks.forEach(
         partitions.stream().filter(partition -> !copies.containsKey(partition)).toList(),
         PARTITIONS_AT_ONCE,
@@ -192,12 +196,12 @@ public final class BackupCommand implements Callable<Integer> {
   /// Later erasures may cost a node the history of a version. The partition is then copied again,
   /// at a later version.
   private Copy copyWhole(
-      ClusterConnection connection, Space space, int partition, Terminal terminal)
+      ClusterConnection connection, int partition, Terminal terminal)
       throws IOException {
-    Copy copy = copy(connection, space, partition);
+    Copy copy = copy(connection, partition);
 
     for (int copies = 1; copy.partial() && copies < MAX_COPIES; copies++) {
-      copy = copy(connection, space, partition);
+      copy = copy(connection, partition);
     }
     if (copy.partial()) {
       terminal.warn(
@@ -207,10 +211,10 @@ public final class BackupCommand implements Callable<Integer> {
     return copy;
   }
 
-  private Copy copy(ClusterConnection connection, Space space, int partition) throws IOException {
+  private Copy copy(ClusterConnection connection, int partition) throws IOException {
     var loads = new LoadClient(connection);
     List<Load> restores = restores(loads, partition);
-    Export export = export(connection, space, partition);
+    Export export = export(connection, partition);
     long version = export.version();
     DraftFile draft = draftOf(partition);
     DurableFiles.sync(draft.path());
@@ -236,13 +240,12 @@ public final class BackupCommand implements Callable<Integer> {
         part, export.layout(), erased && part.erasuresSha256() == null, export.unchecked());
   }
 
-  private Export export(ClusterConnection connection, Space space, int partition)
-      throws IOException {
+  /// It starts again at most once for each column.
+  private Export export(ClusterConnection connection, int partition) throws IOException {
     try {
-      return export(connection, new BackupRows(space, sawWeights.get()), partition);
-    } catch (UnexpectedWeights _) {
-      sawWeights.set(true);
-      return export(connection, new BackupRows(space, true), partition);
+      return export(connection, Objects.requireNonNull(widest.get()), partition);
+    } catch (UnexpectedColumn _) {
+      return export(connection, partition);
     }
   }
 
@@ -258,8 +261,9 @@ public final class BackupCommand implements Callable<Integer> {
               .exportCurrent(
                   partition,
                   page -> {
-                    if (page.hasWeights() && !layout.weighted()) {
-                      throw new UnexpectedWeights();
+                    if (!layout.widenedFor(page).equals(layout)) {
+ widest.updateAndGet(known -> known.widenedFor(page));
+ throw new UnexpectedColumn();
                     }
                     try {
                       layout.write(page, rows);

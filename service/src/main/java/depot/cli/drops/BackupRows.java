@@ -1,5 +1,8 @@
 package depot.cli.drops;
 
+import depot.geometry.Days;
+import java.util.stream.Stream;
+import java.time.LocalDate;
 import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.geometry.Weights;
@@ -17,17 +20,23 @@ import org.jspecify.annotations.Nullable;
 /// columns.
 ///
 /// @param weighted whether it has the column `weight`. A partition keeps only the total at each
-///   place, which the drops there share evenly
-record BackupRows(Space space, boolean weighted) {
+///   place on each day, which those drops share evenly
+/// @param dated whether it has the column `date`, which is blank for a drop that has none
+record BackupRows(Space space, boolean weighted, boolean dated) {
+  /// With the columns that a page needs as well.
+  BackupRows widenedFor(Segment page) {
+    return new BackupRows(space, weighted || page.hasWeights(), dated || page.hasDates());
+  }
+
   /// Empty unless a backup in this space may have that header.
   static Optional<BackupRows> withHeader(Space space, @Nullable String header) {
-    return List.of(new BackupRows(space, false), new BackupRows(space, true)).stream()
+    return Stream.of(false, true).flatMap(dated -> Stream.of(new BackupRows(space, false, dated), new BackupRows(space, true, dated)))
         .filter(layout -> layout.header().equals(header))
         .findAny();
   }
 
   String header() {
-    return String.join(",", space.axisNames()) + (weighted ? ",weight" : "");
+    return String.join(",", space.axisNames()) + (weighted ? ",weight" : "") + (dated ? ",date" : "");
   }
 
   /// Writes enough digits for the same doubles to be read back.
@@ -39,7 +48,7 @@ record BackupRows(Space space, boolean weighted) {
         boolean repeats =
             drop > 0
                 && Arrays.equals(all, at - axes, at, all, at, at + axes)
-                && drops.weight(drop - 1) == drops.weight(drop);
+                && drops.weight(drop - 1) == drops.weight(drop) && drops.day(drop - 1) == drops.day(drop);
         if (!repeats) {
           format(drops, drop, row);
         }
@@ -56,7 +65,10 @@ record BackupRows(Space space, boolean weighted) {
     if (weighted) {
       row.append(Weights.decimal(drops.weight(drop))).append(',');
     }
-    row.setCharAt(row.length() - 1, '\n');
+    if (dated) {
+ row.append(Days.text(drops.day(drop))).append(',');
+ }
+ row.setCharAt(row.length() - 1, '\n');
   }
 
   /// The next rows of a file whose checksum has shown that they are just as they were written.
@@ -72,7 +84,8 @@ record BackupRows(Space space, boolean weighted) {
               weighted
                   ? new BigDecimal(fields[place.length]).movePointRight(3).longValueExact()
                   : Weights.UNIT;
-          drops.add(place, 0, 1, weight);
+          String date = dated ? fields[fields.length - 1] : "";
+ drops.add(place, 0, 1, weight, date.isEmpty() ? Days.NONE : Days.of(LocalDate.parse(date)));
         });
     return drops.build();
   }

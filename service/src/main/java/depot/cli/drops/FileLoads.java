@@ -115,9 +115,9 @@ final class FileLoads {
     return copies;
   }
 
-  /// Whether some drop weighs other than 1.
-  boolean isWeighted() {
-    return scans.values().stream().anyMatch(FileScan::isWeighted);
+  /// Whether some drop has a date, or weighs other than 1.
+ boolean hasColumns() {
+    return scans.values().stream().anyMatch(FileScan::hasColumns);
   }
 
   boolean hasGivenId() {
@@ -269,7 +269,7 @@ final class FileLoads {
                   .formatted(first.file(), file, partition));
         } else if (!manifestOf(first).hasSameRowsAs(manifest)) {
           throw new IllegalArgumentException(
-              "%s and %s have the same places in partition %s, with other weights. If both are to count, ingest them one at a time, each with its own --load"
+              "%s and %s have the same places in partition %s, with other weights or dates. If both are to count, ingest them one at a time, each with its own --load"
                   .formatted(first.file(), file, partition));
         } else {
           copies.put(file, first.file());

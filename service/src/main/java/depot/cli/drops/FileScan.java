@@ -34,7 +34,7 @@ final class FileScan {
   private final Map<Long, Long> checksumByChunk = new HashMap<>();
   private final Map<Integer, Long> thousandthsByPartition = new HashMap<>();
 
-  private volatile boolean weighted;
+  private volatile boolean hasColumns;
 
   FileScan(DropFile file) {
     this.file = file;
@@ -42,8 +42,8 @@ final class FileScan {
 
   void add(long chunk, SortedMap<Integer, Drops> byPartition) {
     checksumByChunk.put(chunk, checksum(byPartition));
-    if (byPartition.values().stream().anyMatch(Drops::isWeighted)) {
-      weighted = true;
+    if (byPartition.values().stream().anyMatch(rows -> rows.isWeighted() || rows.isDated())) {
+      hasColumns = true;
     }
     byPartition.forEach((partition, rows) -> {
       if (thousandthsByPartition.merge(partition, rows.weight(), Long::sum) > Weights.MAX) {
@@ -56,14 +56,13 @@ final class FileScan {
     });
   }
 
-  boolean isWeighted() {
-    return weighted;
+  boolean hasColumns() { return hasColumns;
   }
 
   /// The file's load in each partition. Call it once, after the last chunk.
   ///
   /// @param givenId by default a hash of the whole file's rows, so that two files are not mistaken
-  ///   for one load because they have the same few rows in some partition. It leaves the weights
+  ///   for one load because they have the same few rows in some partition. It leaves weights and dates
   ///   out, so that a file which is sent again with them, or without, cannot count twice
   SortedMap<Integer, LoadManifest> finish(Optional<String> givenId) {
     var hashes = new TreeMap<Integer, RowHasher.Hashes>();
@@ -115,6 +114,9 @@ final class FileScan {
         sum = mix(sum, Double.doubleToRawLongBits(coordinate));
       }
       sum = mixAll(mixAll(sum, rows.counts()), rows.thousandths());
+ for (int row = 0; rows.isDated() && row < rows.size(); row++) {
+ sum = mix(sum, rows.day(row));
+ }
     }
     return sum;
   }

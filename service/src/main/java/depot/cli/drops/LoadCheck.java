@@ -62,7 +62,7 @@ record LoadCheck(
         conflict().filter(load -> load.manifest().hasSamePlacesAs(manifest));
     if (reweighted.isPresent()) {
       return Optional.of(
-          "%s has the places of %s, but other weights. To change them, first retract that load with the file and the options that it was ingested with. Then, or if these are new deliveries, give a new id with --load"
+          "%s has the places of %s, but other weights or dates. To change them, first retract that load with the file and the options that it was ingested with. Then, or if these are new deliveries, give a new id with --load"
               .formatted(file, describe(reweighted.get())));
     }
     Predicate<Load> finished = load -> load.hasAllRows() && !unfinishedElsewhere;

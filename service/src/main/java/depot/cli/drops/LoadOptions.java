@@ -110,8 +110,8 @@ final class LoadOptions {
                     area -> strays.computeIfAbsent(chunk.file(), _ -> stray(chunk, area))),
             terminal);
 
-    if (loads.isWeighted()) {
-      new PartitionClient(connection).requireWeights();
+    if (loads.hasColumns()) {
+      new PartitionClient(connection).requireColumns();
     }
     for (FileLoads.FilePart part : loads.distinct()) {
       BadInputException refusal = strays.get(part.file());

@@ -75,8 +75,8 @@ public final class RestoreCommand implements Callable<Integer> {
           backup.partitions(),
           PARTITIONS_AT_ONCE,
           part -> layouts.put(part, backup.requireIntact(directory, part)));
-      if (layouts.values().stream().anyMatch(BackupRows::weighted)) {
-        new PartitionClient(connection).requireWeights();
+      if (layouts.values().stream().anyMatch(layout -> layout.weighted() || layout.dated())) {
+        new PartitionClient(connection).requireColumns();
       }
       if (!backup.partitions().stream().allMatch(BackupManifest.Part::hasIds)) {
         terminal.warn(

@@ -142,7 +142,7 @@ public final class RetractCommand implements Callable<Integer> {
       if (!known.contains(part.file())) {
         throw refusal(part, "has no load '%s'".formatted(manifest.id()), manifest, client);
       } else if (load != null && !load.manifest().hasSameRowsAs(manifest)) {
-        String other = load.manifest().hasSamePlacesAs(manifest) ? "weights" : "rows";
+        String other = load.manifest().hasSamePlacesAs(manifest) ? "weights or dates" : "rows";
         throw refusal(
             part, "has other %s in load '%s'".formatted(other, manifest.id()), manifest, client);
       }

@@ -36,6 +36,12 @@ public record NightlySchedule(LocalTime time, ZoneId zone, Question question) {
     return ZonedDateTime.of(day, time, zone).toInstant();
   }
 
+  /// The question of the last day whose time has come. A window such as the last 12 months ends on
+  /// that day, whenever and wherever it is asked.
+  public Question questionAt(Instant now) {
+    return question.askedOn(lastDue(now));
+  }
+
   /// The last day whose time has come.
   LocalDate lastDue(Instant now) {
     LocalDate day = LocalDate.ofInstant(now, zone);

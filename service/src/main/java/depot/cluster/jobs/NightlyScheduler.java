@@ -137,7 +137,7 @@ public final class NightlyScheduler {
     if (restoring) {
       return;
     }
-    RequestState end = attempt(request);
+    RequestState end = attempt(request, schedule.questionAt(now));
     if (end instanceof RequestState.Published(PlanListing plan, _)) {
       log.info("{} is plan {}", request, plan.id());
       endDay();
@@ -190,14 +190,14 @@ public final class NightlyScheduler {
     awaitedSince = null;
   }
 
-  private RequestState attempt(String request) throws InterruptedException {
+  private RequestState attempt(String request, Question question) throws InterruptedException {
     try {
       Optional<PlanListing> plan = plans.planFor(request);
       if (plan.isPresent()) {
         return new RequestState.Published(plan.get());
       }
       log.info("Asking for {}", request);
-      return submitter.answer(request, schedule.question());
+      return submitter.answer(request, question);
     } catch (ArchiveUnavailableException | RuntimeException e) {
       return new RequestState.Failed(e.toString());
     }

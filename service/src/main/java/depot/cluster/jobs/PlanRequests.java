@@ -106,6 +106,11 @@ public final class PlanRequests {
     this.follower = new RequestFollower(planners, archive, notes, admissions, nanoClock, calendar);
   }
 
+  /// In UTC, by this node's clock.
+  public LocalDate today() {
+    return LocalDate.ofInstant(calendar.instant(), ZoneOffset.UTC);
+  }
+
   /// When a question must have been answered or refused.
   ///
   /// @param asked began when it arrived

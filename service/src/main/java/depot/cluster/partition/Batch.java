@@ -19,11 +19,11 @@ public record Batch(BatchKey key, int drops, List<byte[]> blocks) {
   /// A mebibyte of doubles.
   private static final int BLOCK_COORDINATES = 1 << 17;
 
-  /// A block with more bytes is halved. Only one with weights can have so many.
+  /// A block with more bytes is halved. Only one with weights or dates can have so many.
   private static final int MAX_BLOCK_BYTES = BLOCK_COORDINATES * Double.BYTES + 64;
 
-  /// Whether some drop weighs other than 1.
-  public boolean isWeighted() {
+  /// Whether some drop has a date, or weighs other than 1.
+ public boolean hasColumns() {
     return blocks.stream().map(ByteBuffer::wrap).anyMatch(DropBinary::hasColumns);
   }
 

@@ -33,7 +33,7 @@ import java.util.function.Predicate;
 /// Reads a partition's drops at a version, a page at a time, from any node. A page is identified by
 /// the last place of the page before, so any replica can serve any page, and none keeps a cursor.
 public final class DropExporter {
-  /// A page with fewer places is the last.
+  /// A page with fewer rows is the last.
   public static final int PAGE_PLACES = PartitionClient.PAGE_PLACES;
 
   private static final RpcMethod<PageRequest, HeaderAndPayload<ReadStatus>> READ_PAGE =

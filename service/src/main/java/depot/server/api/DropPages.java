@@ -1,5 +1,7 @@
 package depot.server.api;
 
+import depot.geometry.Drops;
+import depot.geometry.Days;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -20,14 +22,15 @@ import java.util.stream.IntStream;
 final class DropPages {
   private DropPages() {}
 
-  /// CSV with a count for each place, and its weight if the page has any; unless the client accepts
-  /// a segment.
+  /// CSV with a count for each place, or for each place and date, and its weight if the page has
+ /// any; unless the client accepts a segment.
   static HttpReply reply(int partition, long version, Segment page, String accepted) {
-    HttpReply reply =
+    Drops rows = page.toDrops();
+ HttpReply reply =
         accepted.contains(PartitionClient.SEGMENT_MEDIA_TYPE)
             ? HttpReply.of(200, PartitionClient.SEGMENT_MEDIA_TYPE, page.bytes().toArray(JAVA_BYTE))
-            : HttpReply.of(200, "text/csv", csv(page));
-    return lastOfFull(page)
+            : HttpReply.of(200, "text/csv", csv(rows));
+    return lastOfFull(rows)
         .map(last ->
             "/v1/partitions/%s/drops?version=%s&after=%s".formatted(partition, version, last))
         .map(next -> reply.withHeader("Link", "<%s>; rel=\"next\"".formatted(next)))
@@ -50,33 +53,27 @@ final class DropPages {
     }
   }
 
-  private static byte[] csv(Segment page) {
-    var text =
-        new StringBuilder(String.join(",", page.space().axisNames()))
-            .append(page.hasWeights() ? ",drops,weight\n" : ",drops\n");
-    for (PlaceCursor places = page.places(); places.next(); ) {
-      text.append(coordinates(places, page.space())).append(',').append(places.count());
-      if (page.hasWeights()) {
-        text.append(',').append(Weights.decimal(places.weight()));
+  private static byte[] csv(Drops page) {
+    var text = new StringBuilder(String.join(",", page.space().axisNames())).append(",drops");
+    text.append(page.isWeighted() ? ",weight" : "").append(page.isDated() ? ",date\n" : "\n");
+    for (int row = 0; row < page.size(); row++) {
+      text.append(coordinates(page, row)).append(',').append(page.count(row));
+      if (page.isWeighted()) {
+        text.append(',').append(Weights.decimal(page.weight(row)));
+      }
+      if (page.isDated()) {
+        text.append(',').append(Days.text(page.day(row)));
       }
       text.append('\n');
     }
     return text.toString().getBytes(US_ASCII);
   }
 
-  private static Optional<String> lastOfFull(Segment page) {
-    PlaceCursor places = page.places();
-    for (int place = 0; place < DropExporter.PAGE_PLACES; place++) {
-      if (!places.next()) {
-        return Optional.empty();
-      }
-    }
-    return Optional.of(coordinates(places, page.space()));
+  private static Optional<String> lastOfFull(Drops page) {
+    return page.size() < DropExporter.PAGE_PLACES ? Optional.empty() : Optional.of(coordinates(page, page.size() - 1));
   }
 
-  private static String coordinates(PlaceCursor places, Space space) {
-    return Arrays.stream(places.coordinates(), places.offset(), places.offset() + space.axes())
-        .mapToObj(Double::toString)
-        .collect(Collectors.joining(","));
+  private static String coordinates(Drops page, int row) {
+    return Arrays.stream(page.places().at(row)).mapToObj(Double::toString).collect(Collectors.joining(","));
   }
 }
