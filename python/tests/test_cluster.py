@@ -84,6 +84,24 @@ class ClusterTest(unittest.TestCase):
             with self.assertRaisesRegex(ValueError, "weight of row 0"):
                 self.cluster.ingest([[1.0, 2.0]], 0, weights=[bad])
 
+    def test_dates_are_saved_as_the_command_line_saves_them(self):
+        frame = pandas.DataFrame(random_drops(3, seed=10), columns=["lat", "lon"])
+        frame["kg"] = [2, 1, 3]
+        frame["at"] = pandas.to_datetime(["2026-03-04 23:30", "2026-03-05 00:30", None]).tz_localize("-08:00")
+        self.assertEqual(self.cluster.ingest(frame, 0, weights="kg", dates="at"), 3)
+        plan = self.cluster.plan(1, seconds=0, until=frame["at"][0], undated="exclude")
+        self.assertEqual((plan.drops, plan.weight), (1, 2))
+        with tempfile.TemporaryDirectory() as directory:
+            file = pathlib.Path(directory, "0.csv")
+            frame.to_csv(file, index=False)
+            retract = [*DEPOT, "retract", str(file), "--weight-column=kg", "--date-column=at", "--url", URL]
+            self.assertIn("Retracted 3 drops", subprocess.check_output(retract, text=True))
+        for one in ("2026-03-04", np.datetime64("2026-03-04T10:00"), frame["at"][0].date(), ["2026-03-04"] * 2):
+            self.assertEqual(list(depot._points.to_days(None, one, 2)), [20516, 20516])
+        for bad in ("day", ["03/04/2026"], ["1970-01-01"], [20516], []):
+            with self.assertRaises(ValueError):
+                self.cluster.ingest([[1.0, 2.0]], 0, dates=bad)
+
     def test_a_large_float_weighs_its_shortest_decimal(self):
         for column in (np.float32([1048576.1]), pandas.Series([1048576.1], dtype="float32")):
             self.assertEqual(list(depot._points.to_thousandths(None, column, 1)), [1048576100])

@@ -7,7 +7,6 @@ import depot.formats.GeoJsonPolygons;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.index.PlaceCursor;
 import depot.index.Segment;
 import depot.plan.FormatLevel;
 import depot.spatial.Area;
@@ -84,10 +83,11 @@ public final class PartitionClient {
             polygons -> new Area(Space.named(shape.path("space").asString()), polygons, List.of()));
   }
 
-  /// Call it before opening a load of weighted or dated drops, which would otherwise stay open and empty.
+  /// Call it before opening a load of weighted or dated drops, which would otherwise stay open and
+  /// empty.
   ///
   /// @throws IOException unless the cluster can store weights and dates
- public void requireColumns() throws IOException {
+  public void requireColumns() throws IOException {
     // A node of release 0.1 does not state the level.
     if (shapeJson().path("formatLevel").asInt(0) < FormatLevel.RELEASE_0_2) {
       throw new IOException(
@@ -111,8 +111,8 @@ public final class PartitionClient {
     return save(partition, id, Drops.of(drops));
   }
 
-  /// The same for drops that may have weights and dates, with one drop to a row. Others under the same
-  /// id are other drops.
+  /// The same for drops that may have weights and dates, with one drop to a row. Others under the
+  /// same id are other drops.
   ///
   /// @throws ClusterException also with status 409 if the cluster is too old for them
   public BatchAcknowledgment save(int partition, String id, Drops drops) throws IOException {

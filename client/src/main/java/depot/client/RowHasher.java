@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 /// The SHA-256 of a load's rows: every coordinate in order, as a big-endian IEEE double, with -0.0
 /// as 0.0. Nothing else of the file counts. Not thread-safe.
 ///
-/// If any drop weighs other than 1 or has a date, the hash's second half is instead the first half of another
-/// SHA-256: that of each such drop's number, from 0, and its thousandths or its day negated, as big-endian longs. A drop with both gives two such pairs, the weight's first. So
-/// the first half always says whether two loads have the same places.
+/// If any drop weighs other than 1 or has a date, the hash's second half is instead the first half
+/// of another SHA-256: that of each such drop's number, from 0, and its thousandths or its day
+/// negated, as big-endian longs. A drop with both gives two such pairs, the weight's first. So the
+/// first half always says whether two loads have the same places.
 public final class RowHasher {
   private static final int BUFFER_BYTES = 4096;
 
@@ -102,7 +103,8 @@ public final class RowHasher {
     String places = HexFormat.of().formatHex(sha256.digest());
     int half = LoadManifest.PLACES_HEX_DIGITS;
     return new Hashes(
-        columns == null ? places
+        columns == null
+            ? places
             : places.substring(0, half)
                 + HexFormat.of().formatHex(columns.digest()).substring(0, half),
         places);

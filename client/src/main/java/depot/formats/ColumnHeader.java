@@ -37,7 +37,10 @@ public record ColumnHeader(
     int[] slotByColumn,
     int partitionSlot,
     int countSlot,
-    int weightSlot, int dateSlot, DateSource dates, boolean namedByUser,
+    int weightSlot,
+    int dateSlot,
+    DateSource dates,
+    boolean namedByUser,
     CsvLayout layout) {
   /// In the weight's slot: the row has none, so each of its drops weighs 1.
   public static final double NO_WEIGHT = -Double.MIN_VALUE;
@@ -72,8 +75,8 @@ public record ColumnHeader(
     columns.count().ifPresent(wanted::add);
     int weightSlot = columns.weight().isPresent() ? wanted.size() : -1;
     columns.weight().ifPresent(wanted::add);
- int dateSlot = columns.dates().column().isPresent() ? wanted.size() : -1;
- columns.dates().column().ifPresent(wanted::add);
+    int dateSlot = columns.dates().column().isPresent() ? wanted.size() : -1;
+    columns.dates().column().ifPresent(wanted::add);
     var slotByColumn = new int[names.size()];
     Arrays.fill(slotByColumn, -1);
     for (int slot = 0; slot < wanted.size(); slot++) {
@@ -106,14 +109,21 @@ public record ColumnHeader(
         slotByColumn,
         partitionSlot,
         countSlot,
-        weightSlot, dateSlot, columns.dates(), columns.space().isPresent(),
+        weightSlot,
+        dateSlot,
+        columns.dates(),
+        columns.space().isPresent(),
         CsvLayout.PLAIN);
   }
 
   /// @param rows the first of the file, which may show how its dates are written
   ColumnHeader with(CsvLayout other, List<List<String>> rows) {
     int column = Arrays.stream(slotByColumn).boxed().toList().indexOf(dateSlot);
-    DateSource seen = dateSlot < 0 ? dates : dates.seeing(rows.stream().filter(row -> column < row.size()).map(row -> row.get(column)));
+    DateSource seen =
+        dateSlot < 0
+            ? dates
+            : dates.seeing(
+                rows.stream().filter(row -> column < row.size()).map(row -> row.get(column)));
     return new ColumnHeader(
         source,
         space,
@@ -121,7 +131,11 @@ public record ColumnHeader(
         slotByColumn,
         partitionSlot,
         countSlot,
-        weightSlot, dateSlot, seen, namedByUser, other);
+        weightSlot,
+        dateSlot,
+        seen,
+        namedByUser,
+        other);
   }
 
   /// The same with only its first columns.
@@ -133,7 +147,11 @@ public record ColumnHeader(
         Arrays.copyOf(slotByColumn, columns),
         partitionSlot,
         countSlot,
-        weightSlot, dateSlot, dates, named, layout);
+        weightSlot,
+        dateSlot,
+        dates,
+        named,
+        layout);
   }
 
   char separator() {
@@ -175,9 +193,9 @@ public record ColumnHeader(
   public boolean allows(int slot, double value) {
     if (slot == weightSlot) {
       return value == NO_WEIGHT || (value == 0 && countSlot >= 0) || Weights.thousandths(value) > 0;
- } else if (slot == dateSlot) {
- return value >= 0;
- }
+    } else if (slot == dateSlot) {
+      return value >= 0;
+    }
     return slot < space.axes()
         ? space.allows(slot, value)
         : value >= 0 && value <= maxWholeNumber(slot) && value == Math.rint(value);
@@ -222,7 +240,8 @@ public record ColumnHeader(
   public int parseDay(char[] text, int offset, int length, long line) {
     int day = dates.format().parse(text, offset, length);
     if (day == DateFormat.AMBIGUOUS) {
-      throw new BadInputException(source, line, dates.format().error(new String(text, offset, length)), Fault.OTHER);
+      throw new BadInputException(
+          source, line, dates.format().error(new String(text, offset, length)), Fault.OTHER);
     }
     return day;
   }
@@ -243,8 +262,8 @@ public record ColumnHeader(
   public String describeError(int slot, double value, String text) {
     if (slot == weightSlot) {
       return WeightText.error(text, layout);
- } else if (slot == dateSlot) {
- return dates.format().error(text);
+    } else if (slot == dateSlot) {
+      return dates.format().error(text);
     } else if (slot >= space.axes()) {
       return "%s %s is not a whole number from 0 to %s"
           .formatted(

@@ -20,7 +20,8 @@ public record ColumnMapping(
     SortedMap<String, String> byAxis,
     Optional<String> partition,
     Optional<String> count,
-    Optional<String> weight, DateSource dates) {
+    Optional<String> weight,
+    DateSource dates) {
   public static final ColumnMapping DEFAULT = parse("", Optional.empty());
 
   public ColumnMapping {
@@ -42,7 +43,8 @@ public record ColumnMapping(
             "name each axis's column once, as in lat=north,lon=east, not " + quote(coordinates));
       }
     }
-    return new ColumnMapping(byAxis, partition, Optional.empty(), Optional.empty(), DateSource.NONE);
+    return new ColumnMapping(
+        byAxis, partition, Optional.empty(), Optional.empty(), DateSource.NONE);
   }
 
   public ColumnMapping withAxes(SortedMap<String, String> columns) {

@@ -107,7 +107,8 @@ final class CsvHeaderReader {
   }
 
   private CsvGeometryColumns geometryOf(List<List<String>> rows) {
-    return new CsvGeometryColumns(source, rows.getFirst(), rows.subList(1, Math.min(rows.size(), 1 + SAMPLE_ROWS)));
+    return new CsvGeometryColumns(
+        source, rows.getFirst(), rows.subList(1, Math.min(rows.size(), 1 + SAMPLE_ROWS)));
   }
 
   private ColumnHeader headerOf(List<List<String>> rows, char separator, int line, int offset) {
@@ -123,7 +124,8 @@ final class CsvHeaderReader {
                 offset,
                 decimalMark(choice.header(), geometry.sample(), separator),
                 choice.column(),
-                choice.ordinateByAxis()), rows.subList(1, rows.size()));
+                choice.ordinateByAxis()),
+            rows.subList(1, rows.size()));
   }
 
   private static char decimalMark(ColumnHeader header, List<List<String>> sample, char separator) {
@@ -177,7 +179,7 @@ final class CsvHeaderReader {
   }
 
   /// Those before any broken quotes. It may take many to show how dates are written.
- private List<CsvRecord> firstRows(String text, char separator) {
+  private List<CsvRecord> firstRows(String text, char separator) {
     var rows = new ArrayList<CsvRecord>();
     try {
       CsvReader.builder()

@@ -333,8 +333,8 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   private double parseSlot(int slot, char[] text, int offset, int length) {
     if (slot == header.weightSlot()) {
       return WeightText.parse(text, offset, length, header.layout());
- } else if (slot == header.dateSlot()) {
- return header.parseDay(text, offset, length, line);
+    } else if (slot == header.dateSlot()) {
+      return header.parseDay(text, offset, length, line);
     }
     if (slot == header.countSlot() && !rules.literal() && mayHaveGroups(text, offset, length)) {
       String written = new String(text, offset, length);

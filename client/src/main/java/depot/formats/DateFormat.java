@@ -1,23 +1,24 @@
 package depot.formats;
 
-import java.util.regex.Matcher;
-import java.time.format.DateTimeFormatterBuilder;
-import java.util.regex.Pattern;
-import java.util.Locale;
-import depot.geometry.Days;
-import java.util.Map;
-import java.time.ZoneOffset;
-import java.time.Month;
-import java.time.DateTimeException;
-import java.text.ParsePosition;
-import java.time.format.DateTimeFormatter;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.time.ZonedDateTime;
-import java.time.LocalDate;
-import java.time.format.ResolverStyle;
-import java.time.YearMonth;
 import static depot.formats.BadInputException.quote;
+
+import depot.geometry.Days;
+import java.text.ParsePosition;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.Month;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// How the dates of drops are written. By default it reads those of warehouses and spreadsheets,
 /// such as `2026-03-04`, `20260304`, `4.3.2026`, `04-MAR-26` or `March 4, 2026`. A time of day and
@@ -38,11 +39,14 @@ public final class DateFormat {
   private static final Pattern COMPACT = withTime("(\\d{4})(\\d\\d)(\\d\\d)(?:\\d{6}|\\.0)?");
   private static final Pattern YEAR_LAST = withTime("(\\d\\d?)([-/.]) ?(\\d\\d?)\\2 ?(\\d{4})");
   private static final String WEEKDAY = "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?";
-  private static final Pattern DAY_AND_NAME = withTime(WEEKDAY + "(\\d\\d?)[- /]?([a-z]{3,9})[- /]?(\\d{4}|\\d\\d)");
-  private static final Pattern NAME_AND_DAY = withTime(WEEKDAY + "([a-z]{3,9})\\.? (\\d\\d?),? (\\d{4})");
+  private static final Pattern DAY_AND_NAME =
+      withTime(WEEKDAY + "(\\d\\d?)[- /]?([a-z]{3,9})[- /]?(\\d{4}|\\d\\d)");
+  private static final Pattern NAME_AND_DAY =
+      withTime(WEEKDAY + "([a-z]{3,9})\\.? (\\d\\d?),? (\\d{4})");
 
   /// A year of two digits, or a number of days or seconds since some day.
-  private static final Pattern UNDECIDABLE = withTime("(?:\\d\\d?([-/.])\\d\\d?\\1\\d\\d|(?:\\d{5}|\\d{9,10}|\\d{12,13})(?:[.,]\\d+)?)");
+  private static final Pattern UNDECIDABLE =
+      withTime("(?:\\d\\d?([-/.])\\d\\d?\\1\\d\\d|(?:\\d{5}|\\d{9,10}|\\d{12,13})(?:[.,]\\d+)?)");
 
   private static final int ISO_CHARS = "2026-03-04".length();
   private static final int MAX_CHARS = 80;
@@ -53,7 +57,9 @@ public final class DateFormat {
       Map.of("excel", 1.0, "epoch-days", 1.0, "epoch-seconds", 86_400.0, "epoch-millis", 86_400e3);
 
   private static final Map<String, String> STRFTIME =
-      Map.of("Y", "yyyy", "y", "yy", "m", "MM", "d", "dd", "e", "d", "b", "MMM", "B", "MMMM", "H", "HH", "M", "mm", "S", "ss");
+      Map.of(
+          "Y", "yyyy", "y", "yy", "m", "MM", "d", "dd", "e", "d", "b", "MMM", "B", "MMMM", "H",
+          "HH", "M", "mm", "S", "ss");
 
   /// Of the first two numbers in a date such as `03/04/2026`.
   private enum Order {
@@ -82,14 +88,18 @@ public final class DateFormat {
     if (UNITS_PER_DAY.containsKey(pattern)) {
       return new DateFormat(pattern, null, Order.UNKNOWN);
     }
-    var refusal = new IllegalArgumentException(
-        "a date format has a day, a month and a year, as dd/MM/yyyy has, or is excel, epoch-days, epoch-seconds or epoch-millis; not " + quote(pattern));
+    var refusal =
+        new IllegalArgumentException(
+            "a date format has a day, a month and a year, as dd/MM/yyyy has, or is excel, epoch-days, epoch-seconds or epoch-millis; not "
+                + quote(pattern));
     if (pattern.length() > MAX_CHARS) {
       throw refusal;
     }
     try {
       DateTimeFormatter formatter =
-          new DateTimeFormatterBuilder().parseCaseInsensitive().parseLenient()
+          new DateTimeFormatterBuilder()
+              .parseCaseInsensitive()
+              .parseLenient()
               .appendPattern(inJavaLetters(pattern))
               .toFormatter(Locale.ENGLISH)
               .withResolverStyle(ResolverStyle.STRICT);
@@ -105,7 +115,11 @@ public final class DateFormat {
 
   /// SQL and spreadsheets write `DD/MM/YYYY` or `dd/mm/yyyy`, which mean other things to Java.
   private static String inJavaLetters(String pattern) {
-    char[] letters = Pattern.compile("%-?(.)").matcher(pattern).replaceAll(code -> STRFTIME.getOrDefault(code.group(1), "#")).toCharArray();
+    char[] letters =
+        Pattern.compile("%-?(.)")
+            .matcher(pattern)
+            .replaceAll(code -> STRFTIME.getOrDefault(code.group(1), "#"))
+            .toCharArray();
     boolean hasMonth = new String(letters).contains("M");
     boolean quoted = false;
     boolean inTime = false;
@@ -128,8 +142,14 @@ public final class DateFormat {
   /// The same for a file that has these dates, of which one such as `13/04/2026` may show that the
   /// day comes first in all.
   DateFormat seeing(Stream<String> dates) {
-    Order shown = dates.map(text -> YEAR_LAST.matcher(text.strip())).filter(Matcher::matches)
-            .map(DateFormat::orderOf).filter(it -> it != Order.UNKNOWN).findFirst().orElse(Order.UNKNOWN);
+    Order shown =
+        dates
+            .map(text -> YEAR_LAST.matcher(text.strip()))
+            .filter(Matcher::matches)
+            .map(DateFormat::orderOf)
+            .filter(it -> it != Order.UNKNOWN)
+            .findFirst()
+            .orElse(Order.UNKNOWN);
     return new DateFormat(name, formatter, shown);
   }
 
@@ -142,10 +162,16 @@ public final class DateFormat {
 
   /// The same as [#parse(String)], and with no garbage for the usual `2026-03-04`.
   int parse(char[] text, int offset, int length) {
-    if (name.isEmpty() && length >= ISO_CHARS && text[offset + 4] == '-' && text[offset + 7] == '-'
+    if (name.isEmpty()
+        && length >= ISO_CHARS
+        && text[offset + 4] == '-'
+        && text[offset + 7] == '-'
         && (length == ISO_CHARS
-            || (length >= "2026-03-04T05:06".length() && (text[offset + 10] == 'T' || text[offset + 10] == ' ') && text[offset + 13] == ':'))) {
-      int day = dayOf(digits(text, offset, 4), digits(text, offset + 5, 2), digits(text, offset + 8, 2));
+            || (length >= "2026-03-04T05:06".length()
+                && (text[offset + 10] == 'T' || text[offset + 10] == ' ')
+                && text[offset + 13] == ':'))) {
+      int day =
+          dayOf(digits(text, offset, 4), digits(text, offset + 5, 2), digits(text, offset + 8, 2));
       if (day != BAD) {
         return day;
       }
@@ -179,15 +205,19 @@ public final class DateFormat {
     if (units == null) {
       return byShape(text);
     }
-    double number = CsvRowParser.parseDecimal(text.replace(',', '.').toCharArray(), 0, text.length());
-    return checked((long) Math.floor(number / units) - (name.equals("excel") ? EXCEL_DAY_OF_1970 : 0));
+    double number =
+        CsvRowParser.parseDecimal(text.replace(',', '.').toCharArray(), 0, text.length());
+    return checked(
+        (long) Math.floor(number / units) - (name.equals("excel") ? EXCEL_DAY_OF_1970 : 0));
   }
 
   private static int byPattern(String text, DateTimeFormatter formatter) {
     try {
       var end = new ParsePosition(0);
       LocalDate date = LocalDate.from(formatter.parse(text, end));
-      return ONLY_TIME.matcher(text.substring(end.getIndex())).matches() ? checked(date.toEpochDay()) : BAD;
+      return ONLY_TIME.matcher(text.substring(end.getIndex())).matches()
+          ? checked(date.toEpochDay())
+          : BAD;
     } catch (DateTimeException _) {
       return BAD;
     }
@@ -234,7 +264,10 @@ public final class DateFormat {
   /// 0 unless it begins the English name of one.
   private static int monthNamed(String name) {
     String start = name.toUpperCase(Locale.ROOT);
-    return Stream.of(Month.values()).filter(month -> month.name().startsWith(start)).mapToInt(Month::getValue).sum();
+    return Stream.of(Month.values())
+        .filter(month -> month.name().startsWith(start))
+        .mapToInt(Month::getValue)
+        .sum();
   }
 
   private static int dayOf(int year, int month, int day) {
@@ -251,10 +284,14 @@ public final class DateFormat {
   /// Why a text is [#BAD] or [#AMBIGUOUS].
   public String error(String text) {
     if (parse(text) == AMBIGUOUS) {
-      return "the date %s is ambiguous, or unlike the others; say how dates are written with --date-format (over HTTP, dateFormat), such as dd/MM/yyyy, MM/dd/yy, excel or epoch-seconds".formatted(quote(text));
+      return "the date %s is ambiguous, or unlike the others; say how dates are written with --date-format (over HTTP, dateFormat), such as dd/MM/yyyy, MM/dd/yy, excel or epoch-seconds"
+          .formatted(quote(text));
     }
-    return "%s is not %s, written %s".formatted(quote(text), Days.RULE,
-        name.isEmpty() ? "like 2026-12-31 or as --date-format says" : "as " + quote(name));
+    return "%s is not %s, written %s"
+        .formatted(
+            quote(text),
+            Days.RULE,
+            name.isEmpty() ? "like 2026-12-31 or as --date-format says" : "as " + quote(name));
   }
 
   @Override

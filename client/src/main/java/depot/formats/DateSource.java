@@ -1,25 +1,29 @@
 package depot.formats;
 
-import java.util.stream.Stream;
 import depot.geometry.Days;
-import java.util.Optional;
 import depot.plan.DateWindow;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /// Where the rows of a file or a batch get their dates.
 ///
 /// @param column the one that has each row's date
 /// @param dayOfAll if there is no column: the [day][Days] of every row, or [Days#NONE]
 public record DateSource(Optional<String> column, DateFormat format, int dayOfAll) {
-  public static final DateSource NONE = new DateSource(Optional.empty(), DateFormat.USUAL, Days.NONE);
+  public static final DateSource NONE =
+      new DateSource(Optional.empty(), DateFormat.USUAL, Days.NONE);
 
   /// From what a user gave.
   ///
   /// @throws IllegalArgumentException if they do not go together, or one cannot be read
-  public static DateSource of(Optional<String> column, Optional<String> format, Optional<String> day) {
+  public static DateSource of(
+      Optional<String> column, Optional<String> format, Optional<String> day) {
     if (column.isPresent() && day.isPresent()) {
-      throw new IllegalArgumentException("give either --date-column or --date (over HTTP, dateColumn or date)");
+      throw new IllegalArgumentException(
+          "give either --date-column or --date (over HTTP, dateColumn or date)");
     } else if (format.isPresent() && column.isEmpty()) {
-      throw new IllegalArgumentException("--date-format needs --date-column (over HTTP, dateFormat needs dateColumn)");
+      throw new IllegalArgumentException(
+          "--date-format needs --date-column (over HTTP, dateFormat needs dateColumn)");
     }
     return new DateSource(
         column,

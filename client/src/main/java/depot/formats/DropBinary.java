@@ -1,14 +1,14 @@
 package depot.formats;
 
-import depot.geometry.Days;
-import java.time.LocalDate;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Weights;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
 import java.util.Arrays;
 
 /// The compact binary form of a batch, little-endian.
@@ -32,7 +32,7 @@ public final class DropBinary {
   private static final int PLAIN = MAGIC | 1 << 24;
   private static final int WITH_COLUMNS = MAGIC | 2 << 24;
   private static final byte WEIGHTS = 'W';
- private static final byte DAYS = 'D';
+  private static final byte DAYS = 'D';
   private static final int COLUMN_HEADER_BYTES = 2;
   private static final double UNITS_PER_ONE = 1e7;
 
@@ -44,10 +44,11 @@ public final class DropBinary {
   private final ByteBuffer weights;
 
   /// Empty if no drop has a date.
- private final ByteBuffer days;
+  private final ByteBuffer days;
 
- private DropBinary(Space space, ByteBuffer values, int width, ByteBuffer weights, ByteBuffer days) {
- this.days = days;
+  private DropBinary(
+      Space space, ByteBuffer values, int width, ByteBuffer weights, ByteBuffer days) {
+    this.days = days;
     this.weights = weights;
     this.space = space;
     this.values = values;
@@ -94,11 +95,13 @@ public final class DropBinary {
         bytes.slice(HEADER_BYTES, (int) coordinateBytes).order(LITTLE_ENDIAN),
         width,
         bytes.slice((int) (weightsEnd - weightBytes), (int) weightBytes).order(LITTLE_ENDIAN),
- bytes.slice(bytes.limit() - (int) dayBytes, (int) dayBytes).order(LITTLE_ENDIAN));
+        bytes.slice(bytes.limit() - (int) dayBytes, (int) dayBytes).order(LITTLE_ENDIAN));
   }
 
   private static boolean beginsDays(ByteBuffer bytes, long at) {
-    return at + COLUMN_HEADER_BYTES <= bytes.limit() && bytes.get((int) at) == DAYS && bytes.get((int) at + 1) == Character.BYTES;
+    return at + COLUMN_HEADER_BYTES <= bytes.limit()
+        && bytes.get((int) at) == DAYS
+        && bytes.get((int) at + 1) == Character.BYTES;
   }
 
   private static int widthOfWeights(ByteBuffer bytes, long at) {
@@ -132,9 +135,10 @@ public final class DropBinary {
     boolean narrow = areTenMillionths(coordinates);
     int width = narrow ? Integer.BYTES : Double.BYTES;
     byte[] weights = weightsOf(drops);
- byte[] days = daysOf(drops);
+    byte[] days = daysOf(drops);
     var bytes =
-        ByteBuffer.allocate(HEADER_BYTES + coordinates.length * width + weights.length + days.length)
+        ByteBuffer.allocate(
+                HEADER_BYTES + coordinates.length * width + weights.length + days.length)
             .order(LITTLE_ENDIAN);
     bytes.putInt(weights.length + days.length == 0 ? PLAIN : WITH_COLUMNS);
     bytes.put((byte) drops.space().axes()).put((byte) width).putInt(drops.size());
@@ -153,7 +157,8 @@ public final class DropBinary {
       return new byte[0];
     }
     var column = new byte[COLUMN_HEADER_BYTES + drops.size() * Character.BYTES];
-    ByteBuffer bytes = ByteBuffer.wrap(column).order(LITTLE_ENDIAN).put(DAYS).put((byte) Character.BYTES);
+    ByteBuffer bytes =
+        ByteBuffer.wrap(column).order(LITTLE_ENDIAN).put(DAYS).put((byte) Character.BYTES);
     for (int drop = 0; drop < drops.size(); drop++) {
       bytes.putChar((char) drops.day(drop));
     }
@@ -185,7 +190,8 @@ public final class DropBinary {
 
   /// Decodes the drops in `[from, to)`.
   ///
-  /// @throws BadRowException for the first that the space does not allow, or with a bad weight or day
+  /// @throws BadRowException for the first that the space does not allow, or with a bad weight or
+  ///   day
   public Drops drops(int from, int to) {
     int axes = space.axes();
     var coordinates = new double[(to - from) * axes];
@@ -203,7 +209,10 @@ public final class DropBinary {
       }
     }
     return new Drops(
-        new Points(space, coordinates), null, weights.hasRemaining() ? weights(from, to) : null, days.hasRemaining() ? days(from, to) : null);
+        new Points(space, coordinates),
+        null,
+        weights.hasRemaining() ? weights(from, to) : null,
+        days.hasRemaining() ? days(from, to) : null);
   }
 
   private int[] days(int from, int to) {
@@ -211,7 +220,8 @@ public final class DropBinary {
     for (int drop = from; drop < to; drop++) {
       int day = days.getChar(drop * Character.BYTES);
       if (day != Days.NONE && !Days.isDay(day)) {
-        throw new BadRowException(drop + 1, "%s is not %s".formatted(LocalDate.ofEpochDay(day), Days.RULE));
+        throw new BadRowException(
+            drop + 1, "%s is not %s".formatted(LocalDate.ofEpochDay(day), Days.RULE));
       }
       read[drop - from] = day;
     }

@@ -40,12 +40,7 @@ public final class DropCsv {
       String source, byte[] csv, Space space, ColumnMapping columns, Consumer<Drops> sink) {
     var rules =
         new RowRules(false, false, () -> space != Space.GEO, Reprojection.Catalog.WGS84_ONLY);
-    try (var blocks =
-        new CsvBlockReader(
-            source,
-            new ByteArrayInputStream(csv),
-            columns,
-            rules)) {
+    try (var blocks = new CsvBlockReader(source, new ByteArrayInputStream(csv), columns, rules)) {
       ColumnHeader header = blocks.header().requireSpace(space, "the cluster");
       var buffer = new byte[Math.min(csv.length + 1, CsvBlockReader.BLOCK_BYTES)];
       var ambiguity = new AmbiguityCheck();

@@ -38,8 +38,8 @@ public final class DropJson {
   private boolean inRows;
 
   private DropJson(Space space, JsonParser json, boolean literal, ColumnMapping columns) {
- this.weightName = columns.weight();
- this.dates = columns.dates();
+    this.weightName = columns.weight();
+    this.dates = columns.dates();
     this.literal = literal;
     this.space = space;
     this.json = json;
@@ -61,10 +61,7 @@ public final class DropJson {
   }
 
   private static void read(
-      Space space,
-      byte[] document,
-      boolean literal, ColumnMapping columns,
-      Consumer<Drops> sink) {
+      Space space, byte[] document, boolean literal, ColumnMapping columns, Consumer<Drops> sink) {
     try (JsonParser json = JsonMapper.shared().createParser(document)) {
       new DropJson(space, json, literal, columns).readOrExplain(sink);
     } catch (JacksonException e) {
@@ -109,7 +106,9 @@ public final class DropJson {
     inRows = true;
     for (row = 1; json.nextToken() != JsonToken.END_ARRAY; row++) {
       Arrays.fill(drop, Double.NaN);
-      weight = 0; day = -1; if (json.isExpectedStartArrayToken()) {
+      weight = 0;
+      day = -1;
+      if (json.isExpectedStartArrayToken()) {
         readArray();
       } else if (json.isExpectedStartObjectToken()) {
         readObject();
@@ -119,7 +118,11 @@ public final class DropJson {
           throw wrongShape();
         }
       }
-      if (chunk.add(drop, 0, 1, weight == 0 ? Weights.UNIT : weight, day < 0 ? dates.dayOfAll() : day).size() == CHUNK_DROPS) {
+      if (chunk
+              .add(
+                  drop, 0, 1, weight == 0 ? Weights.UNIT : weight, day < 0 ? dates.dayOfAll() : day)
+              .size()
+          == CHUNK_DROPS) {
         sink.accept(chunk.build());
         chunk.clear();
       }
@@ -131,7 +134,9 @@ public final class DropJson {
               .formatted(BadInputException.quote(weightName.get())));
     }
     if (dates.column().isPresent() && !sawDate && row > 1) {
-      throw new IllegalArgumentException("no drop has the member %s, or a date after its coordinates".formatted(BadInputException.quote(dates.column().get())));
+      throw new IllegalArgumentException(
+          "no drop has the member %s, or a date after its coordinates"
+              .formatted(BadInputException.quote(dates.column().get())));
     }
     sink.accept(chunk.build());
   }
@@ -139,7 +144,9 @@ public final class DropJson {
   private void readArray() {
     for (int axis = 0; json.nextToken() != JsonToken.END_ARRAY; axis++) {
       boolean mayBeDate = axis >= drop.length && dates.column().isPresent();
-      if (axis == drop.length && weightName.isPresent() && !(mayBeDate && json.hasToken(JsonToken.VALUE_STRING))) {
+      if (axis == drop.length
+          && weightName.isPresent()
+          && !(mayBeDate && json.hasToken(JsonToken.VALUE_STRING))) {
         readWeight();
       } else if (mayBeDate) {
         readDate();
@@ -159,8 +166,8 @@ public final class DropJson {
         readCoordinate(axis);
       } else if (weightName.isPresent() && weightName.get().equals(name)) {
         readWeight();
- } else if (name.equals(dates.column().orElse(null))) {
- readDate();
+      } else if (name.equals(dates.column().orElse(null))) {
+        readDate();
       } else if (!literal && DropCounts.isCount(name)) {
         requireOne(name, row);
       }
@@ -199,7 +206,10 @@ public final class DropJson {
       throw new BadRowException(row, "it has two dates");
     }
     sawDate = true;
-    day = dates.format().parse(json.getStringCharacters(), json.getStringOffset(), json.getStringLength());
+    day =
+        dates
+            .format()
+            .parse(json.getStringCharacters(), json.getStringOffset(), json.getStringLength());
     if (day < 0) {
       throw new BadRowException(row, dates.format().error(json.getString()));
     }

@@ -136,7 +136,7 @@ public final class QuestionJson {
     }
     putPlaces(tree, question);
     putScope(tree, question.scope());
- WindowJson.write(question.scope().window(), tree);
+    WindowJson.write(question.scope().window(), tree);
     RuleJson.write(question.rules(), tree);
     return tree;
   }
@@ -165,7 +165,11 @@ public final class QuestionJson {
     return new Question(
         goal,
         RuleJson.read(json, space),
-        new Scope(only(json), polygons(json, "within", check), polygons(json, "exclude", check), WindowJson.read(json)),
+        new Scope(
+            only(json),
+            polygons(json, "within", check),
+            polygons(json, "exclude", check),
+            WindowJson.read(json)),
         new SiteConstraints(
             siting(json, () -> candidates.apply(space.get())),
             fixed.map(GivenSitesJson::points).orElse(null)),

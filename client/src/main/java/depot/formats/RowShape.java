@@ -76,9 +76,9 @@ record RowShape(ColumnHeader header, boolean lenient) {
           slot, WeightText.parse(value.toCharArray(), 0, value.length(), header.layout()));
     }
     if (slot == header.dateSlot()) {
- return header.dates().format().parse(value) != DateFormat.BAD;
- }
- char[] number =
+      return header.dates().format().parse(value) != DateFormat.BAD;
+    }
+    char[] number =
         (header.allowsDecimalComma(slot) ? value.replace(',', '.') : value).toCharArray();
     return header.allows(slot, CsvRowParser.parseDecimal(number, 0, number.length));
   }

@@ -1,10 +1,10 @@
 package depot.formats;
 
+import depot.plan.DateWindow;
+import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import depot.plan.DateWindow;
 import tools.jackson.databind.node.ObjectNode;
-import java.time.LocalDate;
 
 /// The fields of a question that give its [DateWindow]. Those that are not set are left out.
 final class WindowJson {
@@ -18,7 +18,9 @@ final class WindowJson {
         day(question, "until"),
         question.has("last") ? DateWindow.parseLength(question.get("last").text()) : null,
         months(question),
-        question.has("undated") ? DateWindow.Undated.parse(question.get("undated").text()) : DateWindow.Undated.UNSTATED);
+        question.has("undated")
+            ? DateWindow.Undated.parse(question.get("undated").text())
+            : DateWindow.Undated.UNSTATED);
   }
 
   static void write(DateWindow window, ObjectNode question) {
@@ -48,7 +50,8 @@ final class WindowJson {
       return List.of();
     }
     JsonValue months = question.get("months");
-    months.require(node -> node.isArray() && !node.isEmpty(), "an array of months, such as [11, 12]");
+    months.require(
+        node -> node.isArray() && !node.isEmpty(), "an array of months, such as [11, 12]");
     return months.list().stream().map(JsonValue::integer).toList();
   }
 }

@@ -1,8 +1,8 @@
 package depot.audit;
 
 import depot.geometry.Drops;
-import depot.index.DatedSegments;
 import depot.geometry.Points;
+import depot.index.DatedSegments;
 import depot.index.Segment;
 import depot.index.SegmentLeaf;
 import depot.index.SegmentNode;
@@ -57,7 +57,10 @@ public final class DropLookup {
   }
 
   private void visit(SegmentReader reader, SegmentNode node, int[] candidates) {
-    int[] inside = IntStream.of(candidates).filter(point -> node.contains(points.coordinates(), points.offset(point))).toArray();
+    int[] inside =
+        IntStream.of(candidates)
+            .filter(point -> node.contains(points.coordinates(), points.offset(point)))
+            .toArray();
     if (inside.length == 0) {
       return;
     }

@@ -1,18 +1,18 @@
 package depot.cut;
 
-import java.util.ArrayList;
-import depot.query.DayFilter;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Scope;
 import depot.query.AreaFilter;
 import depot.query.CoveredResult;
+import depot.query.DayFilter;
 import depot.query.DropFilter;
 import depot.query.DropSource;
 import depot.query.PartitionQuery;
 import depot.search.Deadline;
 import depot.spatial.Area;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -38,13 +38,18 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, List<Dr
     if (scope.window().filters()) {
       filters.add(DayFilter.of(all.space(), scope.window()));
     }
-    return new ScopedDrops(all, scope.hasAllPartitions() ? all.partitions() : new TreeSet<>(scope.only()), filters);
+    return new ScopedDrops(
+        all, scope.hasAllPartitions() ? all.partitions() : new TreeSet<>(scope.only()), filters);
   }
 
   /// With the drops that have no date, in place of those of its window.
   ScopedDrops onlyUndated() {
-    return new ScopedDrops(all, partitions,
-        filters.stream().map(filter -> filter instanceof DayFilter ? DayFilter.onlyUndated(space()) : filter).toList());
+    return new ScopedDrops(
+        all,
+        partitions,
+        filters.stream()
+            .map(filter -> filter instanceof DayFilter ? DayFilter.onlyUndated(space()) : filter)
+            .toList());
   }
 
   Optional<Area> area() {

@@ -1,8 +1,8 @@
 package depot.geometry;
 
-import java.util.Arrays;
 import java.time.LocalDate;
 import java.time.YearMonth;
+import java.util.Arrays;
 
 /// The dates of drops, as numbers of days since 1970-01-01, and their months, as numbers of months
 /// since then. A day is one of the sender's calendar, so there are no time zones.

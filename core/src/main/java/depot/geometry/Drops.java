@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 ///   every drop weighs 1
 /// @param days each row's [day][Days], or [Days#NONE]; null if no row has a date
 @SuppressWarnings("exports") // Users need not have the nullness annotations.
-public record Drops(Points places, long @Nullable [] counts, long @Nullable [] thousandths, int @Nullable [] days) {
+public record Drops(
+    Points places, long @Nullable [] counts, long @Nullable [] thousandths, int @Nullable [] days) {
   private static final int MAX_SINGLE_ROWS = 1 << 16;
 
   /// Drops without dates.
@@ -27,10 +28,15 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
   }
 
   /// Checks the counts, the weights and the days.
-  public Drops(Points places, long @Nullable [] counts, long @Nullable [] thousandths, int @Nullable [] days) {
+  public Drops(
+      Points places,
+      long @Nullable [] counts,
+      long @Nullable [] thousandths,
+      int @Nullable [] days) {
     int rows = places.size();
     if ((counts != null && counts.length != rows)
-        || (thousandths != null && thousandths.length != rows) || (days != null && days.length != rows)) {
+        || (thousandths != null && thousandths.length != rows)
+        || (days != null && days.length != rows)) {
       throw new IllegalArgumentException(
           "%s places need as many counts, weights and days, if they have any".formatted(rows));
     }
@@ -60,7 +66,8 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
     for (int row = 0; row < days.length; row++) {
       if (days[row] != Days.NONE && !Days.isDay(days[row])) {
         throw new IllegalArgumentException(
-            "the day of row %s, %s, is not %s".formatted(row, LocalDate.ofEpochDay(days[row]), Days.RULE));
+            "the day of row %s, %s, is not %s"
+                .formatted(row, LocalDate.ofEpochDay(days[row]), Days.RULE));
       }
       any |= days[row] != Days.NONE;
     }
@@ -177,12 +184,14 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
     return other instanceof Drops that
         && places.equals(that.places)
         && Arrays.equals(counts, that.counts)
-        && Arrays.equals(thousandths, that.thousandths) && Arrays.equals(days, that.days);
+        && Arrays.equals(thousandths, that.thousandths)
+        && Arrays.equals(days, that.days);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(places, Arrays.hashCode(counts), Arrays.hashCode(thousandths), Arrays.hashCode(days));
+    return Objects.hash(
+        places, Arrays.hashCode(counts), Arrays.hashCode(thousandths), Arrays.hashCode(days));
   }
 
   @Override
@@ -208,7 +217,12 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
         long heavier = rows.weight(row) % count;
         int offset = rows.places.offset(row);
         for (; room > 0 && taken < count; room--, taken++) {
-          part.add(rows.places.coordinates(), offset, 1, taken < heavier ? each + 1 : each, rows.day(row));
+          part.add(
+              rows.places.coordinates(),
+              offset,
+              1,
+              taken < heavier ? each + 1 : each,
+              rows.day(row));
         }
         if (taken == count) {
           row++;
@@ -262,7 +276,12 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
 
     /// Adds the rows in `[from, to)` of some drops.
     public Builder add(Drops drops, int from, int to) {
-      if (counts == null && thousandths == null && days == null && drops.counts == null && !drops.isWeighted() && !drops.isDated()) {
+      if (counts == null
+          && thousandths == null
+          && days == null
+          && drops.counts == null
+          && !drops.isWeighted()
+          && !drops.isDated()) {
         places.addAll(drops.places, from, to);
         size += to - from;
         return this;
@@ -272,7 +291,8 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
             drops.places.coordinates(),
             drops.places.offset(row),
             drops.count(row),
-            drops.weight(row), drops.day(row));
+            drops.weight(row),
+            drops.day(row));
       }
       return this;
     }
@@ -286,7 +306,9 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
     public void clear() {
       places.clear();
       counts = null;
-      thousandths = null; days = null; size = 0;
+      thousandths = null;
+      days = null;
+      size = 0;
     }
 
     /// A copy of the rows so far.
@@ -294,7 +316,8 @@ public record Drops(Points places, long @Nullable [] counts, long @Nullable [] t
       return new Drops(
           places.build(),
           counts == null ? null : Arrays.copyOf(counts, size),
-          thousandths == null ? null : Arrays.copyOf(thousandths, size), days == null ? null : Arrays.copyOf(days, size));
+          thousandths == null ? null : Arrays.copyOf(thousandths, size),
+          days == null ? null : Arrays.copyOf(days, size));
     }
 
     /// @param earlier the value of the rows so far, if there is no column yet

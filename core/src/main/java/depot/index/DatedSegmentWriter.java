@@ -1,19 +1,20 @@
 package depot.index;
 
-import java.util.Arrays;
-import java.util.ArrayList;
-import depot.geometry.Days;
-import java.util.Optional;
-import depot.spatial.NestedGrid;
-import java.util.Map;
-import depot.geometry.Drops;
-import java.util.function.Consumer;
-import java.lang.foreign.MemorySegment;
-import depot.geometry.Space;
-import java.util.List;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import depot.geometry.Days;
+import depot.geometry.Drops;
+import depot.geometry.Space;
+import depot.spatial.NestedGrid;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /// Writes a segment with dates, month by month: see [MonthDirectory].
 final class DatedSegmentWriter {
@@ -59,7 +60,12 @@ final class DatedSegmentWriter {
   }
 
   /// The drops of some parts, less those of others. A month that only one part has is copied.
-  static void merge(Space space, List<Segment> added, List<Segment> taken, Segment.Sink sink, Consumer<Segment.Sink> allTime) {
+  static void merge(
+      Space space,
+      List<Segment> added,
+      List<Segment> taken,
+      Segment.Sink sink,
+      Consumer<Segment.Sink> allTime) {
     Map<Integer, List<Segment>> addedByMonth = byMonth(added);
     Map<Integer, List<Segment>> takenByMonth = byMonth(taken);
     var months = new TreeSet<>(addedByMonth.keySet());
@@ -77,7 +83,8 @@ final class DatedSegmentWriter {
             Segment.anyHasWeights(plus) || Segment.anyHasWeights(minus),
             drops,
             out -> {
-              for (var merged = new DayMerge(space, plus, minus, Optional.empty()); merged.next(); ) {
+              for (var merged = new DayMerge(space, plus, minus, Optional.empty());
+                  merged.next(); ) {
                 out.add(merged.place, 0, merged.totals);
               }
             });
@@ -105,11 +112,18 @@ final class DatedSegmentWriter {
         append(bytes.asSlice(done, length).toArray(JAVA_BYTE), length);
       }
     }
-    entries.add(new MonthDirectory.Entry(month.number, month.dayMask, month.drops, month.tree.byteSize(), month.column.byteSize()));
+    entries.add(
+        new MonthDirectory.Entry(
+            month.number,
+            month.dayMask,
+            month.drops,
+            month.tree.byteSize(),
+            month.column.byteSize()));
   }
 
   /// @param places adds the month's places in order, and may be called twice
-  private void writeMonth(int month, boolean weighted, long maxDrops, Consumer<MonthWriter> places) {
+  private void writeMonth(
+      int month, boolean weighted, long maxDrops, Consumer<MonthWriter> places) {
     boolean buffered = maxDrops <= MAX_BUFFERED_DROPS;
     var blocks = new ArrayList<byte[]>();
     Segment.Sink buffer = (bytes, length) -> blocks.add(Arrays.copyOf(bytes, length));
@@ -123,7 +137,9 @@ final class DatedSegmentWriter {
         new MonthWriter(space, month, weighted, NOWHERE, this::append).write(places);
       }
     }
-    entries.add(new MonthDirectory.Entry(month, first.dayMask, first.drops, treeEnd - start, written - treeEnd));
+    entries.add(
+        new MonthDirectory.Entry(
+            month, first.dayMask, first.drops, treeEnd - start, written - treeEnd));
   }
 
   private void finish(Consumer<Segment.Sink> allTime) {
@@ -141,7 +157,8 @@ final class DatedSegmentWriter {
     int dayMask;
     long drops;
 
-    MonthWriter(Space space, int month, boolean weighted, Segment.Sink treeSink, Segment.Sink columnSink) {
+    MonthWriter(
+        Space space, int month, boolean weighted, Segment.Sink treeSink, Segment.Sink columnSink) {
       this.month = month;
       this.firstDay = Days.firstOf(month);
       this.tree = new SegmentWriter(space, weighted, treeSink);
@@ -163,7 +180,8 @@ final class DatedSegmentWriter {
         int row = rows[i];
         totals.add(all.day(row), all.count(row), all.weight(row));
         if (i + 1 == rows.length
-            || NestedGrid.compare(coordinates, row * axes, coordinates, rows[i + 1] * axes, axes) != 0) {
+            || NestedGrid.compare(coordinates, row * axes, coordinates, rows[i + 1] * axes, axes)
+                != 0) {
           add(coordinates, row * axes, totals);
           totals.clear();
         }

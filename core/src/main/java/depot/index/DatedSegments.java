@@ -1,28 +1,29 @@
 package depot.index;
 
-import java.util.function.IntPredicate;
-import java.util.ArrayList;
-import java.util.function.IntUnaryOperator;
 import depot.geometry.Days;
-import java.util.Optional;
-import depot.geometry.Points;
 import depot.geometry.Drops;
-import java.util.List;
+import depot.geometry.Points;
 import depot.geometry.Space;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /// Reads the dates of segments. One without dates counts as having only the month [Days#NONE].
 public final class DatedSegments {
   private DatedSegments() {}
 
-  /// Segments without dates that together have the drops of some days. A whole month costs
-  /// nothing, and one that is wanted in part is copied to the heap.
+  /// Segments without dates that together have the drops of some days. A whole month costs nothing,
+  /// and one that is wanted in part is copied to the heap.
   ///
   /// @param segment not a clipped one
   /// @param daysOfMonth gives a bit for each wanted day of a month, from the lowest
   public static List<Segment> onDays(Segment segment, IntUnaryOperator daysOfMonth) {
-    if (segment.months().stream().allMatch(month -> (month.dayMask & ~daysOfMonth.applyAsInt(month.number)) == 0)) {
+    if (segment.months().stream()
+        .allMatch(month -> (month.dayMask & ~daysOfMonth.applyAsInt(month.number)) == 0)) {
       return List.of(segment.undated());
     }
     var parts = new ArrayList<Segment>();
@@ -31,7 +32,8 @@ public final class DatedSegments {
       if (days == month.dayMask) {
         parts.add(segment.viewOf(month.tree, List.of()));
       } else if (days != 0) {
-        Segment selected = month.selection(days, () -> select(segment.viewOf(month.tree, List.of(month)), days));
+        Segment selected =
+            month.selection(days, () -> select(segment.viewOf(month.tree, List.of(month)), days));
         parts.add(segment.viewOf(selected.bytes(), List.of()));
       }
     }
@@ -42,7 +44,8 @@ public final class DatedSegments {
     var sink = new HeapSink();
     var writer = new SegmentWriter(month.space(), month.hasWeights(), sink);
     int firstDay = Days.firstOf(month.month());
-    var merged = new DayMerge(month.space(), List.of(month.unclipped()), List.of(), Optional.empty());
+    var merged =
+        new DayMerge(month.space(), List.of(month.unclipped()), List.of(), Optional.empty());
     while (merged.next()) {
       long count = 0;
       long weight = 0;
@@ -78,7 +81,8 @@ public final class DatedSegments {
   /// A view of each month of each segment, unless it has no drops.
   static List<Segment> monthsOf(List<Segment> segments) {
     return segments.stream()
-        .flatMap(whole -> whole.months().stream().map(month -> whole.viewOf(month.tree, List.of(month))))
+        .flatMap(
+            whole -> whole.months().stream().map(month -> whole.viewOf(month.tree, List.of(month))))
         .filter(part -> part.drops() > 0)
         .toList();
   }
@@ -127,7 +131,8 @@ public final class DatedSegments {
         }
       }
       if (drops != month.drops()) {
-        throw new DamagedSegmentException("%s drops in a month of %s".formatted(drops, month.drops()));
+        throw new DamagedSegmentException(
+            "%s drops in a month of %s".formatted(drops, month.drops()));
       }
     }
   }

@@ -1,8 +1,8 @@
 package depot.index;
 
-import java.util.Arrays;
 import depot.geometry.Days;
 import depot.geometry.Weights;
+import java.util.Arrays;
 
 /// On which days of one month its drops fell: place by place, in the order of the month's tree,
 /// which says how many drops each place has.
@@ -123,7 +123,8 @@ final class DayColumn {
     /// @param sign -1 to take them away
     void addTo(DayTotals totals, long dropsBefore, long count, long weight, int sign) {
       if (Integer.bitCount(month.dayMask) == 1) {
-        totals.add(firstDay + Integer.numberOfTrailingZeros(month.dayMask), sign * count, sign * weight);
+        totals.add(
+            firstDay + Integer.numberOfTrailingZeros(month.dayMask), sign * count, sign * weight);
         return;
       }
       if (dropsBefore < position || (dropsBefore > position && dropsBefore >= blockEnd)) {
@@ -139,7 +140,8 @@ final class DayColumn {
         require(bit < BLOCK_BYTES * Byte.SIZE);
         int day = (int) take(DAY_BITS);
         long drops = takeGamma();
-        long thousandths = weighted ? WEIGHT_STEPS[(int) take(POWER_BITS)] * takeGamma() : drops * Weights.UNIT;
+        long thousandths =
+            weighted ? WEIGHT_STEPS[(int) take(POWER_BITS)] * takeGamma() : drops * Weights.UNIT;
         require((month.dayMask >>> day & 1) == 1 && drops <= month.drops - position);
         if (position >= dropsBefore) {
           require(Segment.canWeigh(drops, thousandths) && thousandths <= weight - weighed);
@@ -204,7 +206,8 @@ final class DayColumn {
     private void require(boolean holds) {
       if (!holds) {
         throw new DamagedSegmentException(
-            "block %s of the days of %s does not fit its places".formatted(index, Days.yearMonth(month.number)));
+            "block %s of the days of %s does not fit its places"
+                .formatted(index, Days.yearMonth(month.number)));
       }
     }
   }

@@ -1,17 +1,16 @@
 package depot.index;
 
-import java.util.ArrayList;
 import depot.geometry.Days;
-import java.util.Optional;
 import depot.geometry.Points;
-import depot.spatial.NestedGrid;
-import java.util.Map;
-import java.util.IdentityHashMap;
 import depot.geometry.Space;
+import depot.spatial.NestedGrid;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 
 /// Walks the places of several segments, each of one month, in Z-order, and adds up the drops of
 /// each place day by day. It starts before the first place.
@@ -21,7 +20,7 @@ final class DayMerge {
 
   final DayTotals totals;
 
-  private final Map<PlaceCursor, Source> sources = new IdentityHashMap<>();
+  private final IdentityHashMap<PlaceCursor, Source> sources = new IdentityHashMap<>();
   private final LoserTree merged;
 
   /// @param after the last place that is passed over
@@ -83,7 +82,8 @@ final class DayMerge {
     void addTo(DayTotals totals, double[] place) {
       while (unclipped != null
           && unclipped.next()
-          && NestedGrid.compare(unclipped.coordinates(), unclipped.offset(), place, 0, place.length) < 0) {
+          && NestedGrid.compare(unclipped.coordinates(), unclipped.offset(), place, 0, place.length)
+              < 0) {
         dropsBefore += unclipped.count();
       }
       days.addTo(totals, dropsBefore, places.count(), places.weight(), sign);

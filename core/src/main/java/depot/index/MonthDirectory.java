@@ -1,11 +1,12 @@
 package depot.index;
 
-import java.lang.foreign.MemorySegment;
-import java.util.List;
-import java.util.ArrayList;
-import depot.geometry.Days;
-import java.nio.ByteBuffer;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import depot.geometry.Days;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /// The bytes of a segment with dates, little-endian. Each `tree` is a whole segment without dates,
 /// as in [SegmentFormat], so a query reads it like any other.
@@ -29,7 +30,9 @@ record MonthDirectory(MemorySegment allTime, List<SegmentMonth> months) {
   /// A month that has been written. Removals may have left it with no drops.
   record Entry(int month, int dayMask, long drops, long treeBytes, long columnBytes) {
     private boolean isPossible() {
-      if (month < 0 || month > LAST_MONTH || (month != Days.NONE && !Days.isDay(Days.firstOf(month)))) {
+      if (month < 0
+          || month > LAST_MONTH
+          || (month != Days.NONE && !Days.isDay(Days.firstOf(month)))) {
         return false;
       }
       int days = month == Days.NONE ? 1 : Days.yearMonth(month).lengthOfMonth();
@@ -55,11 +58,19 @@ record MonthDirectory(MemorySegment allTime, List<SegmentMonth> months) {
     var months = new ArrayList<SegmentMonth>();
     long offset = 0;
     for (int previous = -1; bytes.hasRemaining(); ) {
-      var entry = new Entry(bytes.getInt(), bytes.getInt(), bytes.getLong(), bytes.getLong(), bytes.getLong());
-      require(entry.isPossible() && entry.month > previous && entry.treeBytes <= end - offset - entry.columnBytes);
+      var entry =
+          new Entry(
+              bytes.getInt(), bytes.getInt(), bytes.getLong(), bytes.getLong(), bytes.getLong());
+      require(
+          entry.isPossible()
+              && entry.month > previous
+              && entry.treeBytes <= end - offset - entry.columnBytes);
       if (entry.drops > 0) {
         months.add(
-            new SegmentMonth(entry.month, entry.dayMask, entry.drops,
+            new SegmentMonth(
+                entry.month,
+                entry.dayMask,
+                entry.drops,
                 segment.asSlice(offset, entry.treeBytes),
                 segment.asSlice(offset + entry.treeBytes, entry.columnBytes)));
       }
@@ -67,7 +78,8 @@ record MonthDirectory(MemorySegment allTime, List<SegmentMonth> months) {
       previous = entry.month;
     }
     require((offset == end) == (months.size() == 1));
-    return of(offset == end ? months.getFirst().tree : segment.asSlice(offset, end - offset), months);
+    return of(
+        offset == end ? months.getFirst().tree : segment.asSlice(offset, end - offset), months);
   }
 
   static MonthDirectory of(MemorySegment allTime, List<SegmentMonth> months) {

@@ -1,6 +1,5 @@
 package depot.index;
 
-import java.util.function.Consumer;
 import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Points;
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// An immutable multiset of drops: distinct *places* with their counts and weights, in Z-order,
@@ -42,18 +42,22 @@ public final class Segment {
   private final @Nullable SegmentClipper clipping;
   private final Runnable yieldPoint;
 
-  private Segment(MemorySegment bytes, MonthDirectory directory, @Nullable Area area, Runnable yieldPoint) {
+  private Segment(
+      MemorySegment bytes, MonthDirectory directory, @Nullable Area area, Runnable yieldPoint) {
     this.bytes = bytes;
     this.directory = directory;
     this.area = area;
     this.yieldPoint = yieldPoint;
     this.layout = SegmentFormat.readTrailer(directory.allTime());
-    this.clipping = area == null ? null : new SegmentClipper(directory.allTime(), layout, area, yieldPoint);
+    this.clipping =
+        area == null ? null : new SegmentClipper(directory.allTime(), layout, area, yieldPoint);
     this.space = layout.space();
     Optional<SegmentNode> root = reader().root();
     this.drops = root.map(SegmentNode::drops).orElse(0L);
     this.weight = root.map(SegmentNode::weight).orElse(0L);
-    if (area == null && hasDates() && drops != months().stream().mapToLong(month -> month.drops).sum()) {
+    if (area == null
+        && hasDates()
+        && drops != months().stream().mapToLong(month -> month.drops).sum()) {
       throw new DamagedSegmentException("the months do not add up to %s drops".formatted(drops));
     }
   }
@@ -103,11 +107,17 @@ public final class Segment {
 
   /// Streams the drops of all the parts into one segment, in a few kilobytes for each part.
   public static void merge(Space space, List<Segment> parts, Sink sink) {
-    withMonths(space, parts, List.of(), sink, tree -> mergeTrees(space, parts, Optional.empty(), Long.MAX_VALUE, tree));
+    withMonths(
+        space,
+        parts,
+        List.of(),
+        sink,
+        tree -> mergeTrees(space, parts, Optional.empty(), Long.MAX_VALUE, tree));
   }
 
   /// Writes the tree of all time, and if any part has dates, its months.
-  private static void withMonths(Space space, List<Segment> parts, List<Segment> taken, Sink sink, Consumer<Sink> allTime) {
+  private static void withMonths(
+      Space space, List<Segment> parts, List<Segment> taken, Sink sink, Consumer<Sink> allTime) {
     if (anyHasDates(parts) || anyHasDates(taken)) {
       DatedSegmentWriter.merge(space, parts, taken, sink, allTime);
     } else {
@@ -143,7 +153,8 @@ public final class Segment {
     withMonths(space, parts, taken, sink, tree -> subtractTrees(space, parts, taken, tree));
   }
 
-  private static void subtractTrees(Space space, List<Segment> parts, List<Segment> taken, Sink sink) {
+  private static void subtractTrees(
+      Space space, List<Segment> parts, List<Segment> taken, Sink sink) {
     List<PlaceCursor> cursors = start(space, taken, Optional.empty());
     Set<PlaceCursor> negative = Set.copyOf(cursors);
     cursors.addAll(start(space, parts, Optional.empty()));
@@ -160,7 +171,7 @@ public final class Segment {
         merged.advance();
       } while (merged.splitBefore() == NestedGrid.NEVER);
       requireRemainder(count, weight);
- if (count > 0) {
+      if (count > 0) {
         writer.add(place, 0, count, weight);
       }
     }
@@ -248,7 +259,14 @@ public final class Segment {
   /// A row for each place, or with dates for each place and day, on the heap.
   public Drops toDrops() {
     try {
-      return DatedSegments.rows(space, List.of(this), Optional.empty(), Integer.MAX_VALUE);
+      if (hasDates()) {
+        return DatedSegments.rows(space, List.of(this), Optional.empty(), Integer.MAX_VALUE);
+      }
+      var rows = new Drops.Builder(space, 16);
+      for (PlaceCursor places = places(); places.next(); ) {
+        rows.add(places.coordinates(), places.offset(), places.count(), places.weight());
+      }
+      return rows.build();
     } catch (IllegalArgumentException impossible) {
       throw new DamagedSegmentException(String.valueOf(impossible.getMessage()));
     }
@@ -260,7 +278,9 @@ public final class Segment {
 
   /// A reader of the tree, for one thread.
   public SegmentReader reader() {
-    return clipping == null ? new SegmentReader(directory.allTime(), layout, yieldPoint) : clipping.reader();
+    return clipping == null
+        ? new SegmentReader(directory.allTime(), layout, yieldPoint)
+        : clipping.reader();
   }
 
   /// A view of the drops in an area, for reading: its [#bytes] are still those of the whole.
@@ -286,7 +306,9 @@ public final class Segment {
   List<SegmentMonth> months() {
     return hasDates()
         ? directory.months()
-        : List.of(new SegmentMonth(Days.NONE, 1, unclipped().drops, directory.allTime(), MemorySegment.NULL));
+        : List.of(
+            new SegmentMonth(
+                Days.NONE, 1, unclipped().drops, directory.allTime(), MemorySegment.NULL));
   }
 
   /// For a view of one month, or a segment without dates.

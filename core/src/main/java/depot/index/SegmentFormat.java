@@ -1,6 +1,5 @@
 package depot.index;
 
-import java.util.Arrays;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
@@ -9,6 +8,7 @@ import depot.geometry.Weights;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /// The bytes of a segment, little-endian. Children come before their parent, so a segment is
@@ -115,7 +115,8 @@ final class SegmentFormat {
   }
 
   static boolean hasMonths(MemorySegment segment) {
-    return Arrays.equals(trailerOf(segment), 4, TRAILER_BYTES, uncheckedTrailerOfMonths(), 4, TRAILER_BYTES);
+    return Arrays.equals(
+        trailerOf(segment), 4, TRAILER_BYTES, uncheckedTrailerOfMonths(), 4, TRAILER_BYTES);
   }
 
   private static byte[] trailerOf(MemorySegment segment) {
@@ -148,11 +149,12 @@ final class SegmentFormat {
   }
 
   /// Copies before it checks, so what is used is what was checked.
-  static void readChecked(MemorySegment segment, long start, long offset, byte[] bytes, int length) {
+  static void readChecked(
+      MemorySegment segment, long start, long offset, byte[] bytes, int length) {
     if (offset < start) {
       throw new DamagedSegmentException("no room for a record at offset " + offset);
     }
-    MemorySegment.copy(segment, JAVA_BYTE, offset, bytes, 0, bytes.length);
+    MemorySegment.copy(segment, JAVA_BYTE, offset, bytes, 0, length);
     if ((int) INT.get(bytes, 0) != checksum(bytes, Integer.BYTES, length) + (int) offset) {
       throw new DamagedSegmentException(
           "the record at offset %s fails its checksum".formatted(offset));

@@ -1,11 +1,11 @@
 package depot.index;
 
 import java.lang.foreign.MemorySegment;
-import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import java.util.SequencedMap;
 import java.lang.ref.SoftReference;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /// The drops of one month of a segment with dates, or its undated drops: a tree of their own, and
 /// their [DayColumn]. All the views of a segment share one instance.
@@ -25,7 +25,8 @@ final class SegmentMonth {
   /// Empty if only one day has drops.
   final MemorySegment column;
 
-  private final SequencedMap<Integer, SoftReference<Segment>> selections = new LinkedHashMap<>(4, 0.75f, true);
+  private final SequencedMap<Integer, SoftReference<Segment>> selections =
+      new LinkedHashMap<>(4, 0.75f, true);
 
   SegmentMonth(int number, int dayMask, long drops, MemorySegment tree, MemorySegment column) {
     this.number = number;

@@ -1,15 +1,16 @@
 package depot.plan;
 
+import java.time.LocalDate;
+import java.time.Period;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.Locale;
-import java.time.format.DateTimeParseException;
-import java.util.StringJoiner;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.time.Period;
-import java.time.LocalDate;
-import java.util.Collections;
 
 /// The days whose drops a question is about. Both ends are included.
 ///
@@ -25,9 +26,14 @@ import java.util.Collections;
 /// @param undated what becomes of drops that have no date
 @SuppressWarnings("exports") // Users need not have the nullness annotations.
 public record DateWindow(
-    @Nullable LocalDate since, @Nullable LocalDate until, @Nullable Period last, List<Integer> months, Undated undated) {
+    @Nullable LocalDate since,
+    @Nullable LocalDate until,
+    @Nullable Period last,
+    List<Integer> months,
+    Undated undated) {
   /// Every drop, dated or not.
-  public static final DateWindow ALL_TIME = new DateWindow(null, null, null, List.of(), Undated.UNSTATED);
+  public static final DateWindow ALL_TIME =
+      new DateWindow(null, null, null, List.of(), Undated.UNSTATED);
 
   private static final Pattern LENGTH = Pattern.compile("([1-9]\\d{0,4})(mo|d)");
 
@@ -42,7 +48,11 @@ public record DateWindow(
 
     /// Reads `include` or `exclude`.
     public static Undated parse(String text) {
-      Arguments.require(List.of("include", "exclude").contains(text), "undated", shown(text), "include or exclude");
+      Arguments.require(
+          List.of("include", "exclude").contains(text),
+          "undated",
+          shown(text),
+          "include or exclude");
       return valueOf(text.toUpperCase(Locale.ROOT));
     }
 
@@ -55,14 +65,17 @@ public record DateWindow(
   /// Sorts the months, and checks that some day can be in the window.
   public DateWindow {
     months = months.stream().distinct().sorted().toList();
-    months.forEach(month -> Arguments.require(month >= 1 && month <= 12, "months", month, "from 1 to 12"));
+    months.forEach(
+        month -> Arguments.require(month >= 1 && month <= 12, "months", month, "from 1 to 12"));
     requireDay("since", since);
     requireDay("until", until);
     Arguments.refuse(since != null && last != null, "give either since or last");
     if (last != null) {
       Arguments.require(
-          !last.isNegative() && (last.toTotalMonths() == 0) != (last.getDays() == 0),
-          "last", last, "some months or some days");
+          !last.isNegative() && (last.toTotalMonths() == 0) != (last.get(ChronoUnit.DAYS) == 0),
+          "last",
+          last,
+          "some months or some days");
     }
     Arguments.refuse(
         since != null && until != null && since.isAfter(until),
@@ -71,7 +84,8 @@ public record DateWindow(
 
   private static void requireDay(String name, @Nullable LocalDate day) {
     if (day != null) {
-      Arguments.require(day.getYear() >= 1 && day.getYear() <= 9999, name, day, "in the years 1 to 9999");
+      Arguments.require(
+          day.getYear() >= 1 && day.getYear() <= 9999, name, day, "in the years 1 to 9999");
     }
   }
 
@@ -82,7 +96,8 @@ public record DateWindow(
     try {
       return LocalDate.parse(text);
     } catch (DateTimeParseException _) {
-      throw new IllegalArgumentException("%s must be a day such as 2026-12-31, not %s".formatted(name, shown(text)));
+      throw new IllegalArgumentException(
+          "%s must be a day such as 2026-12-31, not %s".formatted(name, shown(text)));
     }
   }
 
@@ -96,7 +111,9 @@ public record DateWindow(
 
   /// A length as [#parseLength] reads it.
   public static String lengthText(Period length) {
-    return length.getDays() > 0 ? length.getDays() + "d" : length.toTotalMonths() + "mo";
+    return length.toTotalMonths() > 0
+        ? length.toTotalMonths() + "mo"
+        : length.get(ChronoUnit.DAYS) + "d";
   }
 
   private static String shown(String text) {

@@ -1,12 +1,12 @@
 package depot.plan;
 
-import java.time.LocalDate;
 import static depot.plan.Arguments.refuse;
 import static depot.plan.Arguments.require;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -327,7 +327,9 @@ public record Question(
 
   /// The least [FormatLevel] at which a cluster can answer it: the greatest that any part needs.
   public int formatLevel() {
-    return scope.window().equals(DateWindow.ALL_TIME) ? rules.formatLevel() : Math.max(rules.formatLevel(), FormatLevel.RELEASE_0_2);
+    return scope.window().equals(DateWindow.ALL_TIME)
+        ? rules.formatLevel()
+        : Math.max(rules.formatLevel(), FormatLevel.RELEASE_0_2);
   }
 
   /// The factor that every plan of k sites keeps, however little time it had: 2 + ε, or 3 + ε among

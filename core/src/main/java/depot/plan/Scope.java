@@ -14,7 +14,8 @@ import java.util.stream.Stream;
 /// @param within a drop must be in one of these
 /// @param exclude a drop must be in none of these
 /// @param window a drop must be of one of its days
-public record Scope(List<Integer> only, List<Polygon> within, List<Polygon> exclude, DateWindow window) {
+public record Scope(
+    List<Integer> only, List<Polygon> within, List<Polygon> exclude, DateWindow window) {
 
   /// All the drops.
   public static final Scope EVERYTHING = new Scope(List.of(), List.of(), List.of());
@@ -70,7 +71,10 @@ public record Scope(List<Integer> only, List<Polygon> within, List<Polygon> excl
   /// Whether one plan's sites, and their ids, can follow from another's over these two scopes. A
   /// part of a scope that moves from night to night is not compared.
   boolean isOfSameSeries(Scope other) {
-    return only.equals(other.only) && within.equals(other.within) && exclude.equals(other.exclude) && window.months().equals(other.window.months());
+    return only.equals(other.only)
+        && within.equals(other.within)
+        && exclude.equals(other.exclude)
+        && window.months().equals(other.window.months());
   }
 
   /// Checks the partitions of the scope against those that exist.

@@ -1,7 +1,5 @@
 package depot.planner;
 
-import java.time.ZoneOffset;
-import java.time.LocalDate;
 import depot.cut.NetCache;
 import depot.cut.ScopedDrops;
 import depot.plan.Certificate;
@@ -14,6 +12,8 @@ import depot.query.DropSource;
 import depot.query.NetQuery;
 import depot.search.Deadline;
 import java.time.InstantSource;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -70,13 +70,14 @@ public record Planner(
   }
 
   /// The same, for a caller that makes the attempts itself.
-  public PlanAttempts begin(Question asked,
+  public PlanAttempts begin(
+      Question asked,
       Deadline deadline,
       @Nullable Plan earlier,
       Consumer<PlanProgress> progress,
       DraftHandover handover) {
     Question question = asked.askedOn(LocalDate.ofInstant(wallClock.instant(), ZoneOffset.UTC));
- question.requireCompatible(drops.space(), drops.partitions());
+    question.requireCompatible(drops.space(), drops.partitions());
     Plan start = earlier == null ? null : usablePart(earlier, question);
     if (question.maxMoved() < question.k() && start == null && question.from() == null) {
       return () ->

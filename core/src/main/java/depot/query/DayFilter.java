@@ -1,11 +1,11 @@
 package depot.query;
 
-import depot.geometry.Space;
 import depot.geometry.Days;
-import depot.plan.DateWindow;
-import java.time.LocalDate;
+import depot.geometry.Space;
 import depot.index.DatedSegments;
+import depot.plan.DateWindow;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
 
 /// Passes the drops of some days. The query inside it sees no dates.
 ///
@@ -16,7 +16,8 @@ import java.nio.ByteBuffer;
 /// @param first and `last` are [days][Days], and both pass
 /// @param monthsOfYear a bit for each that passes, from January at the lowest
 /// @param undated whether the drops without a date pass
-public record DayFilter(Space space, int first, int last, int monthsOfYear, boolean undated) implements DropFilter {
+public record DayFilter(Space space, int first, int last, int monthsOfYear, boolean undated)
+    implements DropFilter {
   private static final int MONTHS_IN_YEAR = 12;
 
   /// @param window one that has been [asked][DateWindow#askedOn]
@@ -30,7 +31,9 @@ public record DayFilter(Space space, int first, int last, int monthsOfYear, bool
         space,
         since == null ? Days.FIRST : (int) since.toEpochDay(),
         until == null ? Days.LAST : (int) until.toEpochDay(),
-        window.months().isEmpty() ? (1 << MONTHS_IN_YEAR) - 1 : window.months().stream().mapToInt(month -> 1 << (month - 1)).sum(),
+        window.months().isEmpty()
+            ? (1 << MONTHS_IN_YEAR) - 1
+            : window.months().stream().mapToInt(month -> 1 << (month - 1)).sum(),
         window.undated() == DateWindow.Undated.INCLUDE);
   }
 
@@ -54,7 +57,9 @@ public record DayFilter(Space space, int first, int last, int monthsOfYear, bool
       return undated ? 1 : 0;
     }
     long start = Days.firstOf(month);
-    return (monthsOfYear >>> (month % MONTHS_IN_YEAR) & 1) == 0 ? 0 : lowBits(last - start + 1) & ~lowBits(first - start);
+    return (monthsOfYear >>> (month % MONTHS_IN_YEAR) & 1) == 0
+        ? 0
+        : lowBits(last - start + 1) & ~lowBits(first - start);
   }
 
   private static int lowBits(long count) {
@@ -77,7 +82,8 @@ public record DayFilter(Space space, int first, int last, int monthsOfYear, bool
   }
 
   static FilteredQuery<?> decode(ByteBuffer bytes, Space space) {
-    var filter = new DayFilter(space, bytes.getInt(), bytes.getInt(), bytes.getInt(), bytes.get() == 1);
+    var filter =
+        new DayFilter(space, bytes.getInt(), bytes.getInt(), bytes.getInt(), bytes.get() == 1);
     return FilteredQuery.decode(filter, bytes);
   }
 }

@@ -1,10 +1,10 @@
 package depot.query;
 
-import java.util.ArrayList;
-import java.util.function.Function;
 import depot.index.Segment;
 import depot.plan.Coverage;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 

@@ -1,31 +1,33 @@
 package depot.verify;
 
 import depot.geometry.Days;
-import depot.plan.DateWindow;
-import java.util.concurrent.atomic.LongAdder;
 import depot.geometry.Drops;
-import java.time.LocalDate;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.DateWindow;
 import depot.plan.Scope;
+import java.time.LocalDate;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /// The verifier's own test of which drops of a partition are in a [Scope].
 final class ReferenceScope {
   private final ReferencePointInPolygon within;
   private final ReferencePointInPolygon exclude;
- private final DateWindow window;
- private final LongAdder undecided = new LongAdder();
+  private final DateWindow window;
+  private final LongAdder undecided = new LongAdder();
 
   ReferenceScope(Scope scope) {
     within = new ReferencePointInPolygon(scope.within());
     exclude = new ReferencePointInPolygon(scope.exclude());
- window = scope.window();
+    window = scope.window();
   }
 
   /// The indexes of the rows that are in the scope.
   int[] select(Drops rows) {
-    return IntStream.range(0, rows.size()).filter(row -> isInArea(rows.places(), row) && isInWindow(rows.day(row))).toArray();
+    return IntStream.range(0, rows.size())
+        .filter(row -> isInArea(rows.places(), row) && isInWindow(rows.day(row)))
+        .toArray();
   }
 
   void report(VerificationErrors errors) {

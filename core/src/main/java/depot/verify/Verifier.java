@@ -174,7 +174,7 @@ public final class Verifier {
   public VerificationResult finish(Set<Integer> partitions, int threads) {
     var errors = new VerificationErrors();
     scope.report(errors);
-coverage.report(partitions, errors);
+    coverage.report(partitions, errors);
     rules.forEach(rule -> rule.report(errors));
     sitesAtDrops
         .unmatched()

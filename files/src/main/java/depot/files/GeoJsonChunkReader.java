@@ -1,7 +1,5 @@
 package depot.files;
 
-import depot.geometry.Days;
-import java.util.TreeSet;
 import static depot.formats.BadInputException.quote;
 
 import depot.formats.BadInputException;
@@ -15,6 +13,7 @@ import depot.formats.PositionResolver;
 import depot.formats.Reprojection;
 import depot.formats.RowText;
 import depot.formats.SystemNames;
+import depot.geometry.Days;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -64,7 +64,7 @@ final class GeoJsonChunkReader implements ChunkReader {
   private @Nullable PositionResolver positions;
   private boolean axesAreProperties;
   private boolean hasSeenFeature;
-  
+
   /// The properties that a feature may lack, and that none has had yet.
   private final Set<String> unseen = new TreeSet<>();
 
@@ -83,8 +83,8 @@ final class GeoJsonChunkReader implements ChunkReader {
             .flatMap(Optional::stream)
             .toList();
     this.source = source;
- columns.weight().ifPresent(unseen::add);
- columns.dates().column().ifPresent(unseen::add);
+    columns.weight().ifPresent(unseen::add);
+    columns.dates().column().ifPresent(unseen::add);
     axesAreProperties = !GEOMETRY_COLUMNS.containsAll(columns.byAxis().values());
     namedAxes =
         axesAreProperties ? columns.byAxis().values().stream().distinct().toList() : List.of();
@@ -292,7 +292,10 @@ final class GeoJsonChunkReader implements ChunkReader {
         unseen.remove(nameOf(column));
       }
       if (slot == header.dateSlot()) {
-        slots[slot] = value.isMissingNode() || value.isNull() ? Days.NONE : header.parseDay(written(value), line);
+        slots[slot] =
+            value.isMissingNode() || value.isNull()
+                ? Days.NONE
+                : header.parseDay(written(value), line);
       } else {
         slots[slot] = slot == header.weightSlot() ? weight(value) : number(value);
       }
@@ -318,7 +321,12 @@ final class GeoJsonChunkReader implements ChunkReader {
   }
 
   private boolean hasWeight(JsonNode feature) {
-    Optional<String> given = options.columns().weight().filter(name -> weight(feature.path("properties").path(name)) != ColumnHeader.NO_WEIGHT);
+    Optional<String> given =
+        options
+            .columns()
+            .weight()
+            .filter(
+                name -> weight(feature.path("properties").path(name)) != ColumnHeader.NO_WEIGHT);
     given.ifPresent(unseen::remove);
     return given.isPresent();
   }

@@ -1,21 +1,16 @@
 package depot.files;
 
-import java.time.LocalDateTime;
-import java.time.Instant;
-import depot.geometry.Days;
-import depot.formats.DateFormat;
-import java.math.BigDecimal;
-import java.time.LocalDate;
-import java.nio.ByteBuffer;
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static depot.formats.BadInputException.quote;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import depot.formats.BadInputException;
 import depot.formats.ColumnHeader;
+import depot.formats.DateFormat;
 import depot.formats.GeometryValue;
 import depot.formats.ParsedRows;
 import depot.formats.PositionResolver;
 import depot.formats.RowText;
+import depot.geometry.Days;
 import depot.geometry.Weights;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
@@ -25,6 +20,11 @@ import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -188,10 +188,10 @@ final class ParquetChunkReader implements ChunkReader {
     for (int slot = 0; slot < slots.length; slot++) {
       Object value = schema.fields().get(slot).valueIn(row);
       if (slot == header().dateSlot()) {
- slots[slot] = day(value);
- } else {
- slots[slot] = slot == header().weightSlot() ? weight(value) : ParquetField.number(value);
- }
+        slots[slot] = day(value);
+      } else {
+        slots[slot] = slot == header().weightSlot() ? weight(value) : ParquetField.number(value);
+      }
     }
     if (schema.xyColumns().size() == 2) {
       requireAgreementWithXy(row, slots, positions);
@@ -232,10 +232,13 @@ final class ParquetChunkReader implements ChunkReader {
       case null -> Days.NONE;
       case LocalDate date -> DateFormat.checked(date.toEpochDay());
       case LocalDateTime time -> day(time.toLocalDate());
-      case Instant time -> DateFormat.checked(Math.floorDiv(time.getEpochSecond(), SECONDS_PER_DAY));
+      case Instant time ->
+          DateFormat.checked(Math.floorDiv(time.getEpochSecond(), SECONDS_PER_DAY));
       case byte[] int96 when int96.length == INT96_BYTES ->
-          DateFormat.checked(ByteBuffer.wrap(int96).order(LITTLE_ENDIAN).getInt(Long.BYTES) - JULIAN_DAY_OF_1970);
-      case Double number when Double.isFinite(number) -> day(BigDecimal.valueOf(number).toPlainString());
+          DateFormat.checked(
+              ByteBuffer.wrap(int96).order(LITTLE_ENDIAN).getInt(Long.BYTES) - JULIAN_DAY_OF_1970);
+      case Double number when Double.isFinite(number) ->
+          day(BigDecimal.valueOf(number).toPlainString());
       default -> header().parseDay(value.toString(), rowsRead);
     };
   }

@@ -92,7 +92,9 @@ record ParquetProjection(
       boolean isDate = slot == header.dateSlot();
       if (!(isDate ? field.mayHoldDates() : field.isNumeric())) {
         throw new BadInputException(
-            source, "the column %s is not of a type for %s".formatted(quote(field.name()), isDate ? "dates" : "numbers"));
+            source,
+            "the column %s is not of a type for %s"
+                .formatted(quote(field.name()), isDate ? "dates" : "numbers"));
       }
     }
     List<ParquetField> textFields = keepText ? textFields(file, all, fields) : List.of();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.sun.management.ThreadMXBean;
+import depot.formats.ColumnMapping;
 import depot.formats.DropCsv;
 import depot.formats.RowText;
 import depot.geometry.Space;
@@ -13,7 +14,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
-import java.util.Optional;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
 import org.junit.jupiter.api.Test;
@@ -27,7 +27,7 @@ class HostileBatchesTest {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
 
-    assertThat(DropCsv.read("batch", csv, Space.GEO, Optional.empty(), _ -> {})).isEmpty();
+    assertThat(DropCsv.read("batch", csv, Space.GEO, ColumnMapping.DEFAULT, _ -> {})).isEmpty();
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(100 << 20);
     assertThat(RowText.distinctNames(List.of("a", "a_2", "a", "a", "a_2")))
@@ -39,7 +39,7 @@ class HostileBatchesTest {
   void aNewBatchIsRefusedIfRowsWereLostToZeros() {
     byte[] csv = ("lat,lon\n41.5,-7" + "\0".repeat(512) + "\n").getBytes(UTF_8);
 
-    assertThat(DropCsv.read("batch", csv, Space.GEO, Optional.empty(), _ -> {}))
+    assertThat(DropCsv.read("batch", csv, Space.GEO, ColumnMapping.DEFAULT, _ -> {}))
         .hasValueSatisfying(fault -> assertThat(fault).hasMessageContaining("zero bytes"));
   }
 
@@ -49,7 +49,7 @@ class HostileBatchesTest {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
 
-    assertThat(DropCsv.read("batch", csv, Space.GEO, Optional.empty(), _ -> {})).isEmpty();
+    assertThat(DropCsv.read("batch", csv, Space.GEO, ColumnMapping.DEFAULT, _ -> {})).isEmpty();
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(25L * csv.length);
   }

@@ -174,12 +174,16 @@ class OrdinaryCsvTest {
                 "batch",
                 plane,
                 Space.EUCLIDEAN_2,
-                Optional.empty(),
+                ColumnMapping.DEFAULT,
                 drops -> read.add(drops.places())))
         .isEmpty();
     assertThat(
             DropCsv.read(
-                "batch", stale, Space.GEO, Optional.empty(), drops -> read.add(drops.places())))
+                "batch",
+                stale,
+                Space.GEO,
+                ColumnMapping.DEFAULT,
+                drops -> read.add(drops.places())))
         .isPresent();
     assertThat(read)
         .containsExactly(Points.of(Space.EUCLIDEAN_2, 1, 2), Points.of(Space.GEO, 1, 2));

@@ -84,19 +84,23 @@ final class Memtable {
     double[] coordinates = all.places().coordinates();
     long[] weights = Objects.requireNonNullElse(all.thousandths(), new long[0]);
     int[] days = Objects.requireNonNullElse(all.days(), new int[0]);
- var bytes =
+    var bytes =
         ByteBuffer.allocate(
             batches.size() * Integer.BYTES
                 + coordinates.length * Double.BYTES
-                + weights.length * Long.BYTES + days.length * Integer.BYTES);
+                + weights.length * Long.BYTES
+                + days.length * Integer.BYTES);
     int soFar = 0;
     for (Drops batch : batches) {
       soFar += batch.size();
       bytes.putInt(soFar);
     }
     bytes.asDoubleBuffer().put(coordinates);
-    bytes.position(bytes.position() + coordinates.length * Double.BYTES).asLongBuffer().put(weights);
- bytes.position(bytes.position() + weights.length * Long.BYTES).asIntBuffer().put(days);
+    bytes
+        .position(bytes.position() + coordinates.length * Double.BYTES)
+        .asLongBuffer()
+        .put(weights);
+    bytes.position(bytes.position() + weights.length * Long.BYTES).asIntBuffer().put(days);
     return bytes.array();
   }
 }

@@ -86,7 +86,11 @@ final class SortedRun {
     var values = arrivals.position((int) range().batches() * Integer.BYTES).asDoubleBuffer();
     Space space = segment.space();
     int placeBytes = space.axes() * Double.BYTES;
-    int all = arrivals.remaining() / (placeBytes + (segment.hasWeights() ? Long.BYTES : 0) + (segment.hasDates() ? Integer.BYTES : 0));
+    int all =
+        arrivals.remaining()
+            / (placeBytes
+                + (segment.hasWeights() ? Long.BYTES : 0)
+                + (segment.hasDates() ? Integer.BYTES : 0));
     if (drops < 0 || drops > all) {
       throw new DamagedSegmentException(
           "%s is too short for the %s drops that it lists in order of arrival"

@@ -1,6 +1,5 @@
 package depot.cli.common;
 
-import depot.formats.DateSource;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.files.DropFile;
 import depot.files.DropFiles;
@@ -10,6 +9,7 @@ import depot.files.ReferenceSystemCheck;
 import depot.files.RejectsFile;
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
+import depot.formats.DateSource;
 import depot.formats.ParsedRows;
 import depot.formats.PlanFiles;
 import depot.formats.RejectedRow;
@@ -52,9 +52,9 @@ public final class FileOptions {
       @Nullable String partitionColumn,
       @Nullable String countColumn,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String weightColumn,
-@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dateColumn,
-@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dateFormat,
-@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String date) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dateColumn,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dateFormat,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String date) {}
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
@@ -86,13 +86,23 @@ public final class FileOptions {
           "The column with each row's weight, such as parcels or kilograms, to a thousandth (default: a drop weighs 1).")
   private @Nullable String weight;
 
-  @Option(names = "--date-column", paramLabel = "NAME", description = "The column with each row's date or timestamp (default: drops have no date).")
+  @Option(
+      names = "--date-column",
+      paramLabel = "NAME",
+      description = "The column with each row's date or timestamp (default: drops have no date).")
   private @Nullable String dateColumn;
 
-  @Option(names = "--date-format", paramLabel = "PATTERN", description = "How those are written, if that is ambiguous: such as dd/MM/yyyy, or excel, epoch-days, epoch-seconds or epoch-millis.")
+  @Option(
+      names = "--date-format",
+      paramLabel = "PATTERN",
+      description =
+          "How those are written, if that is ambiguous: such as dd/MM/yyyy, or excel, epoch-days, epoch-seconds or epoch-millis.")
   private @Nullable String dateFormat;
 
-  @Option(names = "--date", paramLabel = "DAY", description = "In place of a column: the day of every row, such as 2026-12-31.")
+  @Option(
+      names = "--date",
+      paramLabel = "DAY",
+      description = "In place of a column: the day of every row, such as 2026-12-31.")
   private @Nullable String date;
 
   @Option(
@@ -161,7 +171,12 @@ public final class FileOptions {
   public ColumnMapping columns() {
     return ColumnMapping.parse(coordinates, Optional.ofNullable(partition))
         .withCount(Optional.ofNullable(count))
-        .withWeight(Optional.ofNullable(weight)).withDates(DateSource.of(Optional.ofNullable(dateColumn), Optional.ofNullable(dateFormat), Optional.ofNullable(date)));
+        .withWeight(Optional.ofNullable(weight))
+        .withDates(
+            DateSource.of(
+                Optional.ofNullable(dateColumn),
+                Optional.ofNullable(dateFormat),
+                Optional.ofNullable(date)));
   }
 
   /// Reads a table of sites in order: by `--columns` if it has those, and otherwise by the usual
@@ -230,7 +245,8 @@ public final class FileOptions {
     if (!siteCounts.isEmpty()
         && partition == null
         && count == null
-        && weight == null && columns().dates().equals(DateSource.NONE)
+        && weight == null
+        && columns().dates().equals(DateSource.NONE)
         && !limits.statesRows()) {
       if (rejects != null) {
         InputPaths.requireNotAnInput(command, "--rejects", rejects);
@@ -255,7 +271,16 @@ public final class FileOptions {
     if (!paths.isEmpty() && !columns().equals(ColumnMapping.DEFAULT)) {
       JsonMapper.shared()
           .writeValue(
-              note, new SavedColumns(namesOf(paths), coordinates, partition, count, weight, dateColumn, dateFormat, date));
+              note,
+              new SavedColumns(
+                  namesOf(paths),
+                  coordinates,
+                  partition,
+                  count,
+                  weight,
+                  dateColumn,
+                  dateFormat,
+                  date));
     }
   }
 
@@ -273,9 +298,9 @@ public final class FileOptions {
       partition = saved.partitionColumn();
       count = saved.countColumn();
       weight = saved.weightColumn();
- dateColumn = saved.dateColumn();
- dateFormat = saved.dateFormat();
- date = saved.date();
+      dateColumn = saved.dateColumn();
+      dateFormat = saved.dateFormat();
+      date = saved.date();
       announce(note, terminal);
     }
   }
@@ -284,7 +309,7 @@ public final class FileOptions {
   /// columns that they have, unless an option names another.
   public DropFiles withColumnsOfPlan(DropFiles files, Path planDirectory, Terminal terminal) {
     Path note = planDirectory.resolve(PlanFiles.COLUMNS);
-    if (!Files.exists(note) ) {
+    if (!Files.exists(note)) {
       return files;
     }
     SavedColumns saved = readNote(note);
@@ -301,7 +326,13 @@ public final class FileOptions {
     }
     if (columns().dates().equals(DateSource.NONE)
         && saved.dateColumn() != null
-        && files.anyHas(columns().withDates(DateSource.of(Optional.of(saved.dateColumn()), Optional.ofNullable(saved.dateFormat()), Optional.empty())))) {
+        && files.anyHas(
+            columns()
+                .withDates(
+                    DateSource.of(
+                        Optional.of(saved.dateColumn()),
+                        Optional.ofNullable(saved.dateFormat()),
+                        Optional.empty())))) {
       dateColumn = saved.dateColumn();
       dateFormat = saved.dateFormat();
     }
@@ -318,9 +349,9 @@ public final class FileOptions {
             + (partition == null ? "" : " --partition-column " + BadInputException.quote(partition))
             + (count == null ? "" : " --count-column " + BadInputException.quote(count))
             + (weight == null ? "" : " --weight-column " + BadInputException.quote(weight))
- + (dateColumn == null ? "" : " --date-column " + BadInputException.quote(dateColumn))
- + (dateFormat == null ? "" : " --date-format " + BadInputException.quote(dateFormat))
- + (date == null ? "" : " --date " + BadInputException.quote(date));
+            + (dateColumn == null ? "" : " --date-column " + BadInputException.quote(dateColumn))
+            + (dateFormat == null ? "" : " --date-format " + BadInputException.quote(dateFormat))
+            + (date == null ? "" : " --date " + BadInputException.quote(date));
     terminal.result(
         "Reading the columns that the plan read, as noted in %s:%s. If you mean others, give them"
             .formatted(note, options));

@@ -211,8 +211,14 @@ public final class PlanSummaryText {
       lines.add("WINDOW: " + scope.window());
     }
     if (scope.filters()) {
-      lines.add("LEFT OUT by the %s: %s in %s".formatted(!scope.hasArea() ? "window" : scope.window().filters() ? "window and the polygons" : "polygons",
-                  count(plan.dropsLeftOut(), "drop"), count(plan.leftOut().size(), "partition")));
+      lines.add(
+          "LEFT OUT by the %s: %s in %s"
+              .formatted(
+                  !scope.hasArea()
+                      ? "window"
+                      : scope.window().filters() ? "window and the polygons" : "polygons",
+                  count(plan.dropsLeftOut(), "drop"),
+                  count(plan.leftOut().size(), "partition")));
     }
     return lines;
   }

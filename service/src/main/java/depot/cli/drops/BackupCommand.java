@@ -1,7 +1,5 @@
 package depot.cli.drops;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
@@ -34,10 +32,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -86,7 +86,7 @@ public final class BackupCommand implements Callable<Integer> {
   private Path directory;
 
   /// With every column that a page has needed so far.
- private final AtomicReference<BackupRows> widest = new AtomicReference<>();
+  private final AtomicReference<BackupRows> widest = new AtomicReference<>();
 
   @Override
   public Integer call() throws IOException {
@@ -157,7 +157,7 @@ public final class BackupCommand implements Callable<Integer> {
       ClusterConnection connection, Space space, List<Integer> partitions, Terminal terminal)
       throws IOException {
     widest.set(new BackupRows(space, false, false));
- var copies = new ConcurrentHashMap<Integer, Copy>();
+    var copies = new ConcurrentHashMap<Integer, Copy>();
     ParallelTasks.Work<Integer> copyOne =
         partition -> {
           copies.put(partition, copyWhole(connection, partition, terminal));
@@ -195,8 +195,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   /// Later erasures may cost a node the history of a version. The partition is then copied again,
   /// at a later version.
-  private Copy copyWhole(
-      ClusterConnection connection, int partition, Terminal terminal)
+  private Copy copyWhole(ClusterConnection connection, int partition, Terminal terminal)
       throws IOException {
     Copy copy = copy(connection, partition);
 
@@ -262,8 +261,8 @@ public final class BackupCommand implements Callable<Integer> {
                   partition,
                   page -> {
                     if (!layout.widenedFor(page).equals(layout)) {
- widest.updateAndGet(known -> known.widenedFor(page));
- throw new UnexpectedColumn();
+                      widest.updateAndGet(known -> known.widenedFor(page));
+                      throw new UnexpectedColumn();
                     }
                     try {
                       layout.write(page, rows);

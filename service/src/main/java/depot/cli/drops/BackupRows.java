@@ -1,8 +1,6 @@
 package depot.cli.drops;
 
 import depot.geometry.Days;
-import java.util.stream.Stream;
-import java.time.LocalDate;
 import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.geometry.Weights;
@@ -11,9 +9,10 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Writer;
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The layout of a backup's file of drops: CSV with one drop to a row. Its header names its
@@ -30,13 +29,17 @@ record BackupRows(Space space, boolean weighted, boolean dated) {
 
   /// Empty unless a backup in this space may have that header.
   static Optional<BackupRows> withHeader(Space space, @Nullable String header) {
-    return Stream.of(false, true).flatMap(dated -> Stream.of(new BackupRows(space, false, dated), new BackupRows(space, true, dated)))
+    return Stream.of(false, true)
+        .flatMap(dated ->
+            Stream.of(new BackupRows(space, false, dated), new BackupRows(space, true, dated)))
         .filter(layout -> layout.header().equals(header))
         .findAny();
   }
 
   String header() {
-    return String.join(",", space.axisNames()) + (weighted ? ",weight" : "") + (dated ? ",date" : "");
+    return String.join(",", space.axisNames())
+        + (weighted ? ",weight" : "")
+        + (dated ? ",date" : "");
   }
 
   /// Writes enough digits for the same doubles to be read back.
@@ -48,7 +51,8 @@ record BackupRows(Space space, boolean weighted, boolean dated) {
         boolean repeats =
             drop > 0
                 && Arrays.equals(all, at - axes, at, all, at, at + axes)
-                && drops.weight(drop - 1) == drops.weight(drop) && drops.day(drop - 1) == drops.day(drop);
+                && drops.weight(drop - 1) == drops.weight(drop)
+                && drops.day(drop - 1) == drops.day(drop);
         if (!repeats) {
           format(drops, drop, row);
         }
@@ -66,9 +70,9 @@ record BackupRows(Space space, boolean weighted, boolean dated) {
       row.append(Weights.decimal(drops.weight(drop))).append(',');
     }
     if (dated) {
- row.append(Days.text(drops.day(drop))).append(',');
- }
- row.setCharAt(row.length() - 1, '\n');
+      row.append(Days.text(drops.day(drop))).append(',');
+    }
+    row.setCharAt(row.length() - 1, '\n');
   }
 
   /// The next rows of a file whose checksum has shown that they are just as they were written.
@@ -85,7 +89,8 @@ record BackupRows(Space space, boolean weighted, boolean dated) {
                   ? new BigDecimal(fields[place.length]).movePointRight(3).longValueExact()
                   : Weights.UNIT;
           String date = dated ? fields[fields.length - 1] : "";
- drops.add(place, 0, 1, weight, date.isEmpty() ? Days.NONE : Days.of(LocalDate.parse(date)));
+          drops.add(
+              place, 0, 1, weight, date.isEmpty() ? Days.NONE : Days.of(LocalDate.parse(date)));
         });
     return drops.build();
   }

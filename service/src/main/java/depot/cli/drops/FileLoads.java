@@ -116,7 +116,7 @@ final class FileLoads {
   }
 
   /// Whether some drop has a date, or weighs other than 1.
- boolean hasColumns() {
+  boolean hasColumns() {
     return scans.values().stream().anyMatch(FileScan::hasColumns);
   }
 

@@ -56,14 +56,15 @@ final class FileScan {
     });
   }
 
-  boolean hasColumns() { return hasColumns;
+  boolean hasColumns() {
+    return hasColumns;
   }
 
   /// The file's load in each partition. Call it once, after the last chunk.
   ///
   /// @param givenId by default a hash of the whole file's rows, so that two files are not mistaken
-  ///   for one load because they have the same few rows in some partition. It leaves weights and dates
-  ///   out, so that a file which is sent again with them, or without, cannot count twice
+  ///   for one load because they have the same few rows in some partition. It leaves weights and
+  ///   dates out, so that a file which is sent again with them, or without, cannot count twice
   SortedMap<Integer, LoadManifest> finish(Optional<String> givenId) {
     var hashes = new TreeMap<Integer, RowHasher.Hashes>();
     hashers.forEach((partition, hasher) -> hashes.put(partition, hasher.finishBoth()));
@@ -114,9 +115,9 @@ final class FileScan {
         sum = mix(sum, Double.doubleToRawLongBits(coordinate));
       }
       sum = mixAll(mixAll(sum, rows.counts()), rows.thousandths());
- for (int row = 0; rows.isDated() && row < rows.size(); row++) {
- sum = mix(sum, rows.day(row));
- }
+      for (int row = 0; rows.isDated() && row < rows.size(); row++) {
+        sum = mix(sum, rows.day(row));
+      }
     }
     return sum;
   }

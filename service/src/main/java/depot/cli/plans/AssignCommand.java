@@ -1,8 +1,5 @@
 package depot.cli.plans;
 
-import depot.geometry.Days;
-import depot.plan.DateWindow;
-import depot.query.DayFilter;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
@@ -21,10 +18,13 @@ import depot.formats.BadInputException;
 import depot.formats.DraftFile;
 import depot.formats.PlanFiles;
 import depot.formats.RowText;
+import depot.geometry.Days;
 import depot.geometry.Points;
+import depot.plan.DateWindow;
 import depot.plan.Plan;
 import depot.plan.Scope;
 import depot.plan.SiteLabel;
+import depot.query.DayFilter;
 import depot.spatial.Area;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -163,7 +163,7 @@ public final class AssignCommand implements Callable<Integer> {
     private final List<String> columns;
     private final Scope scope;
     private final Area area;
- private final DayFilter days;
+    private final DayFilter days;
     private final AuditRequest audit;
     private final boolean mayLeaveOut;
     private final boolean hasCodes;
@@ -177,7 +177,7 @@ public final class AssignCommand implements Callable<Integer> {
       this.scope = plan.question().scope();
       this.area = new Area(plan.space(), scope.within(), scope.exclude());
       this.days = DayFilter.of(plan.space(), scope.window());
- this.audit = AuditRequest.counting(plan.sites());
+      this.audit = AuditRequest.counting(plan.sites());
       this.mayLeaveOut = !scope.equals(Scope.EVERYTHING) || !plan.complete();
       this.hasCodes = plan.labels().stream().anyMatch(label -> !label.code().isEmpty());
     }
@@ -215,7 +215,8 @@ public final class AssignCommand implements Callable<Integer> {
         int partition = chunk.partitions()[drop];
         if (!scope.includes(partition)
             || plan.missing().contains(partition)
-            || !area.contains(drops.coordinates(), drops.offset(drop)) || isOutsideWindow(chunk.drops().day(drop))) {
+            || !area.contains(drops.coordinates(), drops.offset(drop))
+            || isOutsideWindow(chunk.drops().day(drop))) {
           leftOut++;
           fields.addAll(added("", "", "true", ""));
         } else {
@@ -233,7 +234,9 @@ public final class AssignCommand implements Callable<Integer> {
 
     /// A row without a date may be a new order, and gets a site unless the plan excluded such.
     private boolean isOutsideWindow(int day) {
-      return day == Days.NONE ? scope.window().undated() == DateWindow.Undated.EXCLUDE : !days.passes(day);
+      return day == Days.NONE
+          ? scope.window().undated() == DateWindow.Undated.EXCLUDE
+          : !days.passes(day);
     }
 
     String summary() {

@@ -1,18 +1,18 @@
 package depot.cli.plans;
 
-import depot.plan.Plan;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
-import depot.plan.DateWindow;
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.RuleJson;
 import depot.geometry.Points;
+import depot.plan.DateWindow;
+import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.ServiceRules;
 import depot.plan.Siting;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -55,7 +55,7 @@ final class ExpectedQuestion {
   /// The partitions and polygons go together: with any of them, the others count as empty. So do
   /// the options of a window.
   List<String> differencesFrom(Plan plan) {
- Question asked = plan.question();
+    Question asked = plan.question();
     var faults = new ArrayList<String>();
     Siting siting = ownSiting == null ? asked.siting() : ownSiting;
     if (siting instanceof Siting.Among own && asked.siting() instanceof Siting.Among stated) {
@@ -85,7 +85,11 @@ final class ExpectedQuestion {
   /// `--last` became a date on the day of the question, in some time zone.
   private static boolean mayHaveBecome(DateWindow own, Plan plan) {
     LocalDate issued = LocalDate.ofInstant(plan.issuedAt(), ZoneOffset.UTC);
-    return issued.minusDays(1).datesUntil(issued.plusDays(2)).map(own::askedOn).anyMatch(plan.question().scope().window()::equals);
+    return issued
+        .minusDays(1)
+        .datesUntil(issued.plusDays(2))
+        .map(own::askedOn)
+        .anyMatch(plan.question().scope().window()::equals);
   }
 
   /// The options that would check the parts of a question that were taken from the plan itself.

@@ -1,7 +1,5 @@
 package depot.cli.plans;
 
-import java.time.LocalDate;
-import java.time.ZoneId;
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
@@ -24,6 +22,8 @@ import depot.search.Deadline;
 import depot.verify.Verifier;
 import depot.web.MapPage;
 import java.io.IOException;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +56,9 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
               checkSpace.accept(drops.space());
               question.requireCompatible(drops.space(), expected);
               if (asked.isEmpty() || asked.contains(partition)) {
-                accumulators.computeIfAbsent(partition, _ -> new SegmentAccumulator()).add(scope.window().filters() ? drops : drops.undated());
+                accumulators
+                    .computeIfAbsent(partition, _ -> new SegmentAccumulator())
+                    .add(scope.window().filters() ? drops : drops.undated());
               }
             });
     reading.requireFewRejects(_ -> true);

@@ -37,8 +37,8 @@ final class ScopeOptions {
 
   @Mixin private WindowOptions window = new WindowOptions();
 
- /// Whether no partitions and no polygons are given.
- boolean isEmpty() {
+  /// Whether no partitions and no polygons are given.
+  boolean isEmpty() {
     return only.isEmpty() && within.isEmpty() && exclude.isEmpty();
   }
 
@@ -46,6 +46,7 @@ final class ScopeOptions {
     return new Scope(
         PartitionRanges.parse("--only", only, MAX_PARTITIONS),
         polygons.read(within, reader),
-        polygons.read(exclude, reader), window.window());
+        polygons.read(exclude, reader),
+        window.window());
   }
 }

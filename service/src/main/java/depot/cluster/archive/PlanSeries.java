@@ -16,8 +16,9 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /// Names a series: the plans of which each starts from the last, and keeps its sites' ids. They
-/// have the same k, rules, siting, fixed depots, partitions, polygons and months of the year. What may change from one
-/// to the next, such as the time limit or the ends of a window, is not part of the name.
+/// have the same k, rules, siting, fixed depots, partitions, polygons and months of the year. What
+/// may change from one to the next, such as the time limit or the ends of a window, is not part of
+/// the name.
 ///
 /// The name is 128 bits of an HMAC, so different series do not share one, and without the cluster's
 /// key it confirms no guess at a depot's address. The catalog keeps it only with the plans.
@@ -57,7 +58,7 @@ final class PlanSeries {
     scope.only().forEach(partition -> series.add('p', partition));
     series.add('w', scope.within());
     series.add('x', scope.exclude());
- scope.window().months().forEach(month -> series.add('m', month));
+    scope.window().months().forEach(month -> series.add('m', month));
     String rules = RuleJson.text(question.rules());
     if (!rules.isEmpty()) {
       series.add('u', rules.chars().asDoubleStream().toArray());

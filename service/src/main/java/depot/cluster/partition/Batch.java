@@ -23,7 +23,7 @@ public record Batch(BatchKey key, int drops, List<byte[]> blocks) {
   private static final int MAX_BLOCK_BYTES = BLOCK_COORDINATES * Double.BYTES + 64;
 
   /// Whether some drop has a date, or weighs other than 1.
- public boolean hasColumns() {
+  public boolean hasColumns() {
     return blocks.stream().map(ByteBuffer::wrap).anyMatch(DropBinary::hasColumns);
   }
 

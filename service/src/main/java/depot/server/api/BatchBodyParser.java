@@ -3,6 +3,7 @@ package depot.server.api;
 import depot.cluster.partition.Batch;
 import depot.formats.BadInputException;
 import depot.formats.BadRowException;
+import depot.formats.ColumnMapping;
 import depot.formats.DropBinary;
 import depot.formats.DropCsv;
 import depot.formats.DropJson;
@@ -37,18 +38,18 @@ final class BatchBodyParser {
 
   /// @throws ProblemException 400, 413 or 415
   static Batch parse(Space space, String id, String contentType, byte[] body) {
-    return parse(space, id, contentType, body, Optional.empty(), Optional.empty());
+    return parse(space, id, contentType, body, ColumnMapping.DEFAULT, Optional.empty());
   }
 
   /// The same, but a drop outside the allowed area is refused too.
   ///
-  /// @param weightColumn of CSV or JSON. The binary form itself says whether it has weights
+  /// @param columns of CSV or JSON. The binary form itself says whether it has weights or dates
   static Batch parse(
       Space space,
       String id,
       String contentType,
       byte[] body,
-      Optional<String> weightColumn,
+      ColumnMapping columns,
       Optional<Area> allowed) {
     var batch = new Batch.Builder(space);
     Consumer<Drops> sink =
@@ -66,7 +67,7 @@ final class BatchBodyParser {
           batch.add(drops);
         };
     String type = mediaType(contentType, body);
-    if (weightColumn.isPresent() && (type.equals(CSV) || type.equals(JSON))) {
+    if (!columns.equals(ColumnMapping.DEFAULT) && (type.equals(CSV) || type.equals(JSON))) {
       throw new ProblemException(
           415,
           "send a batch whose URL names a column with Content-Type: %s; nothing was saved"
@@ -75,15 +76,15 @@ final class BatchBodyParser {
     try {
       switch (type) {
         case CSV, NAMED_CSV ->
-            DropCsv.read("batch", body, space, weightColumn, sink)
+            DropCsv.read("batch", body, space, columns, sink)
                 .ifPresent(ambiguity -> {
                   throw ambiguity;
                 });
-        case JSON, NAMED_JSON -> DropJson.read(space, body, weightColumn, sink);
+        case JSON, NAMED_JSON -> DropJson.read(space, body, columns, sink);
         case DropBinary.MEDIA_TYPE -> {
-          if (weightColumn.isPresent()) {
+          if (!columns.equals(ColumnMapping.DEFAULT)) {
             throw refusal(
-                "weightColumn is for CSV and JSON; binary drops have weights in format 2");
+                "named columns are for CSV and JSON; binary drops have weights and dates in format 2");
           }
           readBlock(space, body, batch.blockDrops(), sink);
         }

@@ -1,15 +1,14 @@
 package depot.server.api;
 
-import depot.geometry.Drops;
-import depot.geometry.Days;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import depot.client.PartitionClient;
 import depot.cluster.partition.DropExporter;
+import depot.geometry.Days;
+import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.geometry.Weights;
-import depot.index.PlaceCursor;
 import depot.index.Segment;
 import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
@@ -23,10 +22,10 @@ final class DropPages {
   private DropPages() {}
 
   /// CSV with a count for each place, or for each place and date, and its weight if the page has
- /// any; unless the client accepts a segment.
+  /// any; unless the client accepts a segment.
   static HttpReply reply(int partition, long version, Segment page, String accepted) {
     Drops rows = page.toDrops();
- HttpReply reply =
+    HttpReply reply =
         accepted.contains(PartitionClient.SEGMENT_MEDIA_TYPE)
             ? HttpReply.of(200, PartitionClient.SEGMENT_MEDIA_TYPE, page.bytes().toArray(JAVA_BYTE))
             : HttpReply.of(200, "text/csv", csv(rows));
@@ -70,10 +69,14 @@ final class DropPages {
   }
 
   private static Optional<String> lastOfFull(Drops page) {
-    return page.size() < DropExporter.PAGE_PLACES ? Optional.empty() : Optional.of(coordinates(page, page.size() - 1));
+    return page.size() < DropExporter.PAGE_PLACES
+        ? Optional.empty()
+        : Optional.of(coordinates(page, page.size() - 1));
   }
 
   private static String coordinates(Drops page, int row) {
-    return Arrays.stream(page.places().at(row)).mapToObj(Double::toString).collect(Collectors.joining(","));
+    return Arrays.stream(page.places().at(row))
+        .mapToObj(Double::toString)
+        .collect(Collectors.joining(","));
   }
 }

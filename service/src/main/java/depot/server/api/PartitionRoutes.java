@@ -10,6 +10,8 @@ import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionReply;
 import depot.cluster.rpc.RpcEndpoint;
+import depot.formats.ColumnMapping;
+import depot.formats.DateSource;
 import depot.formats.GeoJsonPolygons;
 import depot.formats.RequestIntegrity;
 import depot.geometry.Polygon;
@@ -26,9 +28,9 @@ import depot.store.Digest;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -44,7 +46,9 @@ public final class PartitionRoutes {
     PartitionReply apply(Batch batch) throws InterruptedException;
   }
 
-  static final String WEIGHT_COLUMN = "weightColumn";
+  /// The parameters that say where a batch of CSV or JSON has its weights and dates.
+  static final List<String> COLUMN_PARAMETERS =
+      List.of("weightColumn", "dateColumn", "dateFormat", "date");
 
   private static final int MAX_ID_CHARS = 256;
   private static final Pattern NUMBER = Pattern.compile("\\d{1,9}");
@@ -166,11 +170,11 @@ public final class PartitionRoutes {
     Space space = topology.map().space();
     String type = call.header("Content-Type").orElse("");
     byte[] body = call.body(BatchBodyParser.MAX_BYTES);
-    Optional<String> weightColumn = weightColumn(call);
-    // No earlier reading had weights, so none is this batch.
+    ColumnMapping columns = columns(call);
+    // No earlier reading had weights or dates, so none is this batch.
     Supplier<Optional<Batch>> asSaved =
         () ->
-            weightColumn.isPresent()
+            !columns.equals(ColumnMapping.DEFAULT)
                 ? Optional.empty()
                 : BatchBodyParser.parseLiterally(space, id, type, body)
                     .filter(literal -> hasReceipt(partition, receiptId.apply(literal)));
@@ -178,17 +182,16 @@ public final class PartitionRoutes {
     try {
       requireSpace(call, space);
       batch =
-          BatchBodyParser.parse(
-              space, id, type, body, weightColumn, allowedArea.filter(_ -> checkArea));
+          BatchBodyParser.parse(space, id, type, body, columns, allowedArea.filter(_ -> checkArea));
     } catch (ProblemException unreadable) {
       return change.apply(asSaved.get().orElseThrow(() -> unreadable));
     }
     int level = topology.map().formatLevel();
-    if (batch.isWeighted() && level < FormatLevels.RELEASE_0_2) {
+    if (batch.hasColumns() && level < FormatLevels.RELEASE_0_2) {
       topology.doubt();
       throw new ProblemException(
           409,
-          "the batch has weights, so nothing was changed: "
+          "the batch has weights or dates, so nothing was changed: "
               + FormatLevels.notReached(FormatLevels.RELEASE_0_2, level));
     }
     PartitionReply outcome = change.apply(batch);
@@ -199,17 +202,24 @@ public final class PartitionRoutes {
     return other.isPresent() ? change.apply(other.get()) : outcome;
   }
 
-  /// Other parameters are ignored, but a misspelling of this one would lose the weights.
-  private static Optional<String> weightColumn(HttpCall call) {
+  /// Other parameters are ignored, but a misspelling of these would lose weights or dates.
+  private static ColumnMapping columns(HttpCall call) {
     List<String> alike =
-        call.queryNames().stream()
-            .filter(name -> name.toLowerCase(Locale.ROOT).contains("weight"))
-            .toList();
-    if (!alike.isEmpty() && !alike.equals(List.of(WEIGHT_COLUMN))) {
+        call.queryNames().stream().filter(name -> name.matches("(?is).*weight.*|date.*")).toList();
+    if (!COLUMN_PARAMETERS.containsAll(alike) || Set.copyOf(alike).size() < alike.size()) {
       throw new ProblemException(
-          400, "name the weights once, as in ?%s=kg; nothing was changed".formatted(WEIGHT_COLUMN));
+          400,
+          "name weights and dates once, as in ?weightColumn=kg&dateColumn=day; nothing was changed");
     }
-    return call.query(WEIGHT_COLUMN);
+    try {
+      return ColumnMapping.DEFAULT
+          .withWeight(call.query("weightColumn"))
+          .withDates(
+              DateSource.of(
+                  call.query("dateColumn"), call.query("dateFormat"), call.query("date")));
+    } catch (IllegalArgumentException bad) {
+      throw new ProblemException(400, bad.getMessage() + "; nothing was changed");
+    }
   }
 
   private static void requireSpace(HttpCall call, Space space) {
@@ -232,7 +242,7 @@ public final class PartitionRoutes {
       case CONFLICT ->
           throw new ProblemException(
                   409,
-                  "%s of partition %s was saved with other drops, as version %s"
+                  "%s of partition %s was saved with other drops, as version %s. To change its places, weights or dates, retract it first, and then use a new id"
                       .formatted(name, partition, outcome.version()))
               .with("version", outcome.version());
       case REJECTED -> throw new ProblemException(409, outcome.text());

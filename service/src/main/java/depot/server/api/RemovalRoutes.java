@@ -17,6 +17,7 @@ import depot.server.http.ProblemException;
 import depot.server.http.Router;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -177,7 +178,10 @@ public final class RemovalRoutes {
 
   /// Whether the removal is a dry run.
   private static boolean isDryRetraction(HttpCall call) {
-    return isDryRun(call, "dryRun", PartitionRoutes.WEIGHT_COLUMN);
+    return isDryRun(
+        call,
+        Stream.concat(Stream.of("dryRun"), PartitionRoutes.COLUMN_PARAMETERS.stream())
+            .toArray(String[]::new));
   }
 
   /// @param parameters all that the route takes

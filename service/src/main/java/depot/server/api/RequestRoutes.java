@@ -169,7 +169,11 @@ public record RequestRoutes(
     String request = idOf(call, question);
     boolean repeatable = call.header(KEY_HEADER).isPresent();
     return new PlanRequests.Submission(
-        request, repeatable, question.askedOn(requests.today()), callerOf(call), received.secondsElapsed());
+        request,
+        repeatable,
+        question.askedOn(requests.today()),
+        callerOf(call),
+        received.secondsElapsed());
   }
 
   private Question question(byte[] body) throws InterruptedException {

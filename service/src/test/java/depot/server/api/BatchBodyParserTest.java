@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import depot.cluster.partition.Batch;
+import depot.formats.ColumnMapping;
 import depot.formats.DropBinary;
 import depot.formats.DropCsv;
 import depot.geometry.Points;
@@ -73,7 +74,13 @@ class BatchBodyParserTest {
 
     assertThatExceptionOfType(ProblemException.class)
         .isThrownBy(() ->
-            BatchBodyParser.parse(Space.GEO, "id", "", body, Optional.of("kg"), Optional.empty()))
+            BatchBodyParser.parse(
+                Space.GEO,
+                "id",
+                "",
+                body,
+                ColumnMapping.DEFAULT.withWeight(Optional.of("kg")),
+                Optional.empty()))
         .withMessageContaining("use a larger unit");
   }
 
