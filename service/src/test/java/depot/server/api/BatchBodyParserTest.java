@@ -77,7 +77,7 @@ class BatchBodyParserTest {
             BatchBodyParser.parse(
                 Space.GEO,
                 "id",
-                "",
+                "application/vnd.depot.drops+json",
                 body,
                 ColumnMapping.DEFAULT.withWeight(Optional.of("kg")),
                 Optional.empty()))
