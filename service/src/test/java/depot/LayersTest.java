@@ -29,6 +29,7 @@ import depot.geometry.Space;
 import depot.geometry.Weights;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
+import depot.plan.DateWindow;
 import depot.plan.DiscKernel;
 import depot.plan.Distances;
 import depot.plan.Goal;
@@ -276,6 +277,7 @@ class LayersTest {
                 Coverage.class,
                 Question.class,
                 Scope.class,
+                DateWindow.class,
                 Polygon.class,
                 Siting.class,
                 Certificate.class,
