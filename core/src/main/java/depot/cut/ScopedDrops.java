@@ -6,11 +6,13 @@ import depot.plan.Plan;
 import depot.plan.Scope;
 import depot.query.AreaFilter;
 import depot.query.CoveredResult;
+import depot.query.DayFilter;
 import depot.query.DropFilter;
 import depot.query.DropSource;
 import depot.query.PartitionQuery;
 import depot.search.Deadline;
 import depot.spatial.Area;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -29,12 +31,25 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, List<Dr
   }
 
   public static ScopedDrops of(DropSource all, Scope scope) {
+    var filters = new ArrayList<DropFilter>();
+    if (scope.hasArea()) {
+      filters.add(new AreaFilter(new Area(all.space(), scope.within(), scope.exclude())));
+    }
+    if (scope.window().filters()) {
+      filters.add(DayFilter.of(all.space(), scope.window()));
+    }
+    return new ScopedDrops(
+        all, scope.hasAllPartitions() ? all.partitions() : new TreeSet<>(scope.only()), filters);
+  }
+
+  /// With the drops that have no date, in place of those of its window.
+  ScopedDrops onlyUndated() {
     return new ScopedDrops(
         all,
-        scope.hasAllPartitions() ? all.partitions() : new TreeSet<>(scope.only()),
-        scope.hasArea()
-            ? List.of(new AreaFilter(new Area(all.space(), scope.within(), scope.exclude())))
-            : List.of());
+        partitions,
+        filters.stream()
+            .map(filter -> filter instanceof DayFilter ? DayFilter.onlyUndated(space()) : filter)
+            .toList());
   }
 
   Optional<Area> area() {
