@@ -251,7 +251,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   /// @throws IllegalArgumentException if the schedule's question is not valid for the cluster
   NightlyScheduler startSchedule(NightlySchedule schedule) {
     schedule.question().requireCompatible(drops().space(), drops().partitions());
-    background.ifPresent(planner -> planner.expect(schedule::question));
+    background.ifPresent(planner -> planner.expect(() -> schedule.upcomingQuestion(calendar.instant())));
     var nightly =
         new NightlyScheduler(
             schedule,

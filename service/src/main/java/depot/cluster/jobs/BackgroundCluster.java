@@ -38,7 +38,14 @@ record BackgroundCluster(
 
   @Override
   public DropSource drops(int turn) {
-    return tree.drops();
+    return tree.backgroundDrops(turn);
+  }
+
+  @Override
+  public boolean isStandby() {
+    return !planners.peers().detector().unsuspected(planners.planners()).stream()
+        .limit(1)
+        .allMatch(planners.topology().self().id()::equals);
   }
 
   @Override

@@ -49,14 +49,17 @@ public final class BackgroundPlanner {
 
 private static final double MAX_REST_SECONDS = 900;
 
-  /// The first fetches the summaries, and the second runs the code that uses them.
-  private static final int MIN_REHEARSALS = 2;
-
   /// Those that were interrupted count by their time.
   private static final int MAX_REHEARSALS = 6;
 
   /// A rehearsal that fetched no more than this had the summaries that it wanted.
   private static final long SETTLED_SUMMARY_BYTES = 2 << 20;
+
+  /// One that gains no more than this over the last ran on compiled code.
+  private static final double SETTLED_FACTOR_GAIN = 0.005;
+
+  /// A standby leaves the data nodes to the first planner for the length of this many rehearsals.
+  private static final int STANDBY_DELAY_REHEARSALS = 3;
 
   private static final double BRIEF_REHEARSAL_SHARE = 0.1;
   private static final int TYPICAL_SITES = 2_000;
@@ -82,7 +85,10 @@ private static final int MAX_THREADS = 8;
     /// Each turn prefers other replicas, so that those which would take over are ready too.
     DropSource drops(int turn);
 
-    /// The plan that was published last, of any question.
+    /// Whether questions go to another planner first.
+boolean isStandby();
+
+/// The plan that was published last, of any question.
     Optional<PlanListing> newestPlan() throws IOException;
 
     /// The published plan from which a question would start.
@@ -129,6 +135,7 @@ private final BackgroundSearch search;
   private int rehearsedKinds;
 
   private double rehearsals;
+private double rehearsedFactor;
   private boolean settled = true;
   private int turn;
 
@@ -171,6 +178,10 @@ this.search = new BackgroundSearch(memory, sizes.seconds());
       expected = next;
       next.ifPresent(question -> memory.keepAlso(question.scope()));
       rehearseAgain(now);
+      if (cluster.isStandby()) {
+        nextSurvey = nextSurvey.endingAfter(STANDBY_DELAY_REHEARSALS * sizes.seconds());
+        return;
+      }
     }
     try {
       Question warm = expected.filter(Question::startsWarm).orElse(null);
@@ -256,6 +267,7 @@ this.search = new BackgroundSearch(memory, sizes.seconds());
   private void rehearseAgain(Coverage now) {
     rehearsedDrops = now.drops();
     rehearsals = 0;
+rehearsedFactor = Double.POSITIVE_INFINITY;
     settled = false;
 search.wake();
 }
@@ -291,18 +303,24 @@ search.wake();
     Question likely = likelyQuestion();
     DropSource drops = cluster.drops(turn++);
     Deadline full = Deadline.after(sizes.seconds(), nanoClock);
+    DoubleFunction<PlanOutcome> planFor =
+        share -> plan(likely.withSeconds(share * sizes.seconds()), null, DraftHandover.NONE, drops, stop);
+    PlanOutcome outcome;
     try {
-      for (double share : new double[] {0, 1, BRIEF_REHEARSAL_SHARE, 0}) {
-        var _ = plan(likely.withSeconds(share * sizes.seconds()), null, DraftHandover.NONE, drops, stop);
-      }
+      var _ = planFor.apply(0);
+      outcome = planFor.apply(1);
+      var _ = planFor.apply(BRIEF_REHEARSAL_SHARE);
+      var _ = planFor.apply(0);
     } finally {
       rehearsals += stop.getAsBoolean() ? full.fraction() : 1;
       settled = rehearsals >= MAX_REHEARSALS;
     }
-    settled |=
-        !stop.getAsBoolean()
-            && rehearsals >= MIN_REHEARSALS
-            && drops.summaryBytesMoved() <= SETTLED_SUMMARY_BYTES;
+    if (outcome instanceof PlanOutcome.Issued(Plan plan) && !stop.getAsBoolean()) {
+      settled |=
+          rehearsedFactor - plan.factor() <= SETTLED_FACTOR_GAIN
+              && drops.summaryBytesMoved() <= SETTLED_SUMMARY_BYTES;
+      rehearsedFactor = plan.factor();
+    }
     rehearsedKinds = memory.summaries().kinds();
     if (settled) {
       log.info("Ready for a plan of {} sites", likely.k());

@@ -1,5 +1,6 @@
 package depot.cluster.jobs;
 
+import java.time.Duration;
 import depot.plan.Question;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -10,7 +11,9 @@ import java.time.ZonedDateTime;
 
 /// A question for each day, at a time of day in a zone.
 public record NightlySchedule(LocalTime time, ZoneId zone, Question question) {
-  public NightlySchedule {
+  private static final Duration USUAL_MAX_DELAY = Duration.ofMinutes(30);
+
+public NightlySchedule {
     // The chain remembers that a day has been answered only for as long as it keeps the plan.
     if (question.name() == null) {
       throw new IllegalArgumentException(
@@ -40,6 +43,11 @@ public record NightlySchedule(LocalTime time, ZoneId zone, Question question) {
   /// that day, whenever and wherever it is asked.
   public Question questionAt(Instant now) {
     return question.askedOn(lastDue(now));
+  }
+
+  /// The question that is due next. For a while after its time it may still be waiting for its plan.
+  public Question upcomingQuestion(Instant now) {
+    return question.askedOn(lastDue(now.minus(USUAL_MAX_DELAY)).plusDays(1));
   }
 
   /// The last day whose time has come.

@@ -45,8 +45,10 @@ public interface PartitionAccess {
     return Optional.empty();
   }
 
-  /// Says that a question is at work on this node, so that background work yields to it.
-  default void noteQuestion() {}
+  /// Says that a plan is at work on this node, so that merges yield to it.
+  ///
+  /// @param asked whether it answers a question. Repairs yield only to those
+  default void notePlan(boolean asked) {}
 
   /// A snapshot's answer, if this node keeps a summary that spares it most of the reading.
   default <R> Optional<R> answerFromSummary(PartitionQuery<R> query, PartitionSnapshot snapshot) {

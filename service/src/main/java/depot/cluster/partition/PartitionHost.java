@@ -76,6 +76,9 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   private final LoadRoom loadRoom;
   private final CompactionThrottle throttle =
       new CompactionThrottle(System::nanoTime, LockSupport::parkNanos);
+  /// Merges yield to rehearsals and exports too.
+  private final CompactionThrottle mergeThrottle = new CompactionThrottle(System::nanoTime, LockSupport::parkNanos);
+
   private final PartitionMaintenance maintenance;
   private volatile Optional<SummaryUpkeep> upkeep = Optional.empty();
 
@@ -96,12 +99,12 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     this.forwarder = new LeaderForwarder(topology, peers, this::find);
     this.quorumPins = new QuorumPins(topology, peers, this::find);
     this.loadRoom = new LoadRoom(topology, peers, this::hasRoomForLoads);
-    this.maintenance = new PartitionMaintenance(hosted.values(), throttle);
+    this.maintenance = new PartitionMaintenance(hosted.values(), mergeThrottle);
   }
 
   /// From now on it keeps summaries of its large replicas, in a directory of their own.
   public void keepSummariesIn(Path directory) {
-    upkeep = Optional.of(new SummaryUpkeep(topology, hosted, throttle, directory));
+    upkeep = Optional.of(new SummaryUpkeep(topology, hosted, mergeThrottle, directory));
   }
 
   /// Starts a replica.
@@ -550,7 +553,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
 
   @Override
   public <R> Optional<R> read(int partition, long version, Function<PartitionSnapshot, R> reader) {
-    throttle.noteQuery();
+    mergeThrottle.noteQuery();
 return read(partition, version, () -> {}, reader);
   }
 
@@ -561,8 +564,11 @@ return read(partition, version, () -> {}, reader);
   }
 
   @Override
-  public void noteQuestion() {
-    throttle.noteQuery();
+  public void notePlan(boolean asked) {
+    mergeThrottle.noteQuery();
+    if (asked) {
+      throttle.noteQuery();
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package depot.cluster.tree;
 
+import java.util.Collections;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
@@ -54,6 +55,9 @@ public final class AggregationTree {
 
   /// A plan's share of a node's cores, while its queries compete with others'.
   public enum Priority {
+    /// For work that no question waits for. It needs format level 5.
+    @JsonProperty("background")
+    BACKGROUND(1),
     @JsonProperty("normal")
     NORMAL(1),
     /// The nightly plan's: about half, even beside all the what-ifs that two planners admit.
@@ -131,6 +135,14 @@ public final class AggregationTree {
   /// and its queries have one share of each node's cores, with another for its bulk queries.
   public DropSource drops(Priority priority) {
     return new Root(priority, cutOffDetector::noteStall);
+  }
+
+  /// The same for background work. Each turn asks other replicas first, among those that are equally
+  /// near.
+  public DropSource backgroundDrops(int turn) {
+    var root = new Root(Priority.BACKGROUND, _ -> {});
+    root.rotation = turn;
+    return root;
   }
 
   public DropSource drops() {
@@ -264,6 +276,8 @@ public final class AggregationTree {
     private final QueryOwner bulkOwner;
 
     private final IntConsumer onStall;
+
+private volatile int rotation;
 
     Root(Priority priority, IntConsumer onStall) {
       this.onStall = onStall;
@@ -412,8 +426,9 @@ public final class AggregationTree {
       var tasks = new ArrayList<PartitionTask>();
       for (Coverage.Entry entry : entries) {
         Set<String> slow = passedOver.getOrDefault(entry.partition(), Set.of());
-        List<String> nodes =
-            topology.map().replicas(entry.partition()).stream()
+        var replicas = new ArrayList<>(topology.map().replicas(entry.partition()));
+        Collections.rotate(replicas, nearFirst ? -rotation : 0);
+        List<String> nodes = replicas.stream()
                 .map(Member::id)
                 .sorted(
                     Comparator.<String, Boolean>comparing(slow::contains)

@@ -57,7 +57,7 @@ record BranchCaller(
     TreeOperation<R> operation = parent.operation();
     boolean local = isSelf(branch.node());
     if (operation instanceof TreeOperation.Query || operation instanceof TreeOperation.Pin) {
-      partitions.noteQuestion();
+      partitions.notePlan(parent.owner().priority() != AggregationTree.Priority.BACKGROUND);
     }
     if (local && operation instanceof TreeOperation.Query) {
       return startLocalQuery(parent, branch, deadline, onEnd);

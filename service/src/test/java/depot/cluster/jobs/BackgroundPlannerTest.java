@@ -223,6 +223,11 @@ class BackgroundPlannerTest {
     }
 
     @Override
+    public boolean isStandby() {
+      return false;
+    }
+
+    @Override
     public Optional<PlanListing> newestPlan() {
       return Optional.empty();
     }
