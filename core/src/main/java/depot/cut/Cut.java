@@ -1,13 +1,12 @@
 package depot.cut;
 
-import depot.search.Auditor.AuditFindings;
-import depot.plan.Scope;
 import depot.audit.AuditRequest;
 import depot.audit.AuditResult;
 import depot.coreset.ZOrderRange;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import depot.plan.Scope;
 import depot.query.AncestryQuery;
 import depot.query.AuditQuery;
 import depot.query.CountQuery;
@@ -17,6 +16,7 @@ import depot.query.NearestDropsQuery;
 import depot.query.NetQuery;
 import depot.query.PartitionQuery;
 import depot.search.Auditor;
+import depot.search.Auditor.AuditFindings;
 import depot.search.Deadline;
 import depot.spatial.NestedGrid;
 import java.util.BitSet;

@@ -1,27 +1,28 @@
 package depot.cut;
 
-import java.util.Arrays;
-import java.util.BitSet;
-import depot.spatial.CellHulls;
-import java.util.Collection;
-import java.util.stream.Collectors;
+import depot.coreset.HullExtractor;
+import depot.coreset.Net;
+import depot.coreset.OccupancyBitmap;
+import depot.coreset.ZOrderRange;
+import depot.geometry.Points;
 import depot.plan.Coverage;
 import depot.query.DropLookupQuery;
-import java.util.stream.Gatherers;
-import java.util.HashSet;
-import depot.coreset.HullExtractor;
 import depot.query.HullQuery;
-import java.util.stream.IntStream;
-import java.util.List;
-import depot.spatial.NestedGrid;
-import depot.coreset.Net;
 import depot.query.NetQuery;
-import depot.coreset.OccupancyBitmap;
 import depot.query.OccupancyQuery;
+import depot.spatial.CellHulls;
+import depot.spatial.NestedGrid;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
-import depot.geometry.Points;
 import java.util.Set;
-import depot.coreset.ZOrderRange;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
 /// What separates a cut from an earlier one from which it does not descend: the partitions that
 /// have had a removal. Their earlier versions are still pinned, and show which parts of a summary
 /// they may have given. The rest of it stays.
@@ -57,8 +58,8 @@ record CutChange(Cut cut, Coverage touched, Coverage untouched) {
         : Optional.of(new CutChange(cut, touched, untouched));
   }
 
-  /// From a net of the earlier cut, one of the [#untouched] versions, which also has some drops that
-  /// the cut has elsewhere.
+  /// From a net of the earlier cut, one of the [#untouched] versions, which also has some drops
+  /// that the cut has elsewhere.
   Optional<Net> repair(Net earlier) {
     return pointsGoneFrom(earlier).flatMap(gone -> refilled(earlier, gone));
   }
@@ -99,7 +100,8 @@ record CutChange(Cut cut, Coverage touched, Coverage untouched) {
       if (NestedGrid.splitLevel(points.coordinates(), at, cells.coordinates(), cellAt, axes)
           > coarse.level()) {
         inside.add(point++);
-      } else if (NestedGrid.compare(points.coordinates(), at, cells.coordinates(), cellAt, axes) < 0) {
+      } else if (NestedGrid.compare(points.coordinates(), at, cells.coordinates(), cellAt, axes)
+          < 0) {
         point++;
       } else {
         cell++;
@@ -145,7 +147,8 @@ record CutChange(Cut cut, Coverage touched, Coverage untouched) {
             .gather(Gatherers.windowFixed(OccupancyQuery.MAX_PAGES))
             .map(some -> new OccupancyQuery(cut.drops().space(), level, some, Coverage.NONE))
             .gather(
-                Gatherers.mapConcurrent(CONCURRENT_QUERIES, query -> cut.askEarlier(touched, query)))
+                Gatherers.mapConcurrent(
+                    CONCURRENT_QUERIES, query -> cut.askEarlier(touched, query)))
             .toList();
     return answers.stream().anyMatch(Optional::isEmpty)
         ? Optional.empty()
@@ -156,16 +159,18 @@ record CutChange(Cut cut, Coverage touched, Coverage untouched) {
   }
 
   /// Hulls of the earlier cut, without the cells in which the touched partitions have visibly less.
-  /// Other partitions' parts of those cells go too. Hulls are only hints, and audits find such drops.
+  /// Other partitions' parts of those cells go too. Hulls are only hints, and audits find such
+  /// drops.
   Optional<CellHulls> repair(CellHulls earlier, int exponent) {
-    var query = new HullQuery(cut.drops().space(), exponent, HullExtractor.ALL_SLICES, Coverage.NONE);
+    var query =
+        new HullQuery(cut.drops().space(), exponent, HullExtractor.ALL_SLICES, Coverage.NONE);
     return cut.askEarlier(touched, query)
         .filter(before -> !before.overflows())
         .flatMap(before ->
             Optional.of(touchedNow().ask(query))
                 .filter(after -> !after.overflows())
                 .map(after -> shrunkenCells(before, after)))
-.map(shrunken -> earlier.retaining(key -> !shrunken.contains(key)));
+        .map(shrunken -> earlier.retaining(key -> !shrunken.contains(key)));
   }
 
   private static Set<Long> shrunkenCells(CellHulls before, CellHulls after) {

@@ -1,6 +1,5 @@
 package depot.cut;
 
-import java.util.function.Predicate;
 import depot.coreset.HullExtractor;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;

@@ -1,21 +1,21 @@
 package depot.cut;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import java.util.function.Predicate;
-import depot.plan.Scope;
-import java.util.Set;
 import depot.coreset.Net;
 import depot.geometry.Points;
 import depot.plan.Coverage;
+import depot.plan.Scope;
 import depot.query.NetQuery;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

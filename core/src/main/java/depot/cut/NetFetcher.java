@@ -1,7 +1,5 @@
 package depot.cut;
 
-import depot.search.NetSource.Coreset;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import depot.coreset.Net;
@@ -13,7 +11,9 @@ import depot.query.NetQuery;
 import depot.query.OutermostDropsQuery;
 import depot.search.HullSource;
 import depot.search.NetSource;
+import depot.search.NetSource.Coreset;
 import depot.spatial.NestedGrid;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -221,8 +221,8 @@ public final class NetFetcher implements NetSource {
       return;
     }
     CutChange.between(old.coverage(), cut)
-        .flatMap(change ->
-            change.repair(old.net()).map(net -> withGrowthSince(change.untouched(), net)))
+        .flatMap(
+            change -> change.repair(old.net()).map(net -> withGrowthSince(change.untouched(), net)))
         .ifPresent(net -> keep(new CachedNet(net, cut.coverage(), old.overflowedBudget())));
     if (!cut.isCancelled()) {
       cache.forgetBeforeRemoval();

@@ -1,21 +1,21 @@
 package depot.cut;
 
-import java.util.ArrayList;
-import java.util.Optional;
-import java.util.function.Predicate;
 import depot.coreset.BitmapHoles;
 import depot.coreset.OccupancyBitmap;
 import depot.coreset.OccupancyBitmap.Page;
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

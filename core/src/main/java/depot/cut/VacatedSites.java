@@ -6,7 +6,6 @@ import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Siting;
-import depot.query.CoveredResult;
 import depot.query.DropLookupQuery;
 import depot.query.NearestDropsQuery;
 import java.util.BitSet;

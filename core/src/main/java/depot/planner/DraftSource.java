@@ -1,6 +1,5 @@
 package depot.planner;
 
-import java.util.OptionalDouble;
 import static java.util.Objects.requireNonNullElse;
 
 import depot.audit.AuditResult;
@@ -17,15 +16,16 @@ import depot.search.Problem;
 import depot.search.workingset.NetSizes;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Keeps a strategy's draft of k sites, and makes it valid on each cut that it is wanted for.
 ///
-/// The first draft is a lost planner's, a background search's, an earlier plan's, the question's own sites, or else a
-/// greedy solution. A draft outlives any one cut, so that a silent partition or a failed
-/// publication costs only the step that it interrupted. After a removal it loses the sites and rows
-/// that showed a removed drop, and its bound is proved again.
+/// The first draft is a lost planner's, a background search's, an earlier plan's, the question's
+/// own sites, or else a greedy solution. A draft outlives any one cut, so that a silent partition
+/// or a failed publication costs only the step that it interrupted. After a removal it loses the
+/// sites and rows that showed a removed drop, and its bound is proved again.
 final class DraftSource {
   /// The time for a new certificate after a removal or a loss.
   private static final double MAX_REPROOF_SECONDS = 2;
@@ -158,7 +158,8 @@ final class DraftSource {
     if (prepared != null && !prepared.sites().isEmpty()) {
       preparedRadius = OptionalDouble.of(prepared.radius());
       return new DraftPlan(problem, prepared.sites(), prepared.certificate(), prepared.cut(), true);
-    } else if (prepared != null && prepared.certificate().centres() == Certificate.Centres.ANYWHERE) {
+    } else if (prepared != null
+        && prepared.certificate().centres() == Certificate.Centres.ANYWHERE) {
       keepForAnyCentre(prepared.certificate(), prepared.cut());
     }
     // A partial plan keeps what it can of the earlier certificate, like any other draft.

@@ -151,8 +151,11 @@ final class LateDropRepair {
     Points net = DraftPlan.coarseNet(problem, nets);
     Points sites = start.sites();
     if (warm) {
- // Given sites come with a greedy bound, and farthest-first reaches twice that.
-      double radius = drafts.preparedRadius().orElse(earlier != null ? earlier.radius() : 2 * start.certificate().lowerBound());
+      // Given sites come with a greedy bound, and farthest-first reaches twice that.
+      double radius =
+          drafts
+              .preparedRadius()
+              .orElse(earlier != null ? earlier.radius() : 2 * start.certificate().lowerBound());
       sites = exchange.covering(sites, net, net, radius, limit.movesLeft(sites, radius / 2));
     }
     displacedSites = exchange.countMoved(start.sites(), sites);
@@ -254,15 +257,18 @@ final class LateDropRepair {
   /// aside leaves gaps, which a short search may not close.
   private AuditedDraft orUnchanged(AuditedDraft changed, Cut cut) {
     if (unchangedSites.isEmpty()) {
- return changed;
- } else if (drafts.preparedRadius().isEmpty()) {
+      return changed;
+    } else if (drafts.preparedRadius().isEmpty()) {
       return orEarlier(unchangedSites, changed, cut);
     }
     AuditedDraft best =
         drafts.preparedRadius().getAsDouble() >= changed.radius()
             ? changed
             : orBackTo(
-                filled(changed.draft().withSites(unchangedSites), changed.tally().drops(problem.space())).sites(),
+                filled(
+                        changed.draft().withSites(unchangedSites),
+                        changed.tally().drops(problem.space()))
+                    .sites(),
                 changed,
                 changed.radius(),
                 cut);

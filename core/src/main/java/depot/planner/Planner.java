@@ -114,6 +114,11 @@ public record Planner(
     return scope.equals(Scope.EVERYTHING)
         ? this
         : new Planner(
-            ScopedDrops.of(drops, scope), publisher, cache.within(scope), heapBytes, wallClock, seed);
+            ScopedDrops.of(drops, scope),
+            publisher,
+            cache.within(scope),
+            heapBytes,
+            wallClock,
+            seed);
   }
 }

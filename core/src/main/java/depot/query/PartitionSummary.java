@@ -1,24 +1,25 @@
 package depot.query;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import depot.spatial.CellHulls;
-import java.util.Collections;
-import depot.plan.Coverage;
-import java.util.stream.Gatherers;
-import java.util.HashMap;
 import depot.coreset.HullExtractor;
-import java.util.List;
-import java.lang.foreign.MemorySegment;
-import depot.spatial.NestedGrid;
 import depot.coreset.Net;
 import depot.coreset.NetExtractor;
 import depot.coreset.OccupancyBitmap;
-import java.util.Optional;
-import depot.index.Segment;
-import java.util.Set;
 import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.Coverage;
+import depot.spatial.CellHulls;
+import depot.spatial.NestedGrid;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+
 /// All of one partition's net, hulls or bitmap at one version, ready to be kept. It answers a query
 /// for any part of that, and on later versions only the newer segments must be read.
 ///
@@ -47,7 +48,7 @@ public record PartitionSummary(Coverage.Entry of, List<Part> parts) {
       return Optional.ofNullable(
           switch (query) {
             case NetQuery net
-            when net.known().versionOf(partition) == 0 && net.level() < NestedGrid.FINEST ->
+                when net.known().versionOf(partition) == 0 && net.level() < NestedGrid.FINEST ->
                 new Kind(net.type(), net.level());
             case HullQuery hulls when hulls.known().versionOf(partition) == 0 ->
                 new Kind(hulls.type(), hulls.exponent());
@@ -59,7 +60,8 @@ public record PartitionSummary(Coverage.Entry of, List<Part> parts) {
 
     /// A net also holds every coarser one.
     public boolean serves(Kind asked) {
-      return type == asked.type && (type == QueryType.NET ? scale >= asked.scale : scale == asked.scale);
+      return type == asked.type
+          && (type == QueryType.NET ? scale >= asked.scale : scale == asked.scale);
     }
   }
 
@@ -98,11 +100,14 @@ public record PartitionSummary(Coverage.Entry of, List<Part> parts) {
             .toList();
   }
 
-  private static <R> Optional<byte[]> wholeResult(PartitionQuery<R> query, PartitionSnapshot snapshot) {
+  private static <R> Optional<byte[]> wholeResult(
+      PartitionQuery<R> query, PartitionSnapshot snapshot) {
     R result = query.answer(snapshot);
     boolean overflows =
         (result instanceof CellHulls hulls && hulls.overflows())
-            || (result instanceof Net net && query instanceof NetQuery asked && net.level() < asked.level());
+            || (result instanceof Net net
+                && query instanceof NetQuery asked
+                && net.level() < asked.level());
     return overflows ? Optional.empty() : Optional.of(query.encodeResult(result));
   }
 
@@ -140,7 +145,10 @@ public record PartitionSummary(Coverage.Entry of, List<Part> parts) {
     boolean exhaustive = bytes.position(Integer.BYTES).get() == 1;
     Net part =
         NetExtractor.of(
-            Segment.open(MemorySegment.ofBuffer(bytes)), query.level(), query.budget(), query.slice());
+            Segment.open(MemorySegment.ofBuffer(bytes)),
+            query.level(),
+            query.budget(),
+            query.slice());
     return new Net(part.level(), part.points(), exhaustive && part.exhaustive());
   }
 
@@ -148,7 +156,8 @@ public record PartitionSummary(Coverage.Entry of, List<Part> parts) {
     Set<Long> wanted = Set.copyOf(query.pageKeys());
     var pages = new HashMap<Long, OccupancyBitmap.Page>();
     for (Part part : parts) {
-      if (part.query() instanceof OccupancyQuery own && !Collections.disjoint(wanted, own.pageKeys())) {
+      if (part.query() instanceof OccupancyQuery own
+          && !Collections.disjoint(wanted, own.pageKeys())) {
         pages.putAll(own.decodeResult(part.result().duplicate()).pages());
       }
     }
@@ -164,7 +173,8 @@ public record PartitionSummary(Coverage.Entry of, List<Part> parts) {
             .toList();
     int length = fields.stream().mapToInt(field -> Integer.BYTES + field.remaining()).sum();
     ByteBuffer bytes =
-        ByteBuffer.allocate(QueryFields.ENTRY_BYTES + length).put(QueryFields.encodeCoverage(Coverage.of(of)));
+        ByteBuffer.allocate(QueryFields.ENTRY_BYTES + length)
+            .put(QueryFields.encodeCoverage(Coverage.of(of)));
     fields.forEach(field -> bytes.putInt(field.remaining()).put(field));
     return bytes.array();
   }
@@ -174,7 +184,9 @@ public record PartitionSummary(Coverage.Entry of, List<Part> parts) {
     Coverage of = QueryFields.decodeCoverage(next(bytes, QueryFields.ENTRY_BYTES));
     var parts = new ArrayList<Part>();
     while (bytes.hasRemaining()) {
-      parts.add(new Part(PartitionQuery.decode(next(bytes, bytes.getInt())), next(bytes, bytes.getInt())));
+      parts.add(
+          new Part(
+              PartitionQuery.decode(next(bytes, bytes.getInt())), next(bytes, bytes.getInt())));
     }
     return new PartitionSummary(of.entries().getFirst(), parts);
   }

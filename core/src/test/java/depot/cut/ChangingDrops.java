@@ -1,29 +1,31 @@
 package depot.cut;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.Segment;
 import depot.plan.Coverage;
+import depot.plan.Plan;
 import depot.query.CoveredResult;
-import depot.search.Deadline;
 import depot.query.DropSource;
-import java.util.stream.IntStream;
-import java.util.List;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
-import depot.plan.Plan;
-import depot.geometry.Points;
-import java.util.function.Predicate;
-import depot.index.Segment;
+import depot.search.Deadline;
+import depot.search.schedule.WorkClock;
+import depot.verify.Verifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.SortedSet;
-import depot.geometry.Space;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
-import depot.verify.Verifier;
-import depot.search.schedule.WorkClock;
-import static org.assertj.core.api.Assertions.assertThat;
-/// Four partitions, side by side in the unit square, that take batches and removals as on a cluster.
-/// Earlier versions stay readable until a purge.
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/// Four partitions, side by side in the unit square, that take batches and removals as on a
+/// cluster. Earlier versions stay readable until a purge.
 public final class ChangingDrops implements DropSource {
   public static final Space PLANE = Space.EUCLIDEAN_2;
   private static final int PARTITIONS = 4;
@@ -37,7 +39,8 @@ public final class ChangingDrops implements DropSource {
   public ChangingDrops(int dropsInEach) {
     for (int partition = 0; partition < PARTITIONS; partition++) {
       Points drops = strip(dropsInEach, partition / 4.0, partition);
-      histories.add(new ArrayList<>(List.of(PartitionSnapshot.of(partition, 1, List.of(Segment.of(drops))))));
+      histories.add(
+          new ArrayList<>(List.of(PartitionSnapshot.of(partition, 1, List.of(Segment.of(drops))))));
     }
   }
 
@@ -45,7 +48,8 @@ public final class ChangingDrops implements DropSource {
   public static Points strip(int drops, double from, long seed) {
     var random = new SplittableRandom(seed);
     var coordinates = new double[2 * drops];
-    Arrays.setAll(coordinates, at -> at % 2 == 0 ? from + random.nextDouble(0.25) : random.nextDouble());
+    Arrays.setAll(
+        coordinates, at -> at % 2 == 0 ? from + random.nextDouble(0.25) : random.nextDouble());
     return new Points(PLANE, coordinates);
   }
 
@@ -57,15 +61,22 @@ public final class ChangingDrops implements DropSource {
     PartitionSnapshot last = latest(partition);
     var layers = new ArrayList<>(last.layers());
     layers.add(new PartitionSnapshot.Layer(Segment.of(batch), last.version() + 1));
-    histories.get(partition).add(new PartitionSnapshot(partition, last.version() + 1, layers, _ -> 0, last.lastRemoval()));
+    histories
+        .get(partition)
+        .add(
+            new PartitionSnapshot(
+                partition, last.version() + 1, layers, _ -> 0, last.lastRemoval()));
   }
 
   public void remove(int partition, Predicate<double[]> unwanted) {
     Points all = dropsOf(partition);
-    Points left = all.select(IntStream.range(0, all.size()).filter(i -> !unwanted.test(all.at(i))).toArray());
+    Points left =
+        all.select(IntStream.range(0, all.size()).filter(i -> !unwanted.test(all.at(i))).toArray());
     long version = latest(partition).version() + 1;
     var layer = new PartitionSnapshot.Layer(Segment.of(left), version);
-    histories.get(partition).add(new PartitionSnapshot(partition, version, List.of(layer), _ -> 0, version));
+    histories
+        .get(partition)
+        .add(new PartitionSnapshot(partition, version, List.of(layer), _ -> 0, version));
   }
 
   public void purge() {
@@ -109,7 +120,9 @@ public final class ChangingDrops implements DropSource {
     CoveredResult<R> merged = query.emptyCoveredResult();
     for (Coverage.Entry entry : cut.entries()) {
       if (!purged || entry.version() >= latest(entry.partition()).lastRemoval()) {
-        merged = query.merge(merged, query.run(histories.get(entry.partition()).get((int) entry.version() - 1)));
+        merged =
+            query.merge(
+                merged, query.run(histories.get(entry.partition()).get((int) entry.version() - 1)));
       }
     }
     summaryBytes.addAndGet(query.returnsSummary() ? query.encodeResult(merged.result()).length : 0);

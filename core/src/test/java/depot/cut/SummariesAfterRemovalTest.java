@@ -1,18 +1,19 @@
 package depot.cut;
 
-import depot.spatial.CellHulls;
-import depot.query.DropLookupQuery;
-import depot.search.HoleMap;
-import java.util.List;
-import depot.query.NetQuery;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import depot.geometry.Points;
-import java.util.function.Predicate;
 import depot.plan.Scope;
+import depot.query.DropLookupQuery;
+import depot.query.NetQuery;
+import depot.search.HoleMap;
+import depot.spatial.CellHulls;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /// A planner's summaries show no removed drop, and keep what a removal did not touch.
 class SummariesAfterRemovalTest {
   private static final int FINE_CELLS = 1 << 18;
@@ -124,15 +125,24 @@ class SummariesAfterRemovalTest {
 
   private Points fineNet(NetCache from) {
     double error = 1.01 * Math.sqrt(2) / 512;
-    return new NetFetcher(drops.cut(), from, NetQuery.MAX_CELLS).fetch(error, 4 * FINE_CELLS).points();
+    return new NetFetcher(drops.cut(), from, NetQuery.MAX_CELLS)
+        .fetch(error, 4 * FINE_CELLS)
+        .points();
   }
 
   private CellHulls hulls(NetCache from) {
-    return new NetFetcher(drops.cut(), from, FINE_CELLS).hulls().fetch(0.06, 100, 0.1, false).orElseThrow().hulls();
+    return new NetFetcher(drops.cut(), from, FINE_CELLS)
+        .hulls()
+        .fetch(0.06, 100, 0.1, false)
+        .orElseThrow()
+        .hulls();
   }
 
   private HoleMap holes(NetCache from) {
-    Points guide = new Points(ChangingDrops.PLANE, new SplittableRandom(2).doubles(4_000).toArray());
-    return new HoleFetcher(drops.cut(), from, HEAP_BYTES).fetch(guide, BITMAP_DIAGONAL, () -> false).orElseThrow();
+    Points guide =
+        new Points(ChangingDrops.PLANE, new SplittableRandom(2).doubles(4_000).toArray());
+    return new HoleFetcher(drops.cut(), from, HEAP_BYTES)
+        .fetch(guide, BITMAP_DIAGONAL, () -> false)
+        .orElseThrow();
   }
 }

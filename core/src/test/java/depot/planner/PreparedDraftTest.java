@@ -1,18 +1,20 @@
 package depot.planner;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import depot.cut.ChangingDrops;
+import depot.geometry.Points;
+import depot.plan.Plan;
+import depot.plan.Question;
 import depot.search.Deadline;
 import java.time.InstantSource;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import depot.plan.Plan;
-import depot.geometry.Points;
-import depot.plan.Question;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.Objects.requireNonNull;
+
 /// Plans that start from the draft of a background search. Every one is verified.
 class PreparedDraftTest {
   private static final Question BRIEF = Question.of(12, 0.01).withThreads(1);
@@ -28,7 +30,9 @@ class PreparedDraftTest {
 
     Plan brief = plan(BRIEF.withSeconds(seconds), published, latest);
 
-    assertThat(brief.factor()).isLessThanOrEqualTo(searched.factor()).isLessThan(plan(BRIEF.withSeconds(seconds), published, Optional.empty()).factor());
+    assertThat(brief.factor())
+        .isLessThanOrEqualTo(searched.factor())
+        .isLessThan(plan(BRIEF.withSeconds(seconds), published, Optional.empty()).factor());
     Plan.Movement movement = requireNonNull(brief.movement());
     assertThat(movement.fromPlan()).isEqualTo(published.id());
     assertThat(movement.moved()).isPositive();
@@ -39,7 +43,8 @@ class PreparedDraftTest {
     Question limited = BRIEF.withSeconds(0.05).withMaxMoved(2);
     Plan published = plan(BRIEF.withSeconds(0), null, Optional.empty());
     for (int round = 0; round < 4; round++) {
-      assertThat(requireNonNull(plan(limited, published, latest).movement()).moved()).isLessThanOrEqualTo(2);
+      assertThat(requireNonNull(plan(limited, published, latest).movement()).moved())
+          .isLessThanOrEqualTo(2);
     }
   }
 
@@ -75,6 +80,11 @@ class PreparedDraftTest {
     return drops.verified(
         Plans.issued(
             new Planner(drops, PlanPublisher.ALONE, InstantSource.system(), 1)
-                .answer(question, Deadline.after(question.seconds(), drops.clock), earlier, _ -> {}, drafts.withPrepared(prepared))));
+                .answer(
+                    question,
+                    Deadline.after(question.seconds(), drops.clock),
+                    earlier,
+                    _ -> {},
+                    drafts.withPrepared(prepared))));
   }
 }

@@ -1,20 +1,22 @@
 package depot.query;
 
-import java.nio.ByteBuffer;
-import depot.cut.ChangingDrops;
-import depot.plan.Coverage;
-import java.util.List;
-import org.junit.jupiter.params.provider.MethodSource;
-import depot.spatial.NestedGrid;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import depot.coreset.Net;
 import depot.coreset.OccupancyBitmap;
-import org.junit.jupiter.params.ParameterizedTest;
+import depot.coreset.ZOrderRange;
+import depot.cut.ChangingDrops;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Coverage;
+import depot.spatial.NestedGrid;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import depot.coreset.ZOrderRange;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /// A kept summary answers as the partition itself would.
 class PartitionSummaryTest {
   private static final Space PLANE = ChangingDrops.PLANE;
@@ -76,6 +78,7 @@ class PartitionSummaryTest {
 
   private PartitionSummary summaryFor(PartitionQuery<?> query) {
     var kind = PartitionSummary.Kind.askedBy(query, 0).orElseThrow();
-    return PartitionSummary.decode(ByteBuffer.wrap(PartitionSummary.of(kind, PLANE, drops.latest(0)).encode()));
+    return PartitionSummary.decode(
+        ByteBuffer.wrap(PartitionSummary.of(kind, PLANE, drops.latest(0)).encode()));
   }
 }

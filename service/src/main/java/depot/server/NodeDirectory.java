@@ -47,7 +47,8 @@ final class NodeDirectory implements AutoCloseable {
   static final String SUMMARIES = "summaries";
 
   /// The identity is last, so that a crash while these are set aside leaves the rest foreign.
-  private static final List<String> STATE = List.of(GROUPS, "partitions", "plans", SUMMARIES, MAP, IDENTITY);
+  private static final List<String> STATE =
+      List.of(GROUPS, "partitions", "plans", SUMMARIES, MAP, IDENTITY);
 
   /// @param seeds their addresses at the last start, in order. Earlier versions recorded none
   @JsonInclude(JsonInclude.Include.NON_ABSENT)

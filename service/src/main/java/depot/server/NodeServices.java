@@ -1,6 +1,5 @@
 package depot.server;
 
-import depot.cluster.membership.PartitionLifecycle.Contents;
 import depot.cluster.archive.LossCheck;
 import depot.cluster.archive.PlanChain;
 import depot.cluster.archive.RecordAdministration;
@@ -13,6 +12,7 @@ import depot.cluster.jobs.NightlySchedule;
 import depot.cluster.jobs.NightlyScheduler;
 import depot.cluster.membership.MissingPartitions;
 import depot.cluster.membership.PartitionLifecycle;
+import depot.cluster.membership.PartitionLifecycle.Contents;
 import depot.cluster.membership.PlanCopies;
 import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionHost;
@@ -69,7 +69,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
       throws IOException {
     partitions = new PartitionHost(topology, peers, directory.resolve("partitions"), steadyClock());
     partitions.keepSummariesIn(directory.resolve(NodeDirectory.SUMMARIES));
-planning =
+    planning =
         new PlanningServices(
             topology, peers, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
     recordRoutes =

@@ -1,8 +1,5 @@
 package depot.server;
 
-import depot.cluster.jobs.BackgroundPlanner;
-import java.util.List;
-import depot.cluster.partition.PurgePoint;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.RecordCheck;
@@ -13,6 +10,7 @@ import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
+import depot.cluster.jobs.BackgroundPlanner;
 import depot.cluster.jobs.ClusterCalendar;
 import depot.cluster.jobs.NightlySchedule;
 import depot.cluster.jobs.NightlyScheduler;
@@ -22,6 +20,7 @@ import depot.cluster.jobs.PlanRequests;
 import depot.cluster.jobs.PlannerCapacity;
 import depot.cluster.jobs.RecentRequests;
 import depot.cluster.partition.PartitionAccess;
+import depot.cluster.partition.PurgePoint;
 import depot.cluster.purge.NodePurge;
 import depot.cluster.rpc.Peers;
 import depot.cluster.tree.AggregationTree;
@@ -39,6 +38,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -251,7 +251,8 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   /// @throws IllegalArgumentException if the schedule's question is not valid for the cluster
   NightlyScheduler startSchedule(NightlySchedule schedule) {
     schedule.question().requireCompatible(drops().space(), drops().partitions());
-    background.ifPresent(planner -> planner.expect(() -> schedule.upcomingQuestion(calendar.instant())));
+    background.ifPresent(
+        planner -> planner.expect(() -> schedule.upcomingQuestion(calendar.instant())));
     var nightly =
         new NightlyScheduler(
             schedule,

@@ -39,7 +39,7 @@ public final class FactorBenchmark implements Callable<Integer> {
         "Seconds, for a fresh plan with sites anywhere; or with a suffix:",
         "10:drops has sites at drops, 80:two has two threads, 10:kill loses a data node midway,",
         "and 1:warm first ingests one more day, then starts from the last plan.",
-"30:pause asks nothing for that long."
+        "30:pause asks nothing for that long."
       })
   private List<String> plans = List.of("1", "10", "60");
 

@@ -1,29 +1,27 @@
 package depot.cluster.jobs;
 
-import java.io.IOException;
-import depot.plan.Plan;
-import depot.cluster.tree.AggregationTree;
-import depot.cluster.archive.ArchiveUnavailableException;
-import java.util.function.BooleanSupplier;
-import depot.plan.Coverage;
-import depot.query.DropSource;
+import depot.cluster.archive.PlanArchive;
+import depot.cluster.archive.PlanListing;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.partition.Marks;
-import java.util.Optional;
-import depot.cluster.archive.PlanArchive;
-import depot.cluster.archive.PlanHeader;
-import depot.cluster.archive.PlanListing;
-import depot.plan.Question;
-import java.util.SortedSet;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.tree.AggregationTree;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.query.DropSource;
 import depot.runtime.Timing;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.function.BooleanSupplier;
+
 /// The cluster as a [BackgroundPlanner] sees it.
 ///
 /// @param busyHere whether this node is answering a question
 record BackgroundCluster(
     AggregationTree tree, PlanArchive archive, PlannerClient planners, BooleanSupplier busyHere)
     implements BackgroundPlanner.Cluster {
-  
 
   /// Nodes of an earlier release can be neither surveyed nor asked at a low priority.
   @Override
@@ -32,7 +30,8 @@ record BackgroundCluster(
       return Optional.empty();
     }
     SortedSet<Integer> all = tree.drops().partitions();
-    return Optional.of(tree.compareLeaders(all, Marks.NONE, Timeouts.after(Timeouts.CALL)).coverage())
+    return Optional.of(
+            tree.compareLeaders(all, Marks.NONE, Timeouts.after(Timeouts.CALL)).coverage())
         .filter(found -> found.partitions().equals(all));
   }
 

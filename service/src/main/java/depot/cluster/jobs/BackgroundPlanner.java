@@ -1,33 +1,34 @@
 package depot.cluster.jobs;
 
-import depot.planner.DraftHandover;
-import java.io.IOException;
 import depot.cluster.archive.PlanHeader;
 import depot.cluster.archive.PlanListing;
-import java.util.function.Supplier;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import depot.plan.Coverage;
 import depot.cut.Cut;
-import depot.search.Deadline;
-import depot.query.DropSource;
-import java.time.Duration;
-import java.time.InstantSource;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.function.LongSupplier;
 import depot.cut.NetCache;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import depot.plan.Coverage;
 import depot.plan.Plan;
+import depot.plan.Question;
+import depot.planner.DraftHandover;
 import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
 import depot.planner.Planner;
-import depot.plan.Question;
+import depot.query.DropSource;
 import depot.runtime.Timing;
+import depot.search.Deadline;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /// Keeps an idle planner ready for the next question. It *rehearses*: it plans for the real drops
 /// and publishes nothing, which fetches the summaries and compiles the code on every node. Later it
-/// only brings the summaries up to date, and runs the [BackgroundSearch]. See journal/decisions/no-cold-plans.md.
+/// only brings the summaries up to date, and runs the [BackgroundSearch]. See
+/// journal/decisions/no-cold-plans.md.
 ///
 /// It rests while little changes, waits for the end of a backfill, and stops for any question.
 ///
@@ -47,7 +48,7 @@ public final class BackgroundPlanner {
   /// Under heavy traffic, upkeep rests this many times as long as it has worked.
   private static final int REST_TO_WORK_RATIO = 20;
 
-private static final double MAX_REST_SECONDS = 900;
+  private static final double MAX_REST_SECONDS = 900;
 
   /// Those that were interrupted count by their time.
   private static final int MAX_REHEARSALS = 6;
@@ -63,7 +64,7 @@ private static final double MAX_REST_SECONDS = 900;
 
   private static final double BRIEF_REHEARSAL_SHARE = 0.1;
   private static final int TYPICAL_SITES = 2_000;
-private static final int MAX_THREADS = 8;
+  private static final int MAX_THREADS = 8;
   private static final double PIN_TIMEOUT_SECONDS = 2;
   private static final double QUERY_TIMEOUT_SECONDS = 5;
   private static final double REFRESH_TIMEOUT_SECONDS = 300;
@@ -86,9 +87,9 @@ private static final int MAX_THREADS = 8;
     DropSource drops(int turn);
 
     /// Whether questions go to another planner first.
-boolean isStandby();
+    boolean isStandby();
 
-/// The plan that was published last, of any question.
+    /// The plan that was published last, of any question.
     Optional<PlanListing> newestPlan() throws IOException;
 
     /// The published plan from which a question would start.
@@ -115,7 +116,7 @@ boolean isStandby();
   private final PlannerMemory memory;
   private final Sizes sizes;
   private final LongSupplier nanoClock;
-private final BackgroundSearch search;
+  private final BackgroundSearch search;
 
   private volatile Supplier<Optional<Question>> schedule = Optional::empty;
   private volatile boolean closed;
@@ -135,12 +136,12 @@ private final BackgroundSearch search;
   private int rehearsedKinds;
 
   private double rehearsals;
-private double rehearsedFactor;
+  private double rehearsedFactor;
   private boolean settled = true;
   private int turn;
 
-private Optional<Question> expected = Optional.empty();
-private long newestPlanId;
+  private Optional<Question> expected = Optional.empty();
+  private long newestPlanId;
 
   BackgroundPlanner(Cluster cluster, PlannerMemory memory, Sizes sizes, LongSupplier nanoClock) {
     this.cluster = cluster;
@@ -149,7 +150,7 @@ private long newestPlanId;
     this.nanoClock = nanoClock;
     this.nextSurvey = Deadline.after(0, nanoClock);
     this.rest = nextSurvey;
-this.search = new BackgroundSearch(memory, sizes.seconds());
+    this.search = new BackgroundSearch(memory, sizes.seconds());
   }
 
   /// Prepares for a schedule's question from now on.
@@ -174,7 +175,8 @@ this.search = new BackgroundSearch(memory, sizes.seconds());
       return;
     }
     Optional<Question> next = schedule.get();
-    if (!next.equals(expected) || (now.drops() > GROWTH_TO_REHEARSE * rehearsedDrops && rest.passed())) {
+    if (!next.equals(expected)
+        || (now.drops() > GROWTH_TO_REHEARSE * rehearsedDrops && rest.passed())) {
       expected = next;
       next.ifPresent(question -> memory.keepAlso(question.scope()));
       rehearseAgain(now);
@@ -227,7 +229,9 @@ this.search = new BackgroundSearch(memory, sizes.seconds());
     Coverage now = cluster.survey().orElse(null);
     if (now == null) {
       // A backfill may have kept the answer from coming in time.
-      nextSurvey = nextSurvey.endingAfter(seconds + Math.min(seconds, Timing.Planning.IDLE_SURVEY_DELAY.toSeconds()));
+      nextSurvey =
+          nextSurvey.endingAfter(
+              seconds + Math.min(seconds, Timing.Planning.IDLE_SURVEY_DELAY.toSeconds()));
       return Optional.empty();
     }
     nextSurvey = after(Timing.Planning.IDLE_SURVEY_DELAY);
@@ -267,10 +271,10 @@ this.search = new BackgroundSearch(memory, sizes.seconds());
   private void rehearseAgain(Coverage now) {
     rehearsedDrops = now.drops();
     rehearsals = 0;
-rehearsedFactor = Double.POSITIVE_INFINITY;
+    rehearsedFactor = Double.POSITIVE_INFINITY;
     settled = false;
-search.wake();
-}
+    search.wake();
+  }
 
   private void work(Task task) throws IOException, InterruptedException {
     long purges = memory.purges();
@@ -278,7 +282,8 @@ search.wake();
       if (!watch.sawQuestion()) {
         Deadline begun = Deadline.after(0, nanoClock);
         task.run(() -> closed || watch.sawQuestion() || memory.purges() != purges);
-        rest = begun.fromNow(Math.min(MAX_REST_SECONDS, REST_TO_WORK_RATIO * begun.secondsElapsed()));
+        rest =
+            begun.fromNow(Math.min(MAX_REST_SECONDS, REST_TO_WORK_RATIO * begun.secondsElapsed()));
       }
     }
     nextSurvey = nextSurvey.endingAfter(Timing.Planning.BUSY_SURVEY_DELAY.toSeconds());
@@ -288,7 +293,10 @@ search.wake();
   private Question likelyQuestion() throws IOException {
     Question next = expected.filter(it -> it.kind() == Question.Kind.PLAN).orElse(null);
     if (next != null) {
-      return Question.sites(next.k()).withScope(next.scope()).withFixed(next.fixed()).withSiting(next.siting());
+      return Question.sites(next.k())
+          .withScope(next.scope())
+          .withFixed(next.fixed())
+          .withSiting(next.siting());
     }
     return Question.sites(
         cluster
@@ -304,7 +312,9 @@ search.wake();
     DropSource drops = cluster.drops(turn++);
     Deadline full = Deadline.after(sizes.seconds(), nanoClock);
     DoubleFunction<PlanOutcome> planFor =
-        share -> plan(likely.withSeconds(share * sizes.seconds()), null, DraftHandover.NONE, drops, stop);
+        share ->
+            plan(
+                likely.withSeconds(share * sizes.seconds()), null, DraftHandover.NONE, drops, stop);
     PlanOutcome outcome;
     try {
       var _ = planFor.apply(0);
@@ -327,18 +337,30 @@ search.wake();
     }
   }
 
-  private PlanOutcome plan(Question question, @Nullable Plan earlier, DraftHandover drafts, DropSource drops, BooleanSupplier stop) {
+  private PlanOutcome plan(
+      Question question,
+      @Nullable Plan earlier,
+      DraftHandover drafts,
+      DropSource drops,
+      BooleanSupplier stop) {
     var planner =
         new Planner(
-            drops, PlanPublisher.ALONE, memory.summaries(), sizes.heapBytes(), InstantSource.system(), turn);
+            drops,
+            PlanPublisher.ALONE,
+            memory.summaries(),
+            sizes.heapBytes(),
+            InstantSource.system(),
+            turn);
     PlanOutcome outcome =
         planner.answer(
             question.withThreads(Math.min(MAX_THREADS, sizes.cores())),
             Deadline.after(question.seconds(), nanoClock).orWhen(stop),
-            earlier, _ -> {}, drafts);
+            earlier,
+            _ -> {},
+            drafts);
     if (outcome instanceof PlanOutcome.Issued(Plan plan) && question.seconds() >= sizes.seconds()) {
       log.info("A background plan of {} s reached factor {}", question.seconds(), plan.factor());
- log.debug("Its steps were {}", plan.steps());
+      log.debug("Its steps were {}", plan.steps());
     }
     return outcome;
   }
@@ -354,7 +376,7 @@ search.wake();
       refreshed = cut.coverage();
       dropsWereRemoved = false;
       purgesSeen = purges;
-search.wake();
+      search.wake();
       if (summaries.kinds() < rehearsedKinds) {
         rehearseAgain(refreshed);
       }

@@ -1,14 +1,15 @@
 package depot.cluster.jobs;
 
-import java.util.function.BooleanSupplier;
-import depot.planner.DraftHandover;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import depot.plan.Plan;
-import depot.planner.PlanOutcome;
 import depot.plan.Question;
-import depot.spatial.Rounding;
+import depot.planner.DraftHandover;
+import depot.planner.PlanOutcome;
 import depot.planner.SearchDraft;
+import depot.spatial.Rounding;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
 /// Searches for the scheduled question before it is asked, in rounds that each go on from the last.
 /// While the factor changes they grow longer, and once it does not the search rests. See
 /// journal/decisions/background-search.md.
@@ -48,7 +49,11 @@ final class BackgroundSearch {
 
   /// @param purges the [PlannerMemory#purges] from before the earlier plan was read
   void runRound(
-      Question question, @Nullable Plan earlier, long purges, BooleanSupplier stopped, Round round) {
+      Question question,
+      @Nullable Plan earlier,
+      long purges,
+      BooleanSupplier stopped,
+      Round round) {
     Optional<SearchDraft> before =
         memory.preparedFor(question, earlier).filter(draft -> !draft.sites().isEmpty());
     int length = before.isEmpty() ? 1 : nextRound;

@@ -1,8 +1,8 @@
 package depot.cluster.jobs;
 
-import java.time.Duration;
 import depot.plan.Question;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -13,7 +13,7 @@ import java.time.ZonedDateTime;
 public record NightlySchedule(LocalTime time, ZoneId zone, Question question) {
   private static final Duration USUAL_MAX_DELAY = Duration.ofMinutes(30);
 
-public NightlySchedule {
+  public NightlySchedule {
     // The chain remembers that a day has been answered only for as long as it keeps the plan.
     if (question.name() == null) {
       throw new IllegalArgumentException(
@@ -45,7 +45,8 @@ public NightlySchedule {
     return question.askedOn(lastDue(now));
   }
 
-  /// The question that is due next. For a while after its time it may still be waiting for its plan.
+  /// The question that is due next. For a while after its time it may still be waiting for its
+  /// plan.
   public Question upcomingQuestion(Instant now) {
     return question.askedOn(lastDue(now.minus(USUAL_MAX_DELAY)).plusDays(1));
   }

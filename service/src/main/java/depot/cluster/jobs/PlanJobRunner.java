@@ -1,13 +1,13 @@
 package depot.cluster.jobs;
 
-import depot.cluster.rpc.Peers;
-import depot.cluster.partition.PurgePoint;
-import depot.cluster.catalog.Topology;
 import depot.cluster.archive.ArchivePublisher;
 import depot.cluster.archive.CheckedDrops;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanHeader;
 import depot.cluster.archive.Requester;
+import depot.cluster.catalog.Topology;
+import depot.cluster.partition.PurgePoint;
+import depot.cluster.rpc.Peers;
 import depot.cluster.tree.AggregationTree;
 import depot.cluster.tree.Reach;
 import depot.cut.NetCache;
@@ -142,7 +142,8 @@ public final class PlanJobRunner implements PlanJobServer.Work {
                     ? AggregationTree.Priority.NORMAL
                     : AggregationTree.Priority.SCHEDULED));
     publication.publishOnlyCutsOf(drops);
-    var planner = new Planner(drops, start, memory.summaries(), heapBytes, calendar, request.hashCode());
+    var planner =
+        new Planner(drops, start, memory.summaries(), heapBytes, calendar, request.hashCode());
     planning.incrementAndGet();
     // A planner that was down or cut off has not heard of a withdrawal.
     Duration delay = Timing.Planning.CLOSURE_CHECK_DELAY;
@@ -181,7 +182,8 @@ public final class PlanJobRunner implements PlanJobServer.Work {
                   question,
                   open.orWhen(start::mustRestart).orWhen(drops::mustRestart),
                   start.earlier(),
-                  progress, handover.withPrepared(memory.preparedFor(question, start.earlier())));
+                  progress,
+                  handover.withPrepared(memory.preparedFor(question, start.earlier())));
         }
         return search.next();
       }

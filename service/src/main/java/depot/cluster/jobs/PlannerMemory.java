@@ -1,21 +1,22 @@
 package depot.cluster.jobs;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import depot.cluster.partition.PurgePoint;
+import depot.cut.NetCache;
+import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
 import depot.planner.SearchDraft;
-import java.util.concurrent.atomic.AtomicLong;
-import depot.plan.Coverage;
 import java.util.List;
-import depot.cut.NetCache;
-import depot.cluster.partition.PurgePoint;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
 /// What a planner keeps from one question to the next. All of it shows drops.
 final class PlannerMemory {
   private NetCache summaries = new NetCache();
   private Optional<PreparedAnswer> prepared = Optional.empty();
-private final AtomicLong purges = new AtomicLong();
+  private final AtomicLong purges = new AtomicLong();
 
   synchronized NetCache summaries() {
     return summaries;
@@ -45,7 +46,7 @@ private final AtomicLong purges = new AtomicLong();
   /// what they add goes with them.
   synchronized void purge(List<PurgePoint> points) {
     purges.incrementAndGet();
-prepared = Optional.empty();
+    prepared = Optional.empty();
     summaries = summaries.retaining(cut -> points.stream().noneMatch(it -> precedes(cut, it)));
   }
 

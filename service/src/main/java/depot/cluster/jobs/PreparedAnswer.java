@@ -1,11 +1,12 @@
 package depot.cluster.jobs;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import depot.plan.Plan;
 import depot.geometry.Points;
+import depot.plan.Plan;
 import depot.plan.Question;
 import depot.planner.SearchDraft;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /// The best that a background search has found for the scheduled question.
 ///
 /// @param earlierId the published plan from which the search started; 0 if there was none
@@ -30,6 +31,7 @@ record PreparedAnswer(Question question, long earlierId, SearchDraft draft) {
     return Optional.of(
         idOf(earlier) == earlierId && asked.maxMoved() == question.maxMoved()
             ? draft
-            : new SearchDraft(draft.cut(), none, Double.POSITIVE_INFINITY, none, draft.certificate()));
+            : new SearchDraft(
+                draft.cut(), none, Double.POSITIVE_INFINITY, none, draft.certificate()));
   }
 }

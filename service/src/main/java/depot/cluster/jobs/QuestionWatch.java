@@ -1,11 +1,12 @@
 package depot.cluster.jobs;
 
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
-import java.util.List;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
 /// Tells background work that some planner has a question. Planners share the data nodes, and may
 /// share a machine, so work on any of them would slow that question.
 final class QuestionWatch implements BackgroundPlanner.Watch {

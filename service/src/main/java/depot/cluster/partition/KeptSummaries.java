@@ -1,29 +1,30 @@
 package depot.cluster.partition;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.nio.ByteBuffer;
-import depot.plan.Coverage;
 import depot.index.DamagedSegmentException;
-import depot.store.DurableFiles;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.function.IntPredicate;
-import java.util.LinkedHashSet;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import java.util.Optional;
+import depot.plan.Coverage;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
 import depot.query.PartitionSummary;
-import java.nio.file.Path;
+import depot.query.PartitionSummary.Kind;
 import depot.query.QueryType;
+import depot.store.DurableFiles;
 import depot.store.RecordChecksum;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
-import depot.query.PartitionSummary.Kind;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// The [summaries][PartitionSummary] of this node's large replicas, each in a file, so that they
 /// outlast a restart. A kind that one partition is asked for is kept for all, since any may have to
@@ -88,7 +89,10 @@ final class KeptSummaries {
         }
       }
     } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException e) {
-      log.warn("Some summaries in {} cannot be read, and will be made again: {}", directory, e.toString());
+      log.warn(
+          "Some summaries in {} cannot be read, and will be made again: {}",
+          directory,
+          e.toString());
     }
   }
 
@@ -137,7 +141,8 @@ final class KeptSummaries {
     Path file = fileOf(partition, kind);
     try {
       return Optional.of(
-          PartitionSummary.decode(RecordChecksum.verify(Files.readAllBytes(file), saltOf(file), "a summary")));
+          PartitionSummary.decode(
+              RecordChecksum.verify(Files.readAllBytes(file), saltOf(file), "a summary")));
     } catch (IOException | DamagedSegmentException e) {
       log.info("{} cannot be used, and will be made again: {}", file, e.toString());
       discard(partition, kind);
@@ -179,7 +184,9 @@ final class KeptSummaries {
   private synchronized boolean isDue(int partition, Kind kind, List<Long> runs, long drops) {
     Coverage.Entry kept = storedOf(partition).get(kind);
     long older = 0;
-    for (int run = 0; kept != null && run < runs.size() && older + runs.get(run) <= kept.drops(); run++) {
+    for (int run = 0;
+        kept != null && run < runs.size() && older + runs.get(run) <= kept.drops();
+        run++) {
       older += runs.get(run);
     }
     return drops - older > MAX_NEWER_SHARE * drops;
@@ -194,7 +201,8 @@ final class KeptSummaries {
     Path file = fileOf(source.partition(), kind);
     byte[] body = summary.encode();
     byte[] bytes =
-        RecordChecksum.append(ByteBuffer.allocate(body.length + RecordChecksum.BYTES).put(body), saltOf(file));
+        RecordChecksum.append(
+            ByteBuffer.allocate(body.length + RecordChecksum.BYTES).put(body), saltOf(file));
     // Not under the queries' lock, so that a slow disk holds none of them up.
     synchronized (writing) {
       if (purges.get() != purgesBefore) {
@@ -209,17 +217,26 @@ final class KeptSummaries {
     }
   }
 
-  /// Deletes all of a partition's files for good, and gives up the summary that is being made.
-  void purge(int partition) throws IOException {
+  /// Deletes a partition's files for good, and gives up the summary that is being made.
+  ///
+  /// @param harmless tells the versions whose drops are all still there. Their files stay
+  void purge(int partition, Predicate<Coverage.Entry> harmless) throws IOException {
     synchronized (writing) {
       purges.incrementAndGet();
- synchronized (this) {
-        stored.remove(partition);
+      Map<Kind, Coverage.Entry> kept;
+      synchronized (this) {
+        kept = new HashMap<>(storedOf(partition));
+      }
+      kept.values().removeIf(harmless.negate());
+      synchronized (this) {
+        storedOf(partition).keySet().retainAll(kept.keySet());
       }
       Path files = directory.resolve(Integer.toString(partition));
-      if (Files.exists(files)) {
-        DurableFiles.deleteTree(files);
-        DurableFiles.sync(directory);
+      for (Path file : DurableFiles.list(files)) {
+        if (kept.keySet().stream().noneMatch(kind -> fileOf(partition, kind).equals(file))) {
+          DurableFiles.deleteTree(file);
+          DurableFiles.sync(files);
+        }
       }
     }
   }
@@ -238,7 +255,9 @@ final class KeptSummaries {
   }
 
   private Path fileOf(int partition, Kind kind) {
-    return directory.resolve(Integer.toString(partition)).resolve(kind.type().name() + "_" + kind.scale());
+    return directory
+        .resolve(Integer.toString(partition))
+        .resolve(kind.type().name() + "_" + kind.scale());
   }
 
   /// A sound file under another's name fails its checksum too.

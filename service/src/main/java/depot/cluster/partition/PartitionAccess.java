@@ -1,8 +1,8 @@
 package depot.cluster.partition;
 
-import depot.query.PartitionQuery;
 import depot.plan.Coverage;
 import depot.query.CoveredResult;
+import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
 import java.time.Duration;
 import java.util.Optional;

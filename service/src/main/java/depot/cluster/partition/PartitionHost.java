@@ -1,6 +1,5 @@
 package depot.cluster.partition;
 
-import depot.query.PartitionQuery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cluster.catalog.DiskLevel;
@@ -14,6 +13,7 @@ import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
 import depot.query.CoveredResult;
+import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
 import depot.query.QueryWarmUp;
 import depot.raft.Replica;
@@ -76,8 +76,10 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   private final LoadRoom loadRoom;
   private final CompactionThrottle throttle =
       new CompactionThrottle(System::nanoTime, LockSupport::parkNanos);
+
   /// Merges yield to rehearsals and exports too.
-  private final CompactionThrottle mergeThrottle = new CompactionThrottle(System::nanoTime, LockSupport::parkNanos);
+  private final CompactionThrottle mergeThrottle =
+      new CompactionThrottle(System::nanoTime, LockSupport::parkNanos);
 
   private final PartitionMaintenance maintenance;
   private volatile Optional<SummaryUpkeep> upkeep = Optional.empty();
@@ -322,7 +324,15 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     Optional<String> left = purgeReplica(point);
     // Afterwards: once the replica is done, no summary can be made from a removed drop.
     if (upkeep.isPresent()) {
-      upkeep.orElseThrow().summaries().purge(point.partition());
+      upkeep
+          .orElseThrow()
+          .summaries()
+          .purge(
+              point.partition(),
+              kept ->
+                  kept.version() >= point.removal()
+                      && digestAt(kept.partition(), kept.version())
+                          .equals(OptionalLong.of(kept.digest())));
     }
     return left;
   }
@@ -554,7 +564,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   @Override
   public <R> Optional<R> read(int partition, long version, Function<PartitionSnapshot, R> reader) {
     mergeThrottle.noteQuery();
-return read(partition, version, () -> {}, reader);
+    return read(partition, version, () -> {}, reader);
   }
 
   @Override
@@ -580,7 +590,7 @@ return read(partition, version, () -> {}, reader);
   @Override
   public void close() {
     maintenance.close();
-upkeep.ifPresent(SummaryUpkeep::close);
+    upkeep.ifPresent(SummaryUpkeep::close);
   }
 
   /// From this node's own replica; empty if it cannot serve the version.

@@ -1,21 +1,22 @@
 package depot.cluster.partition;
 
-import java.util.concurrent.CancellationException;
-import java.time.Duration;
 import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.Topology;
+import depot.index.Segment;
+import depot.query.PartitionSnapshot;
+import depot.query.PartitionSummary;
+import depot.runtime.PeriodicTask;
+import depot.runtime.Threads;
+import depot.runtime.Timing;
+import depot.store.SnapshotHandle;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import depot.query.PartitionSnapshot;
-import depot.query.PartitionSummary;
-import java.nio.file.Path;
-import depot.runtime.PeriodicTask;
-import depot.index.Segment;
-import depot.store.SnapshotHandle;
-import depot.runtime.Threads;
-import depot.runtime.Timing;
-import depot.cluster.catalog.Topology;
+import java.util.concurrent.CancellationException;
+
 /// Keeps the [KeptSummaries] of this node's replicas up to date, on a thread that yields to plans.
 final class SummaryUpkeep implements AutoCloseable {
   private final Topology topology;
@@ -27,13 +28,17 @@ final class SummaryUpkeep implements AutoCloseable {
 
   /// @param hosted a live view, safe for threads
   SummaryUpkeep(
-      Topology topology, Map<Integer, HostedPartition> hosted, CompactionThrottle throttle, Path directory) {
+      Topology topology,
+      Map<Integer, HostedPartition> hosted,
+      CompactionThrottle throttle,
+      Path directory) {
     this.topology = topology;
     this.hosted = hosted;
     this.throttle = throttle;
     this.summaries = new KeptSummaries(directory, KeptSummaries.MIN_DROPS);
     Duration delay = Timing.Planning.SUMMARY_UPKEEP_DELAY;
-    this.task = PeriodicTask.withFixedDelay(Threads.daemon("summaries"), delay, delay, this::update);
+    this.task =
+        PeriodicTask.withFixedDelay(Threads.daemon("summaries"), delay, delay, this::update);
   }
 
   KeptSummaries summaries() {
@@ -72,7 +77,8 @@ final class SummaryUpkeep implements AutoCloseable {
         return here.machine()
             .use(store -> {
               try (SnapshotHandle runs = store.peek()) {
-                return Optional.of(runs.snapshot().segments().stream().map(Segment::drops).toList());
+                return Optional.of(
+                    runs.snapshot().segments().stream().map(Segment::drops).toList());
               }
             })
             .orElse(List.of());
@@ -82,7 +88,8 @@ final class SummaryUpkeep implements AutoCloseable {
       public Optional<PartitionSummary> summarise(PartitionSummary.Kind kind) {
         return here.machine()
             .store()
-            .flatMap(store -> here.read(store.version(), () -> {}, snapshot -> read(kind, snapshot)))
+            .flatMap(
+                store -> here.read(store.version(), () -> {}, snapshot -> read(kind, snapshot)))
             .flatMap(found -> found);
       }
     };
@@ -100,7 +107,9 @@ final class SummaryUpkeep implements AutoCloseable {
     try {
       return Optional.of(
           PartitionSummary.of(
-              kind, topology.map().space(), snapshot.mapSegments(it -> it.withYieldPoint(yieldPoint))));
+              kind,
+              topology.map().space(),
+              snapshot.mapSegments(it -> it.withYieldPoint(yieldPoint))));
     } catch (CancellationException _) {
       return Optional.empty();
     }

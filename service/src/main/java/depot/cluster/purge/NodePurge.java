@@ -1,6 +1,5 @@
 package depot.cluster.purge;
 
-import depot.cluster.catalog.CatalogClient.Outcome;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.UnlistedBodies;
 import depot.cluster.catalog.GroupAssignment;

@@ -1,6 +1,5 @@
 package depot.cluster.tree;
 
-import java.util.Collections;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
@@ -19,6 +18,7 @@ import depot.query.PartitionQuery;
 import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -137,8 +137,8 @@ public final class AggregationTree {
     return new Root(priority, cutOffDetector::noteStall);
   }
 
-  /// The same for background work. Each turn asks other replicas first, among those that are equally
-  /// near.
+  /// The same for background work. Each turn asks other replicas first, among those that are
+  /// equally near.
   public DropSource backgroundDrops(int turn) {
     var root = new Root(Priority.BACKGROUND, _ -> {});
     root.rotation = turn;
@@ -277,7 +277,7 @@ public final class AggregationTree {
 
     private final IntConsumer onStall;
 
-private volatile int rotation;
+    private volatile int rotation;
 
     Root(Priority priority, IntConsumer onStall) {
       this.onStall = onStall;
@@ -428,7 +428,8 @@ private volatile int rotation;
         Set<String> slow = passedOver.getOrDefault(entry.partition(), Set.of());
         var replicas = new ArrayList<>(topology.map().replicas(entry.partition()));
         Collections.rotate(replicas, nearFirst ? -rotation : 0);
-        List<String> nodes = replicas.stream()
+        List<String> nodes =
+            replicas.stream()
                 .map(Member::id)
                 .sorted(
                     Comparator.<String, Boolean>comparing(slow::contains)

@@ -221,8 +221,7 @@ sealed interface TreeOperation<R> {
       Function<PartitionSnapshot, Optional<CoveredResult<R>>> reader =
           snapshot -> {
             try {
-              return Optional.of(
-                  runOn(snapshot, context));
+              return Optional.of(runOn(snapshot, context));
             } catch (CancellationException _) {
               return Optional.empty();
             }

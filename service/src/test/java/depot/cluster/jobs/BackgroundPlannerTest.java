@@ -1,32 +1,34 @@
 package depot.cluster.jobs;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import depot.plan.Coverage;
-import depot.cut.Cut;
-import depot.search.Deadline;
-import depot.query.DropSource;
-import java.util.concurrent.ForkJoinPool;
-import java.time.Instant;
-import java.util.List;
-import depot.query.LocalDropSource;
-import depot.cut.NetFetcher;
-import java.util.Optional;
-import depot.query.PartitionSnapshot;
-import depot.plan.Plan;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import depot.cluster.archive.PlanListing;
-import depot.geometry.Points;
 import depot.cluster.partition.PurgePoint;
+import depot.cut.Cut;
+import depot.cut.NetFetcher;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.Coverage;
+import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
-import depot.planner.SearchDraft;
-import depot.index.Segment;
 import depot.plan.Siting;
-import depot.geometry.Space;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
+import depot.planner.SearchDraft;
+import depot.query.DropSource;
+import depot.query.LocalDropSource;
+import depot.query.PartitionSnapshot;
+import depot.search.Deadline;
 import depot.search.schedule.WorkClock;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.ForkJoinPool;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /// A background planner on counted work, with one partition in memory.
 class BackgroundPlannerTest {
   private static final Space PLANE = Space.EUCLIDEAN_2;
@@ -37,7 +39,8 @@ class BackgroundPlannerTest {
   private final PlannerMemory memory = new PlannerMemory();
   private final OnePartition cluster = new OnePartition();
   private final BackgroundPlanner planner =
-      new BackgroundPlanner(cluster, memory, new BackgroundPlanner.Sizes(DROPS, 0.01, 1, 64 << 20), clock);
+      new BackgroundPlanner(
+          cluster, memory, new BackgroundPlanner.Sizes(DROPS, 0.01, 1, 64 << 20), clock);
 
   @BeforeEach
   void schedule() {

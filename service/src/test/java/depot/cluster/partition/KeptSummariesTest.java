@@ -1,24 +1,26 @@
 package depot.cluster.partition;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import depot.store.DurableFiles;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import depot.spatial.NestedGrid;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.Segment;
 import depot.query.NetQuery;
-import java.util.Optional;
 import depot.query.PartitionSnapshot;
 import depot.query.PartitionSummary;
+import depot.spatial.NestedGrid;
+import depot.store.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import depot.geometry.Points;
-import depot.index.Segment;
-import depot.geometry.Space;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+
 class KeptSummariesTest {
   private static final Space PLANE = Space.EUCLIDEAN_2;
   private static final NetQuery NET = new NetQuery(PLANE, NestedGrid.levelOfSquares(-3), 100);
@@ -98,12 +100,13 @@ class KeptSummariesTest {
   @Test
   void aPurgeLeavesNoFileEvenOfASummaryThatWasBeingMade() throws IOException {
     KeptSummaries summaries = settled();
-    summaries.purge(0);
+    summaries.purge(0, _ -> false);
+    summaries.purge(1, _ -> true);
     asked.purgedMeanwhile = Optional.of(summaries);
     rounds(summaries, 1);
 
     assertThat(asked.summarised).isEqualTo(2);
-    assertThat(directory.resolve("0")).doesNotExist();
+    assertThat(directory.resolve("0")).isEmptyDirectory();
     assertThat(directory.resolve("1")).isNotEmptyDirectory();
   }
 
@@ -165,7 +168,7 @@ class KeptSummariesTest {
       summarised++;
       var summary = PartitionSummary.of(kind, PLANE, snapshot());
       if (purgedMeanwhile.isPresent()) {
-        purgedMeanwhile.get().purge(partition);
+        purgedMeanwhile.get().purge(partition, _ -> false);
       }
       return Optional.of(summary);
     }
