@@ -232,7 +232,7 @@ public final class BackgroundPlanner {
       // A backfill may have kept the answer from coming in time.
       nextSurvey =
           nextSurvey.endingAfter(
-              seconds + Math.min(seconds, Timing.Planning.IDLE_SURVEY_DELAY.toSeconds()));
+              seconds + Math.min(seconds, Timing.Planning.IDLE_SURVEY_DELAY.toMillis() / 1e3));
       return Optional.empty();
     }
     nextSurvey = after(Timing.Planning.IDLE_SURVEY_DELAY);
@@ -263,7 +263,7 @@ public final class BackgroundPlanner {
     if (dropsWereRemoved || memory.purges() != purgesSeen) {
       return true;
     }
-    boolean old = rest.secondsElapsed() >= Timing.Planning.MAX_SUMMARY_AGE.toSeconds();
+    boolean old = rest.secondsElapsed() >= Timing.Planning.MAX_SUMMARY_AGE.toMillis() / 1e3;
     return rest.passed()
         && (now.drops() > GROWTH_TO_REFRESH * refreshed.drops()
             || (old && !now.entries().equals(refreshed.entries())));
@@ -287,7 +287,7 @@ public final class BackgroundPlanner {
             begun.fromNow(Math.min(MAX_REST_SECONDS, REST_TO_WORK_RATIO * begun.secondsElapsed()));
       }
     }
-    nextSurvey = nextSurvey.endingAfter(Timing.Planning.BUSY_SURVEY_DELAY.toSeconds());
+    nextSurvey = nextSurvey.endingAfter(Timing.Planning.BUSY_SURVEY_DELAY.toMillis() / 1e3);
   }
 
   /// A plain one that needs the same summaries as the scheduled question, or else as the last plan.
@@ -385,6 +385,6 @@ public final class BackgroundPlanner {
   }
 
   private Deadline after(Duration delay) {
-    return Deadline.after(delay.toSeconds(), nanoClock);
+    return Deadline.after(delay.toMillis() / 1e3, nanoClock);
   }
 }
