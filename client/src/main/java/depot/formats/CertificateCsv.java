@@ -3,6 +3,12 @@ package depot.formats;
 import static depot.formats.BadInputException.quote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.math.BigDecimal;
+import java.util.List;
+import depot.plan.RowBoxes;
+import depot.geometry.Weights;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
@@ -11,14 +17,18 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 
 /// The files of a certificate. `certificate.csv` has the coordinate columns and `weight`.
 /// `discs.csv`, if there are solid discs, has the coordinate columns, `size`, `hole` and `weight`.
-/// The bound itself is in `plan.json`.
+/// If the rows are boxes, `certificate.csv` also has their greatest corners, such as `latMax` and
+/// `lonMax`, and `demand`. The bound itself is in `plan.json`.
 public final class CertificateCsv {
-  private CertificateCsv() {}
+  private static final Pattern DEMAND = Pattern.compile("\\d{1,16}(\\.\\d{1,3})?");
+
+private CertificateCsv() {}
 
   /// All its files, by name.
   public static SequencedMap<String, byte[]> files(Certificate certificate) {
@@ -34,6 +44,18 @@ public final class CertificateCsv {
   }
 
   public static byte[] write(Certificate certificate) {
+    RowBoxes boxes = certificate.boxes();
+    if (boxes != null) {
+      List<String> axes = boxes.highs().space().axisNames();
+      return DropCsv.write(
+          certificate.rows(),
+          ",weight,%sMax,%sMax,demand".formatted(axes.get(0), axes.get(1)),
+          (row, index) ->
+              row.append(',').append(certificate.weights()[index])
+                  .append(',').append(boxes.highs().coordinate(index, 0))
+                  .append(',').append(boxes.highs().coordinate(index, 1))
+                  .append(',').append(Weights.decimal(boxes.demands()[index])));
+    }
     return DropCsv.write(
         certificate.rows(),
         ",weight",
@@ -54,16 +76,37 @@ public final class CertificateCsv {
   /// @param files gives the content of a file, by its name
   static Certificate read(CertificateHeader header, Function<String, byte[]> files) {
     LongStream.Builder weights = LongStream.builder();
-    Points rows =
-        new CsvFile(PlanFiles.CERTIFICATE, files, header.space())
+    var csv = new CsvFile(PlanFiles.CERTIFICATE, files, header.space());
+Points rows = csv
             .read("weight", text -> weights.add(weight(text)));
     return new Certificate(
         rows,
         weights.build().toArray(),
         header.lowerBound(),
         header.discs() == 0 ? SolidDiscs.none(header.space()) : readDiscs(header, files),
-        header.centres());
+        header.centres(), csv.header().names().contains(header.space().axisNames().getFirst() + "max") ? readBoxes(csv, rows) : null); }
+
+  private static RowBoxes readBoxes(CsvFile csv, Points rows) {
+    List<double[]> columns = new ArrayList<>();
+    for (String axis : rows.space().axisNames()) {
+      DoubleStream.Builder column = DoubleStream.builder();
+      csv.read(axis + "max", text -> column.add(Double.parseDouble(text)));
+      columns.add(column.build().toArray());
+    }
+    var highs = new double[rows.coordinates().length];
+    Arrays.setAll(highs, at -> columns.get(at % columns.size())[at / columns.size()]);
+    LongStream.Builder demands = LongStream.builder();
+    csv.read("demand", text -> demands.add(demand(text)));
+    return new RowBoxes(new Points(rows.space(), highs), demands.build().toArray());
   }
+
+  private static long demand(String text) {
+    if (!DEMAND.matcher(text.strip()).matches()) {
+      throw new NumberFormatException("demand %s is not a weight with at most three decimals".formatted(quote(text)));
+    }
+    return new BigDecimal(text.strip()).movePointRight(3).longValueExact();
+  }
+
 
   private static SolidDiscs readDiscs(CertificateHeader header, Function<String, byte[]> files) {
     var csv = new CsvFile(PlanFiles.DISCS, files, header.space());

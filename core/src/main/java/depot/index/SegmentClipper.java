@@ -106,6 +106,11 @@ final class SegmentClipper {
     }
 
     @Override
+    public boolean hasTightBox(SegmentNode node) {
+      return !branches.containsKey(node) && !clippedLeaves.containsKey(node);
+    }
+
+    @Override
     public SegmentNode left(SegmentNode parent) {
       Branch branch = branches.get(parent);
       return branch == null ? super.left(parent) : branch.left();

@@ -178,6 +178,13 @@ public record Question(
     return withRules(rules.with(new ShorterTrips(share)));
   }
 
+  /// Asks that only this share of the drops' weight, such as 0.99, be within the radius. See
+  /// [PartialCover].
+  public Question withCover(double share) { return withRules(rules.with(PartialCover.ofShare(share))); }
+
+  /// Lets this many drops, or this much of their weight, lie beyond the radius.
+  public Question withLeaveOut(double weight) { return withRules(rules.with(PartialCover.leavingOut(weight))); }
+
   /// Sets the number of threads. The default of 0 leaves it to the planner.
   public Question withThreads(int count) {
     return with(copy -> copy.effort = effort.withThreads(count));
@@ -320,7 +327,7 @@ public record Question(
   }
 
   /// The factor that every plan of k sites keeps, however little time it had: 2 + ε, or 3 + ε among
-  /// candidates.
+  /// candidates. Under a [PartialCover] no factor is guaranteed.
   public double guaranteedFactor() {
     return Siting.greedyFactor(siting()) + epsilon();
   }
@@ -368,7 +375,8 @@ public record Question(
     refuse(
         space.axes() > 2 && rules.find(ShorterTrips.class).isPresent(),
         "shortenTrips is for the plane and the sphere, and cannot be combined with " + space);
-    scope.requireAmong(partitions);
+    refuse(space.axes() > 2 && rules.find(PartialCover.class).isPresent(), "cover and leaveOut are for the plane and the sphere, and cannot be combined with " + space);
+scope.requireAmong(partitions);
     scope.requireIn(space);
   }
 

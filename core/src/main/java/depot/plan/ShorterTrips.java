@@ -18,14 +18,9 @@ public record ShorterTrips(double share) implements ServiceRule {
 
   /// Reads a percentage such as `5%`, or a share such as `0.05`.
   public static ShorterTrips parse(String text) {
-    String number = text.strip();
-    Arguments.require(
-        number.matches("(\\d{1,2}(\\.\\d{1,20})? ?%)|0(\\.\\d{1,20})?"),
-        "shortenTrips",
-        text,
-        RANGE);
-    var value = new BigDecimal(number.replace("%", "").strip());
-    return new ShorterTrips(value.movePointLeft(number.endsWith("%") ? 2 : 0).doubleValue());
+    double share = Arguments.share(text);
+    Arguments.require(share < 1, "shortenTrips", text, RANGE);
+    return new ShorterTrips(share);
   }
 
   @Override

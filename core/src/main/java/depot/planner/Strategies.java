@@ -1,5 +1,6 @@
 package depot.planner;
 
+import depot.plan.PartialCover;
 import depot.geometry.Points;
 import depot.plan.Certificate;
 import depot.plan.Goal;
@@ -29,11 +30,20 @@ final class Strategies {
       strategy =
           switch (rule) {
             case NearestSite _ -> strategy;
+case PartialCover cover -> covering(context, new CoverAudit(cover, context.fixed()));
             // Every search for k sites ends by shortening trips, and reads its share there.
             case ShorterTrips _ -> strategy;
           };
     }
     return strategy;
+  }
+
+  private static PlanStrategy covering(StrategyContext context, CoverAudit audit) {
+    return switch (context.question().goal()) {
+      case Goal.MinRadius _ -> new CoverRadiusStrategy(context, audit);
+      case Goal.MinSites _ -> new CoverSitesStrategy(context, audit);
+      case Goal.Score _ -> cut -> audit.exact(cut, Points.of(context.space()), Double.POSITIVE_INFINITY).evaluation();
+    };
   }
 
   private static PlanStrategy forGoal(StrategyContext context) {

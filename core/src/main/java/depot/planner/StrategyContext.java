@@ -51,6 +51,11 @@ record StrategyContext(
     return NetFetcher.fromCache(cut, planner.cache(), planner.maxCells());
   }
 
+  /// The question's threads, for work that ends by itself and that a plan cannot do without.
+  Scheduler untimedScheduler() {
+    return Scheduler.unlimited(question.effectiveThreads(), planner.seed());
+  }
+
   /// The question's threads, for some seconds from now.
   Scheduler scheduler(double seconds) {
     return new Scheduler(question.effectiveThreads(), deadline.fromNow(seconds), planner.seed());

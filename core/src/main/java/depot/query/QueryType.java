@@ -27,7 +27,10 @@ public enum QueryType {
   OCCUPANCY(12, FormatLevel.FIRST, OccupancyQuery::decode),
   HULLS(13, FormatLevel.FIRST, HullQuery::decode),
   OUTERMOST_DROPS(14, FormatLevel.FIRST, OutermostDropsQuery::decode),
-  COUNTED_CELLS(15, FormatLevel.RELEASE_0_2, CountedCellsQuery::decode);
+  COUNTED_CELLS(15, FormatLevel.RELEASE_0_2, CountedCellsQuery::decode),
+  SPLIT_BOXES(20, FormatLevel.RELEASE_0_2, SplitBoxesQuery::decode),
+  SHRINK_BOXES(21, FormatLevel.RELEASE_0_2, ShrinkBoxesQuery::decode),
+  BAND(22, FormatLevel.RELEASE_0_2, BandQuery::decode);
 
   /// The types of [FilteredQuery], from the innermost to the outermost.
   static final List<QueryType> FILTERS = List.of(AREA);

@@ -39,7 +39,12 @@ final class NearestSiteCheck implements RuleCheck {
   }
 
   @Override
-  public void accept(DropsInScope drops) {
+  public void accept(DropsInScope drops) { accept(drops, (_, _, _) -> {}); }
+
+  /// Gets each place's nearest sites, of which there are several in a tie, and its distance from them.
+  interface Listener { void measured(int place, int[] sites, double distance); }
+
+  void accept(DropsInScope drops, Listener listener) {
     Points places = drops.places();
     long[] counts = drops.counts();
     NearestSiteCounts idle = idleCounters.poll();
@@ -49,7 +54,8 @@ final class NearestSiteCheck implements RuleCheck {
     for (int place = 0; place < places.size(); place++) {
       int[] nearest = search.nearest(place, -1);
       toSite[place] = minDistance(places, place, nearest);
-      counter.add(nearest, toSite[place], counts[place], drops.weights()[place]);
+      listener.measured(place, nearest, toSite[place]);
+counter.add(nearest, toSite[place], counts[place], drops.weights()[place]);
     }
     distances.add(toSite, counts);
     idleCounters.add(counter);
@@ -96,8 +102,10 @@ final class NearestSiteCheck implements RuleCheck {
 
   @Override
   public void report(VerificationErrors errors) {
-    Map<List<Integer>, NearestSiteCounts.Group> groups = groups();
-    checkRadius(radiusOf(groups), errors);
+    checkRadius(radius(), errors); reportStatistics(plan.radius(), errors); }
+
+/// @param farthest the distance at which the plan's farthest drop must be
+void reportStatistics(double farthest, VerificationErrors errors) { Map<List<Integer>, NearestSiteCounts.Group> groups = groups();
     Plan.SiteStatistics statistics = plan.statistics();
     if (statistics != null && !plan.sites().isEmpty()) {
       errors.require(
@@ -108,7 +116,7 @@ final class NearestSiteCheck implements RuleCheck {
                   || statistics.nearest().length == plan.sites().size()),
           "there are figures for more or fewer than the %s sites",
           plan.sites().size());
-      checkFarthestDrop(statistics, errors);
+      checkFarthestDrop(statistics, farthest, errors);
       new SiteStatisticsCheck(statistics, groups).report(errors);
       distances.report(
           groups.values().stream().mapToLong(NearestSiteCounts.Group::drops).sum(), errors);
@@ -146,7 +154,7 @@ final class NearestSiteCheck implements RuleCheck {
         radius);
   }
 
-  private void checkFarthestDrop(Plan.SiteStatistics statistics, VerificationErrors errors) {
+  private void checkFarthestDrop(Plan.SiteStatistics statistics, double farthest, VerificationErrors errors) {
     Points drop = Points.of(plan.space(), statistics.farthestDrop());
     errors.require(
         farthestDrop.unmatched().findAny().isEmpty(),
@@ -155,7 +163,7 @@ final class NearestSiteCheck implements RuleCheck {
         statistics.farthestPartition());
     double distance = minDistance(drop, 0, sites.new Search(geometry.vectors(drop)).nearest(0, -1));
     errors.require(
-        VerificationErrors.isAtMostRoundedUp(plan.radius(), distance),
+        VerificationErrors.isAtMostRoundedUp(farthest, distance),
         "the farthest drop %s is only %s from its nearest site",
         Verifier.text(drop, 0),
         distance);

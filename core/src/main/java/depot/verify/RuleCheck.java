@@ -1,5 +1,6 @@
 package depot.verify;
 
+import depot.plan.PartialCover;
 import depot.geometry.Points;
 import depot.plan.NearestSite;
 import depot.plan.Plan;
@@ -35,7 +36,8 @@ interface RuleCheck {
   static RuleCheck of(ServiceRule rule, Plan plan) {
     return switch (rule) {
       case NearestSite _ -> new NearestSiteCheck(plan);
-      case ShorterTrips _ -> new NoClaim();
+      case PartialCover cover -> new PartialCoverCheck(cover, plan);
+case ShorterTrips _ -> new NoClaim();
     };
   }
 
@@ -50,6 +52,9 @@ interface RuleCheck {
 
   /// Called after the last drop. Details that the plan should have, and lacks, are an error too.
   void report(VerificationErrors errors);
+
+  /// Whether it checks the plan's certificate, in place of [CertificateCheck].
+  default boolean ownsCertificate() { return false; }
 
   /// The radius that it measured, if its rule defines one; otherwise 0.
   default double radius() {

@@ -111,7 +111,7 @@ record SiteStatisticsCheck(
   }
 
   /// It subtracts, so that no forged amounts can overflow into the right sum.
-  private static boolean addUpTo(long[] amounts, long total) {
+  static boolean addUpTo(long[] amounts, long total) {
     long left = total;
     for (long amount : amounts) {
       if (amount < 0 || amount > left) {

@@ -205,16 +205,22 @@ public final class Verifier {
 
   private static CertificateCheck certificateCheck(Plan plan, long maxDiscBytes) {
     Question question = plan.question();
+    return new CertificateCheck(claimOf(plan), sitesRuledOut(plan), question.siting(), question.fixed(), maxDiscBytes);
+  }
+
+  /// The plan's certificate, with the radius that it must show to be out of reach.
+  static Certificate claimOf(Plan plan) { Question question = plan.question();
     Certificate stated = plan.certificate();
-    Certificate claim =
-        switch (question.kind()) {
+    return switch (question.kind()) {
           case PLAN -> stated;
           case FEWEST ->
               stated.withBound(plan.leastSites() > 0 ? question.radius() * OPEN_BALL_FACTOR : 0);
           case SCORE -> stated.withBound(0);
         };
-    int k = question.kind() == Question.Kind.FEWEST ? plan.leastSites() - 1 : question.k();
-    return new CertificateCheck(claim, k, question.siting(), question.fixed(), maxDiscBytes);
+    }
+
+  /// The number of new sites for which it must show that.
+  static int sitesRuledOut(Plan plan) { return plan.question().kind() == Question.Kind.FEWEST ? plan.leastSites() - 1 : plan.question().k();
   }
 
   static String text(Points points, int point) {

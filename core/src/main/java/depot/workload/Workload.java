@@ -24,7 +24,7 @@ public final class Workload {
       List.of(
           "courier",
           "courier-dense",
-          "courier-mixed",
+          "courier-junk", "courier-mixed",
           "courier-repeat",
           "uniform-2d",
           "uniform-3d",
@@ -70,7 +70,8 @@ public final class Workload {
               CourierDistribution.regional(CourierDistribution.USUAL, drops, partitions);
           case "courier-dense" ->
               CourierDistribution.regional(CourierDistribution.DENSE, drops, partitions);
-          case "courier-mixed" -> CourierDistribution.mixed(split);
+          case "courier-junk" -> new BadGeocodes(CourierDistribution.regional(CourierDistribution.USUAL, drops, partitions));
+case "courier-mixed" -> CourierDistribution.mixed(split);
           case "courier-repeat" ->
               new AddressPool(
                   CourierDistribution.regional(CourierDistribution.USUAL, drops, partitions), seed);

@@ -121,7 +121,7 @@ class Chart {
   }
 
   reachOf(site, steps) {
-    return feature('LineString', this.projection.circle(site.at, site.radius ?? this.plan.radius, steps), {pixels: dotSize(this.plan.sites.length)});
+    return feature('LineString', this.projection.circle(site.at, Math.min(site.radius ?? Infinity, this.plan.radius), steps), {pixels: dotSize(this.plan.sites.length)});
   }
 
   dots(plan, sites) {

@@ -33,7 +33,10 @@ function depotOf(space, {id, name, columns, at}) {
 
 /** The drops that a plan was about. */
 function scopeOf({only, question}) {
-  return {only, within: question?.within, exclude: question?.exclude, allowPartial: question?.allowPartial};
+  return {
+    only, within: question?.within, exclude: question?.exclude, allowPartial: question?.allowPartial,
+    cover: question?.cover, leaveOut: question?.leaveOut,
+  };
 }
 
 /** GeoJSON, which puts the longitude first. */

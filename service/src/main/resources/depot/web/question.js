@@ -49,6 +49,7 @@ async function questionIn(form, space, pinned, corners) {
   const scope = {
     only: partitionsIn(field.only.value), within: await polygons(field.within), exclude: await polygons(field.exclude),
     ...(corners.length > 2 && {[field.drawn.value]: polygonOf(space, corners)}),
+    cover: field.cover.value.trim() || undefined, leaveOut: field.leaveOut.value ? Number(field.leaveOut.value) : undefined,
     allowPartial: field.allowPartial.checked, name: field.name.value || undefined,
   };
   const kept = [...pinned.map((site) => depotOf(space, site)), ...(depots ? depotsIn(depots, space) : [])];

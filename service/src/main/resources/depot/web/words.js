@@ -43,7 +43,9 @@ function rulesOf(plan) {
 }
 
 function headline(plan) {
-  const reach = `${plan.drops === 1 ? 'The one drop' : `Every one of ${count(plan.drops)} drops`} is within ` +
+  const beyond = plan.cover?.beyond.drops;
+  const all = plan.drops === 1 ? 'The one drop is' : `Every one of ${count(plan.drops)} drops is`;
+  const reach = `${beyond ? `All but ${count(beyond)} of ${count(plan.drops)} drops are` : all} within ` +
     `${length(plan.space, plan.radius)} of ${plan.sites.length === 1 ? 'the depot' : `one of ${counted(plan.sites.length, 'depot')}`}.`;
   if (plan.kind === 'fewest') {
     return `${reach} Reaching ${length(plan.space, plan.question.radius)} takes at least ${counted(plan.leastSites, 'new depot')}` +
@@ -56,6 +58,8 @@ function headline(plan) {
 
 function notes(plan) {
   const lines = [`Covers ${counted(plan.partitions.length, 'partition')}, as of ${new Date(plan.issuedAt).toLocaleString('en-US', {dateStyle: 'medium', timeStyle: 'long'})}.`];
+  if (plan.cover?.beyond.drops && plan.weight) lines.push(`The drops beyond the radius weigh ${count(plan.cover.beyond.weight)} of ${count(plan.weight)}.`);
+  if (plan.cover && plan.factor) lines.push('The factor is proved, but none was guaranteed beforehand.');
   if (!plan.exact) lines.push('Made in one round: the radius is only an upper bound.');
   const given = plan.sites.filter((site) => isGiven(plan, site)).length;
   if (given) lines.push(`${count(given)} of the depots were given, and are drawn hollow.`);
@@ -97,5 +101,7 @@ function siteWords(plan, site) {
     lines.push(`It serves ${counted(site.drops, 'drop')} (${Number((100 * site.drops / plan.drops).toPrecision(2))}% of all), ` +
       `${site.nearestDrop === undefined ? 'up' : `from ${length(plan.space, site.nearestDrop)}`} to ${length(plan.space, site.radius)} away.`);
   }
+  const beyond = plan.cover?.beyond.sites.find((near) => plan.sites[near.site].id === site.id);
+  if (beyond) lines.push(`${count(beyond.drops)} of them ${beyond.drops === 1 ? 'is' : 'are'} beyond the radius.`);
   return lines;
 }

@@ -56,7 +56,7 @@ class MapWhatIfIT {
           assertThat(page.locator("#headline"))
               .containsText("No plan that keeps the 1 given depot with new depots only at drops");
           assertThat(page.locator("#archive tr").first()).containsText("New depots");
-          assertThat(page.locator("#archive tr").nth(1)).containsText("2 (an area)");
+          assertThat(page.locator("#archive tr").nth(1)).containsText("2 (some drops)");
           assertThat(page.locator("#warnings")).isEmpty();
         },
         kept,

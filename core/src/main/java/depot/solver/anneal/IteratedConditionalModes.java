@@ -2,7 +2,7 @@ package depot.solver.anneal;
 
 import depot.search.schedule.ParallelLoop;
 import depot.solver.index.BucketIndex;
-import depot.solver.index.IntList;
+import depot.search.IntList;
 import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,6 @@
 package depot.solver.cover;
 
-import depot.solver.index.IntList;
+import depot.search.IntList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;

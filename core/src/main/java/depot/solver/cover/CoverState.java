@@ -3,7 +3,7 @@ package depot.solver.cover;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.index.BucketIndex;
 import depot.solver.index.DropBucket;
-import depot.solver.index.IntList;
+import depot.search.IntList;
 import depot.spatial.KdTree;
 import depot.spatial.Slack;
 import depot.spatial.Vec;

@@ -2,7 +2,7 @@ package depot.solver.cover;
 
 import depot.solver.index.BucketIndex;
 import depot.solver.index.DropBucket;
-import depot.solver.index.IntList;
+import depot.search.IntList;
 import depot.spatial.Vec;
 import java.util.SplittableRandom;
 

@@ -1,7 +1,7 @@
 package depot.solver.cover;
 
 import depot.solver.index.DropBucket;
-import depot.solver.index.IntList;
+import depot.search.IntList;
 import depot.spatial.Vec;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package depot.solver.hull;
 
-import depot.solver.index.IntList;
+import depot.search.IntList;
 import depot.spatial.KdTree;
 import depot.spatial.Vec;
 import depot.spatial.Vectors;

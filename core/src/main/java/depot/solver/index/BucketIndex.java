@@ -1,5 +1,6 @@
 package depot.solver.index;
 
+import depot.search.IntList;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.search.schedule.ParallelLoop;

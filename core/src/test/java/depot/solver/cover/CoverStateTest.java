@@ -9,7 +9,7 @@ import depot.search.schedule.ParallelLoop;
 import depot.solver.Fixtures;
 import depot.solver.index.BucketIndex;
 import depot.solver.index.DropBucket;
-import depot.solver.index.IntList;
+import depot.search.IntList;
 import depot.spatial.Vec;
 import depot.spatial.Vectors;
 import java.util.Arrays;

@@ -1,5 +1,6 @@
 package depot.solver.index;
 
+import depot.search.IntList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 

@@ -1,5 +1,6 @@
 package depot.cli.plans;
 
+import depot.plan.PartialCover;
 import depot.files.PolygonReader;
 import depot.formats.DistanceLiteral;
 import depot.geometry.Space;
@@ -27,6 +28,12 @@ final class ServiceOptions {
       description = "Give up this much of the radius, such as 5%%, for a lower mean distance.")
   private @Nullable String shortenTrips;
 
+  @Option(names = "--cover", paramLabel = "SHARE", description = "Only this share of the drops' weight, such as 99.9%%, need be within the radius.")
+  private @Nullable String cover;
+
+  @Option(names = "--leave-out", paramLabel = "WEIGHT", description = "This many drops, or this much of their weight, may be beyond the radius.")
+  private @Nullable Double leaveOut;
+
   private final List<DistanceLiteral> lengths = new ArrayList<>();
 
   /// The lines that a plan's summary and its verification have for its rules.
@@ -36,21 +43,22 @@ final class ServiceOptions {
       lines.addAll(
           switch (rule) {
             case NearestSite _ -> List.<String>of();
-            case ShorterTrips trips ->
+            case PartialCover rule -> CoverText.of(rule, plan);
+case ShorterTrips trips ->
                 List.of(
-                    "  trips        may take up to %s%% more radius"
-                        .formatted(
-                            BigDecimal.valueOf(trips.share())
-                                .movePointRight(2)
-                                .stripTrailingZeros()
-                                .toPlainString()));
+                    "  trips        may take up to %s more radius".formatted(percent(trips.share())));
           });
     }
     return lines;
   }
 
-  ServiceRules rules() {
+  static String percent(double share) { return BigDecimal.valueOf(share).movePointRight(2).stripTrailingZeros().toPlainString() + "%"; }
+
+ServiceRules rules() {
     ServiceRules rules = ServiceRules.DEFAULT;
+    if (cover != null && leaveOut != null) { throw new IllegalArgumentException("give only one of --cover and --leave-out"); }
+    if (cover != null) { rules = rules.with(PartialCover.parseShare(cover)); }
+    if (leaveOut != null) { rules = rules.with(PartialCover.leavingOut(leaveOut)); }
     if (shortenTrips != null) {
       rules = rules.with(ShorterTrips.parse(shortenTrips));
     }

@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import depot.plan.RowBoxes;
 import depot.formats.CertificateHeader;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -16,16 +17,18 @@ import java.util.stream.Stream;
 /// the discs' coordinates, sizes and holes f64... | their weights i64...
 /// | the rows' coordinates f64... | their weights i64...
 /// ```
+///
+/// If the rows are boxes, [#BOXES] comes before them, and their greatest corners and demands follow.
 public final class CertificateCodec {
   private static final int WORDS_PER_DISC = 5;
 
-  private CertificateCodec() {}
+  /// The bits of a NaN, which no coordinate has.
+private static final long BOXES = -1;
 
-  public static int sizeBytes(Certificate certificate) {
-    return Long.BYTES
-        * (WORDS_PER_DISC * certificate.discs().count()
-            + certificate.rows().coordinates().length
-            + certificate.weights().length);
+private CertificateCodec() {}
+
+  public static int sizeBytes(Certificate certificate) { int rowWords = certificate.rows().coordinates().length + certificate.weights().length;
+return Long.BYTES * (WORDS_PER_DISC * certificate.discs().count() + (certificate.boxes() == null ? rowWords : 1 + 2 * rowWords));
   }
 
   public static void write(Certificate certificate, ByteBuffer out) {
@@ -37,8 +40,10 @@ public final class CertificateCodec {
         .flatMapToDouble(Arrays::stream)
         .forEachOrdered(out::putDouble);
     Arrays.stream(discs.weights()).forEachOrdered(out::putLong);
-    writePoints(certificate.rows(), out);
+    RowBoxes boxes = certificate.boxes(); if (boxes != null) { out.putLong(BOXES); }
+writePoints(certificate.rows(), out);
     Arrays.stream(certificate.weights()).forEachOrdered(out::putLong);
+if (boxes != null) { writePoints(boxes.highs(), out); Arrays.stream(boxes.demands()).forEachOrdered(out::putLong); }
   }
 
   /// Takes all the bytes that remain.
@@ -55,9 +60,11 @@ public final class CertificateCodec {
             doubles(in, discCount),
             doubles(in, discCount),
             longs(in, discCount));
-    int rows = in.remaining() / Long.BYTES / (space.axes() + 1);
+    boolean boxes = in.remaining() >= Long.BYTES && in.getLong(in.position()) == BOXES;
+in.position(in.position() + (boxes ? Long.BYTES : 0));
+int rows = in.remaining() / Long.BYTES / (space.axes() + 1) / (boxes ? 2 : 1);
     return new Certificate(
-        readPoints(in, space, rows), longs(in, rows), header.lowerBound(), discs, header.centres());
+        readPoints(in, space, rows), longs(in, rows), header.lowerBound(), discs, header.centres(), boxes ? new RowBoxes(readPoints(in, space, rows), longs(in, rows)) : null);
   }
 
   public static void writePoints(Points points, ByteBuffer out) {

@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.Question;
 import java.time.Instant;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /// @param subject the name of its [PlanSeries], or before format level 5 a [Level4Subject]
 /// @param complete whether it covers every partition that its question asked for
 /// @param scoped whether that was only some of them
+/// @param leftOut the drops outside its scope, and those that a cover leaves beyond its radius
 /// @param body the body's [PlanBody#key]
 public record PlanHeader(
     String request,
@@ -58,7 +60,7 @@ public record PlanHeader(
         plan.radius(),
         plan.lowerBound(),
         plan.leastSites(),
-        plan.dropsLeftOut(),
+        plan.dropsLeftOut() + plan.details(PartialCover.Outcome.class).map(it -> it.beyond().drops()).orElse(0L),
         body.key(),
         body.frontLength(),
         body.bytes().length);

@@ -1,5 +1,9 @@
 package depot.cluster.purge;
 
+import java.util.Arrays;
+import depot.cut.BoxFetcher;
+import depot.spatial.CellBoxes;
+import depot.plan.RowBoxes;
 import depot.cut.Cut;
 import depot.cut.VacatedSites;
 import depot.geometry.Points;
@@ -29,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 /// kinds, and none counts while the cluster has a drop on it. Not thread-safe.
 ///
 /// - A *drop*: a row of the certificate, the farthest drop, or the drop under a site. It counts if
-///   it is gone, whatever took it.
+///   it is gone, whatever took it. The sides of a certificate's box show the drops that touched
+///   them, so a box counts once a side touches none.
 /// - A *given* place: a fixed depot, a candidate, a site to start from, or a vertex of the
 ///   question's area. It counts in an erased polygon, and on a retracted row. So does every site of
 ///   a plan that started from one which is gone, since that may have been given the site.
@@ -128,6 +133,14 @@ final class PlanInspector {
   private boolean lacksADrop(Plan plan) {
     Plan.SiteStatistics statistics = plan.statistics();
     Points drops = plan.certificate().rows();
+    RowBoxes boxes = plan.certificate().boxes();
+    if (boxes != null) {
+      CellBoxes shown = CellBoxes.between(drops, boxes.highs());
+      if (!Arrays.equals(shown.corners(), new BoxFetcher(cuts.get()).recount(shown).corners())) {
+        return true;
+      }
+      drops = Points.of(space);
+    }
     if (statistics != null) {
       drops = drops.concat(Points.of(space, statistics.farthestDrop()));
     }

@@ -1,4 +1,4 @@
-package depot.solver.index;
+package depot.search;
 
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;

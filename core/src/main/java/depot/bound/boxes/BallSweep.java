@@ -1,0 +1,238 @@
+package depot.bound.boxes;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import depot.spatial.BoundingBox;
+import depot.search.cells.CellBalls;
+import depot.spatial.CellBoxes;
+import java.util.concurrent.ForkJoinTask;
+import depot.search.IntList;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.lang.invoke.MethodHandles;
+import depot.search.schedule.ParallelLoop;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.geometry.Sphere;
+import java.lang.invoke.VarHandle;
+/// Lowers the weights of rows until those that any one ball touches add up to at most 1. That is both
+/// the proof of a certificate and the separation oracle of its programme.
+///
+/// It is branch and bound over rectangles of centres. Where a rectangle is too small to halve and the
+/// rows that its balls may touch are still too heavy, those rows are scaled down. Weights only fall,
+/// so a rectangle that has passed stays valid, whatever other threads do.
+final class BallSweep {
+  private static final VarHandle WEIGHT = MethodHandles.arrayElementVarHandle(double[].class);
+
+  /// A sum that is within this of 1 passes. [BoxProgramme] allows for it.
+  private static final double LIMIT = 1 + 1e-10;
+
+  private static final int MIN_ROWS_TO_FORK = 400;
+
+  /// A ball that was too heavy.
+  @SuppressWarnings("ArrayRecordComponent")
+  record Violation(double[] centre, int[] rows) {}
+
+  private final CellBalls rows;
+  private final Space space;
+  private final double[] weights;
+  private final double chord;
+  private final double resolution;
+  private final double reportedLoad;
+  private final ParallelLoop loop;
+
+  /// @param resolution a rectangle within this chord of its middle is not halved
+  /// @param reportedLoad lighter balls are mended, but not returned
+  BallSweep(CellBalls rows, double[] weights, double chord, double resolution, double reportedLoad, ParallelLoop loop) {
+    this.rows = rows;
+    this.space = rows.boxes().space();
+    this.weights = weights;
+    this.chord = chord;
+    this.resolution = resolution;
+    this.reportedLoad = reportedLoad;
+    this.loop = loop;
+  }
+
+  /// For balls centred at some candidates.
+  List<Violation> at(Points centres) {
+    loop.countWork(2_000L * centres.size());
+    return loop.forEach(centres.size(), Search::new, (search, centre) -> search.mendAt(CellBalls.vectorOf(centres, centre)))
+        .stream().flatMap(search -> search.found.stream()).toList();
+  }
+
+  /// For balls centred anywhere. On the plane, a centre only comes nearer to every row by moving to
+  /// the box around them.
+  List<Violation> anywhere() {
+    BoundingBox box = BoundingBox.around(
+        space == Space.GEO ? CellBoxes.everywhere(space).corners() : rows.boxes().corners(), 2, 0, space == Space.GEO ? 2 : 2 * rows.size());
+    var search = new Search();
+    search.undecided = IntStream.range(0, rows.size()).filter(row -> weights[row] > 0).toArray();
+    if (search.undecided.length > 0) {
+      search.run(new Rectangle(span(box.low()[0], box.high()[0]), span(box.low()[1], box.high()[1])));
+    }
+    return search.found;
+  }
+
+  /// A range of one coordinate. On the sphere it has the sine and cosine of its middle.
+  private record Span(double low, double middle, double high, double sine, double cosine) {
+    double half() {
+      return Math.max(middle - low, high - middle);
+    }
+  }
+
+  private Span span(double low, double high) {
+    double middle = (low + high) / 2;
+    return space == Space.GEO
+        ? new Span(low, middle, high, Sphere.sin(middle), Sphere.cos(middle))
+        : new Span(low, middle, high, 0, 0);
+  }
+
+  private final class Rectangle {
+    final Span first;
+    final Span second;
+    final double x;
+    final double y;
+    final double z;
+    final double spread;
+    final boolean splitsFirst;
+
+    Rectangle(Span first, Span second) {
+      this.first = first;
+      this.second = second;
+      boolean geo = space == Space.GEO;
+      x = geo ? Sphere.RADIUS_METRES * first.cosine * second.cosine : first.middle;
+      y = geo ? Sphere.RADIUS_METRES * first.cosine * second.sine : second.middle;
+      z = geo ? Sphere.RADIUS_METRES * first.sine : 0;
+      double height = first.half();
+      // A cosine changes no faster than its angle.
+      double width = second.half() * (geo ? Math.min(1, first.cosine + Math.toRadians(height)) : 1);
+      spread = Math.sqrt(height * height + width * width) * (geo ? Sphere.METRES_PER_DEGREE : 1);
+      splitsFirst = height > width;
+    }
+
+    boolean canBeHalved() {
+      Span longer = splitsFirst ? first : second;
+      return spread > resolution && longer.low < longer.middle && longer.middle < longer.high;
+    }
+
+    Rectangle half(boolean upper) {
+      Span longer = splitsFirst ? first : second;
+      Span half = upper ? span(longer.middle, longer.high) : span(longer.low, longer.middle);
+      return splitsFirst ? new Rectangle(half, second) : new Rectangle(first, half);
+    }
+  }
+
+  /// One thread's depth-first search.
+  private final class Search {
+    final List<Violation> found = new ArrayList<>();
+
+    /// For each rectangle on the path, the rows that only some of its balls touch.
+    int[] undecided = new int[0];
+
+    /// The rows that all the balls of the current rectangle touch.
+    int[] inside = new int[0];
+
+    private final IntList near = new IntList();
+    private long tests;
+    private int mended;
+
+    void run(Rectangle all) {
+      loop.abortIfOver();
+      visit(all, 0, undecided.length, inside.length, sum(inside, 0, inside.length));
+      loop.countWork(4 * tests);
+    }
+
+    void mendAt(double[] centre) {
+      rows.near(centre, chord, Double.POSITIVE_INFINITY, near);
+      mend(centre, near.toArray());
+    }
+
+    private void visit(Rectangle region, int from, int to, int insideCount, double insideWeight) {
+      if (2 * to - from >= undecided.length) {
+        undecided = Arrays.copyOf(undecided, 2 * (2 * to - from) + 1);
+      }
+      if (insideCount + to - from >= inside.length) {
+        inside = Arrays.copyOf(inside, 2 * (insideCount + to - from) + 1);
+      }
+      tests += 10 + to - from;
+      int[] stack = undecided;
+      int[] sure = inside;
+      int end = to;
+      int count = insideCount;
+      double outer = chord + region.spread;
+      double inner = chord - region.spread;
+      for (int i = from; i < to; i++) {
+        int row = stack[i];
+        double square = rows.squaredChord(row, region.x, region.y, region.z);
+        double far = outer + rows.reach(row);
+        double close = inner + rows.reach(row);
+        int maybe = (int) (Double.doubleToRawLongBits(square - far * far) >>> 63);
+        int surely = (int) (Double.doubleToRawLongBits(square - close * Math.abs(close)) >>> 63);
+        stack[end] = row;
+        sure[count] = row;
+        end += maybe & ~surely;
+        count += surely;
+      }
+      double weight = insideWeight + sum(sure, insideCount, count);
+      if (weight + sum(stack, to, end) <= LIMIT) {
+        return;
+      }
+      if (end == to || !region.canBeHalved()) {
+        int[] touched = Arrays.copyOf(sure, count + end - to);
+        System.arraycopy(stack, to, touched, count, end - to);
+        mend(new double[] {region.x, region.y, region.z}, touched);
+      } else if (end - to >= MIN_ROWS_TO_FORK && region.spread > chord / 8) {
+        fork(region, to, end, count);
+      } else {
+        int before = mended;
+        visit(region.half(false), to, end, count, weight);
+        visit(region.half(true), to, end, count, mended == before ? weight : sum(inside, 0, count));
+      }
+    }
+
+    private void fork(Rectangle region, int from, int to, int insideCount) {
+      Search lower = copy(from, to, insideCount);
+      Search upper = copy(from, to, insideCount);
+      ForkJoinTask.invokeAll(
+          ForkJoinTask.adapt(() -> lower.run(region.half(false))),
+          ForkJoinTask.adapt(() -> upper.run(region.half(true))));
+      found.addAll(lower.found);
+      found.addAll(upper.found);
+      mended++;
+    }
+
+    private Search copy(int from, int to, int insideCount) {
+      var copy = new Search();
+      copy.undecided = Arrays.copyOfRange(undecided, from, to);
+      copy.inside = Arrays.copyOf(inside, insideCount);
+      return copy;
+    }
+
+    private void mend(double[] centre, int[] touched) {
+      double load = sum(touched, 0, touched.length);
+      mended++;
+      tests += touched.length;
+      if (load <= LIMIT) {
+        return;
+      }
+      double factor = 1 / load;
+      for (int row : touched) {
+        double old;
+        do {
+          old = (double) WEIGHT.getVolatile(weights, row);
+        } while (!WEIGHT.compareAndSet(weights, row, old, old * factor));
+      }
+      if (load > reportedLoad) {
+        found.add(new Violation(centre, touched));
+      }
+    }
+
+    private double sum(int[] some, int from, int to) {
+      double sum = 0;
+      for (int i = from; i < to; i++) {
+        sum += weights[some[i]];
+      }
+      return sum;
+    }
+  }
+}

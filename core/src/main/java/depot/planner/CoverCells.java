@@ -1,0 +1,106 @@
+package depot.planner;
+
+import depot.search.cells.Allowance;
+import java.util.BitSet;
+import depot.bound.boxes.BoxBoundSearch;
+import depot.cut.BoxFetcher;
+import depot.bound.boxes.BoxWeights;
+import depot.search.cells.CellBalls;
+import depot.search.cells.CellRefiner;
+import java.util.function.Consumer;
+import depot.plan.Coverage;
+import depot.cut.Cut;
+import depot.cut.DistanceQuantile;
+import java.util.stream.IntStream;
+import depot.search.schedule.ParallelLoop;
+import depot.plan.PartialCover;
+import depot.solver.partial.PartialCoverSearch;
+import depot.geometry.Points;
+import depot.search.Problem;
+import depot.search.Solution;
+import depot.search.Tune;
+import depot.cut.VacatedSites;
+/// The counted cells of one cut, and the searches that work on them.
+record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance allowance) {
+  private static final int CELLS_PER_SITE = (int) Tune.d("cps", 60);
+  private static final int MIN_CELLS = 8_192;
+  private static final int MAX_CELLS = 1 << 19;
+
+  /// Drops that arrive during the search raise what a share leaves out. The bound allows for this
+  /// much more, at about a tenth of that in the bound.
+  private static final double ARRIVALS_SHARE = 0.005;
+
+  static CoverCells coarsest(StrategyContext context, CoverAudit audit, Cut cut) {
+    CellBalls cells = new CellRefiner(new BoxFetcher(cut)).coarsest(context.space());
+    return new CoverCells(context, cut, cells, audit.allowance(cells.boxes().totalWeight()));
+  }
+
+  /// @param sites with the fixed depots
+  /// @param fineness 1 for the usual number of cells
+  CoverCells forSites(int sites, int fineness) {
+    long budget = (long) fineness * Math.max(MIN_CELLS, CELLS_PER_SITE * sites);
+    return with(refiner().evenly(cells, allowance.stake(), sites, (int) Math.min(budget, maxCells())));
+  }
+
+  CoverCells forRadius(double radius) {
+    return with(refiner().toReach(cells, context.space().toChord(radius) / 2, allowance.stake(), maxCells()));
+  }
+
+  /// Splits the cells that some sites may not cover wholly.
+  CoverCells finerBeyond(Points allSites, double radius, ParallelLoop loop) {
+    double[] chords = cells.chordsTo(allSites, loop);
+    double chord = context.space().toChord(radius);
+    return cells.size() >= maxCells()
+        ? this
+        : with(new CellBalls(refiner().split(
+            cells.boxes(),
+            cell -> chords[cell] + cells.reach(cell) > chord ? cells.reach(cell) * cells.weight(cell) : 0,
+            cells.size() + Math.max(MIN_CELLS, cells.size() / 4))));
+  }
+
+  PartialCoverSearch siteSearch() {
+    return new PartialCoverSearch(problem(1), allowance, refiner(), cells);
+  }
+
+  BoxBoundSearch boundSearch(int k, Consumer<BoxWeights> found) {
+    return new BoxBoundSearch(problem(k), allowance, refiner(), cells, found);
+  }
+
+  /// With the allowance that a later cut is unlikely to exceed.
+  CoverCells withRoomForArrivals(PartialCover rule) {
+    long room = rule.share() < 1 && cut.drops().acceptsWrites() ? (long) (ARRIVALS_SHARE * allowance.stake()) : 0;
+    return new CoverCells(context, cut, cells, new Allowance(allowance.uncovered() + room, allowance.total()));
+  }
+
+  /// Some new sites, with their exact radius on this cut.
+  Solution audited(Points sites, double guess) {
+    return new Solution(sites, DistanceQuantile.of(cut, context.fixed().concat(sites), allowance.uncovered(), guess));
+  }
+
+  /// Those of some sites for an earlier cut that show no drop which has been removed since.
+  static Points surviving(Points sites, Coverage earlier, Cut cut) {
+    return sites.isEmpty() || cut.descendsFrom(earlier)
+        ? sites
+        : VacatedSites.since(earlier, sites, cut).map(vacated -> without(sites, vacated)).orElse(Points.of(sites.space()));
+  }
+
+  static Points without(Points sites, BitSet gone) {
+    return sites.select(IntStream.range(0, sites.size()).filter(site -> !gone.get(site)).toArray());
+  }
+
+  private Problem problem(int k) {
+    return Problem.of(context.question(), context.space(), k);
+  }
+
+  private int maxCells() {
+    return Math.min(MAX_CELLS, context.planner().maxCells() / 2);
+  }
+
+  private CellRefiner refiner() {
+    return new CellRefiner(new BoxFetcher(cut));
+  }
+
+  private CoverCells with(CellBalls finer) {
+    return new CoverCells(context, cut, finer, allowance);
+  }
+}

@@ -1,0 +1,261 @@
+package depot.planner;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import depot.bound.boxes.BoxBoundSearch;
+import depot.bound.boxes.BoxWeights;
+import java.util.concurrent.CancellationException;
+import depot.plan.Certificate;
+import depot.cut.Cut;
+import depot.search.schedule.GrowingRuns;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import depot.solver.partial.PartialCoverSearch;
+import depot.plan.Plan;
+import depot.plan.PlanProgress;
+import depot.geometry.Points;
+import depot.plan.Question;
+import depot.spatial.Rounding;
+import depot.search.schedule.Scheduler;
+import depot.spatial.Slack;
+import depot.search.Solution;
+import depot.geometry.Space;
+import depot.search.Tune;
+import depot.cut.VacatedSites;
+/// Finds the smallest radius at which k sites cover enough, under [PartialCover].
+final class CoverRadiusStrategy implements PlanStrategy {
+  private static final int FIRST_SITE_ROUNDS = 20;
+  private static final int FIRST_BOUND_ROUNDS = 60;
+  private static final int QUICK_BOUND_ROUNDS = 4;
+
+  /// With more sites, the bound has time for one run only.
+  private static final int MAX_SITES_FOR_SEVERAL_RUNS = 100;
+
+  /// The bound starts at this share of the radius of greedy sites, or of good ones.
+  private static final double GREEDY_BOUND_SHARE = 0.55;
+
+  private static final double WARM_BOUND_SHARE = 0.8;
+
+  /// Neither search is more exact than this.
+  private static final double OPTIMAL_FACTOR = 1.002;
+
+  /// Sites that users have seen stay unless the radius falls to this share.
+  private static final double WARM_GAIN = 0.99;
+
+  /// Late drops that raise the radius by this factor are worth a short search on the final cut.
+  private static final double GROWTH_TO_REPAIR = 1.03;
+
+  private static final double REPAIR_SECONDS = 0.7;
+  private static final int MAX_REPAIRS = 2;
+  private static final int MAX_FINENESS = 64;
+
+  /// The search's last audit and the final one together take about this many audits of the radius.
+  private static final int AUDITS_RESERVED = 3;
+
+  private static final double PUBLISHING_SHARE = 0.03;
+
+  private final StrategyContext context;
+  private final CoverAudit audit;
+  private final int k;
+  private @Nullable CoverCells cells;
+  private volatile Solution best;
+  private volatile BoxWeights bound;
+
+  /// The sites that users have seen, while those are the best.
+  private boolean unchanged;
+
+  private boolean warm;
+  private int repairs;
+
+  CoverRadiusStrategy(StrategyContext context, CoverAudit audit) {
+    this.context = context;
+    this.audit = audit;
+    this.k = context.question().k();
+    this.best = new Solution(Points.of(context.space()), Double.POSITIVE_INFINITY);
+    this.bound = BoxWeights.none(context.space());
+  }
+
+  @Override
+  public void search(Cut cut, double pinSeconds) {
+    CoverCells on = startOn(cut);
+    double reserve =
+        AUDITS_RESERVED * context.timer().charge("audit") + Math.min(pinSeconds, 0.1) + PUBLISHING_SHARE * Math.min(context.question().seconds(), Question.DEFAULT_SECONDS);
+    double target = Math.max(OPTIMAL_FACTOR, context.question().factor() * (1 - Slack.CHECKABLE));
+    try {
+      context
+          .scheduler(context.deadline().secondsLeft() - reserve)
+          .until(() -> best.radius() <= target * bound.radius())
+          .runSideBySide(Tune.d("bshare", 0.67), sites -> { if (Tune.d("only",0) != 1) shrinkRadius(on, Tune.d("only",0) == 2 ? context.scheduler(context.deadline().secondsLeft()) : sites); }, proof -> { if (Tune.d("only",0) != 2) raiseBound(on.withRoomForArrivals(audit.rule()), Tune.d("only",0) == 1 ? context.scheduler(context.deadline().secondsLeft()) : proof); });
+      requireBound(on);
+    } finally {
+      context.timer().charge("search");
+    }
+  }
+
+  @Override
+  public SiteEvaluation evaluate(Cut cut) {
+    return evaluate(cut, repairs < MAX_REPAIRS);
+  }
+
+  @Override
+  public SiteEvaluation evaluateInHaste(Cut cut) {
+    return evaluate(cut, false);
+  }
+
+  @Override
+  public boolean meetsGuarantees(Plan plan) {
+    return plan.newSites().size() <= k && plan.lowerBound() <= plan.radius() && Double.isFinite(plan.factor());
+  }
+
+  private SiteEvaluation evaluate(Cut cut, boolean mayRepair) {
+    if (cells == null || !cut.descendsFrom(cells.cut().coverage())) {
+      CoverCells on = startOn(cut);
+      if (!warm) {
+        anneal(on, on.siteSearch(), FIRST_SITE_ROUNDS, context.untimedScheduler());
+      }
+      requireBound(on);
+    }
+    CoverAudit.Result found = audit.exact(cut, best.sites(), best.radius());
+    if (mayRepair && found.evaluation().radius() > GROWTH_TO_REPAIR * best.radius()) {
+      repairs++;
+      shrinkRadius(startOn(cut), context.scheduler(REPAIR_SECONDS / context.valuesOfK()));
+      found = audit.exact(cut, best.sites(), best.radius());
+    }
+    if (found.evaluation().radius() > 0 && bound.allowing(found.allowance().uncovered()).sites() <= k) {
+      Points audited = best.sites();
+      requireBound(startOn(cut));
+      found = best.sites().equals(audited) ? found : audit.exact(cut, best.sites(), best.radius());
+    }
+    SiteEvaluation evaluation = found.evaluation();
+    return evaluation.radius() == 0 ? evaluation : evaluation.withCertificate(bound.certificate());
+  }
+
+  /// Fetches a cut's cells, and carries over to it whatever sites and bound there are.
+  private CoverCells startOn(Cut cut) {
+    CoverCells on = CoverCells.coarsest(context, audit, cut).forSites(k + audit.fixed().size(), 1);
+    Points given = startingSites(cut);
+    Plan earlier = context.earlier();
+    BoxWeights before = bound.radius() == 0 && earlier != null ? BoxWeights.of(earlier.certificate()) : bound;
+    context.timer().charge("summarise");
+    PartialCoverSearch search = on.siteSearch();
+    var again = new ArrayList<BoxWeights>();
+    Solution guess = context.untimedScheduler().compute(loop -> {
+      if (before.radius() > 0) {
+        on.withRoomForArrivals(audit.rule()).boundSearch(k, again::add).proveAgainForK(before, loop);
+      }
+      return search.resized(given, k, loop);
+    });
+    context.timer().charge("solve");
+    // Nothing changes until the last query has been answered, since an attempt may fail at any.
+    best = on.audited(guess.sites(), guess.radius());
+    bound = BoxWeights.none(context.space());
+    again.forEach(this::offer);
+    unchanged = cells == null && best.sites().equals(given);
+    warm = given.size() > 0.9 * k && given.size() < 1.1 * k;
+    cells = on;
+    return on;
+  }
+
+  private Points startingSites(Cut cut) {
+    if (cells != null) {
+      return CoverCells.surviving(best.sites(), cells.cut().coverage(), cut);
+    }
+    SearchDraft inherited = context.handover().inherited().orElse(null);
+    if (inherited != null) {
+      return CoverCells.surviving(inherited.sites(), inherited.cut(), cut);
+    }
+    Plan earlier = context.earlier();
+    if (earlier == null) {
+      return Objects.requireNonNullElse(context.question().from(), Points.of(context.space()));
+    }
+    BitSet gone = cut.descendsFrom(earlier.coverage()) ? new BitSet() : VacatedSites.of(earlier, cut);
+    gone.set(0, earlier.fixedSites());
+    return CoverCells.without(earlier.sites(), gone);
+  }
+
+  private void shrinkRadius(CoverCells on, Scheduler scheduler) {
+    PartialCoverSearch search = on.siteSearch();
+    Scheduler untilZero = scheduler.until(() -> best.radius() == 0);
+    GrowingRuns.run(FIRST_SITE_ROUNDS, untilZero, rounds -> anneal(on, search, rounds, untilZero.share(1)));
+  }
+
+  private void anneal(CoverCells on, PartialCoverSearch search, int rounds, Scheduler scheduler) {
+    if (best.radius() == 0) {
+      return;
+    }
+    Solution guess = search.anneal(best, k, warm, rounds, scheduler);
+    offer(on.audited(guess.sites(), guess.radius()), on);
+  }
+
+  private void raiseBound(CoverCells on, Scheduler scheduler) {
+    BoxBoundSearch search = on.boundSearch(k, this::offer);
+    double first = (warm ? WARM_BOUND_SHARE : GREEDY_BOUND_SHARE) * best.radius();
+    scheduler.runAbortably(loop -> {
+      search.proveOutOfReach(loop);
+      GrowingRuns.run(
+          k > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_BOUND_ROUNDS,
+          scheduler,
+          rounds -> search.raiseRadius(
+              bound.radius() > 0 ? Math.max(bound.radius(), best.radius() / 2) : Math.min(first, best.radius()), () -> best.radius(), rounds, scheduler.share(1), loop));
+    });
+  }
+
+  /// Goes on until some bound is proved or the radius is 0. One of the two can be had once the cells
+  /// are fine enough.
+  private void requireBound(CoverCells start) {
+    CoverCells on = start;
+    for (int fineness = 1; lacksBound(); fineness *= 4) {
+      if (fineness > MAX_FINENESS) {
+        throw new UnanswerableException(
+            "no lower bound could be proved, since %s places hold almost exactly the weight to cover; change k or the cover a little".formatted(k));
+      }
+      on = fineness == 1 ? on : on.forSites(k + audit.fixed().size(), fineness);
+      proveQuickly(on);
+      if (on.cut().isCancelled()) {
+        throw new CancellationException();
+      }
+    }
+  }
+
+  private void proveQuickly(CoverCells on) {
+    BoxBoundSearch search = on.boundSearch(k, this::offer);
+    Scheduler untimed = context.untimedScheduler();
+    untimed.runAbortably(loop -> {
+      search.proveOutOfReach(loop);
+      search.raiseRadius(GREEDY_BOUND_SHARE * best.radius(), () -> best.radius(), QUICK_BOUND_ROUNDS, untimed, loop);
+      if (lacksBound()) {
+        Solution greedy = on.siteSearch().resized(Points.of(context.space()), k, loop);
+        offer(on.audited(greedy.sites(), greedy.radius()), on);
+      }
+      if (lacksBound()) {
+        search.proveAnyRadius(best.radius(), loop);
+      }
+    });
+  }
+
+  private boolean lacksBound() {
+    return best.radius() > 0 && bound.radius() == 0;
+  }
+
+  private synchronized void offer(Solution audited, CoverCells on) {
+    if (Tune.LOG) System.err.println("audited " + audited.radius() + " at " + context.deadline().secondsElapsed());
+    if (audited.radius() < (unchanged ? WARM_GAIN : 1) * best.radius()) {
+      best = audited;
+      unchanged = false;
+      Space space = context.space();
+      context.handover().offer(new SearchDraft(on.cut().coverage(), audited.sites(), audited.radius(), Points.of(space), Certificate.none(space)));
+      report();
+    }
+  }
+
+  private synchronized void offer(BoxWeights weights) {
+    if (weights.sites() > k && weights.radius() > bound.radius()) {
+      bound = weights;
+      report();
+    }
+  }
+
+  private void report() {
+    context.progress().accept(new PlanProgress(context.deadline().secondsElapsed(), Rounding.radiusUp(best.radius()), bound.radius()));
+  }
+}

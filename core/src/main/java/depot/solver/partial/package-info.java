@@ -1,0 +1,2 @@
+/// Searches for sites that may leave some of the weight uncovered.
+package depot.solver.partial;

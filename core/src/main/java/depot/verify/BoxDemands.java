@@ -1,0 +1,62 @@
+package depot.verify;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import depot.geometry.Points;
+/// Adds up the weight of the drops in each of some closed boxes of two axes. A drop counts for one box
+/// only, so boxes that overlap gain nothing. Safe for any number of threads.
+final class BoxDemands {
+  /// The box around some boxes: either the one numbered `box`, or those of two children.
+  private record Node(double low0, double low1, double high0, double high1, int box, @Nullable Node left, @Nullable Node right) {}
+
+  private final Points lows;
+  private final Points highs;
+  private final @Nullable Node root;
+  private final AtomicLongArray seen;
+
+  BoxDemands(Points lows, Points highs) {
+    this.lows = lows;
+    this.highs = highs;
+    seen = new AtomicLongArray(lows.size());
+    Integer[] order = IntStream.range(0, lows.size()).boxed().toArray(Integer[]::new);
+    root = lows.isEmpty() ? null : build(order, 0, order.length, 0);
+  }
+
+  void add(Points places, long[] weights) {
+    for (int place = 0; place < places.size(); place++) {
+      int box = find(root, places.coordinate(place, 0), places.coordinate(place, 1));
+      if (box >= 0) {
+        seen.addAndGet(box, weights[place]);
+      }
+    }
+  }
+
+  /// In thousandths.
+  long seen(int box) {
+    return seen.get(box);
+  }
+
+  private static int find(@Nullable Node node, double first, double second) {
+    if (node == null || first < node.low0 || first > node.high0 || second < node.low1 || second > node.high1) {
+      return -1;
+    }
+    int box = node.left == null ? node.box : find(node.left, first, second);
+    return box >= 0 ? box : find(node.right, first, second);
+  }
+
+  private Node build(Integer[] order, int from, int to, int axis) {
+    if (to - from == 1) {
+      int box = order[from];
+      return new Node(lows.coordinate(box, 0), lows.coordinate(box, 1), highs.coordinate(box, 0), highs.coordinate(box, 1), box, null, null);
+    }
+    Arrays.sort(order, from, to, Comparator.comparingDouble(box -> lows.coordinate(box, axis)));
+    Node left = build(order, from, (from + to) >>> 1, 1 - axis);
+    Node right = build(order, (from + to) >>> 1, to, 1 - axis);
+    return new Node(
+        Math.min(left.low0, right.low0), Math.min(left.low1, right.low1),
+        Math.max(left.high0, right.high0), Math.max(left.high1, right.high1), -1, left, right);
+  }
+}
