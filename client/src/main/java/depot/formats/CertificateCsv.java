@@ -3,17 +3,17 @@ package depot.formats;
 import static depot.formats.BadInputException.quote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.math.BigDecimal;
-import java.util.List;
-import depot.plan.RowBoxes;
-import depot.geometry.Weights;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import depot.plan.Certificate;
+import depot.plan.RowBoxes;
 import depot.plan.SolidDiscs;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,7 +28,7 @@ import java.util.stream.LongStream;
 public final class CertificateCsv {
   private static final Pattern DEMAND = Pattern.compile("\\d{1,16}(\\.\\d{1,3})?");
 
-private CertificateCsv() {}
+  private CertificateCsv() {}
 
   /// All its files, by name.
   public static SequencedMap<String, byte[]> files(Certificate certificate) {
@@ -51,10 +51,14 @@ private CertificateCsv() {}
           certificate.rows(),
           ",weight,%sMax,%sMax,demand".formatted(axes.get(0), axes.get(1)),
           (row, index) ->
-              row.append(',').append(certificate.weights()[index])
-                  .append(',').append(boxes.highs().coordinate(index, 0))
-                  .append(',').append(boxes.highs().coordinate(index, 1))
-                  .append(',').append(Weights.decimal(boxes.demands()[index])));
+              row.append(',')
+                  .append(certificate.weights()[index])
+                  .append(',')
+                  .append(boxes.highs().coordinate(index, 0))
+                  .append(',')
+                  .append(boxes.highs().coordinate(index, 1))
+                  .append(',')
+                  .append(Weights.decimal(boxes.demands()[index])));
     }
     return DropCsv.write(
         certificate.rows(),
@@ -77,14 +81,17 @@ private CertificateCsv() {}
   static Certificate read(CertificateHeader header, Function<String, byte[]> files) {
     LongStream.Builder weights = LongStream.builder();
     var csv = new CsvFile(PlanFiles.CERTIFICATE, files, header.space());
-Points rows = csv
-            .read("weight", text -> weights.add(weight(text)));
+    Points rows = csv.read("weight", text -> weights.add(weight(text)));
     return new Certificate(
         rows,
         weights.build().toArray(),
         header.lowerBound(),
         header.discs() == 0 ? SolidDiscs.none(header.space()) : readDiscs(header, files),
-        header.centres(), csv.header().names().contains(header.space().axisNames().getFirst() + "max") ? readBoxes(csv, rows) : null); }
+        header.centres(),
+        csv.header().names().contains(header.space().axisNames().getFirst() + "max")
+            ? readBoxes(csv, rows)
+            : null);
+  }
 
   private static RowBoxes readBoxes(CsvFile csv, Points rows) {
     List<double[]> columns = new ArrayList<>();
@@ -102,11 +109,11 @@ Points rows = csv
 
   private static long demand(String text) {
     if (!DEMAND.matcher(text.strip()).matches()) {
-      throw new NumberFormatException("demand %s is not a weight with at most three decimals".formatted(quote(text)));
+      throw new NumberFormatException(
+          "demand %s is not a weight with at most three decimals".formatted(quote(text)));
     }
     return new BigDecimal(text.strip()).movePointRight(3).longValueExact();
   }
-
 
   private static SolidDiscs readDiscs(CertificateHeader header, Function<String, byte[]> files) {
     var csv = new CsvFile(PlanFiles.DISCS, files, header.space());

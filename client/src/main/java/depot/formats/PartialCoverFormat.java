@@ -1,15 +1,16 @@
 package depot.formats;
 
-import java.util.List;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.Optional;
+import depot.geometry.Space;
+import depot.geometry.Weights;
 import depot.plan.PartialCover;
 import depot.plan.ServiceRule;
-import depot.geometry.Space;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
-import depot.geometry.Weights;
-/// `cover` is read as a percentage such as `"99%"` or as a share, and written as the share. `leaveOut`
-/// is a weight.
+import tools.jackson.databind.node.ObjectNode;
+
+/// `cover` is read as a percentage such as `"99%"` or as a share, and written as the share.
+/// `leaveOut` is a weight.
 final class PartialCoverFormat implements RuleFormat<PartialCover> {
   private static final String COVER = "cover";
   private static final String LEAVE_OUT = "leaveOut";
@@ -33,7 +34,9 @@ final class PartialCoverFormat implements RuleFormat<PartialCover> {
       return PartialCover.leavingOut(question.get(LEAVE_OUT).number());
     }
     JsonValue share = question.get(COVER);
-    return share.node().isString() ? PartialCover.parseShare(share.text()) : PartialCover.ofShare(share.number());
+    return share.node().isString()
+        ? PartialCover.parseShare(share.text())
+        : PartialCover.ofShare(share.number());
   }
 
   @Override

@@ -16,7 +16,8 @@ import tools.jackson.databind.node.ObjectNode;
 /// [NearestSite] has no format here. It is what a question with none of these fields means, and its
 /// details are fields of the [PlanDocument].
 public final class RuleJson {
-  private static final List<RuleFormat<?>> FORMATS = List.of(new ShorterTripsFormat(), new PartialCoverFormat());
+  private static final List<RuleFormat<?>> FORMATS =
+      List.of(new ShorterTripsFormat(), new PartialCoverFormat());
 
   private RuleJson() {}
 

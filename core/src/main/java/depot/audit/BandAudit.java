@@ -1,21 +1,22 @@
 package depot.audit;
 
-import java.util.function.Consumer;
-import depot.spatial.KdTree;
-import java.util.List;
-import depot.spatial.NearestNeighbourIndex;
 import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.index.Segment;
 import depot.index.SegmentLeaf;
 import depot.index.SegmentNode;
 import depot.index.SegmentReader;
+import depot.spatial.KdTree;
+import depot.spatial.NearestNeighbourIndex;
 import depot.spatial.Slack;
-import depot.geometry.Space;
-import java.util.TreeMap;
 import depot.spatial.Vectors;
-/// Makes a histogram of the drops whose distance to the nearest site is in a closed band, and counts
-/// those beyond it by site. Subtrees that are nearer than the band stay unopened, and so do those
-/// beyond it that have one nearest site.
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/// Makes a histogram of the drops whose distance to the nearest site is in a closed band, and
+/// counts those beyond it by site. Subtrees that are nearer than the band stay unopened, and so do
+/// those beyond it that have one nearest site.
 public final class BandAudit {
   public static final int BINS = 4_096;
 
@@ -94,7 +95,8 @@ public final class BandAudit {
   private boolean isNearestToAll(int site, double chord, BoundingBall ball) {
     int second = tree.nearestExcept(ball.centre(), 0, site);
     return second < 0
-        || chord(second, ball.centre()) > Slack.widen(space, chord + 2 * ball.chord(), Slack.CHORD_SUM);
+        || chord(second, ball.centre())
+            > Slack.widen(space, chord + 2 * ball.chord(), Slack.CHORD_SUM);
   }
 
   /// @param site a guess at the first place's site
@@ -117,10 +119,13 @@ public final class BandAudit {
         distance = places.distance(place, sites, site);
       }
       if (distance > high) {
-        found.accept(new DistanceBins.Bin(BINS + site, leaf.count(place), leaf.weight(place), 0, 0));
+        found.accept(
+            new DistanceBins.Bin(BINS + site, leaf.count(place), leaf.weight(place), 0, 0));
       } else if (distance >= low) {
-        int bin = distance == high ? BINS - 1 : (int) ((distance - low) / (high - low) * (BINS - 1));
-        found.accept(new DistanceBins.Bin(bin, leaf.count(place), leaf.weight(place), distance, distance));
+        int bin =
+            distance == high ? BINS - 1 : (int) ((distance - low) / (high - low) * (BINS - 1));
+        found.accept(
+            new DistanceBins.Bin(bin, leaf.count(place), leaf.weight(place), distance, distance));
       }
     }
   }

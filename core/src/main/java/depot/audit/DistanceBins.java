@@ -1,8 +1,9 @@
 package depot.audit;
 
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+
 /// What a [BandAudit] found: groups of drops, by ascending key. Empty groups take no room.
 public record DistanceBins(List<Bin> bins) {
   public static final DistanceBins NONE = new DistanceBins(List.of());
@@ -29,7 +30,8 @@ public record DistanceBins(List<Bin> bins) {
 
   public DistanceBins merge(DistanceBins other) {
     var merged = new TreeMap<Integer, Bin>();
-    Stream.concat(bins.stream(), other.bins.stream()).forEach(bin -> merged.merge(bin.key, bin, Bin::plus));
+    Stream.concat(bins.stream(), other.bins.stream())
+        .forEach(bin -> merged.merge(bin.key, bin, Bin::plus));
     return new DistanceBins(List.copyOf(merged.values()));
   }
 

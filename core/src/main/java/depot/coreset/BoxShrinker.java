@@ -1,11 +1,12 @@
 package depot.coreset;
 
-import java.util.Arrays;
-import depot.spatial.CellBoxes;
 import depot.index.Segment;
 import depot.index.SegmentLeaf;
 import depot.index.SegmentNode;
+import depot.spatial.CellBoxes;
 import depot.spatial.Vectors;
+import java.util.Arrays;
+
 /// Finds, in each of some boxes, a small box that still holds a wanted weight. It looks at one
 /// segment at a time, so a box may hold more than it says, and none may be found. Merging keeps the
 /// smallest.
@@ -38,8 +39,12 @@ public final class BoxShrinker extends BoxTraversal {
       if (ofLeft < ofRight
           || (ofLeft == ofRight
               && isBetter(
-                  left.corners(), CellBoxes.STRIDE * a, left.weights()[a],
-                  right.corners(), CellBoxes.STRIDE * b, right.weights()[b]))) {
+                  left.corners(),
+                  CellBoxes.STRIDE * a,
+                  left.weights()[a],
+                  right.corners(),
+                  CellBoxes.STRIDE * b,
+                  right.weights()[b]))) {
         merged.add(left, a, ofLeft);
       } else {
         merged.add(right, b, ofRight);
@@ -55,7 +60,9 @@ public final class BoxShrinker extends BoxTraversal {
     if (node.weight() < wanted[box]) {
       return;
     }
-    if (reader.hasTightBox(node)) { offer(box, node.box(), node.weight()); }
+    if (reader.hasTightBox(node)) {
+      offer(box, node.box(), node.weight());
+    }
     if (node.isLeaf()) {
       SegmentLeaf leaf = reader.places(node);
       places(box, leaf, 0, leaf.size());
@@ -103,7 +110,8 @@ public final class BoxShrinker extends BoxTraversal {
   }
 
   /// A total order, so that the result does not depend on the order of merging.
-  private static boolean isBetter(double[] a, int atA, long weightA, double[] b, int atB, long weightB) {
+  private static boolean isBetter(
+      double[] a, int atA, long weightA, double[] b, int atB, long weightB) {
     int order = Double.compare(squaredDiagonal(a, atA), squaredDiagonal(b, atB));
     order = order != 0 ? order : Long.compare(weightB, weightA);
     return order != 0

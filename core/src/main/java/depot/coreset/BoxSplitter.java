@@ -1,11 +1,12 @@
 package depot.coreset;
 
-import depot.spatial.CellBoxes;
-import java.util.function.IntUnaryOperator;
-import depot.spatial.NestedGrid;
 import depot.index.Segment;
 import depot.index.SegmentLeaf;
 import depot.index.SegmentNode;
+import depot.spatial.CellBoxes;
+import depot.spatial.NestedGrid;
+import java.util.function.IntUnaryOperator;
+
 /// Divides the drops in each of some boxes among the cells of that box's own level. Weights add and
 /// boxes unite, so merging loses nothing.
 public final class BoxSplitter extends BoxTraversal {
@@ -34,13 +35,23 @@ public final class BoxSplitter extends BoxTraversal {
           b == right.size()
               || (a < left.size()
                   && NestedGrid.compare(
-                          left.corners(), CellBoxes.STRIDE * a, right.corners(), CellBoxes.STRIDE * b, 2)
+                          left.corners(),
+                          CellBoxes.STRIDE * a,
+                          right.corners(),
+                          CellBoxes.STRIDE * b,
+                          2)
                       <= 0);
       CellBoxes from = leftFirst ? left : right;
       int cell = leftFirst ? a++ : b++;
       int at = CellBoxes.STRIDE * cell;
       int parent = from.parents()[cell];
-      merged.unite(from.corners(), at, at + CellBoxes.HIGH, from.weights()[cell], parent, levels.applyAsInt(parent));
+      merged.unite(
+          from.corners(),
+          at,
+          at + CellBoxes.HIGH,
+          from.weights()[cell],
+          parent,
+          levels.applyAsInt(parent));
     }
     return merged.build();
   }
@@ -50,7 +61,9 @@ public final class BoxSplitter extends BoxTraversal {
     if (node.drops() == 0) {
       return;
     }
-    if (reader.hasTightBox(node) && NestedGrid.splitLevel(node.box(), 0, node.box(), CellBoxes.HIGH, 2) > levels.applyAsInt(box)) {
+    if (reader.hasTightBox(node)
+        && NestedGrid.splitLevel(node.box(), 0, node.box(), CellBoxes.HIGH, 2)
+            > levels.applyAsInt(box)) {
       cells.unite(node.box(), 0, CellBoxes.HIGH, node.weight(), box, levels.applyAsInt(box));
     } else if (node.isLeaf()) {
       SegmentLeaf leaf = reader.places(node);
@@ -64,7 +77,13 @@ public final class BoxSplitter extends BoxTraversal {
   @Override
   void places(int box, SegmentLeaf leaf, int from, int to) {
     for (int place = from; place < to; place++) {
-      cells.unite(leaf.coordinates(), 2 * place, 2 * place, leaf.weight(place), box, levels.applyAsInt(box));
+      cells.unite(
+          leaf.coordinates(),
+          2 * place,
+          2 * place,
+          leaf.weight(place),
+          box,
+          levels.applyAsInt(box));
     }
   }
 }

@@ -1,11 +1,12 @@
 package depot.coreset;
 
-import depot.spatial.CellBoxes;
-import depot.spatial.NestedGrid;
 import depot.index.Segment;
 import depot.index.SegmentLeaf;
 import depot.index.SegmentNode;
 import depot.index.SegmentReader;
+import depot.spatial.CellBoxes;
+import depot.spatial.NestedGrid;
+
 /// Walks the parts of a segment that lie in some boxes, which are ordered as [CellBoxes] are.
 abstract class BoxTraversal {
   final double[] boxes;
@@ -37,7 +38,8 @@ abstract class BoxTraversal {
       return;
     }
     int to =
-        Math.min(inheritedTo, 1 + firstEndingAtOrAfter(node.box(), CellBoxes.HIGH, from, inheritedTo));
+        Math.min(
+            inheritedTo, 1 + firstEndingAtOrAfter(node.box(), CellBoxes.HIGH, from, inheritedTo));
     if (CellBoxes.holds(boxes, from, node.box(), 0)
         && CellBoxes.holds(boxes, from, node.box(), CellBoxes.HIGH)) {
       subtree(from, node);
@@ -69,7 +71,8 @@ abstract class BoxTraversal {
   private int firstEndingAtOrAfter(double[] point, int offset, int from, int to) {
     while (from < to) {
       int middle = (from + to) >>> 1;
-      if (NestedGrid.compare(boxes, CellBoxes.STRIDE * middle + CellBoxes.HIGH, point, offset, 2) < 0) {
+      if (NestedGrid.compare(boxes, CellBoxes.STRIDE * middle + CellBoxes.HIGH, point, offset, 2)
+          < 0) {
         from = middle + 1;
       } else {
         to = middle;

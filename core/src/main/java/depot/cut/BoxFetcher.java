@@ -1,10 +1,11 @@
 package depot.cut;
 
-import depot.search.BoxSource;
-import depot.spatial.CellBoxes;
 import depot.geometry.Points;
 import depot.query.ShrinkBoxesQuery;
 import depot.query.SplitBoxesQuery;
+import depot.search.BoxSource;
+import depot.spatial.CellBoxes;
+
 /// Asks a cut about the drops in boxes. Counts are evidence for a bound, so every partition is
 /// asked, and nothing is sampled or cached.
 public record BoxFetcher(Cut cut) implements BoxSource {

@@ -1,11 +1,12 @@
 package depot.cut;
 
 import depot.audit.BandAudit;
-import depot.query.BandQuery;
 import depot.audit.DistanceBins;
-import java.util.Optional;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.query.BandQuery;
+import java.util.Optional;
+
 /// Finds exactly the least distance from some sites beyond which at most a given weight lies.
 ///
 /// Each [BandAudit] reads only the drops near a narrow band. The band gallops away from a guess and
@@ -29,7 +30,10 @@ public final class DistanceQuantile {
       long low = Math.max(least, middle - HALF_BAND_BITS);
       long high = Math.min(greatest, middle + HALF_BAND_BITS);
       DistanceBins found =
-          cut.ask(new BandQuery(new BandAudit(sites, Double.longBitsToDouble(low), Double.longBitsToDouble(high))));
+          cut.ask(
+              new BandQuery(
+                  new BandAudit(
+                      sites, Double.longBitsToDouble(low), Double.longBitsToDouble(high))));
       DistanceBins.Bin bin = firstOver(allowed, found).orElse(null);
       if (bin == null) {
         greatest = low - 1;

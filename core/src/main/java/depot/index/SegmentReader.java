@@ -34,8 +34,8 @@ public class SegmentReader {
     return end == 0 ? Optional.empty() : Optional.of(read(0, end, 0));
   }
 
-  /// Whether each side of a node's box touches one of its places. In a view that hides places, a box
-  /// may be larger.
+  /// Whether each side of a node's box touches one of its places. In a view that hides places, a
+  /// box may be larger.
   public boolean hasTightBox(SegmentNode node) {
     return true;
   }

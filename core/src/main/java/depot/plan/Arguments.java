@@ -13,11 +13,14 @@ final class Arguments {
     }
   }
 
-  /// The share that a percentage such as `5%` or a decimal such as `0.05` stands for; otherwise NaN.
+  /// The share that a percentage such as `5%` or a decimal such as `0.05` stands for; otherwise
+  /// NaN.
   static double share(String text) {
     String number = text.strip();
     return number.matches("\\d{1,3}(\\.\\d{1,20})?( ?%)?")
-        ? new BigDecimal(number.replace("%", "").strip()).movePointLeft(number.endsWith("%") ? 2 : 0).doubleValue()
+        ? new BigDecimal(number.replace("%", "").strip())
+            .movePointLeft(number.endsWith("%") ? 2 : 0)
+            .doubleValue()
         : Double.NaN;
   }
 

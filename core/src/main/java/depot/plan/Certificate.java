@@ -1,9 +1,9 @@
 package depot.plan;
 
-import org.jspecify.annotations.Nullable;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /// Proof that no k sites reach a radius below `lowerBound`: the rows are drops, and every open ball
 /// of that radius, centred anywhere, holds less than one k-th of their total weight.
@@ -15,10 +15,16 @@ import java.util.Arrays;
 /// @param lowerBound the radius that no k sites can beat; 0 claims nothing
 /// @param discs more rows, which stand for areas that drops fill
 /// @param centres the centres for which the limit on a ball's weight holds
-/// @param boxes null unless the question has a [PartialCover]. A ball then holds every row whose box it
-///   touches, and the total is less what the boxes that may be left out weigh
+/// @param boxes null unless the question has a [PartialCover]. A ball then holds every row whose
+///   box it touches, and the total is less what the boxes that may be left out weigh
 @SuppressWarnings("exports") // Users need not have the nullness annotations.
-public record Certificate(Points rows, long[] weights, double lowerBound, SolidDiscs discs, Centres centres, @Nullable RowBoxes boxes) {
+public record Certificate(
+    Points rows,
+    long[] weights,
+    double lowerBound,
+    SolidDiscs discs,
+    Centres centres,
+    @Nullable RowBoxes boxes) {
   /// The centres whose balls count, where the question has no candidate sites.
   public enum Centres {
     ANYWHERE,
@@ -34,15 +40,20 @@ public record Certificate(Points rows, long[] weights, double lowerBound, SolidD
     if (Arrays.stream(weights).anyMatch(weight -> weight <= 0)) {
       throw new IllegalArgumentException("a weight is not positive");
     }
-    if (boxes != null && (boxes.highs().size() != rows.size() || boxes.highs().space() != rows.space() || rows.space().axes() != 2)) {
- throw new IllegalArgumentException("each row needs one box, on the plane or the sphere"); }
-if (!(lowerBound >= 0) || Double.isInfinite(lowerBound)) {
+    if (boxes != null
+        && (boxes.highs().size() != rows.size()
+            || boxes.highs().space() != rows.space()
+            || rows.space().axes() != 2)) {
+      throw new IllegalArgumentException("each row needs one box, on the plane or the sphere");
+    }
+    if (!(lowerBound >= 0) || Double.isInfinite(lowerBound)) {
       throw new IllegalArgumentException("the lower bound is " + lowerBound);
     }
   }
 
   /// A certificate whose rows are drops.
-  public Certificate(Points rows, long[] weights, double lowerBound, SolidDiscs discs, Centres centres) {
+  public Certificate(
+      Points rows, long[] weights, double lowerBound, SolidDiscs discs, Centres centres) {
     this(rows, weights, lowerBound, discs, centres, null);
   }
 
@@ -52,8 +63,10 @@ if (!(lowerBound >= 0) || Double.isInfinite(lowerBound)) {
   }
 
   /// A certificate whose rows are the least corners of boxes.
-  public static Certificate ofBoxes(Points rows, long[] weights, double lowerBound, RowBoxes boxes) {
-    return new Certificate(rows, weights, lowerBound, SolidDiscs.none(rows.space()), Centres.ANYWHERE, boxes);
+  public static Certificate ofBoxes(
+      Points rows, long[] weights, double lowerBound, RowBoxes boxes) {
+    return new Certificate(
+        rows, weights, lowerBound, SolidDiscs.none(rows.space()), Centres.ANYWHERE, boxes);
   }
 
   /// The same rows and discs, claiming another bound.

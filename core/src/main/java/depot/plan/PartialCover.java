@@ -1,8 +1,9 @@
 package depot.plan;
 
+import depot.geometry.Weights;
 import java.math.BigDecimal;
 import java.util.List;
-import depot.geometry.Weights;
+
 /// Lets some of the drops' weight lie beyond the radius, which is then the least distance at which
 /// the sites manage that. Every drop still belongs to its nearest site. No factor is guaranteed
 /// beforehand: a plan has only the one that it proves.

@@ -180,10 +180,14 @@ public record Question(
 
   /// Asks that only this share of the drops' weight, such as 0.99, be within the radius. See
   /// [PartialCover].
-  public Question withCover(double share) { return withRules(rules.with(PartialCover.ofShare(share))); }
+  public Question withCover(double share) {
+    return withRules(rules.with(PartialCover.ofShare(share)));
+  }
 
   /// Lets this many drops, or this much of their weight, lie beyond the radius.
-  public Question withLeaveOut(double weight) { return withRules(rules.with(PartialCover.leavingOut(weight))); }
+  public Question withLeaveOut(double weight) {
+    return withRules(rules.with(PartialCover.leavingOut(weight)));
+  }
 
   /// Sets the number of threads. The default of 0 leaves it to the planner.
   public Question withThreads(int count) {
@@ -375,8 +379,11 @@ public record Question(
     refuse(
         space.axes() > 2 && rules.find(ShorterTrips.class).isPresent(),
         "shortenTrips is for the plane and the sphere, and cannot be combined with " + space);
-    refuse(space.axes() > 2 && rules.find(PartialCover.class).isPresent(), "cover and leaveOut are for the plane and the sphere, and cannot be combined with " + space);
-scope.requireAmong(partitions);
+    refuse(
+        space.axes() > 2 && rules.find(PartialCover.class).isPresent(),
+        "cover and leaveOut are for the plane and the sphere, and cannot be combined with "
+            + space);
+    scope.requireAmong(partitions);
     scope.requireIn(space);
   }
 

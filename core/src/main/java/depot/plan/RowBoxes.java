@@ -1,9 +1,10 @@
 package depot.plan;
 
-import java.util.Arrays;
 import depot.geometry.Points;
-/// Makes each row of a [Certificate] stand for the drops in a closed box, of which the row itself is
-/// the least corner.
+import java.util.Arrays;
+
+/// Makes each row of a [Certificate] stand for the drops in a closed box, of which the row itself
+/// is the least corner.
 ///
 /// @param highs each box's greatest corner
 /// @param demands each box holds drops of at least this [weight][depot.geometry.Weights], in
@@ -12,7 +13,7 @@ public record RowBoxes(Points highs, long[] demands) {
   /// Checks that each box has a positive demand.
   public RowBoxes {
     highs.requireValid("the corners of a certificate's boxes");
-if (demands.length != highs.size() || Arrays.stream(demands).anyMatch(it -> it <= 0)) {
+    if (demands.length != highs.size() || Arrays.stream(demands).anyMatch(it -> it <= 0)) {
       throw new IllegalArgumentException("each box of a certificate needs a positive demand");
     }
   }

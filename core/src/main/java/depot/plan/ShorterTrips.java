@@ -1,7 +1,5 @@
 package depot.plan;
 
-import java.math.BigDecimal;
-
 /// Lets the radius exceed the best that was found by a share, to lower the mean distance from a
 /// drop to its nearest site. The guaranteed factor still holds, and a plan's radius and factor are
 /// those of the sites that it returns.

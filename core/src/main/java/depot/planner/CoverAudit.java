@@ -1,19 +1,20 @@
 package depot.planner;
 
-import depot.search.cells.Allowance;
-import java.util.Arrays;
 import depot.audit.BandAudit;
-import java.math.BigDecimal;
-import depot.plan.Certificate;
-import java.util.Comparator;
-import depot.cut.Cut;
 import depot.audit.DistanceBins;
+import depot.cut.Cut;
 import depot.cut.DistanceQuantile;
-import java.util.List;
-import depot.plan.PartialCover;
 import depot.geometry.Points;
-import depot.spatial.Rounding;
 import depot.geometry.Weights;
+import depot.plan.Certificate;
+import depot.plan.PartialCover;
+import depot.search.cells.Allowance;
+import depot.spatial.Rounding;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
 /// Measures sites on a cut under [PartialCover].
 record CoverAudit(PartialCover rule, Points fixed) {
   /// @param allowance on the cut that was audited
@@ -23,7 +24,10 @@ record CoverAudit(PartialCover rule, Points fixed) {
   Allowance allowance(long total) {
     long uncovered =
         rule.leaveOut()
-            + BigDecimal.ONE.subtract(BigDecimal.valueOf(rule.share())).multiply(BigDecimal.valueOf(total)).longValue();
+            + BigDecimal.ONE
+                .subtract(BigDecimal.valueOf(rule.share()))
+                .multiply(BigDecimal.valueOf(total))
+                .longValue();
     if (uncovered >= total) {
       throw new PlanStrategy.UnanswerableException(
           "leaveOut is %s, but all the drops weigh only %s; leave out less"
@@ -39,9 +43,14 @@ record CoverAudit(PartialCover rule, Points fixed) {
     Points none = Points.of(fixed.space());
     Points all = fixed.concat(newSites);
     SiteEvaluation served =
-        SiteEvaluation.exact(cut, all, Certificate.none(fixed.space()), cut.tally(all)).withoutUselessSites(fixed.size(), none);
-    Allowance allowance = allowance(Arrays.stream(served.statistics().weightsInThousandths()).sum());
-    double radius = Rounding.radiusUp(DistanceQuantile.of(cut, served.sites(), allowance.uncovered(), Math.min(guess, served.radius())));
+        SiteEvaluation.exact(cut, all, Certificate.none(fixed.space()), cut.tally(all))
+            .withoutUselessSites(fixed.size(), none);
+    Allowance allowance =
+        allowance(Arrays.stream(served.statistics().weightsInThousandths()).sum());
+    double radius =
+        Rounding.radiusUp(
+            DistanceQuantile.of(
+                cut, served.sites(), allowance.uncovered(), Math.min(guess, served.radius())));
     List<DistanceBins.Bin> bins = DistanceQuantile.beyond(cut, served.sites(), radius).bins();
     var beyond =
         new PartialCover.Beyond(
@@ -49,8 +58,11 @@ record CoverAudit(PartialCover rule, Points fixed) {
             Weights.decimal(bins.stream().mapToLong(DistanceBins.Bin::weight).sum()),
             bins.stream()
                 .sorted(Comparator.comparingLong(DistanceBins.Bin::weight).reversed())
-                .map(bin -> new PartialCover.NearSite(bin.key() - BandAudit.BINS, bin.drops(), Weights.decimal(bin.weight())))
+                .map(bin ->
+                    new PartialCover.NearSite(
+                        bin.key() - BandAudit.BINS, bin.drops(), Weights.decimal(bin.weight())))
                 .toList());
-    return new Result(served.withRadius(radius).withDetails(new PartialCover.Outcome(false, beyond)), allowance);
+    return new Result(
+        served.withRadius(radius).withDetails(new PartialCover.Outcome(false, beyond)), allowance);
   }
 }

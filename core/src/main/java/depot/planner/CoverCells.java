@@ -1,28 +1,28 @@
 package depot.planner;
 
-import depot.search.cells.Allowance;
-import java.util.BitSet;
 import depot.bound.boxes.BoxBoundSearch;
-import depot.cut.BoxFetcher;
 import depot.bound.boxes.BoxWeights;
-import depot.search.cells.CellBalls;
-import depot.search.cells.CellRefiner;
-import java.util.function.Consumer;
-import depot.plan.Coverage;
+import depot.cut.BoxFetcher;
 import depot.cut.Cut;
 import depot.cut.DistanceQuantile;
-import java.util.stream.IntStream;
-import depot.search.schedule.ParallelLoop;
-import depot.plan.PartialCover;
-import depot.solver.partial.PartialCoverSearch;
+import depot.cut.VacatedSites;
 import depot.geometry.Points;
+import depot.plan.Coverage;
+import depot.plan.PartialCover;
 import depot.search.Problem;
 import depot.search.Solution;
-import depot.search.Tune;
-import depot.cut.VacatedSites;
+import depot.search.cells.Allowance;
+import depot.search.cells.CellBalls;
+import depot.search.cells.CellRefiner;
+import depot.search.schedule.ParallelLoop;
+import depot.solver.partial.PartialCoverSearch;
+import java.util.BitSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
 /// The counted cells of one cut, and the searches that work on them.
 record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance allowance) {
-  private static final int CELLS_PER_SITE = (int) Tune.d("cps", 60);
+  private static final int CELLS_PER_SITE = 60;
   private static final int MIN_CELLS = 8_192;
   private static final int MAX_CELLS = 1 << 19;
 
@@ -39,11 +39,14 @@ record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance a
   /// @param fineness 1 for the usual number of cells
   CoverCells forSites(int sites, int fineness) {
     long budget = (long) fineness * Math.max(MIN_CELLS, CELLS_PER_SITE * sites);
-    return with(refiner().evenly(cells, allowance.stake(), sites, (int) Math.min(budget, maxCells())));
+    return with(
+        refiner().evenly(cells, allowance.stake(), sites, (int) Math.min(budget, maxCells())));
   }
 
   CoverCells forRadius(double radius) {
-    return with(refiner().toReach(cells, context.space().toChord(radius) / 2, allowance.stake(), maxCells()));
+    return with(
+        refiner()
+            .toReach(cells, context.space().toChord(radius) / 2, allowance.stake(), maxCells()));
   }
 
   /// Splits the cells that some sites may not cover wholly.
@@ -52,10 +55,16 @@ record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance a
     double chord = context.space().toChord(radius);
     return cells.size() >= maxCells()
         ? this
-        : with(new CellBalls(refiner().split(
-            cells.boxes(),
-            cell -> chords[cell] + cells.reach(cell) > chord ? cells.reach(cell) * cells.weight(cell) : 0,
-            cells.size() + Math.max(MIN_CELLS, cells.size() / 4))));
+        : with(
+            new CellBalls(
+                refiner()
+                    .split(
+                        cells.boxes(),
+                        cell ->
+                            chords[cell] + cells.reach(cell) > chord
+                                ? cells.reach(cell) * cells.weight(cell)
+                                : 0,
+                        cells.size() + Math.max(MIN_CELLS, cells.size() / 4))));
   }
 
   PartialCoverSearch siteSearch() {
@@ -68,20 +77,28 @@ record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance a
 
   /// With the allowance that a later cut is unlikely to exceed.
   CoverCells withRoomForArrivals(PartialCover rule) {
-    long room = rule.share() < 1 && cut.drops().acceptsWrites() ? (long) (ARRIVALS_SHARE * allowance.stake()) : 0;
-    return new CoverCells(context, cut, cells, new Allowance(allowance.uncovered() + room, allowance.total()));
+    long room =
+        rule.share() < 1 && cut.drops().acceptsWrites()
+            ? (long) (ARRIVALS_SHARE * allowance.stake())
+            : 0;
+    return new CoverCells(
+        context, cut, cells, new Allowance(allowance.uncovered() + room, allowance.total()));
   }
 
   /// Some new sites, with their exact radius on this cut.
   Solution audited(Points sites, double guess) {
-    return new Solution(sites, DistanceQuantile.of(cut, context.fixed().concat(sites), allowance.uncovered(), guess));
+    return new Solution(
+        sites,
+        DistanceQuantile.of(cut, context.fixed().concat(sites), allowance.uncovered(), guess));
   }
 
   /// Those of some sites for an earlier cut that show no drop which has been removed since.
   static Points surviving(Points sites, Coverage earlier, Cut cut) {
     return sites.isEmpty() || cut.descendsFrom(earlier)
         ? sites
-        : VacatedSites.since(earlier, sites, cut).map(vacated -> without(sites, vacated)).orElse(Points.of(sites.space()));
+        : VacatedSites.since(earlier, sites, cut)
+            .map(vacated -> without(sites, vacated))
+            .orElse(Points.of(sites.space()));
   }
 
   static Points without(Points sites, BitSet gone) {

@@ -1,32 +1,33 @@
 package depot.planner;
 
-import java.util.ArrayList;
-import java.util.BitSet;
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
-import java.util.concurrent.CancellationException;
-import depot.plan.Certificate;
 import depot.cut.Cut;
-import depot.search.schedule.GrowingRuns;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import depot.solver.partial.PartialCoverSearch;
+import depot.cut.VacatedSites;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
-import depot.geometry.Points;
 import depot.plan.Question;
-import depot.spatial.Rounding;
-import depot.search.schedule.Scheduler;
-import depot.spatial.Slack;
 import depot.search.Solution;
-import depot.geometry.Space;
-import depot.search.Tune;
-import depot.cut.VacatedSites;
+import depot.search.schedule.GrowingRuns;
+import depot.search.schedule.Scheduler;
+import depot.solver.partial.PartialCoverSearch;
+import depot.spatial.Rounding;
+import depot.spatial.Slack;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+
 /// Finds the smallest radius at which k sites cover enough, under [PartialCover].
 final class CoverRadiusStrategy implements PlanStrategy {
   private static final int FIRST_SITE_ROUNDS = 20;
   private static final int FIRST_BOUND_ROUNDS = 60;
   private static final int QUICK_BOUND_ROUNDS = 4;
+  private static final double BOUND_THREAD_SHARE = 0.67;
 
   /// With more sites, the bound has time for one run only.
   private static final int MAX_SITES_FOR_SEVERAL_RUNS = 100;
@@ -79,13 +80,18 @@ final class CoverRadiusStrategy implements PlanStrategy {
   public void search(Cut cut, double pinSeconds) {
     CoverCells on = startOn(cut);
     double reserve =
-        AUDITS_RESERVED * context.timer().charge("audit") + Math.min(pinSeconds, 0.1) + PUBLISHING_SHARE * Math.min(context.question().seconds(), Question.DEFAULT_SECONDS);
+        AUDITS_RESERVED * context.timer().charge("audit")
+            + Math.min(pinSeconds, 0.1)
+            + PUBLISHING_SHARE * Math.min(context.question().seconds(), Question.DEFAULT_SECONDS);
     double target = Math.max(OPTIMAL_FACTOR, context.question().factor() * (1 - Slack.CHECKABLE));
     try {
       context
           .scheduler(context.deadline().secondsLeft() - reserve)
           .until(() -> best.radius() <= target * bound.radius())
-          .runSideBySide(Tune.d("bshare", 0.67), sites -> { if (Tune.d("only",0) != 1) shrinkRadius(on, Tune.d("only",0) == 2 ? context.scheduler(context.deadline().secondsLeft()) : sites); }, proof -> { if (Tune.d("only",0) != 2) raiseBound(on.withRoomForArrivals(audit.rule()), Tune.d("only",0) == 1 ? context.scheduler(context.deadline().secondsLeft()) : proof); });
+          .runSideBySide(
+              BOUND_THREAD_SHARE,
+              sites -> shrinkRadius(on, sites),
+              proof -> raiseBound(on.withRoomForArrivals(audit.rule()), proof));
       requireBound(on);
     } finally {
       context.timer().charge("search");
@@ -104,7 +110,9 @@ final class CoverRadiusStrategy implements PlanStrategy {
 
   @Override
   public boolean meetsGuarantees(Plan plan) {
-    return plan.newSites().size() <= k && plan.lowerBound() <= plan.radius() && Double.isFinite(plan.factor());
+    return plan.newSites().size() <= k
+        && plan.lowerBound() <= plan.radius()
+        && Double.isFinite(plan.factor());
   }
 
   private SiteEvaluation evaluate(Cut cut, boolean mayRepair) {
@@ -121,7 +129,8 @@ final class CoverRadiusStrategy implements PlanStrategy {
       shrinkRadius(startOn(cut), context.scheduler(REPAIR_SECONDS / context.valuesOfK()));
       found = audit.exact(cut, best.sites(), best.radius());
     }
-    if (found.evaluation().radius() > 0 && bound.allowing(found.allowance().uncovered()).sites() <= k) {
+    if (found.evaluation().radius() > 0
+        && bound.allowing(found.allowance().uncovered()).sites() <= k) {
       Points audited = best.sites();
       requireBound(startOn(cut));
       found = best.sites().equals(audited) ? found : audit.exact(cut, best.sites(), best.radius());
@@ -135,16 +144,22 @@ final class CoverRadiusStrategy implements PlanStrategy {
     CoverCells on = CoverCells.coarsest(context, audit, cut).forSites(k + audit.fixed().size(), 1);
     Points given = startingSites(cut);
     Plan earlier = context.earlier();
-    BoxWeights before = bound.radius() == 0 && earlier != null ? BoxWeights.of(earlier.certificate()) : bound;
+    BoxWeights before =
+        bound.radius() == 0 && earlier != null ? BoxWeights.of(earlier.certificate()) : bound;
     context.timer().charge("summarise");
     PartialCoverSearch search = on.siteSearch();
     var again = new ArrayList<BoxWeights>();
-    Solution guess = context.untimedScheduler().compute(loop -> {
-      if (before.radius() > 0) {
-        on.withRoomForArrivals(audit.rule()).boundSearch(k, again::add).proveAgainForK(before, loop);
-      }
-      return search.resized(given, k, loop);
-    });
+    Solution guess =
+        context
+            .untimedScheduler()
+            .compute(loop -> {
+              if (before.radius() > 0) {
+                on.withRoomForArrivals(audit.rule())
+                    .boundSearch(k, again::add)
+                    .proveAgainForK(before, loop);
+              }
+              return search.resized(given, k, loop);
+            });
     context.timer().charge("solve");
     // Nothing changes until the last query has been answered, since an attempt may fail at any.
     best = on.audited(guess.sites(), guess.radius());
@@ -168,7 +183,8 @@ final class CoverRadiusStrategy implements PlanStrategy {
     if (earlier == null) {
       return Objects.requireNonNullElse(context.question().from(), Points.of(context.space()));
     }
-    BitSet gone = cut.descendsFrom(earlier.coverage()) ? new BitSet() : VacatedSites.of(earlier, cut);
+    BitSet gone =
+        cut.descendsFrom(earlier.coverage()) ? new BitSet() : VacatedSites.of(earlier, cut);
     gone.set(0, earlier.fixedSites());
     return CoverCells.without(earlier.sites(), gone);
   }
@@ -176,7 +192,8 @@ final class CoverRadiusStrategy implements PlanStrategy {
   private void shrinkRadius(CoverCells on, Scheduler scheduler) {
     PartialCoverSearch search = on.siteSearch();
     Scheduler untilZero = scheduler.until(() -> best.radius() == 0);
-    GrowingRuns.run(FIRST_SITE_ROUNDS, untilZero, rounds -> anneal(on, search, rounds, untilZero.share(1)));
+    GrowingRuns.run(
+        FIRST_SITE_ROUNDS, untilZero, rounds -> anneal(on, search, rounds, untilZero.share(1)));
   }
 
   private void anneal(CoverCells on, PartialCoverSearch search, int rounds, Scheduler scheduler) {
@@ -195,19 +212,27 @@ final class CoverRadiusStrategy implements PlanStrategy {
       GrowingRuns.run(
           k > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_BOUND_ROUNDS,
           scheduler,
-          rounds -> search.raiseRadius(
-              bound.radius() > 0 ? Math.max(bound.radius(), best.radius() / 2) : Math.min(first, best.radius()), () -> best.radius(), rounds, scheduler.share(1), loop));
+          rounds ->
+              search.raiseRadius(
+                  bound.radius() > 0
+                      ? Math.max(bound.radius(), best.radius() / 2)
+                      : Math.min(first, best.radius()),
+                  () -> best.radius(),
+                  rounds,
+                  scheduler.share(1),
+                  loop));
     });
   }
 
-  /// Goes on until some bound is proved or the radius is 0. One of the two can be had once the cells
-  /// are fine enough.
+  /// Goes on until some bound is proved or the radius is 0. One of the two can be had once the
+  /// cells are fine enough.
   private void requireBound(CoverCells start) {
     CoverCells on = start;
     for (int fineness = 1; lacksBound(); fineness *= 4) {
       if (fineness > MAX_FINENESS) {
         throw new UnanswerableException(
-            "no lower bound could be proved, since %s places hold almost exactly the weight to cover; change k or the cover a little".formatted(k));
+            "no lower bound could be proved, since %s places hold almost exactly the weight to cover; change k or the cover a little"
+                .formatted(k));
       }
       on = fineness == 1 ? on : on.forSites(k + audit.fixed().size(), fineness);
       proveQuickly(on);
@@ -222,7 +247,12 @@ final class CoverRadiusStrategy implements PlanStrategy {
     Scheduler untimed = context.untimedScheduler();
     untimed.runAbortably(loop -> {
       search.proveOutOfReach(loop);
-      search.raiseRadius(GREEDY_BOUND_SHARE * best.radius(), () -> best.radius(), QUICK_BOUND_ROUNDS, untimed, loop);
+      search.raiseRadius(
+          GREEDY_BOUND_SHARE * best.radius(),
+          () -> best.radius(),
+          QUICK_BOUND_ROUNDS,
+          untimed,
+          loop);
       if (lacksBound()) {
         Solution greedy = on.siteSearch().resized(Points.of(context.space()), k, loop);
         offer(on.audited(greedy.sites(), greedy.radius()), on);
@@ -238,12 +268,19 @@ final class CoverRadiusStrategy implements PlanStrategy {
   }
 
   private synchronized void offer(Solution audited, CoverCells on) {
-    if (Tune.LOG) System.err.println("audited " + audited.radius() + " at " + context.deadline().secondsElapsed());
     if (audited.radius() < (unchanged ? WARM_GAIN : 1) * best.radius()) {
       best = audited;
       unchanged = false;
       Space space = context.space();
-      context.handover().offer(new SearchDraft(on.cut().coverage(), audited.sites(), audited.radius(), Points.of(space), Certificate.none(space)));
+      context
+          .handover()
+          .offer(
+              new SearchDraft(
+                  on.cut().coverage(),
+                  audited.sites(),
+                  audited.radius(),
+                  Points.of(space),
+                  Certificate.none(space)));
       report();
     }
   }
@@ -256,6 +293,12 @@ final class CoverRadiusStrategy implements PlanStrategy {
   }
 
   private void report() {
-    context.progress().accept(new PlanProgress(context.deadline().secondsElapsed(), Rounding.radiusUp(best.radius()), bound.radius()));
+    context
+        .progress()
+        .accept(
+            new PlanProgress(
+                context.deadline().secondsElapsed(),
+                Rounding.radiusUp(best.radius()),
+                bound.radius()));
   }
 }

@@ -1,22 +1,22 @@
 package depot.planner;
 
-import java.util.ArrayList;
 import depot.bound.boxes.BoxWeights;
 import depot.cut.Cut;
 import depot.cut.DistanceQuantile;
-import depot.search.schedule.GrowingRuns;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import depot.search.schedule.ParallelLoop;
-import depot.solver.partial.PartialCoverSearch;
-import depot.plan.PlanProgress;
 import depot.geometry.Points;
+import depot.plan.PlanProgress;
 import depot.plan.Question;
-import depot.spatial.Rounding;
-import depot.search.schedule.Scheduler;
-import depot.spatial.Slack;
 import depot.search.Solution;
-import depot.search.Tune;
+import depot.search.schedule.GrowingRuns;
+import depot.search.schedule.ParallelLoop;
+import depot.search.schedule.Scheduler;
+import depot.solver.partial.PartialCoverSearch;
+import depot.spatial.Rounding;
+import depot.spatial.Slack;
+import java.util.ArrayList;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /// Finds the fewest new sites that cover enough within a radius, under [PartialCover], and proves a
 /// lower bound on their number.
 final class CoverSitesStrategy implements PlanStrategy {
@@ -55,7 +55,9 @@ final class CoverSitesStrategy implements PlanStrategy {
     context.timer().charge("solve");
     var _ = excess(on, best);
     double reserve =
-        AUDITS_RESERVED * context.timer().charge("audit") + Math.min(pinSeconds, 0.1) + PUBLISHING_SHARE * Math.min(context.question().seconds(), Question.DEFAULT_SECONDS);
+        AUDITS_RESERVED * context.timer().charge("audit")
+            + Math.min(pinSeconds, 0.1)
+            + PUBLISHING_SHARE * Math.min(context.question().seconds(), Question.DEFAULT_SECONDS);
     try {
       context
           .scheduler(context.deadline().secondsLeft() - reserve)
@@ -81,7 +83,10 @@ final class CoverSitesStrategy implements PlanStrategy {
     int least = leastSites(bound.allowing(found.allowance().uncovered()));
     return least == 0
         ? found.evaluation()
-        : found.evaluation().withCertificate(bound.certificate().withBound(0)).withLeastSites(least);
+        : found
+            .evaluation()
+            .withCertificate(bound.certificate().withBound(0))
+            .withLeastSites(least);
   }
 
   private CoverCells cellsOf(Cut cut) {
@@ -96,7 +101,9 @@ final class CoverSitesStrategy implements PlanStrategy {
     CoverCells on = coarse.forSites(sites.size() + audit.fixed().size(), 1);
     var again = new ArrayList<BoxWeights>();
     if (bound.sites() > 0) {
-      context.untimedScheduler().runAbortably(loop -> on.boundSearch(1, again::add).proveAgain(bound, loop));
+      context
+          .untimedScheduler()
+          .runAbortably(loop -> on.boundSearch(1, again::add).proveAgain(bound, loop));
     }
     best = sites;
     bound = BoxWeights.none(context.space());
@@ -107,24 +114,28 @@ final class CoverSitesStrategy implements PlanStrategy {
 
   /// Adds sites until an audit finds that they cover enough.
   private Optional<Points> completed(CoverCells start, Points given) {
-    return context.untimedScheduler().compute(loop -> {
-      CoverCells on = start;
-      Points sites = given;
-      for (int round = 0; round < MAX_COMPLETION_ROUNDS && sites.size() <= Question.MAX_SITES; round++) {
-        long excess = excess(on, sites);
-        if (excess <= 0) {
-          return Optional.of(sites);
-        }
-        int before = on.cells().size();
-        on = round == 0 ? on : on.finerBeyond(audit.fixed().concat(sites), radius, loop);
-        Points more = on.siteSearch().additions(sites, excess, radius, loop);
-        if (round > 0 && more.isEmpty() && on.cells().size() == before) {
-          break;
-        }
-        sites = sites.concat(more);
-      }
-      return Optional.empty();
-    });
+    return context
+        .untimedScheduler()
+        .compute(loop -> {
+          CoverCells on = start;
+          Points sites = given;
+          for (int round = 0;
+              round < MAX_COMPLETION_ROUNDS && sites.size() <= Question.MAX_SITES;
+              round++) {
+            long excess = excess(on, sites);
+            if (excess <= 0) {
+              return Optional.of(sites);
+            }
+            int before = on.cells().size();
+            on = round == 0 ? on : on.finerBeyond(audit.fixed().concat(sites), radius, loop);
+            Points more = on.siteSearch().additions(sites, excess, radius, loop);
+            if (round > 0 && more.isEmpty() && on.cells().size() == before) {
+              break;
+            }
+            sites = sites.concat(more);
+          }
+          return Optional.empty();
+        });
   }
 
   /// How much more weight lies beyond the radius than may.
@@ -132,7 +143,8 @@ final class CoverSitesStrategy implements PlanStrategy {
     Points all = audit.fixed().concat(sites);
     return all.isEmpty()
         ? on.allowance().needed()
-        : DistanceQuantile.beyond(on.cut(), all, radius).weightBeyond() - on.allowance().uncovered();
+        : DistanceQuantile.beyond(on.cut(), all, radius).weightBeyond()
+            - on.allowance().uncovered();
   }
 
   private UnanswerableException unreachable() {
@@ -161,12 +173,23 @@ final class CoverSitesStrategy implements PlanStrategy {
     }
 
     void next(int rounds) {
-      double suggested = Math.ceil(last.sites().size() * StrictMath.pow(last.radius() / radius, SITES_EXPONENT));
-      int count = Math.max(1, Math.min(best.size() - 1, Math.max((int) suggested, Math.max(leastSites(bound), best.size() / 2))));
+      double suggested =
+          Math.ceil(last.sites().size() * StrictMath.pow(last.radius() / radius, SITES_EXPONENT));
+      int count =
+          Math.max(
+              1,
+              Math.min(
+                  best.size() - 1,
+                  Math.max((int) suggested, Math.max(leastSites(bound), best.size() / 2))));
       Solution start = scheduler.compute(loop -> search.resized(last.sites(), count, loop));
-      Solution guess = search.anneal(new Solution(start.sites(), radius), count, warm, rounds, scheduler.share(RUN_TIME_SHARE));
+      Solution guess =
+          search.anneal(
+              new Solution(start.sites(), radius),
+              count,
+              warm,
+              rounds,
+              scheduler.share(RUN_TIME_SHARE));
       last = on.audited(guess.sites(), guess.radius());
-      if (Tune.LOG) System.err.println("audited " + count + " " + last.radius() + " best " + best.size() + " at " + context.deadline().secondsElapsed());
       warm = rounds == GrowingRuns.UNLIMITED;
       if (last.radius() <= radius) {
         offer(last.sites());
@@ -178,11 +201,15 @@ final class CoverSitesStrategy implements PlanStrategy {
 
   private void raiseBound(CoverCells on, Scheduler scheduler) {
     scheduler.runAbortably(loop ->
-        GrowingRuns.run(FIRST_BOUND_ROUNDS, scheduler, rounds -> raiseBound(on, rounds, scheduler.share(1), loop)));
+        GrowingRuns.run(
+            FIRST_BOUND_ROUNDS,
+            scheduler,
+            rounds -> raiseBound(on, rounds, scheduler.share(1), loop)));
   }
 
   private void raiseBound(CoverCells on, int rounds, Scheduler scheduler, ParallelLoop loop) {
-    on.boundSearch(Math.max(1, best.size()), this::offer).raiseSites(radius * (1 + Slack.CHECKABLE), rounds, scheduler, loop);
+    on.boundSearch(Math.max(1, best.size()), this::offer)
+        .raiseSites(radius * (1 + Slack.CHECKABLE), rounds, scheduler, loop);
   }
 
   private void requireBound(CoverCells on) {
@@ -211,6 +238,10 @@ final class CoverSitesStrategy implements PlanStrategy {
   }
 
   private void report() {
-    context.progress().accept(new PlanProgress(context.deadline().secondsElapsed(), radius, 0, best.size(), leastSites(bound)));
+    context
+        .progress()
+        .accept(
+            new PlanProgress(
+                context.deadline().secondsElapsed(), radius, 0, best.size(), leastSites(bound)));
   }
 }

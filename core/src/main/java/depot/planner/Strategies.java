@@ -1,10 +1,10 @@
 package depot.planner;
 
-import depot.plan.PartialCover;
 import depot.geometry.Points;
 import depot.plan.Certificate;
 import depot.plan.Goal;
 import depot.plan.NearestSite;
+import depot.plan.PartialCover;
 import depot.plan.Question;
 import depot.plan.ServiceRule;
 import depot.plan.ShorterTrips;
@@ -30,7 +30,7 @@ final class Strategies {
       strategy =
           switch (rule) {
             case NearestSite _ -> strategy;
-case PartialCover cover -> covering(context, new CoverAudit(cover, context.fixed()));
+            case PartialCover cover -> covering(context, new CoverAudit(cover, context.fixed()));
             // Every search for k sites ends by shortening trips, and reads its share there.
             case ShorterTrips _ -> strategy;
           };
@@ -42,7 +42,9 @@ case PartialCover cover -> covering(context, new CoverAudit(cover, context.fixed
     return switch (context.question().goal()) {
       case Goal.MinRadius _ -> new CoverRadiusStrategy(context, audit);
       case Goal.MinSites _ -> new CoverSitesStrategy(context, audit);
-      case Goal.Score _ -> cut -> audit.exact(cut, Points.of(context.space()), Double.POSITIVE_INFINITY).evaluation();
+      case Goal.Score _ ->
+          cut ->
+              audit.exact(cut, Points.of(context.space()), Double.POSITIVE_INFINITY).evaluation();
     };
   }
 

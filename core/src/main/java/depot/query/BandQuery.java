@@ -1,11 +1,12 @@
 package depot.query;
 
-import java.util.ArrayList;
 import depot.audit.BandAudit;
-import java.nio.ByteBuffer;
 import depot.audit.DistanceBins;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+
 /// Asks for a [BandAudit].
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 public record BandQuery(BandAudit audit) implements PartitionQuery<DistanceBins> {
@@ -47,7 +48,8 @@ public record BandQuery(BandAudit audit) implements PartitionQuery<DistanceBins>
   static BandQuery decode(ByteBuffer bytes, Space space) {
     double low = bytes.getDouble();
     double high = bytes.getDouble();
-    return new BandQuery(new BandAudit(QueryFields.points(bytes, space, bytes.remaining()), low, high));
+    return new BandQuery(
+        new BandAudit(QueryFields.points(bytes, space, bytes.remaining()), low, high));
   }
 
   /// `(key:4 drops:8 weight:8 least:8 greatest:8)*`
@@ -71,11 +73,21 @@ public record BandQuery(BandAudit audit) implements PartitionQuery<DistanceBins>
     for (int last = -1; bytes.hasRemaining(); last = bins.getLast().key()) {
       var bin =
           new DistanceBins.Bin(
-              bytes.getInt(), bytes.getLong(), bytes.getLong(), bytes.getDouble(), bytes.getDouble());
+              bytes.getInt(),
+              bytes.getLong(),
+              bytes.getLong(),
+              bytes.getDouble(),
+              bytes.getDouble());
       boolean inBand =
-          audit.low() <= bin.least() && bin.least() <= bin.greatest() && bin.greatest() <= audit.high();
+          audit.low() <= bin.least()
+              && bin.least() <= bin.greatest()
+              && bin.greatest() <= audit.high();
       QueryFields.require(
-          bin.key() > last && bin.key() < keys() && bin.drops() > 0 && bin.weight() > 0 && (inBand || bin.isBeyond()),
+          bin.key() > last
+              && bin.key() < keys()
+              && bin.drops() > 0
+              && bin.weight() > 0
+              && (inBand || bin.isBeyond()),
           "bin %s after bin %s",
           bin.key(),
           last);

@@ -1,9 +1,10 @@
 package depot.query;
 
-import java.nio.ByteBuffer;
-import depot.spatial.CellBoxes;
 import depot.geometry.Points;
 import depot.index.Segment;
+import depot.spatial.CellBoxes;
+import java.nio.ByteBuffer;
+
 /// A query about the drops in some boxes, whose result is [CellBoxes] inside those.
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 interface BoxQuery extends PartitionQuery<CellBoxes> {
@@ -29,7 +30,10 @@ interface BoxQuery extends PartitionQuery<CellBoxes> {
 
   @Override
   default CellBoxes answer(PartitionSnapshot snapshot) {
-    return snapshot.segments().stream().map(this::answer).reduce(this::combine).orElseGet(this::emptyResult);
+    return snapshot.segments().stream()
+        .map(this::answer)
+        .reduce(this::combine)
+        .orElseGet(this::emptyResult);
   }
 
   @Override
@@ -82,7 +86,8 @@ interface BoxQuery extends PartitionQuery<CellBoxes> {
       if (weights[corner / 2] <= 0
           || parent < 0
           || parent >= corners().size() / 2
-          || !CellBoxes.holds(corners().coordinates(), parent, found.coordinates(), found.offset(corner))) {
+          || !CellBoxes.holds(
+              corners().coordinates(), parent, found.coordinates(), found.offset(corner))) {
         throw new IllegalArgumentException(
             "box %s of %s is empty, or outside its parent".formatted(corner / 2, size));
       }

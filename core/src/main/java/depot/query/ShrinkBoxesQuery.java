@@ -1,12 +1,13 @@
 package depot.query;
 
-import java.util.Arrays;
 import depot.coreset.BoxShrinker;
-import java.nio.ByteBuffer;
-import depot.spatial.CellBoxes;
 import depot.geometry.Points;
-import depot.index.Segment;
 import depot.geometry.Space;
+import depot.index.Segment;
+import depot.spatial.CellBoxes;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
 /// Asks for a small part of each of some boxes that holds a wanted weight. See [BoxShrinker].
 ///
 /// @param wanted for each box, in thousandths
@@ -50,6 +51,7 @@ public record ShrinkBoxesQuery(Points corners, long[] wanted) implements BoxQuer
   static ShrinkBoxesQuery decode(ByteBuffer bytes, Space space) {
     var wanted = new long[bytes.remaining() / (Long.BYTES + BOX_BYTES)];
     Arrays.setAll(wanted, _ -> bytes.getLong());
-    return new ShrinkBoxesQuery(QueryFields.points(bytes, space, wanted.length * BOX_BYTES), wanted);
+    return new ShrinkBoxesQuery(
+        QueryFields.points(bytes, space, wanted.length * BOX_BYTES), wanted);
   }
 }

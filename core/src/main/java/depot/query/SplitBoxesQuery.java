@@ -1,12 +1,13 @@
 package depot.query;
 
 import depot.coreset.BoxSplitter;
-import java.nio.ByteBuffer;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.Segment;
 import depot.spatial.CellBoxes;
 import depot.spatial.NestedGrid;
-import depot.geometry.Points;
-import depot.index.Segment;
-import depot.geometry.Space;
+import java.nio.ByteBuffer;
+
 /// Asks for the drops in each of some boxes, as counted cells. See [BoxSplitter].
 ///
 /// @param halvings how often to halve the smallest cell around each box. With 0, the box is only
@@ -63,7 +64,8 @@ public record SplitBoxesQuery(Points corners, byte[] halvings) implements BoxQue
   static SplitBoxesQuery decode(ByteBuffer bytes, Space space) {
     var halvings = new byte[bytes.remaining() / (1 + BOX_BYTES)];
     bytes.get(halvings);
-    return new SplitBoxesQuery(QueryFields.points(bytes, space, halvings.length * BOX_BYTES), halvings);
+    return new SplitBoxesQuery(
+        QueryFields.points(bytes, space, halvings.length * BOX_BYTES), halvings);
   }
 
   private int level(int box) {

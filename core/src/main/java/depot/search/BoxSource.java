@@ -1,6 +1,7 @@
 package depot.search;
 
 import depot.spatial.CellBoxes;
+
 /// Tells a search more about the drops in some boxes, all on one cut.
 public interface BoxSource {
   /// The occupied parts of each box, after its cell is halved so many times.

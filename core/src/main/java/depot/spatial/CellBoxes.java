@@ -1,10 +1,11 @@
 package depot.spatial;
 
+import depot.geometry.Points;
+import depot.geometry.Space;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import depot.geometry.Points;
-import depot.geometry.Space;
+
 /// Counted cells of mixed sizes, on the plane or the sphere: tight boxes around drops, each with
 /// their weight. They lie in disjoint cells of the [NestedGrid], and are in Z-order.
 ///

@@ -1,23 +1,25 @@
 package depot.verify;
 
-import java.util.Arrays;
-import java.math.BigInteger;
+import depot.geometry.Points;
+import depot.geometry.Weights;
 import depot.plan.Certificate;
-import java.util.stream.IntStream;
+import depot.plan.Plan;
+import depot.plan.RowBoxes;
+import depot.plan.Siting;
+import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import depot.plan.Plan;
-import depot.geometry.Points;
-import depot.plan.RowBoxes;
-import depot.plan.Siting;
-import depot.geometry.Weights;
-/// Decides whether a certificate of boxes proves its claim, where drops of weight z may be left out.
+import java.util.stream.IntStream;
+
+/// Decides whether a certificate of boxes proves its claim, where drops of weight z may be left
+/// out.
 ///
-/// Suppose that k open balls of the claimed radius leave out at most z. A box that none of them touches
-/// is left out whole, so the demands of those boxes add up to at most z. The other boxes then keep at
-/// least a weight that follows from the fractional knapsack. If every ball touches less than a k-th
-/// of that, there are no such balls.
+/// Suppose that k open balls of the claimed radius leave out at most z. A box that none of them
+/// touches is left out whole, so the demands of those boxes add up to at most z. The other boxes
+/// then keep at least a weight that follows from the fractional knapsack. If every ball touches
+/// less than a k-th of that, there are no such balls.
 final class BoxCertificateCheck {
   private final Plan plan;
   private final Certificate claim;
@@ -40,20 +42,29 @@ final class BoxCertificateCheck {
 
   /// @param allowed z, in thousandths
   void report(long allowed, VerificationErrors errors) {
-    objection(allowed).ifPresent(reason -> errors.require(false, "the bound %s is not proved: %s", claim.lowerBound(), reason));
+    objection(allowed)
+        .ifPresent(reason ->
+            errors.require(false, "the bound %s is not proved: %s", claim.lowerBound(), reason));
   }
 
   private Optional<String> objection(long allowed) {
     Points rows = claim.rows();
-    if (rows.size() != boxes.demands().length || rows.space() != plan.space() || plan.space().axes() != 2
-        || !claim.discs().isEmpty() || claim.centres() != Certificate.Centres.ANYWHERE) {
-      return Optional.of("a cover needs a certificate of boxes alone, in the plan's space, for centres anywhere");
+    if (rows.size() != boxes.demands().length
+        || rows.space() != plan.space()
+        || plan.space().axes() != 2
+        || !claim.discs().isEmpty()
+        || claim.centres() != Certificate.Centres.ANYWHERE) {
+      return Optional.of(
+          "a cover needs a certificate of boxes alone, in the plan's space, for centres anywhere");
     }
     for (int row = 0; row < rows.size(); row++) {
       if (demands.seen(row) < boxes.demands()[row]) {
         return Optional.of(
             "the drops in the box of %s weigh %s, not %s"
-                .formatted(CertificateCheck.nameRow(rows, row), Weights.decimal(demands.seen(row)), Weights.decimal(boxes.demands()[row])));
+                .formatted(
+                    CertificateCheck.nameRow(rows, row),
+                    Weights.decimal(demands.seen(row)),
+                    Weights.decimal(boxes.demands()[row])));
       }
     }
     if (claim.lowerBound() == 0) {
@@ -71,7 +82,9 @@ final class BoxCertificateCheck {
     }
     var balls = new TouchedBoxes(rows, boxes.highs(), claim.weights(), claim.lowerBound());
     Optional<String> served =
-        balls.heavyCentreAmong(plan.question().fixedIn(plan.space()), 0).map("the fixed depot at %s is nearer than that to a box"::formatted);
+        balls
+            .heavyCentreAmong(plan.question().fixedIn(plan.space()), 0)
+            .map("the fixed depot at %s is nearer than that to a box"::formatted);
     if (served.isPresent() || k <= 0) {
       return served;
     }
@@ -79,11 +92,13 @@ final class BoxCertificateCheck {
     return (plan.question().siting() instanceof Siting.Among among
             ? balls.heavyCentreAmong(among.candidates(), limit)
             : balls.heavyCentreAnywhere(limit))
-        .map(centre -> "a ball of that radius at %s touches boxes that weigh at least %s / %s".formatted(centre, kept, k));
+        .map(centre ->
+            "a ball of that radius at %s touches boxes that weigh at least %s / %s"
+                .formatted(centre, kept, k));
   }
 
-  /// No less than the weight of any boxes whose demands add up to at most z. Such a sum is a multiple
-  /// of the demands' greatest common divisor.
+  /// No less than the weight of any boxes whose demands add up to at most z. Such a sum is a
+  /// multiple of the demands' greatest common divisor.
   private long mostLeftOut(long allowed) {
     long[] demand = boxes.demands();
     long[] weight = claim.weights();
@@ -91,14 +106,21 @@ final class BoxCertificateCheck {
         IntStream.range(0, demand.length)
             .filter(row -> demand[row] <= allowed)
             .boxed()
-            .sorted((a, b) -> product(weight[b], demand[a]).compareTo(product(weight[a], demand[b])))
+            .sorted(
+                (a, b) -> product(weight[b], demand[a]).compareTo(product(weight[a], demand[b])))
             .toList();
-    long divisor = dearestFirst.stream().map(row -> BigInteger.valueOf(demand[row])).reduce(BigInteger::gcd).orElse(BigInteger.ONE).longValue();
+    long divisor =
+        dearestFirst.stream()
+            .map(row -> BigInteger.valueOf(demand[row]))
+            .reduce(BigInteger::gcd)
+            .orElse(BigInteger.ONE)
+            .longValue();
     long room = allowed - allowed % divisor;
     long lost = 0;
     for (int row : dearestFirst) {
       if (demand[row] > room) {
-        return lost + product(weight[row], room).divide(BigInteger.valueOf(demand[row])).longValue();
+        return lost
+            + product(weight[row], room).divide(BigInteger.valueOf(demand[row])).longValue();
       }
       room -= demand[row];
       lost += weight[row];

@@ -1,16 +1,24 @@
 package depot.verify;
 
+import depot.geometry.Points;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.Comparator;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import depot.geometry.Points;
-/// Adds up the weight of the drops in each of some closed boxes of two axes. A drop counts for one box
-/// only, so boxes that overlap gain nothing. Safe for any number of threads.
+
+/// Adds up the weight of the drops in each of some closed boxes of two axes. A drop counts for one
+/// box only, so boxes that overlap gain nothing. Safe for any number of threads.
 final class BoxDemands {
   /// The box around some boxes: either the one numbered `box`, or those of two children.
-  private record Node(double low0, double low1, double high0, double high1, int box, @Nullable Node left, @Nullable Node right) {}
+  private record Node(
+      double low0,
+      double low1,
+      double high0,
+      double high1,
+      int box,
+      @Nullable Node left,
+      @Nullable Node right) {}
 
   private final Points lows;
   private final Points highs;
@@ -40,7 +48,11 @@ final class BoxDemands {
   }
 
   private static int find(@Nullable Node node, double first, double second) {
-    if (node == null || first < node.low0 || first > node.high0 || second < node.low1 || second > node.high1) {
+    if (node == null
+        || first < node.low0
+        || first > node.high0
+        || second < node.low1
+        || second > node.high1) {
       return -1;
     }
     int box = node.left == null ? node.box : find(node.left, first, second);
@@ -50,13 +62,25 @@ final class BoxDemands {
   private Node build(Integer[] order, int from, int to, int axis) {
     if (to - from == 1) {
       int box = order[from];
-      return new Node(lows.coordinate(box, 0), lows.coordinate(box, 1), highs.coordinate(box, 0), highs.coordinate(box, 1), box, null, null);
+      return new Node(
+          lows.coordinate(box, 0),
+          lows.coordinate(box, 1),
+          highs.coordinate(box, 0),
+          highs.coordinate(box, 1),
+          box,
+          null,
+          null);
     }
     Arrays.sort(order, from, to, Comparator.comparingDouble(box -> lows.coordinate(box, axis)));
     Node left = build(order, from, (from + to) >>> 1, 1 - axis);
     Node right = build(order, (from + to) >>> 1, to, 1 - axis);
     return new Node(
-        Math.min(left.low0, right.low0), Math.min(left.low1, right.low1),
-        Math.max(left.high0, right.high0), Math.max(left.high1, right.high1), -1, left, right);
+        Math.min(left.low0, right.low0),
+        Math.min(left.low1, right.low1),
+        Math.max(left.high0, right.high0),
+        Math.max(left.high1, right.high1),
+        -1,
+        left,
+        right);
   }
 }

@@ -139,8 +139,10 @@ public final class CertificateCheck {
     } catch (ArithmeticException e) {
       return "the certificate's weights add up to more than " + Long.MAX_VALUE;
     }
-    if (certificate.boxes() != null) { return "its rows are boxes, but the question has no cover"; }
-boolean atDrops = certificate.centres() == Certificate.Centres.DROPS;
+    if (certificate.boxes() != null) {
+      return "its rows are boxes, but the question has no cover";
+    }
+    boolean atDrops = certificate.centres() == Certificate.Centres.DROPS;
     if (atDrops && !(siting instanceof Siting.AtDrops)) {
       return "only centres at drops are counted, but the sites need not be drops";
     }

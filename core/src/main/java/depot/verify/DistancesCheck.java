@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /// Checks that the mean distance and its percentiles are within their stated errors, by counting
 /// the drops below each end of those intervals. Safe for any number of threads.
 final class DistancesCheck {
-  /// Of the radius, for rounding.
+  /// Of the greatest distance, for rounding.
   private static final double TOLERANCE = 1e-6;
 
   private static final int MIN_MEAN_SAMPLE = 8_192;
@@ -25,7 +25,8 @@ final class DistancesCheck {
   DistancesCheck(Plan plan) {
     Plan.SiteStatistics statistics = plan.statistics();
     stated = statistics == null ? null : statistics.distances();
-    tolerance = Math.max(TOLERANCE * plan.radius(), Double.MIN_VALUE);
+    double farthest = statistics == null ? 0 : DoubleStream.of(statistics.radii()).max().orElse(0);
+    tolerance = Math.max(TOLERANCE * farthest, Double.MIN_VALUE);
     ends =
         stated == null
             ? new double[0]

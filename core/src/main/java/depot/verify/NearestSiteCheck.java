@@ -39,10 +39,15 @@ final class NearestSiteCheck implements RuleCheck {
   }
 
   @Override
-  public void accept(DropsInScope drops) { accept(drops, (_, _, _) -> {}); }
+  public void accept(DropsInScope drops) {
+    accept(drops, (_, _, _) -> {});
+  }
 
-  /// Gets each place's nearest sites, of which there are several in a tie, and its distance from them.
-  interface Listener { void measured(int place, int[] sites, double distance); }
+  /// Gets each place's nearest sites, of which there are several in a tie, and its distance from
+  /// them.
+  interface Listener {
+    void measured(int place, int[] sites, double distance);
+  }
 
   void accept(DropsInScope drops, Listener listener) {
     Points places = drops.places();
@@ -55,7 +60,7 @@ final class NearestSiteCheck implements RuleCheck {
       int[] nearest = search.nearest(place, -1);
       toSite[place] = minDistance(places, place, nearest);
       listener.measured(place, nearest, toSite[place]);
-counter.add(nearest, toSite[place], counts[place], drops.weights()[place]);
+      counter.add(nearest, toSite[place], counts[place], drops.weights()[place]);
     }
     distances.add(toSite, counts);
     idleCounters.add(counter);
@@ -102,10 +107,13 @@ counter.add(nearest, toSite[place], counts[place], drops.weights()[place]);
 
   @Override
   public void report(VerificationErrors errors) {
-    checkRadius(radius(), errors); reportStatistics(plan.radius(), errors); }
+    checkRadius(radius(), errors);
+    reportStatistics(plan.radius(), errors);
+  }
 
-/// @param farthest the distance at which the plan's farthest drop must be
-void reportStatistics(double farthest, VerificationErrors errors) { Map<List<Integer>, NearestSiteCounts.Group> groups = groups();
+  /// @param farthest the distance at which the plan's farthest drop must be
+  void reportStatistics(double farthest, VerificationErrors errors) {
+    Map<List<Integer>, NearestSiteCounts.Group> groups = groups();
     Plan.SiteStatistics statistics = plan.statistics();
     if (statistics != null && !plan.sites().isEmpty()) {
       errors.require(
@@ -154,7 +162,8 @@ void reportStatistics(double farthest, VerificationErrors errors) { Map<List<Int
         radius);
   }
 
-  private void checkFarthestDrop(Plan.SiteStatistics statistics, double farthest, VerificationErrors errors) {
+  private void checkFarthestDrop(
+      Plan.SiteStatistics statistics, double farthest, VerificationErrors errors) {
     Points drop = Points.of(plan.space(), statistics.farthestDrop());
     errors.require(
         farthestDrop.unmatched().findAny().isEmpty(),

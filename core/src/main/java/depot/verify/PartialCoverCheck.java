@@ -1,16 +1,17 @@
 package depot.verify;
 
-import java.util.Arrays;
-import java.math.BigDecimal;
-import java.util.HashMap;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.Map;
+import depot.geometry.Weights;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
+import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
-import depot.geometry.Weights;
+
 /// Checks a plan under [PartialCover]: that its radius is the least that leaves out no more than is
 /// allowed, what it says lies beyond, its sites' statistics, and its certificate of boxes.
 final class PartialCoverCheck implements RuleCheck {
@@ -19,8 +20,8 @@ final class PartialCoverCheck implements RuleCheck {
   private final NearestSiteCheck nearest;
   private final BoxCertificateCheck certificate;
 
-  /// The drops beyond the radius. Those within rounding of it may also go to one more site, after the
-  /// last, which stands for being covered.
+  /// The drops beyond the radius. Those within rounding of it may also go to one more site, after
+  /// the last, which stands for being covered.
   private final NearestSiteCounts beyond;
 
   private final LongAdder total = new LongAdder();
@@ -42,11 +43,13 @@ final class PartialCoverCheck implements RuleCheck {
   public void accept(DropsInScope drops) {
     total.add(Arrays.stream(drops.weights()).sum());
     certificate.accept(drops);
-    nearest.accept(drops, (place, sites, distance) -> {
-      if (VerificationErrors.isAtMostRoundedUp(plan.radius(), distance)) {
-        addFar(sites, distance, drops.counts()[place], drops.weights()[place]);
-      }
-    });
+    nearest.accept(
+        drops,
+        (place, sites, distance) -> {
+          if (VerificationErrors.isAtMostRoundedUp(plan.radius(), distance)) {
+            addFar(sites, distance, drops.counts()[place], drops.weights()[place]);
+          }
+        });
   }
 
   private synchronized void addFar(int[] sites, double distance, long count, long weight) {
@@ -76,7 +79,11 @@ final class PartialCoverCheck implements RuleCheck {
   @Override
   public synchronized void report(VerificationErrors errors) {
     long needed =
-        BigDecimal.valueOf(rule.share()).multiply(new BigDecimal(total.sum())).setScale(0, RoundingMode.CEILING).longValueExact() - rule.leaveOut();
+        BigDecimal.valueOf(rule.share())
+                .multiply(new BigDecimal(total.sum()))
+                .setScale(0, RoundingMode.CEILING)
+                .longValueExact()
+            - rule.leaveOut();
     long allowed = total.sum() - needed;
     var groups = new HashMap<List<Integer>, NearestSiteCounts.Group>();
     beyond.addTo(groups);
@@ -88,11 +95,14 @@ final class PartialCoverCheck implements RuleCheck {
     errors.require(
         surelyBeyond <= allowed && plan.radius() >= 0,
         "drops that weigh %s are beyond the radius %s, but only %s may be",
-        Weights.decimal(surelyBeyond), plan.radius(), Weights.decimal(allowed));
+        Weights.decimal(surelyBeyond),
+        plan.radius(),
+        Weights.decimal(allowed));
     errors.require(
         plan.radius() == 0 || atOrBeyond.sum() > allowed,
         "the radius is %s, but a shorter one leaves out no more than the allowed weight of %s",
-        plan.radius(), Weights.decimal(allowed));
+        plan.radius(),
+        Weights.decimal(allowed));
     errors.require(plan.statistics() != null, "the plan has no figures for its sites");
     nearest.reportStatistics(nearest.radius(), errors);
     plan.details(PartialCover.Outcome.class)
@@ -102,16 +112,29 @@ final class PartialCoverCheck implements RuleCheck {
     certificate.report(allowed, errors);
   }
 
-  private void checkOutcome(PartialCover.Outcome stated, Map<List<Integer>, NearestSiteCounts.Group> groups, VerificationErrors errors) {
-    errors.require(!stated.factorGuaranteed(), "the plan says that a factor was guaranteed, but none is under a cover");
+  private void checkOutcome(
+      PartialCover.Outcome stated,
+      Map<List<Integer>, NearestSiteCounts.Group> groups,
+      VerificationErrors errors) {
+    errors.require(
+        !stated.factorGuaranteed(),
+        "the plan says that a factor was guaranteed, but none is under a cover");
     var drops = new long[plan.sites().size() + 1];
     var weights = new long[drops.length];
     long previous = Long.MAX_VALUE;
     for (PartialCover.NearSite near : stated.beyond().sites()) {
       int site = near.site();
       long weight = thousandths(near.weight());
-      if (site < 0 || site >= plan.sites().size() || drops[site] > 0 || near.drops() <= 0 || weight < near.drops() || weight > previous) {
-        errors.require(false, "what lies beyond the radius near site %s is impossible, repeated or out of order", site);
+      if (site < 0
+          || site >= plan.sites().size()
+          || drops[site] > 0
+          || near.drops() <= 0
+          || weight < near.drops()
+          || weight > previous) {
+        errors.require(
+            false,
+            "what lies beyond the radius near site %s is impossible, repeated or out of order",
+            site);
         return;
       }
       drops[site] = near.drops();
@@ -123,20 +146,29 @@ final class PartialCoverCheck implements RuleCheck {
         "the drops beyond the radius do not number %s, or are not nearest to the sites that the plan names",
         stated.beyond().drops());
     errors.require(
-        isADivision(weights, thousandths(stated.beyond().weight()), groups, NearestSiteCounts.Group::weight),
+        isADivision(
+            weights,
+            thousandths(stated.beyond().weight()),
+            groups,
+            NearestSiteCounts.Group::weight),
         "the drops beyond the radius do not weigh %s, or are not nearest to the sites that the plan names",
         stated.beyond().weight());
   }
 
   /// Whether some way of breaking the ties gives each site its stated amount, and those their sum.
-  private static boolean isADivision(long[] bySite, long sum, Map<List<Integer>, NearestSiteCounts.Group> groups, ToLongFunction<NearestSiteCounts.Group> amount) {
+  private static boolean isADivision(
+      long[] bySite,
+      long sum,
+      Map<List<Integer>, NearestSiteCounts.Group> groups,
+      ToLongFunction<NearestSiteCounts.Group> amount) {
     long seen = groups.values().stream().mapToLong(amount).sum();
     if (sum > seen || !SiteStatisticsCheck.addUpTo(bySite, sum)) {
       return false;
     }
     bySite[bySite.length - 1] = seen - sum;
     var assignment = new TieAssignment(bySite);
-    return groups.entrySet().stream().allMatch(group -> assignment.place(group.getKey(), amount.applyAsLong(group.getValue())));
+    return groups.entrySet().stream()
+        .allMatch(group -> assignment.place(group.getKey(), amount.applyAsLong(group.getValue())));
   }
 
   /// Negative if it is no weight.

@@ -1,8 +1,8 @@
 package depot.verify;
 
-import depot.plan.PartialCover;
 import depot.geometry.Points;
 import depot.plan.Certificate;
+import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Siting;
@@ -65,10 +65,14 @@ record QuestionConformanceCheck(Plan plan) {
 
   private void checkFactor(VerificationErrors errors) {
     Question question = plan.question();
-    if (question.rules().find(PartialCover.class).isPresent()) { 
-errors.require(plan.radius() == 0 || plan.lowerBound() > 0, "the radius %s has no lower bound", plan.radius());
-return; }
-double guarantee = (question.siting() instanceof Siting.Among ? 3 : 2) + question.epsilon();
+    if (question.rules().find(PartialCover.class).isPresent()) {
+      errors.require(
+          plan.radius() == 0 || plan.lowerBound() > 0,
+          "the radius %s has no lower bound",
+          plan.radius());
+      return;
+    }
+    double guarantee = (question.siting() instanceof Siting.Among ? 3 : 2) + question.epsilon();
     errors.require(
         plan.radius() <= guarantee * plan.lowerBound() * (1 + ReferenceGeometry.RELATIVE_ERROR),
         "the factor %s is above the guaranteed %s",

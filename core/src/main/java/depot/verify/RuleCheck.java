@@ -1,8 +1,8 @@
 package depot.verify;
 
-import depot.plan.PartialCover;
 import depot.geometry.Points;
 import depot.plan.NearestSite;
+import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.ServiceRule;
 import depot.plan.ShorterTrips;
@@ -37,7 +37,7 @@ interface RuleCheck {
     return switch (rule) {
       case NearestSite _ -> new NearestSiteCheck(plan);
       case PartialCover cover -> new PartialCoverCheck(cover, plan);
-case ShorterTrips _ -> new NoClaim();
+      case ShorterTrips _ -> new NoClaim();
     };
   }
 
@@ -54,7 +54,9 @@ case ShorterTrips _ -> new NoClaim();
   void report(VerificationErrors errors);
 
   /// Whether it checks the plan's certificate, in place of [CertificateCheck].
-  default boolean ownsCertificate() { return false; }
+  default boolean ownsCertificate() {
+    return false;
+  }
 
   /// The radius that it measured, if its rule defines one; otherwise 0.
   default double radius() {

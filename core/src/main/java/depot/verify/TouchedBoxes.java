@@ -1,16 +1,17 @@
 package depot.verify;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-/// Looks for a ball that touches boxes of too great a weight. A box counts as touched if the chord from
-/// the centre to its middle is shorter than the ball's chord plus the box's reach, which is the chord
-/// from its middle to its farthest corner. Rounding only ever makes more boxes count.
+import org.jspecify.annotations.Nullable;
+
+/// Looks for a ball that touches boxes of too great a weight. A box counts as touched if the chord
+/// from the centre to its middle is shorter than the ball's chord plus the box's reach, which is
+/// the chord from its middle to its farthest corner. Rounding only ever makes more boxes count.
 final class TouchedBoxes {
   private static final int STRIDE = ReferenceGeometry.STRIDE;
   private static final double MIN_REGION_PER_RADIUS = 1e-9;
@@ -33,12 +34,19 @@ final class TouchedBoxes {
     this.geometry = new ReferenceGeometry(space);
     this.corners = lows.concat(highs);
     this.weights = weights;
-    this.chord = geometry.chord(Math.clamp(radius, ReferenceGeometry.MIN_LENGTH, ReferenceGeometry.MAX_LENGTH));
+    this.chord =
+        geometry.chord(
+            Math.clamp(radius, ReferenceGeometry.MIN_LENGTH, ReferenceGeometry.MAX_LENGTH));
     var centres = new double[lows.coordinates().length];
     Arrays.setAll(centres, at -> (lows.coordinates()[at] + highs.coordinates()[at]) / 2);
     middles = geometry.vectors(new Points(space, centres));
     ranges = new double[weights.length];
-    Arrays.setAll(ranges, box -> (chord + reach(lows.at(box), highs.at(box), box)) * (1 + ReferenceGeometry.RELATIVE_ERROR) + 2 * geometry.chordError());
+    Arrays.setAll(
+        ranges,
+        box ->
+            (chord + reach(lows.at(box), highs.at(box), box))
+                    * (1 + ReferenceGeometry.RELATIVE_ERROR)
+                + 2 * geometry.chordError());
   }
 
   /// On the sphere, a corner is farthest only while the box spans at most half of the longitudes.
@@ -46,20 +54,40 @@ final class TouchedBoxes {
     if (geometry.space() == Space.GEO && high[1] - low[1] > 180) {
       return 2 * ReferenceGeometry.EARTH_RADIUS_METRES;
     }
-    double[] four = geometry.vectors(Points.of(geometry.space(), low[0], low[1], low[0], high[1], high[0], low[1], high[0], high[1]));
-    return Math.sqrt(IntStream.range(0, 4).mapToDouble(corner -> ReferenceGeometry.squaredChord(four, corner, middles, box)).max().orElseThrow());
+    double[] four =
+        geometry.vectors(
+            Points.of(
+                geometry.space(),
+                low[0],
+                low[1],
+                low[0],
+                high[1],
+                high[0],
+                low[1],
+                high[0],
+                high[1]));
+    return Math.sqrt(
+        IntStream.range(0, 4)
+            .mapToDouble(corner -> ReferenceGeometry.squaredChord(four, corner, middles, box))
+            .max()
+            .orElseThrow());
   }
 
-  /// The coordinates of a centre whose ball touches more than a weight, or could not be shown not to.
+  /// The coordinates of a centre whose ball touches more than a weight, or could not be shown not
+  /// to.
   Optional<String> heavyCentreAnywhere(long limit) {
     // On the plane, a centre comes nearer to every box by moving to the rectangle around them.
-    Points extent = geometry.space() == Space.GEO ? Points.of(Space.GEO, -90, -180, 90, 180) : corners;
+    Points extent =
+        geometry.space() == Space.GEO ? Points.of(Space.GEO, -90, -180, 90, 180) : corners;
     return search(Region.around(extent, null), IntStream.range(0, weights.length).toArray(), limit);
   }
 
   /// The same among some centres.
   Optional<String> heavyCentreAmong(Points centres, long limit) {
-    return centres.isEmpty() ? Optional.empty() : search(Region.around(centres, centres), IntStream.range(0, weights.length).toArray(), limit);
+    return centres.isEmpty()
+        ? Optional.empty()
+        : search(
+            Region.around(centres, centres), IntStream.range(0, weights.length).toArray(), limit);
   }
 
   /// A rectangle of coordinates.
@@ -89,7 +117,11 @@ final class TouchedBoxes {
       Points centres = listed;
       if (centres != null) {
         double cut = Math.min(middle(axis), Math.nextDown(high[axis]));
-        Points some = centres.select(IntStream.range(0, centres.size()).filter(centre -> (centres.coordinate(centre, axis) > cut) == upper).toArray());
+        Points some =
+            centres.select(
+                IntStream.range(0, centres.size())
+                    .filter(centre -> (centres.coordinate(centre, axis) > cut) == upper)
+                    .toArray());
         return around(some, some);
       }
       var half = new Region(low.clone(), high.clone(), null);
@@ -110,9 +142,12 @@ final class TouchedBoxes {
     if (geometry.space() == Space.GEO) {
       double metresPerDegree = Math.toRadians(ReferenceGeometry.EARTH_RADIUS_METRES);
       first *= metresPerDegree;
-      second *= metresPerDegree * ReferenceGeometry.cosine(Math.clamp(0.0, region.low[0], region.high[0]));
+      second *=
+          metresPerDegree
+              * ReferenceGeometry.cosine(Math.clamp(0.0, region.low[0], region.high[0]));
     }
-    double spread = Math.sqrt(first * first + second * second) * (1 + ReferenceGeometry.RELATIVE_ERROR);
+    double spread =
+        Math.sqrt(first * first + second * second) * (1 + ReferenceGeometry.RELATIVE_ERROR);
     var open = new int[undecided.length];
     int count = 0;
     long surely = 0;
@@ -135,16 +170,22 @@ final class TouchedBoxes {
     boolean divisible =
         region.listed != null
             ? spread > 0
-            : spread > MIN_REGION_PER_RADIUS * chord && region.low[axis] < middle[axis] && middle[axis] < region.high[axis];
-    if (atMiddle > spare || !divisible || isOverBudget(spread)) {
+            : spread > MIN_REGION_PER_RADIUS * chord
+                && region.low[axis] < middle[axis]
+                && middle[axis] < region.high[axis];
+    if ((region.listed == null && atMiddle > spare) || !divisible || isOverBudget(spread)) {
       return Optional.of(Arrays.toString(middle));
     }
     int[] rest = Arrays.copyOf(open, count);
     long left = spare - surely;
     if (count < MIN_BOXES_TO_FORK) {
-      return search(region.half(axis, false), rest, left).or(() -> search(region.half(axis, true), rest, left));
+      return search(region.half(axis, false), rest, left)
+          .or(() -> search(region.half(axis, true), rest, left));
     }
-    return Stream.of(false, true).parallel().flatMap(upper -> search(region.half(axis, upper), rest, left).stream()).findAny();
+    return Stream.of(false, true)
+        .parallel()
+        .flatMap(upper -> search(region.half(axis, upper), rest, left).stream())
+        .findAny();
   }
 
   /// Only tiny regions count, since the number of the others is bounded.

@@ -74,11 +74,16 @@ public final class Verifier {
             .toList();
     geometry = new ReferenceGeometry(plan.space());
     coverage = new CoverageCheck(plan);
-    certificate = certificateCheck(plan, maxDiscBytes);
+
     scope = new ReferenceScope(plan.question().scope());
     rules = plan.question().rules().all().stream().map(rule -> RuleCheck.of(rule, plan)).toList();
     Points none = Points.of(plan.space());
-    certificateRows = new ClaimedDrops(plan.certificate().rows());
+    boolean checkedByRule = rules.stream().anyMatch(RuleCheck::ownsCertificate);
+    certificate =
+        checkedByRule
+            ? new CertificateCheck(Certificate.none(plan.space()), 0, Siting.ANYWHERE, null)
+            : certificateCheck(plan, maxDiscBytes);
+    certificateRows = new ClaimedDrops(checkedByRule ? none : plan.certificate().rows());
     sitesAtDrops =
         new ClaimedDrops(
             plan.question().siting() instanceof Siting.AtDrops ? plan.newSites() : none);
@@ -205,22 +210,27 @@ public final class Verifier {
 
   private static CertificateCheck certificateCheck(Plan plan, long maxDiscBytes) {
     Question question = plan.question();
-    return new CertificateCheck(claimOf(plan), sitesRuledOut(plan), question.siting(), question.fixed(), maxDiscBytes);
+    return new CertificateCheck(
+        claimOf(plan), sitesRuledOut(plan), question.siting(), question.fixed(), maxDiscBytes);
   }
 
   /// The plan's certificate, with the radius that it must show to be out of reach.
-  static Certificate claimOf(Plan plan) { Question question = plan.question();
+  static Certificate claimOf(Plan plan) {
+    Question question = plan.question();
     Certificate stated = plan.certificate();
     return switch (question.kind()) {
-          case PLAN -> stated;
-          case FEWEST ->
-              stated.withBound(plan.leastSites() > 0 ? question.radius() * OPEN_BALL_FACTOR : 0);
-          case SCORE -> stated.withBound(0);
-        };
-    }
+      case PLAN -> stated;
+      case FEWEST ->
+          stated.withBound(plan.leastSites() > 0 ? question.radius() * OPEN_BALL_FACTOR : 0);
+      case SCORE -> stated.withBound(0);
+    };
+  }
 
   /// The number of new sites for which it must show that.
-  static int sitesRuledOut(Plan plan) { return plan.question().kind() == Question.Kind.FEWEST ? plan.leastSites() - 1 : plan.question().k();
+  static int sitesRuledOut(Plan plan) {
+    return plan.question().kind() == Question.Kind.FEWEST
+        ? plan.leastSites() - 1
+        : plan.question().k();
   }
 
   static String text(Points points, int point) {

@@ -24,7 +24,8 @@ public final class Workload {
       List.of(
           "courier",
           "courier-dense",
-          "courier-junk", "courier-mixed",
+          "courier-junk",
+          "courier-mixed",
           "courier-repeat",
           "uniform-2d",
           "uniform-3d",
@@ -70,8 +71,10 @@ public final class Workload {
               CourierDistribution.regional(CourierDistribution.USUAL, drops, partitions);
           case "courier-dense" ->
               CourierDistribution.regional(CourierDistribution.DENSE, drops, partitions);
-          case "courier-junk" -> new BadGeocodes(CourierDistribution.regional(CourierDistribution.USUAL, drops, partitions));
-case "courier-mixed" -> CourierDistribution.mixed(split);
+          case "courier-junk" ->
+              new BadGeocodes(
+                  CourierDistribution.regional(CourierDistribution.USUAL, drops, partitions));
+          case "courier-mixed" -> CourierDistribution.mixed(split);
           case "courier-repeat" ->
               new AddressPool(
                   CourierDistribution.regional(CourierDistribution.USUAL, drops, partitions), seed);

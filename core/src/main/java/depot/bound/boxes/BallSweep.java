@@ -1,26 +1,27 @@
 package depot.bound.boxes;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import depot.spatial.BoundingBox;
-import depot.search.cells.CellBalls;
-import depot.spatial.CellBoxes;
-import java.util.concurrent.ForkJoinTask;
-import depot.search.IntList;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.lang.invoke.MethodHandles;
-import depot.search.schedule.ParallelLoop;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Sphere;
+import depot.search.IntList;
+import depot.search.cells.CellBalls;
+import depot.search.schedule.ParallelLoop;
+import depot.spatial.BoundingBox;
+import depot.spatial.CellBoxes;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-/// Lowers the weights of rows until those that any one ball touches add up to at most 1. That is both
-/// the proof of a certificate and the separation oracle of its programme.
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ForkJoinTask;
+import java.util.stream.IntStream;
+
+/// Lowers the weights of rows until those that any one ball touches add up to at most 1. That is
+/// both the proof of a certificate and the separation oracle of its programme.
 ///
-/// It is branch and bound over rectangles of centres. Where a rectangle is too small to halve and the
-/// rows that its balls may touch are still too heavy, those rows are scaled down. Weights only fall,
-/// so a rectangle that has passed stays valid, whatever other threads do.
+/// It is branch and bound over rectangles of centres. Where a rectangle is too small to halve and
+/// the rows that its balls may touch are still too heavy, those rows are scaled down. Weights only
+/// fall, so a rectangle that has passed stays valid, whatever other threads do.
 final class BallSweep {
   private static final VarHandle WEIGHT = MethodHandles.arrayElementVarHandle(double[].class);
 
@@ -43,7 +44,13 @@ final class BallSweep {
 
   /// @param resolution a rectangle within this chord of its middle is not halved
   /// @param reportedLoad lighter balls are mended, but not returned
-  BallSweep(CellBalls rows, double[] weights, double chord, double resolution, double reportedLoad, ParallelLoop loop) {
+  BallSweep(
+      CellBalls rows,
+      double[] weights,
+      double chord,
+      double resolution,
+      double reportedLoad,
+      ParallelLoop loop) {
     this.rows = rows;
     this.space = rows.boxes().space();
     this.weights = weights;
@@ -56,19 +63,30 @@ final class BallSweep {
   /// For balls centred at some candidates.
   List<Violation> at(Points centres) {
     loop.countWork(2_000L * centres.size());
-    return loop.forEach(centres.size(), Search::new, (search, centre) -> search.mendAt(CellBalls.vectorOf(centres, centre)))
-        .stream().flatMap(search -> search.found.stream()).toList();
+    return loop
+        .forEach(
+            centres.size(),
+            Search::new,
+            (search, centre) -> search.mendAt(CellBalls.vectorOf(centres, centre)))
+        .stream()
+        .flatMap(search -> search.found.stream())
+        .toList();
   }
 
   /// For balls centred anywhere. On the plane, a centre only comes nearer to every row by moving to
   /// the box around them.
   List<Violation> anywhere() {
-    BoundingBox box = BoundingBox.around(
-        space == Space.GEO ? CellBoxes.everywhere(space).corners() : rows.boxes().corners(), 2, 0, space == Space.GEO ? 2 : 2 * rows.size());
+    BoundingBox box =
+        BoundingBox.around(
+            space == Space.GEO ? CellBoxes.everywhere(space).corners() : rows.boxes().corners(),
+            2,
+            0,
+            space == Space.GEO ? 2 : 2 * rows.size());
     var search = new Search();
     search.undecided = IntStream.range(0, rows.size()).filter(row -> weights[row] > 0).toArray();
     if (search.undecided.length > 0) {
-      search.run(new Rectangle(span(box.low()[0], box.high()[0]), span(box.low()[1], box.high()[1])));
+      search.run(
+          new Rectangle(span(box.low()[0], box.high()[0]), span(box.low()[1], box.high()[1])));
     }
     return search.found;
   }

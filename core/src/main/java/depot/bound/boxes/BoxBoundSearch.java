@@ -1,60 +1,74 @@
 package depot.bound.boxes;
 
+import depot.geometry.Space;
+import depot.plan.Question;
+import depot.plan.Siting;
+import depot.search.IntList;
+import depot.search.Problem;
 import depot.search.cells.Allowance;
-import java.util.Arrays;
 import depot.search.cells.CellBalls;
-import depot.spatial.CellBoxes;
 import depot.search.cells.CellRefiner;
+import depot.search.schedule.ParallelLoop;
+import depot.search.schedule.Scheduler;
+import depot.spatial.CellBoxes;
+import depot.spatial.Slack;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
-import depot.search.IntList;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.function.IntToDoubleFunction;
-import java.util.List;
-import depot.search.schedule.ParallelLoop;
-import depot.search.Problem;
-import depot.plan.Question;
-import depot.search.schedule.Scheduler;
-import depot.plan.Siting;
-import depot.spatial.Slack;
-import depot.geometry.Space;
 import java.util.function.ToDoubleFunction;
-import depot.search.Tune;
+import java.util.stream.IntStream;
+
 /// Searches for [BoxWeights] that prove a great radius for k sites, or many sites for a radius.
 ///
 /// Each row is a small box inside one counted cell, with little more demand than its weight needs,
 /// since a ball counts all of a box that it touches. See journal/decisions/partial-cover.md.
 public final class BoxBoundSearch {
-  private static final double FIRST_STEP = Tune.d("e0", 0.3);
-  private static final double LAST_STEP = Tune.d("e1", 0.02);
-  private static final int STEPS_PER_SWEEP = (int) Tune.d("steps", 6);
+  private static final double FIRST_STEP = 0.3;
+  private static final double LAST_STEP = 0.02;
+  private static final int STEPS_PER_SWEEP = 6;
 
   /// How finely a sweep divides the centres, as a share of the radius.
-  private static final double FIRST_RESOLUTION = Tune.d("h0", 0.03);
-  private static final double LAST_RESOLUTION = Tune.d("h1", 0.004);
+  private static final double FIRST_RESOLUTION = 0.03;
+
+  private static final double LAST_RESOLUTION = 0.004;
 
   /// A ball joins the pool if it is too heavy by this share of the step.
-  private static final double REPORTED_EXCESS_PER_STEP = Tune.d("rep", 0.05);
+  private static final double REPORTED_EXCESS_PER_STEP = 0.05;
 
   /// The drops that are left out typically take about this share of k from the total weight.
-  private static final double FIRST_PRICE = Tune.d("p0", 0.2);
+  private static final double FIRST_PRICE = 0.2;
 
   /// A row's box holds this many times the demand that its weight needs, so that it can grow.
-  private static final double DEMAND_HEADROOM = Tune.d("head", 1.5);
+  private static final double DEMAND_HEADROOM = 1.5;
 
-  private static final int REFINEMENTS = (int) Tune.d("brefs", 3);
-  private static final double PROGRESS_PER_REFINEMENT = Tune.d("bper", 0.15);
+  private static final int REFINEMENTS = 3;
+  private static final double PROGRESS_PER_REFINEMENT = 0.15;
+
+  private static final int MIN_ROUNDS_PER_REFINEMENT = 4;
+  private static final double MAX_PROGRESS_TO_REFINE = 0.7;
+  private static final double ROW_GROWTH_PER_REFINEMENT = 1.4;
+
+  /// A row loses its own reach from the bound, and about this share of its cell's, as it stands for
+  /// all of that.
+  private static final double CELL_REACH_SHARE = 0.3;
+
+  /// With fewer cells, none is forgotten, and sweeps can afford to be finer.
+  private static final int FEW_CELLS = 2_000;
+
+  private static final double LAST_RESOLUTION_FOR_FEW_CELLS = 4e-5;
 
   /// A refinement forgets a cell whose row is below this share of both its cap and the mean weight.
-  private static final double NEGLIGIBLE_SHARE = Tune.d("negl", 0.1);
+  private static final double NEGLIGIBLE_SHARE = 0.1;
 
   /// The radius that k sites need falls with about this power of k.
-  private static final double RADIUS_EXPONENT = Tune.d("expo", 0.5);
+  private static final double RADIUS_EXPONENT = 0.5;
 
   private static final int MAX_HALVINGS = 12;
-private static final double RESOLUTION_TO_PROVE_AGAIN = 0.002;
-private static final List<Double> RADII_TO_PROVE_AGAIN = List.of(1.0, 0.99, 0.95, 0.8);
+  private static final double RESOLUTION_TO_PROVE_AGAIN = 0.002;
+  private static final List<Double> RADII_TO_PROVE_AGAIN = List.of(1.0, 0.99, 0.95, 0.8);
 
   private final Problem problem;
   private final Space space;
@@ -65,7 +79,12 @@ private static final List<Double> RADII_TO_PROVE_AGAIN = List.of(1.0, 0.99, 0.95
 
   /// @param problem where the number of sites is sought, its k is a guess at that
   /// @param found gets every result, good or not
-  public BoxBoundSearch(Problem problem, Allowance allowance, CellRefiner refiner, CellBalls cells, Consumer<BoxWeights> found) {
+  public BoxBoundSearch(
+      Problem problem,
+      Allowance allowance,
+      CellRefiner refiner,
+      CellBalls cells,
+      Consumer<BoxWeights> found) {
     this.problem = problem;
     this.space = problem.space();
     this.allowance = allowance;
@@ -79,25 +98,31 @@ private static final List<Double> RADII_TO_PROVE_AGAIN = List.of(1.0, 0.99, 0.95
     if (problem.siting() instanceof Siting.Among among) {
       double[] chords = cells.chordsTo(problem.withFixed(among.candidates()), loop);
       Arrays.setAll(chords, cell -> Math.max(0, chords[cell] - cells.reach(cell)));
-      double chord = allowance.quantile(cells, cell -> chords[cell]) * (1 - 4 * Slack.CHECKABLE) - 40 * space.embeddingError();
+      double chord =
+          allowance.quantile(cells, cell -> chords[cell]) * (1 - 4 * Slack.CHECKABLE)
+              - 40 * space.embeddingError();
       if (chord > 0) {
         double radius = space.toDistance(chord);
         CellBoxes far = cells.boxes().filter(cell -> chords[cell] > touchingChord(radius));
         // No ball touches them, so any weights will do.
-        double[] weights = Arrays.stream(far.weights()).mapToDouble(it -> 2.0 * Question.MAX_SITES * it).toArray();
+        double[] weights =
+            Arrays.stream(far.weights()).mapToDouble(it -> 2.0 * Question.MAX_SITES * it).toArray();
         found.accept(BoxWeights.of(far, weights, radius, allowance.uncovered()));
       }
     }
   }
 
-  /// Proves some radius above 0 for k sites, if the k heaviest cells are not enough. Each cell weighs
-  /// as its drops do, up to the weight of the next heaviest.
+  /// Proves some radius above 0 for k sites, if the k heaviest cells are not enough. Each cell
+  /// weighs as its drops do, up to the weight of the next heaviest.
   public void proveAnyRadius(double radius, ParallelLoop loop) {
     double[] toFixed = cells.chordsTo(problem.fixed(), loop);
     for (int trial = 1; trial <= MAX_HALVINGS; trial++) {
       double tried = Math.scalb(radius, -trial * trial);
       IntPredicate served = nearFixed(cells, toFixed, tried);
-      double[] demands = IntStream.range(0, cells.size()).mapToDouble(cell -> served.test(cell) ? 0 : (double) cells.weight(cell)).toArray();
+      double[] demands =
+          IntStream.range(0, cells.size())
+              .mapToDouble(cell -> served.test(cell) ? 0 : (double) cells.weight(cell))
+              .toArray();
       double[] sorted = Arrays.stream(demands).filter(demand -> demand > 0).sorted().toArray();
       double full = sorted.length == 0 ? 1 : sorted[Math.max(0, sorted.length - 1 - problem.k())];
       double[] weights = Arrays.stream(demands).map(demand -> Math.min(1, demand / full)).toArray();
@@ -110,30 +135,43 @@ private static final List<Double> RADII_TO_PROVE_AGAIN = List.of(1.0, 0.99, 0.95
   /// Proves what it can, at their own radius, with weights that were found for other drops.
   public void proveAgain(BoxWeights earlier, ParallelLoop loop) {
     var rows = new CellBalls(refiner.source().recount(earlier.boxes()));
-    var _ = prove(rows, scaled(earlier, rows, 1), earlier.radius(), RESOLUTION_TO_PROVE_AGAIN, loop);
+    var _ =
+        prove(rows, scaled(earlier, rows, 1), earlier.radius(), RESOLUTION_TO_PROVE_AGAIN, loop);
   }
 
   /// The same, and then at smaller radii until they beat k sites.
   public void proveAgainForK(BoxWeights earlier, ParallelLoop loop) {
     var rows = new CellBalls(refiner.source().recount(earlier.boxes()));
-    double sites = BoxWeights.of(rows.boxes(), scaled(earlier, rows, 1), 0, allowance.uncovered()).sites();
+    double sites =
+        BoxWeights.of(rows.boxes(), scaled(earlier, rows, 1), 0, allowance.uncovered()).sites();
     for (double share : RADII_TO_PROVE_AGAIN) {
       double scale = problem.k() / sites * (1 + Slack.CHECKABLE + (1 - share) / 2);
-      if (sites == 0 || prove(rows, scaled(earlier, rows, scale), share * earlier.radius(), RESOLUTION_TO_PROVE_AGAIN, loop).sites() > problem.k()) {
+      if (sites == 0
+          || prove(
+                      rows,
+                      scaled(earlier, rows, scale),
+                      share * earlier.radius(),
+                      RESOLUTION_TO_PROVE_AGAIN,
+                      loop)
+                  .sites()
+              > problem.k()) {
         return;
       }
     }
   }
 
   private static double[] scaled(BoxWeights earlier, CellBalls rows, double scale) {
-    return IntStream.of(rows.boxes().parents()).mapToDouble(row -> scale * earlier.weights()[row]).toArray();
+    return IntStream.of(rows.boxes().parents())
+        .mapToDouble(row -> scale * earlier.weights()[row])
+        .toArray();
   }
 
   /// One run, which raises the radius while the weights beat k sites. It ends after some rounds or
   /// with its time, whichever is sooner.
   ///
   /// @param ceiling a radius that k sites reach
-  public void raiseRadius(double start, DoubleSupplier ceiling, int rounds, Scheduler scheduler, ParallelLoop loop) {
+  public void raiseRadius(
+      double start, DoubleSupplier ceiling, int rounds, Scheduler scheduler, ParallelLoop loop) {
     run(start, new RadiusSteering(ceiling)::next, rounds, scheduler, loop);
   }
 
@@ -142,43 +180,61 @@ private static final List<Double> RADII_TO_PROVE_AGAIN = List.of(1.0, 0.99, 0.95
     run(radius, BoxWeights::radius, rounds, scheduler, loop);
   }
 
-  private void run(double start, ToDoubleFunction<BoxWeights> nextRadius, int rounds, Scheduler scheduler, ParallelLoop loop) {
+  private void run(
+      double start,
+      ToDoubleFunction<BoxWeights> nextRadius,
+      int rounds,
+      Scheduler scheduler,
+      ParallelLoop loop) {
     double radius = start;
     CellBalls parents = cells;
     double price = FIRST_PRICE * problem.k() / allowance.stake();
     double[] even = evenWeights(radius, price, loop);
     var programme =
-        new BoxProgramme(rowsFor(parents, even, price), even, allowance.uncovered(), price, !(problem.siting() instanceof Siting.Among), loop);
+        new BoxProgramme(
+            rowsFor(parents, even, price),
+            even,
+            allowance.uncovered(),
+            price,
+            !(problem.siting() instanceof Siting.Among),
+            loop);
     double[] toFixed = programme.rows().chordsTo(problem.fixed(), loop);
-    // A long run on few rows can afford to end more exactly.
-    double precision = Math.min(1, cells.size() / (20.0 * rounds));
-    precision = Math.max(precision, cells.size() < 2000 ? 0.01 : 1);
+    double lastResolution = hasFewCells() ? LAST_RESOLUTION_FOR_FEW_CELLS : LAST_RESOLUTION;
     int refinements = 0;
     double pooledChord = 0;
     for (int round = 0; round < rounds && !scheduler.isOver(); round++) {
       double progress = Math.max((double) round / rounds, scheduler.progress());
-      double step = FIRST_STEP * StrictMath.pow(LAST_STEP / FIRST_STEP, StrictMath.pow(progress, Tune.d("shape", 2)));
-      double resolution = FIRST_RESOLUTION * StrictMath.pow(precision * LAST_RESOLUTION / FIRST_RESOLUTION, progress);
-      double chord = touchingChord(radius) * (1 + (problem.siting() instanceof Siting.Among ? 0 : resolution));
-      boolean refines = refinements < REFINEMENTS && progress > (refinements + 1) * PROGRESS_PER_REFINEMENT && round >= 4 * (refinements + 1) && progress < 0.7;
+      double step = FIRST_STEP * StrictMath.pow(LAST_STEP / FIRST_STEP, progress * progress);
+      double resolution =
+          FIRST_RESOLUTION * StrictMath.pow(lastResolution / FIRST_RESOLUTION, progress);
+      double chord =
+          touchingChord(radius) * (1 + (problem.siting() instanceof Siting.Among ? 0 : resolution));
+      boolean refines =
+          refinements < REFINEMENTS
+              && progress > (refinements + 1) * PROGRESS_PER_REFINEMENT
+              && round >= MIN_ROUNDS_PER_REFINEMENT * (refinements + 1)
+              && progress < MAX_PROGRESS_TO_REFINE;
       if (refines) {
         refinements++;
         parents = refine(parents, programme);
         toFixed = programme.rows().chordsTo(problem.fixed(), loop);
       }
-      long t0 = Tune.now();
-      if (refines || Math.abs(chord - pooledChord) > Tune.d("resz", 0.5) * resolution * chord) {
+      if (refines || Math.abs(chord - pooledChord) > resolution * chord / 2) {
         programme.resizeBalls(chord);
         pooledChord = chord;
       }
-      long t1 = Tune.now();
-      programme.solve(round == 0 ? 1 : STEPS_PER_SWEEP, step, nearFixed(programme.rows(), toFixed, radius));
-      long t2 = Tune.now();
+      programme.solve(
+          round == 0 ? 1 : STEPS_PER_SWEEP, step, nearFixed(programme.rows(), toFixed, radius));
       double[] weights = programme.weights().clone();
-      programme.add(sweep(programme.rows(), weights, radius, resolution, 1 + REPORTED_EXCESS_PER_STEP * step, loop));
-      long t3 = Tune.now();
+      programme.add(
+          sweep(
+              programme.rows(),
+              weights,
+              radius,
+              resolution,
+              1 + REPORTED_EXCESS_PER_STEP * step,
+              loop));
       BoxWeights proved = report(programme.rows(), weights, radius);
-      if (Tune.LOG) { CellBalls rr = programme.rows(); System.err.printf("p %.2f L %.0f v %.1f lp %.1f lz %.0f rows %d pool %d reach %.0f ms %d %d %d%n", progress, radius, proved.sites(), BoxWeights.of(rr.boxes(), programme.weights(), radius, allowance.uncovered()).sites(), programme.price() * allowance.uncovered(), rr.size(), programme.poolSize(), IntStream.range(0, rr.size()).mapToDouble(i -> rr.reach(i) * weights[i] * programme.coveredShare(i)).sum() / Arrays.stream(weights).sum(), t1 - t0, t2 - t1, t3 - t2); }
       radius = nextRadius.applyAsDouble(proved);
     }
   }
@@ -187,23 +243,36 @@ private static final List<Double> RADII_TO_PROVE_AGAIN = List.of(1.0, 0.99, 0.95
   private double[] evenWeights(double radius, double price, ParallelLoop loop) {
     var weights = new double[cells.size()];
     double typical = Math.min(1, 2.0 * problem.k() / cells.size());
-    IntToDoubleFunction capped = cell -> cells.weight(cell) > allowance.uncovered() ? typical : Math.min(typical, price * cells.weight(cell));
+    IntToDoubleFunction capped =
+        cell ->
+            cells.weight(cell) > allowance.uncovered()
+                ? typical
+                : Math.min(typical, price * cells.weight(cell));
     double chord = touchingChord(radius);
-    loop.forEach(cells.size(), IntList::new, (near, cell) -> {
-      cells.near(cells.centre(cell), chord, 0, near);
-      double load = 0;
-      for (int i = 0; i < near.size(); i++) {
-        load += capped.applyAsDouble(near.get(i));
-      }
-      weights[cell] = capped.applyAsDouble(cell) / load;
-    });
+    loop.forEach(
+        cells.size(),
+        IntList::new,
+        (near, cell) -> {
+          cells.near(cells.centre(cell), chord, 0, near);
+          double load = 0;
+          for (int i = 0; i < near.size(); i++) {
+            load += capped.applyAsDouble(near.get(i));
+          }
+          weights[cell] = capped.applyAsDouble(cell) / load;
+        });
     loop.countWork(1_000L * cells.size());
     return weights;
   }
 
   private CellBalls rowsFor(CellBalls parents, double[] weights, double price) {
     return new CellBalls(
-        refiner.shrink(parents, cell -> Math.clamp((long) (DEMAND_HEADROOM * weights[cell] / price), 1, allowance.uncovered() + 1)));
+        refiner.shrink(
+            parents,
+            cell ->
+                Math.clamp(
+                    (long) (DEMAND_HEADROOM * weights[cell] / price),
+                    1,
+                    allowance.uncovered() + 1)));
   }
 
   /// Forgets the cells of negligible rows, splits those of heavy ones, and returns the new cells.
@@ -211,16 +280,37 @@ private static final List<Double> RADII_TO_PROVE_AGAIN = List.of(1.0, 0.99, 0.95
     double[] old = programme.weights();
     double mean = Arrays.stream(old).average().orElse(0);
     CellBoxes kept =
-        parents.boxes().filter(cell -> cells.size() < 2000 || old[cell] >= NEGLIGIBLE_SHARE * Math.min(mean, programme.price() * parents.weight(cell)));
+        parents
+            .boxes()
+            .filter(cell ->
+                hasFewCells()
+                    || old[cell]
+                        >= NEGLIGIBLE_SHARE
+                            * Math.min(mean, programme.price() * parents.weight(cell)));
     int[] before = kept.parents();
-    var parts = new CellBalls(refiner.split(kept, cell -> old[before[cell]] * programme.coveredShare(before[cell]) * (Tune.d0 * parents.reach(before[cell]) + programme.rows().reach(before[cell])), (int) (Tune.d("bgrow", 1.4) * parents.size())));
+    var parts =
+        new CellBalls(
+            refiner.split(
+                kept,
+                cell ->
+                    old[before[cell]]
+                        * programme.coveredShare(before[cell])
+                        * (CELL_REACH_SHARE * parents.reach(before[cell])
+                            + programme.rows().reach(before[cell])),
+                (int) (ROW_GROWTH_PER_REFINEMENT * parents.size())));
     var weights = new double[parts.size()];
-    Arrays.setAll(weights, part -> {
-      int cell = before[parts.boxes().parents()[part]];
-      return old[cell] * parts.weight(part) / parents.weight(cell);
-    });
+    Arrays.setAll(
+        weights,
+        part -> {
+          int cell = before[parts.boxes().parents()[part]];
+          return old[cell] * parts.weight(part) / parents.weight(cell);
+        });
     programme.replaceRows(rowsFor(parts, weights, programme.price()), weights);
     return parts;
+  }
+
+  private boolean hasFewCells() {
+    return cells.size() < FEW_CELLS;
   }
 
   private IntPredicate nearFixed(CellBalls rows, double[] toFixed, double radius) {
@@ -228,7 +318,8 @@ private static final List<Double> RADII_TO_PROVE_AGAIN = List.of(1.0, 0.99, 0.95
     return row -> toFixed[row] <= chord + rows.reach(row);
   }
 
-  private BoxWeights prove(CellBalls rows, double[] weights, double radius, double resolution, ParallelLoop loop) {
+  private BoxWeights prove(
+      CellBalls rows, double[] weights, double radius, double resolution, ParallelLoop loop) {
     var _ = sweep(rows, weights, radius, resolution, Double.POSITIVE_INFINITY, loop);
     return report(rows, weights, radius);
   }
@@ -239,10 +330,18 @@ private static final List<Double> RADII_TO_PROVE_AGAIN = List.of(1.0, 0.99, 0.95
     return proved;
   }
 
-  private List<BallSweep.Violation> sweep(CellBalls rows, double[] weights, double radius, double resolution, double reportedLoad, ParallelLoop loop) {
+  private List<BallSweep.Violation> sweep(
+      CellBalls rows,
+      double[] weights,
+      double radius,
+      double resolution,
+      double reportedLoad,
+      ParallelLoop loop) {
     double chord = touchingChord(radius);
     var sweep = new BallSweep(rows, weights, chord, resolution * chord, reportedLoad, loop);
-    return problem.siting() instanceof Siting.Among among ? sweep.at(among.candidates()) : sweep.anywhere();
+    return problem.siting() instanceof Siting.Among among
+        ? sweep.at(among.candidates())
+        : sweep.anywhere();
   }
 
   /// The chord of a radius, with room for a checker whose arithmetic differs.
@@ -267,10 +366,12 @@ private static final List<Double> RADII_TO_PROVE_AGAIN = List.of(1.0, 0.99, 0.95
     double next(BoxWeights last) {
       boolean proved = last.sites() > problem.k();
       streak = proved ? Math.max(streak, 0) + 1 : Math.min(streak, 0) - 1;
-      double least = 1 + Math.min(0.2, Math.scalb(MIN_CHANGE, Math.abs(streak) - (int) Tune.d("lag", 3)));
+      double least = 1 + Math.min(0.2, Math.scalb(MIN_CHANGE, Math.abs(streak) - 3));
       double change = StrictMath.pow(last.sites() / problem.k(), RADIUS_EXPONENT);
       return proved
-          ? Math.min(last.radius() * Math.clamp(change, least, 1.5), (last.radius() + ceiling.getAsDouble()) / 2)
+          ? Math.min(
+              last.radius() * Math.clamp(change, least, 1.5),
+              (last.radius() + ceiling.getAsDouble()) / 2)
           : last.radius() * Math.clamp(change / (1 + MIN_CHANGE), 0.7, 1 / least);
     }
   }

@@ -1,29 +1,30 @@
 package depot.bound.boxes;
 
+import depot.search.IntList;
+import depot.search.cells.CellBalls;
+import depot.search.schedule.ParallelLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
-import depot.search.cells.CellBalls;
-import java.util.function.IntConsumer;
-import depot.search.IntList;
-import java.util.function.IntPredicate;
 import java.util.List;
-import depot.search.schedule.ParallelLoop;
-import depot.search.Tune;
-/// The linear programme of a certificate of boxes: maximise Σy − λz, where no ball touches rows whose
-/// weights y add up to over 1, and a row that could be left out weighs at most λ times its demand.
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+
+/// The linear programme of a certificate of boxes: maximise Σy − λz, where no ball touches rows
+/// whose weights y add up to over 1, and a row that could be left out weighs at most λ times its
+/// demand.
 ///
-/// It takes entropic proximal steps. Each lets the weights grow, and then makes one pass of iterative
-/// scaling over a pool of balls, which a [BallSweep] fills. Threads scale without locks, since only
-/// the sweep's result counts as proof.
+/// It takes entropic proximal steps. Each lets the weights grow, and then makes one pass of
+/// iterative scaling over a pool of balls, which a [BallSweep] fills. Threads scale without locks,
+/// since only the sweep's result counts as proof.
 final class BoxProgramme {
   /// A row never falls below this, so that it can come back.
-  private static final double MIN_WEIGHT = Tune.d("miny", 1e-5);
+  private static final double MIN_WEIGHT = 1e-5;
 
   /// Only a row that no candidate touches grows this far.
   private static final double MAX_WEIGHT = 1e6;
 
   /// A ball with no multiplier leaves the pool once it is lighter than this.
-  private static final double MIN_LOAD_IN_POOL = Tune.d("keep", 0.98);
+  private static final double MIN_LOAD_IN_POOL = 0.98;
 
   private static final int ROWS_PER_TASK = 2_048;
 
@@ -47,24 +48,31 @@ final class BoxProgramme {
   private final ParallelLoop loop;
   private final List<Ball> pool = new ArrayList<>();
   private long uncovered;
-private CellBalls rows;
+  private CellBalls rows;
   private double[] weights;
 
   /// For each row, the weight that it would have with no cap, and then its cap.
   private float[] state = new float[0];
 
   /// For each row, what the last steps began by scaling it.
-private double[] shrinkage = new double[0];
+  private double[] shrinkage = new double[0];
 
-private double price;
+  private double price;
   private double step = 1;
 
   /// @param price λ, for each thousandth of demand
   /// @param allTouched whether some ball touches each row
-  BoxProgramme(CellBalls rows, double[] weights, long uncovered, double price, boolean allTouched, ParallelLoop loop) {
+  BoxProgramme(
+      CellBalls rows,
+      double[] weights,
+      long uncovered,
+      double price,
+      boolean allTouched,
+      ParallelLoop loop) {
     this.rows = rows;
     this.weights = weights;
-    this.allowed = uncovered; this.uncovered = BoxWeights.attainable(rows.boxes().weights(), allowed);
+    this.allowed = uncovered;
+    this.uncovered = BoxWeights.attainable(rows.boxes().weights(), allowed);
     this.price = price;
     this.maxWeight = allTouched ? 1 : MAX_WEIGHT;
     this.loop = loop;
@@ -79,13 +87,15 @@ private double price;
     return weights;
   }
 
-  /// The sum of the multipliers of the balls that touch a row: the share of it that the dual covers.
-double coveredShare(int row) { return Math.clamp(1 - StrictMath.log(shrinkage[row]) / step, 0, 1); }
+  /// The sum of the multipliers of the balls that touch a row: the share of it that the dual
+  /// covers.
+  double coveredShare(int row) {
+    return Math.clamp(1 - StrictMath.log(shrinkage[row]) / step, 0, 1);
+  }
 
-double price() {
+  double price() {
     return price;
   }
-  int poolSize() { return pool.size(); }
 
   void add(List<BallSweep.Violation> violations) {
     pool.removeIf(ball -> ball.scale >= 1 && ball.load < MIN_LOAD_IN_POOL);
@@ -94,15 +104,19 @@ double price() {
 
   /// Keeps the balls' centres and multipliers. Call [#resizeBalls] next.
   void replaceRows(CellBalls others, double[] theirWeights) {
-    rows = others; uncovered = BoxWeights.attainable(rows.boxes().weights(), allowed);
+    rows = others;
+    uncovered = BoxWeights.attainable(rows.boxes().weights(), allowed);
     weights = theirWeights;
   }
 
   void resizeBalls(double chord) {
-    loop.forEach(pool.size(), IntList::new, (near, ball) -> {
-      rows.near(pool.get(ball).centre, chord, Double.POSITIVE_INFINITY, near);
-      pool.get(ball).rows = near.toArray();
-    });
+    loop.forEach(
+        pool.size(),
+        IntList::new,
+        (near, ball) -> {
+          rows.near(pool.get(ball).centre, chord, Double.POSITIVE_INFINITY, near);
+          pool.get(ball).rows = near.toArray();
+        });
     loop.countWork(10 * entries());
   }
 
@@ -112,24 +126,26 @@ double price() {
     step = stepSize;
     var growth = new double[rows.size()];
     Arrays.fill(growth, StrictMath.exp(step));
-    loop.forEach(pool.size(), index -> {
-      Ball ball = pool.get(index);
-      if (ball.scale < 1) {
-        ball.scale = StrictMath.pow(ball.scale, power);
-        for (int row : ball.rows) {
-          growth[row] *= ball.scale;
-        }
-      }
-    });
+    loop.forEach(
+        pool.size(),
+        index -> {
+          Ball ball = pool.get(index);
+          if (ball.scale < 1) {
+            ball.scale = StrictMath.pow(ball.scale, power);
+            for (int row : ball.rows) {
+              growth[row] *= ball.scale;
+            }
+          }
+        });
     shrinkage = growth.clone();
-state = new float[2 * rows.size()];
+    state = new float[2 * rows.size()];
     for (int done = 0; done < steps; done++) {
       forEachRow(row -> {
         weights[row] = Math.min(Math.max(weights[row], MIN_WEIGHT), cap(row));
         state[2 * row] = (float) (weights[row] * growth[row]);
         state[2 * row + 1] = excluded.test(row) ? 0 : (float) cap(row);
       });
-      for (int pass = 0; pass < PASSES; pass++) loop.forEach(pool.size(), ball -> project(pool.get(ball)));
+      loop.forEach(pool.size(), ball -> project(pool.get(ball)));
       movePrice();
       forEachRow(row -> {
         growth[row] = state[2 * row] / weights[row];
@@ -138,19 +154,20 @@ state = new float[2 * rows.size()];
     }
     loop.countWork(steps * (2 * entries() + 30L * rows.size()));
   }
-  static final int PASSES = (int) Tune.d("passes", 1);
 
   private long entries() {
     return pool.stream().mapToLong(ball -> ball.rows.length).sum();
   }
 
   private void forEachRow(IntConsumer task) {
-    loop.forEach(Math.ceilDiv(rows.size(), ROWS_PER_TASK), block -> {
-      int end = Math.min(rows.size(), (block + 1) * ROWS_PER_TASK);
-      for (int row = block * ROWS_PER_TASK; row < end; row++) {
-        task.accept(row);
-      }
-    });
+    loop.forEach(
+        Math.ceilDiv(rows.size(), ROWS_PER_TASK),
+        block -> {
+          int end = Math.min(rows.size(), (block + 1) * ROWS_PER_TASK);
+          for (int row = block * ROWS_PER_TASK; row < end; row++) {
+            task.accept(row);
+          }
+        });
   }
 
   private double cap(int row) {

@@ -1,17 +1,18 @@
 package depot.bound.boxes;
 
-import java.util.Arrays;
-import depot.spatial.CellBoxes;
-import depot.plan.Certificate;
-import depot.search.IntList;
-import java.util.stream.IntStream;
-import depot.plan.RowBoxes;
 import depot.geometry.Space;
+import depot.plan.Certificate;
+import depot.plan.RowBoxes;
+import depot.search.IntList;
+import depot.spatial.CellBoxes;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
 /// Weights for boxes of drops, of which no ball of some radius touches more than 1.
 ///
 /// @param radius a distance
-/// @param sites what the weights add up to, after the dearest drops that may stay uncovered are left
-///   out. It takes at least so many sites to beat the radius
+/// @param sites what the weights add up to, after the dearest drops that may stay uncovered are
+///   left out. It takes at least so many sites to beat the radius
 @SuppressWarnings("ArrayRecordComponent")
 public record BoxWeights(CellBoxes boxes, double[] weights, double radius, double sites) {
   /// Outweighs the sweep's tolerance and the rounding of its sums.
@@ -25,11 +26,15 @@ public record BoxWeights(CellBoxes boxes, double[] weights, double radius, doubl
     return new BoxWeights(new CellBoxes.Builder(space).build(), new double[0], 0, 0);
   }
 
-  /// For any price λ, leaving out z costs at most λz plus what the rows weigh above that price. A row
-  /// with a demand above z cannot be left out.
-  static BoxWeights of(CellBoxes boxes, double[] weights, double radius, long allowed) { long[] demands = boxes.weights(); long uncovered = attainable(demands, allowed);
+  /// For any price λ, leaving out z costs at most λz plus what the rows weigh above that price. A
+  /// row with a demand above z cannot be left out.
+  static BoxWeights of(CellBoxes boxes, double[] weights, double radius, long allowed) {
+    long[] demands = boxes.weights();
+    long uncovered = attainable(demands, allowed);
     var cheapestFirst = new IntList();
-    IntStream.range(0, weights.length).filter(row -> demands[row] <= uncovered).forEach(cheapestFirst::add);
+    IntStream.range(0, weights.length)
+        .filter(row -> demands[row] <= uncovered)
+        .forEach(cheapestFirst::add);
     cheapestFirst.sortBy(row -> weights[row] / demands[row]);
     double price = 0;
     long left = uncovered;
@@ -41,7 +46,8 @@ public record BoxWeights(CellBoxes boxes, double[] weights, double radius, doubl
     double kept = 0;
     double total = 0;
     for (int row = 0; row < weights.length; row++) {
-      kept += demands[row] > uncovered ? weights[row] : Math.min(weights[row], price * demands[row]);
+      kept +=
+          demands[row] > uncovered ? weights[row] : Math.min(weights[row], price * demands[row]);
       total += weights[row];
     }
     double rounding = total * (MARGIN + weights.length / TOTAL);
@@ -62,7 +68,8 @@ public record BoxWeights(CellBoxes boxes, double[] weights, double radius, doubl
     return divisor == 0 ? 0 : allowed - allowed % divisor;
   }
 
-  /// A published certificate's weights, in proportion. They prove nothing until they are swept again.
+  /// A published certificate's weights, in proportion. They prove nothing until they are swept
+  /// again.
   public static BoxWeights of(Certificate certificate) {
     RowBoxes stated = certificate.boxes();
     return stated == null

@@ -1,8 +1,9 @@
 package depot.search.cells;
 
 import depot.search.IntList;
-import java.util.stream.IntStream;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+
 /// How much of the drops' weight may stay uncovered. Both are in thousandths.
 ///
 /// @param uncovered less than the total

@@ -1,17 +1,18 @@
 package depot.search.cells;
 
-import java.util.Arrays;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.search.IntList;
+import depot.search.schedule.ParallelLoop;
 import depot.spatial.BoundingBox;
 import depot.spatial.CellBoxes;
-import depot.search.IntList;
 import depot.spatial.KdTree;
 import depot.spatial.NestedGrid;
-import org.jspecify.annotations.Nullable;
-import depot.search.schedule.ParallelLoop;
-import depot.geometry.Points;
 import depot.spatial.Slack;
-import depot.geometry.Space;
 import depot.spatial.Vectors;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /// A ball around each of some [CellBoxes], and a tree over those. All lengths are chords, and all
 /// vectors have three components. Safe to share between threads.
 public final class CellBalls {
@@ -19,8 +20,15 @@ public final class CellBalls {
 
   /// The cells `[from, to)`, whose centres are within `spread` of a point.
   private record Node(
-      int from, int to, double x, double y, double z, double spread, double maxReach,
-      @Nullable Node left, @Nullable Node right) {}
+      int from,
+      int to,
+      double x,
+      double y,
+      double z,
+      double spread,
+      double maxReach,
+      @Nullable Node left,
+      @Nullable Node right) {}
 
   private final CellBoxes boxes;
   private final Points middles;
@@ -45,7 +53,9 @@ public final class CellBalls {
         double middle = (corners[low + axis] + corners[high + axis]) / 2;
         coordinates[2 * cell + axis] = middle;
         corner[axis] =
-            middle - corners[low + axis] > corners[high + axis] - middle ? corners[low + axis] : corners[high + axis];
+            middle - corners[low + axis] > corners[high + axis] - middle
+                ? corners[low + axis]
+                : corners[high + axis];
       }
       space.embed(coordinates, 2 * cell, balls, 4 * cell);
       boolean onePlace = corners[low] == corners[high] && corners[low + 1] == corners[high + 1];
@@ -113,7 +123,9 @@ public final class CellBalls {
       var tree = new KdTree(vectors);
       loop.forEach(
           size(),
-          cell -> chords[cell] = Math.sqrt(vectors.squaredChord(tree.nearest(balls, 4 * cell), balls, 4 * cell)));
+          cell ->
+              chords[cell] =
+                  Math.sqrt(vectors.squaredChord(tree.nearest(balls, 4 * cell), balls, 4 * cell)));
       loop.countWork(100L * size());
     }
     return chords;
@@ -127,12 +139,22 @@ public final class CellBalls {
     near(root, vector[0], vector[1], vector[2], chord, maxReach, found);
   }
 
-  private void near(@Nullable Node node, double x, double y, double z, double chord, double maxReach, IntList found) {
+  private void near(
+      @Nullable Node node,
+      double x,
+      double y,
+      double z,
+      double chord,
+      double maxReach,
+      IntList found) {
     if (node == null) {
       return;
     }
-    double limit = (chord + node.spread + (node.maxReach < maxReach ? node.maxReach : maxReach)) * Slack.CHORD_SUM;
-    if ((node.x - x) * (node.x - x) + (node.y - y) * (node.y - y) + (node.z - z) * (node.z - z) > limit * limit) {
+    double limit =
+        (chord + node.spread + (node.maxReach < maxReach ? node.maxReach : maxReach))
+            * Slack.CHORD_SUM;
+    if ((node.x - x) * (node.x - x) + (node.y - y) * (node.y - y) + (node.z - z) * (node.z - z)
+        > limit * limit) {
       return;
     }
     if (node.left != null) {
@@ -159,7 +181,13 @@ public final class CellBalls {
     }
     int middle = to - from <= LEAF_SIZE ? -1 : firstOfUpperHalf(from, to);
     return new Node(
-        from, to, x, y, z, Math.sqrt(square), box.high()[3],
+        from,
+        to,
+        x,
+        y,
+        z,
+        Math.sqrt(square),
+        box.high()[3],
         middle < 0 ? null : build(from, middle),
         middle < 0 ? null : build(middle, to));
   }

@@ -1,15 +1,15 @@
 package depot.search.cells;
 
-import java.util.Arrays;
-import depot.search.BoxSource;
-import depot.spatial.CellBoxes;
-import java.util.stream.IntStream;
-import java.util.function.IntToDoubleFunction;
-import java.util.function.IntToLongFunction;
-import depot.search.schedule.ParallelLoop;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.search.Tune;
+import depot.search.BoxSource;
+import depot.search.schedule.ParallelLoop;
+import depot.spatial.CellBoxes;
+import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+
 /// Makes counted cells finer where it matters most, within a budget.
 public record CellRefiner(BoxSource source) {
   private static final byte MAX_HALVINGS = 8;
@@ -23,6 +23,9 @@ public record CellRefiner(BoxSource source) {
   /// The lightest cells, which are never split, take at most about this share of the budget.
   private static final double STRAY_SHARE = 0.25;
 
+  /// A cell is heavy if this many such cells weigh one site's share of the stake.
+  private static final double HEAVY_CELLS_PER_SITE = 4;
+
   /// A few cells with all the drops. None spans the equator or the prime meridian.
   public CellBalls coarsest(Space space) {
     return new CellBalls(source.split(CellBoxes.everywhere(space), new byte[] {2}));
@@ -31,24 +34,32 @@ public record CellRefiner(BoxSource source) {
   /// Cells of about equal size where they are heavy, and larger ones where they are light.
   ///
   /// @param stake the weight that decides the question, in thousandths
-  /// @param sites a cell is heavy if it has one site's share of that
+  /// @param sites with the fixed depots
   public CellBalls evenly(CellBalls start, double stake, int sites, int budget) {
-    return repeatedly(start, (cells, cell) -> {
-      double share = cells.weight(cell) / stake;
-      return share * STRAY_SHARE * budget < 1 ? 0 : cells.reach(cell) * Math.min(1, share * sites * HEAVY);
-    }, budget);
+    return repeatedly(
+        start,
+        (cells, cell) -> {
+          double share = cells.weight(cell) / stake;
+          return share * STRAY_SHARE * budget < 1
+              ? 0
+              : cells.reach(cell) * Math.min(1, share * sites * HEAVY_CELLS_PER_SITE);
+        },
+        budget);
   }
-  private static final double HEAVY = Tune.d("heavy", 4);
 
   /// Splits the heavy cells that the edge of some sites' cover crosses.
   ///
   /// @param growth about how many times as many cells result
-  public CellBalls alongRims(CellBalls cells, Points sites, double chord, double stake, double growth, ParallelLoop loop) {
+  public CellBalls alongRims(
+      CellBalls cells, Points sites, double chord, double stake, double growth, ParallelLoop loop) {
     double[] chords = cells.chordsTo(sites, loop);
     return new CellBalls(
         split(
             cells.boxes(),
-            cell -> Math.sqrt(Math.max(0, cells.reach(cell) - Math.abs(chords[cell] - chord)) * Math.min((double) cells.weight(cell), stake)),
+            cell ->
+                Math.sqrt(
+                    Math.max(0, cells.reach(cell) - Math.abs(chords[cell] - chord))
+                        * Math.min((double) cells.weight(cell), stake)),
             (int) (growth * cells.size()) + 1));
   }
 
@@ -56,7 +67,10 @@ public record CellRefiner(BoxSource source) {
   public CellBalls toReach(CellBalls start, double reach, double stake, int budget) {
     return repeatedly(
         start,
-        (cells, cell) -> cells.reach(cell) > reach && cells.weight(cell) > stake / (2 * cells.size()) ? cells.reach(cell) : 0,
+        (cells, cell) ->
+            cells.reach(cell) > reach && cells.weight(cell) > stake / (2 * cells.size())
+                ? cells.reach(cell)
+                : 0,
         budget);
   }
 
@@ -72,7 +86,8 @@ public record CellRefiner(BoxSource source) {
           split(
               coarse.boxes(),
               cell -> priority.of(coarse, cell),
-              Math.min(budget, Math.max(MIN_CELLS_PER_QUERY, MAX_GROWTH_PER_QUERY * coarse.size())));
+              Math.min(
+                  budget, Math.max(MIN_CELLS_PER_QUERY, MAX_GROWTH_PER_QUERY * coarse.size())));
       if (finer.size() == coarse.size()) {
         break;
       }
@@ -99,7 +114,9 @@ public record CellRefiner(BoxSource source) {
   /// For each cell, a small box in it that holds the wanted weight, or else all of it.
   public CellBoxes shrink(CellBalls cells, IntToLongFunction wanted) {
     CellBoxes chosen =
-        cells.boxes().filter(cell -> cells.reach(cell) > 0 && wanted.applyAsLong(cell) < cells.weight(cell));
+        cells
+            .boxes()
+            .filter(cell -> cells.reach(cell) > 0 && wanted.applyAsLong(cell) < cells.weight(cell));
     long[] weights = IntStream.of(chosen.parents()).mapToLong(wanted).toArray();
     return replace(cells.boxes(), chosen, source.shrink(chosen, weights));
   }

@@ -1,7 +1,7 @@
 package depot.solver.anneal;
 
-import depot.solver.index.DropBucket;
 import depot.search.IntList;
+import depot.solver.index.DropBucket;
 import depot.spatial.KdTree;
 import depot.spatial.Vec;
 import depot.spatial.Vectors;

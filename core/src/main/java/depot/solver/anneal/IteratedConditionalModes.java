@@ -1,8 +1,8 @@
 package depot.solver.anneal;
 
+import depot.search.IntList;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.index.BucketIndex;
-import depot.search.IntList;
 import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.List;

@@ -1,7 +1,7 @@
 package depot.solver.cover;
 
-import depot.solver.index.DropBucket;
 import depot.search.IntList;
+import depot.solver.index.DropBucket;
 import depot.spatial.Vec;
 import java.util.SplittableRandom;
 

@@ -1,9 +1,9 @@
 package depot.solver.cover;
 
+import depot.search.IntList;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.index.BucketIndex;
 import depot.solver.index.DropBucket;
-import depot.search.IntList;
 import depot.spatial.KdTree;
 import depot.spatial.Slack;
 import depot.spatial.Vec;

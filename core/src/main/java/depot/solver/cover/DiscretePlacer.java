@@ -1,8 +1,8 @@
 package depot.solver.cover;
 
+import depot.search.IntList;
 import depot.solver.index.BucketIndex;
 import depot.solver.index.DropBucket;
-import depot.search.IntList;
 import depot.spatial.Vec;
 import java.util.SplittableRandom;
 

@@ -1,8 +1,8 @@
 package depot.solver.index;
 
-import depot.search.IntList;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.search.IntList;
 import depot.search.schedule.ParallelLoop;
 import depot.search.workingset.NetLevels;
 import depot.spatial.KdTree;

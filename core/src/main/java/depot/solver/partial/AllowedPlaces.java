@@ -1,16 +1,17 @@
 package depot.solver.partial;
 
-import depot.search.cells.CellBalls;
-import depot.search.cells.CellRefiner;
-import java.util.stream.IntStream;
-import depot.spatial.KdTree;
 import depot.geometry.Points;
-import depot.plan.Siting;
 import depot.geometry.Space;
 import depot.geometry.Sphere;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
+import depot.plan.Siting;
+import depot.search.cells.CellBalls;
+import depot.search.cells.CellRefiner;
+import depot.spatial.KdTree;
 import depot.spatial.Vectors;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /// Where a site may stand: anywhere, or at one of a list of places.
 final class AllowedPlaces {
   private final Points places;
@@ -92,7 +93,9 @@ final class AllowedPlaces {
   }
 
   static double[][] vectorsOf(Points sites) {
-    return IntStream.range(0, sites.size()).mapToObj(site -> CellBalls.vectorOf(sites, site)).toArray(double[][]::new);
+    return IntStream.range(0, sites.size())
+        .mapToObj(site -> CellBalls.vectorOf(sites, site))
+        .toArray(double[][]::new);
   }
 
   private double[] vector(int place) {

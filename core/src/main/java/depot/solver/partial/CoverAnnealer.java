@@ -1,37 +1,39 @@
 package depot.solver.partial;
 
-import depot.search.cells.Allowance;
-import java.util.Arrays;
-import depot.search.cells.CellBalls;
-import java.util.Comparator;
-import depot.search.IntList;
-import java.util.stream.IntStream;
-import depot.search.schedule.ParallelLoop;
 import depot.geometry.Points;
-import depot.search.Tune;
+import depot.search.IntList;
+import depot.search.cells.Allowance;
+import depot.search.cells.CellBalls;
+import depot.search.schedule.ParallelLoop;
 import depot.spatial.ZOrder;
-/// Anneals a fixed number of sites to lose as little as they can under [SoftCoverage], and steers the
-/// radius so that the loss stays at what is allowed.
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+
+/// Anneals a fixed number of sites to lose as little as they can under [SoftCoverage], and steers
+/// the radius so that the loss stays at what is allowed.
 final class CoverAnnealer {
   /// Temperatures and costs are in units of one site's share of the stake.
-  private static final double FIRST_TEMPERATURE = Tune.d("t0", 0.3);
-  private static final double LAST_TEMPERATURE = Tune.d("t1", 0.01);
-  private static final double FROZEN_TEMPERATURE = Tune.d("t2", 0.0005);
-  private static final double FIRST_MIN_COST = Tune.d("c0", 0.3);
-  private static final double LAST_MIN_COST = Tune.d("c1", 1);
-  private static final double COST_FADE_PER_ROUND = Tune.d("fade", 0.03);
-  private static final double FIRST_BLUR = Tune.d("b0", 0.05);
-  private static final double LAST_BLUR = Tune.d("b1", 0.01);
-  private static final double FROZEN_BLUR = Tune.d("b2", 0.0003);
-  private static final double STEERING_GAIN = Tune.d("gain", 0.03);
+  private static final double FIRST_TEMPERATURE = 0.3;
+
+  private static final double LAST_TEMPERATURE = 0.01;
+  private static final double FROZEN_TEMPERATURE = 0.0005;
+  private static final double FIRST_MIN_COST = 0.3;
+  private static final double LAST_MIN_COST = 1;
+  private static final double COST_FADE_PER_ROUND = 0.03;
+  private static final double FIRST_BLUR = 0.05;
+  private static final double LAST_BLUR = 0.01;
+  private static final double FROZEN_BLUR = 0.0003;
+  private static final double STEERING_GAIN = 0.03;
+  private static final double PROGRESS_AT_TRUE_COSTS = 0.8;
   private static final double TARGET_ACCEPTANCE = 0.35;
-  private static final double MAX_STEP_RADII = Tune.d("step", 0.15);
+  private static final double MAX_STEP_RADII = 0.15;
   private static final double MIN_STEP_RADII = 1e-5;
-  private static final int SWEEPS_PER_ROUND = (int) Tune.d("sweeps", 2);
-  private static final int SITES_PER_HOLE_TRIED = (int) Tune.d("holes", 8);
+  private static final int SWEEPS_PER_ROUND = 2;
+  private static final int SITES_PER_HOLE_TRIED = 8;
 
   /// A site moves to a hole that is worth this much less, since its neighbours will close in.
-  private static final double FIRST_RELOCATION_BIAS = Tune.d("bias", 2);
+  private static final double FIRST_RELOCATION_BIAS = 2;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Hole(double[] site, double gain) {}
@@ -46,7 +48,13 @@ final class CoverAnnealer {
   private double radius;
 
   /// @param radius a first guess, as a chord above 0
-  CoverAnnealer(CellBalls cells, double[] toFixed, AllowedPlaces places, Allowance allowance, Points start, double radius) {
+  CoverAnnealer(
+      CellBalls cells,
+      double[] toFixed,
+      AllowedPlaces places,
+      Allowance allowance,
+      Points start,
+      double radius) {
     this.places = places;
     this.allowance = allowance;
     this.radius = radius;
@@ -80,9 +88,12 @@ final class CoverAnnealer {
   /// @param progress from 0 to 1
   void cool(double progress, ParallelLoop loop) {
     coverage.reset(
-        sites, radius, between(FIRST_BLUR, LAST_BLUR, progress),
+        sites,
+        radius,
+        between(FIRST_BLUR, LAST_BLUR, progress),
         Math.max(leastCost(), unit * between(FIRST_MIN_COST, LAST_MIN_COST, progress)),
-        COST_FADE_PER_ROUND * (1 - progress), loop);
+        COST_FADE_PER_ROUND * (1 - progress),
+        loop);
     sweep(unit * between(FIRST_TEMPERATURE, LAST_TEMPERATURE, progress), loop);
     double[] losses = cumulativeLosses();
     relocate(losses, between(FIRST_RELOCATION_BIAS, 1, progress), loop);
@@ -92,10 +103,11 @@ final class CoverAnnealer {
   /// One round of freezing, at whose end every cell costs what it weighs.
   void freeze(double progress, ParallelLoop loop) {
     double blur = between(LAST_BLUR, FROZEN_BLUR, progress);
-    double minCost = between(unit * LAST_MIN_COST, maxCost(), Math.min(1, Tune.d("fz", 1.2) * progress));
+    double minCost =
+        between(unit * LAST_MIN_COST, maxCost(), Math.min(1, progress / PROGRESS_AT_TRUE_COSTS));
     coverage.reset(sites, radius, blur, Math.max(leastCost(), minCost), 0, loop);
     sweep(unit * between(LAST_TEMPERATURE, FROZEN_TEMPERATURE, progress), loop);
-    steer(cumulativeLosses(), blur * Tune.d("fg", 1));
+    steer(cumulativeLosses(), blur);
   }
 
   /// Half of a cell that cannot be left out uses up the allowance.
@@ -118,7 +130,10 @@ final class CoverAnnealer {
                 sites[site] = result.site();
                 worths[site] = result.worth();
                 steps[site] =
-                    Math.clamp(steps[site] * (1 + result.acceptance() - TARGET_ACCEPTANCE), MIN_STEP_RADII, MAX_STEP_RADII);
+                    Math.clamp(
+                        steps[site] * (1 + result.acceptance() - TARGET_ACCEPTANCE),
+                        MIN_STEP_RADII,
+                        MAX_STEP_RADII);
               })
           .forEach(walk -> loop.countWork(walk.work()));
     }

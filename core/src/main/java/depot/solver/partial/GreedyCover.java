@@ -1,17 +1,18 @@
 package depot.solver.partial;
 
-import depot.search.cells.Allowance;
-import java.util.ArrayList;
-import depot.search.cells.CellBalls;
-import java.util.Comparator;
-import depot.search.IntList;
-import java.util.stream.IntStream;
-import java.util.List;
-import depot.search.schedule.ParallelLoop;
 import depot.geometry.Points;
+import depot.search.IntList;
+import depot.search.cells.Allowance;
+import depot.search.cells.CellBalls;
+import depot.search.schedule.ParallelLoop;
 import depot.spatial.Slack;
-/// Quick covers of counted cells. It puts a site at every cell that is still uncovered, the heaviest
-/// first, and keeps those sites that covered most.
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/// Quick covers of counted cells. It puts a site at every cell that is still uncovered, the
+/// heaviest first, and keeps those sites that covered most.
 final class GreedyCover {
   private static final int MAX_TRIALS = 40;
   private static final double PRECISION = 1.1;
@@ -39,7 +40,9 @@ final class GreedyCover {
       return sitesOf(best);
     }
     double[] first = places.nearest(cells.centre(lightestFirst.get(cells.size() - 1)));
-    double high = PRECISION * allowance.quantile(cells, cell -> Math.min(toGiven[cell], cells.chord(cell, first)));
+    double high =
+        PRECISION
+            * allowance.quantile(cells, cell -> Math.min(toGiven[cell], cells.chord(cell, first)));
     double low = 0;
     best = choose(high, count, false);
     for (int trial = 0; trial < MAX_TRIALS && high > PRECISION * low; trial++) {
@@ -55,7 +58,8 @@ final class GreedyCover {
     return sitesOf(best);
   }
 
-  /// Few more sites that surely bring a further weight within a chord, or as much of it as they can.
+  /// Few more sites that surely bring a further weight within a chord, or as much of it as they
+  /// can.
   Points forWeight(long weight, double chord) {
     List<Choice> all = choose(chord, Integer.MAX_VALUE, true);
     int count = 0;
@@ -91,14 +95,19 @@ final class GreedyCover {
       long gain = 0;
       for (int i = 0; i < near.size(); i++) {
         int other = near.get(i);
-        if (!covered[other] && toGiven[other] > chord && (!wholly || cells.chord(other, site) + cells.reach(other) <= chord)) {
+        if (!covered[other]
+            && toGiven[other] > chord
+            && (!wholly || cells.chord(other, site) + cells.reach(other) <= chord)) {
           covered[other] = true;
           gain += cells.weight(other);
         }
       }
       chosen.add(new Choice(cell, gain));
     }
-    return chosen.stream().sorted(Comparator.comparingLong(Choice::gain).reversed()).limit(count).toList();
+    return chosen.stream()
+        .sorted(Comparator.comparingLong(Choice::gain).reversed())
+        .limit(count)
+        .toList();
   }
 
   private Points sitesOf(List<Choice> chosen) {

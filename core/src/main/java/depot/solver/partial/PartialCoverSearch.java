@@ -1,40 +1,45 @@
 package depot.solver.partial;
 
+import depot.geometry.Points;
+import depot.search.IntList;
+import depot.search.Problem;
+import depot.search.Solution;
 import depot.search.cells.Allowance;
-import java.util.Arrays;
 import depot.search.cells.CellBalls;
 import depot.search.cells.CellRefiner;
+import depot.search.schedule.ParallelLoop;
+import depot.search.schedule.Scheduler;
+import depot.spatial.KdTree;
+import depot.spatial.Vectors;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.DoubleConsumer;
-import depot.search.IntList;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import depot.spatial.KdTree;
-import depot.search.schedule.ParallelLoop;
-import depot.geometry.Points;
-import depot.search.Problem;
-import depot.search.schedule.Scheduler;
-import depot.search.Solution;
-import java.util.function.Supplier;
-import depot.search.Tune;
-import depot.spatial.Vectors;
+
 /// Finds sites that cover enough of some counted cells. It knows the drops only as those cells, so
 /// whatever it returns has yet to be audited.
 public final class PartialCoverSearch {
   /// The share of a run that cools; the rest freezes.
-  private static final double COOLING_SHARE = Tune.d("cool", 0.7);
+  private static final double COOLING_SHARE = 0.7;
 
   /// Sites that are good already begin this far into the cooling.
   private static final double WARM_PROGRESS = 0.7;
 
   /// How often the cells on the sites' rims are split while freezing, and how many that adds.
-  private static final int REFINEMENTS = (int) Tune.d("refs", 3);
+  private static final int REFINEMENTS = 3;
 
-  private static final double CELL_GROWTH_PER_REFINEMENT = Tune.d("refg", 1.3);
+  private static final double CELL_GROWTH_PER_REFINEMENT = 1.3;
 
   /// With fewer sites for each thread, the threads cool copies of their own.
   private static final int MIN_SITES_PER_THREAD = 24;
+
+  /// With few sites, cooling alone seldom changes which drops are left out.
+  private static final int MAX_SITES_SCATTERED = 3;
 
   private final Problem problem;
   private final Allowance allowance;
@@ -42,8 +47,12 @@ public final class PartialCoverSearch {
   private final CellBalls cells;
   private final AllowedPlaces places;
 
+  /// Every run has the same seed from its scheduler, so this tells them apart.
+  private int runs;
+
   /// @param problem its k is not used
-  public PartialCoverSearch(Problem problem, Allowance allowance, CellRefiner refiner, CellBalls cells) {
+  public PartialCoverSearch(
+      Problem problem, Allowance allowance, CellRefiner refiner, CellBalls cells) {
     this.problem = problem;
     this.allowance = allowance;
     this.refiner = refiner;
@@ -54,14 +63,19 @@ public final class PartialCoverSearch {
   /// At most `count` allowed sites: the most useful of some given ones, and then greedy ones.
   public Solution resized(Points given, int count, ParallelLoop loop) {
     Points kept = places.snap(given.size() > count ? busiest(given, count) : given);
-    Points sites = kept.size() == count
-        ? kept
-        : kept.concat(new GreedyCover(cells, places, problem.withFixed(kept), loop).forCount(count - kept.size(), allowance)); return new Solution(sites, estimateRadius(sites, loop));
+    Points sites =
+        kept.size() == count
+            ? kept
+            : kept.concat(
+                new GreedyCover(cells, places, problem.withFixed(kept), loop)
+                    .forCount(count - kept.size(), allowance));
+    return new Solution(sites, estimateRadius(sites, loop));
   }
 
   /// Few sites that bring a further weight within a radius, or as much of it as they can.
   public Points additions(Points sites, long weight, double radius, ParallelLoop loop) {
-    return new GreedyCover(cells, places, problem.withFixed(sites), loop).forWeight(weight, problem.space().toChord(radius));
+    return new GreedyCover(cells, places, problem.withFixed(sites), loop)
+        .forWeight(weight, problem.space().toChord(radius));
   }
 
   /// About the radius of some new sites, with the fixed depots.
@@ -76,36 +90,82 @@ public final class PartialCoverSearch {
   /// @param start at most `count` sites, with a radius above 0
   /// @param warm whether they are good already
   public Solution anneal(Solution start, int count, boolean warm, int rounds, Scheduler scheduler) {
+    runs++;
     return scheduler.compute(loop -> {
       double[] toFixed = cells.chordsTo(problem.fixed(), loop);
-      var all = new Points.Builder(problem.space()).addAll(start.sites());
-      while (all.size() < count) {
-        places.addNearest(cells, loop.random().nextInt(cells.size()), all);
-      }
+
       double chord = problem.space().toChord(start.radius());
-      Supplier<CoverAnnealer> fresh = () -> new CoverAnnealer(cells, toFixed, places, allowance, all.build(), chord);
+      Function<SplittableRandom, CoverAnnealer> fresh =
+          random ->
+              new CoverAnnealer(
+                  cells,
+                  toFixed,
+                  places,
+                  allowance,
+                  scattered(
+                      start.sites(),
+                      count,
+                      warm ? 0 : random.nextInt(MAX_SITES_SCATTERED + 1),
+                      random),
+                  chord);
       int copies = count < MIN_SITES_PER_THREAD * scheduler.threads() ? scheduler.threads() : 1;
-      CoverAnnealer best = cooled(fresh, copies, warm ? WARM_PROGRESS : 0, COOLING_SHARE * rounds, scheduler.share(COOLING_SHARE));
-      if (Tune.LOG) System.err.println("cooled " + best.radius());
+      CoverAnnealer best =
+          cooled(
+              fresh,
+              copies,
+              warm ? WARM_PROGRESS : 0,
+              COOLING_SHARE * rounds,
+              scheduler.share(COOLING_SHARE));
       for (int stage = 0; stage < REFINEMENTS && !scheduler.isOver(); stage++) {
-        CellBalls finer = refiner.alongRims(best.cells(), problem.withFixed(best.sites()), best.radius(), allowance.stake(), CELL_GROWTH_PER_REFINEMENT, loop);
+        CellBalls finer =
+            refiner.alongRims(
+                best.cells(),
+                problem.withFixed(best.sites()),
+                best.radius(),
+                allowance.stake(),
+                CELL_GROWTH_PER_REFINEMENT,
+                loop);
         best.refineTo(finer, finer.chordsTo(problem.fixed(), loop));
         int done = stage;
-        repeat((1 - COOLING_SHARE) * rounds / REFINEMENTS, scheduler.share(1.0 / (REFINEMENTS - stage)),
+        repeat(
+            (1 - COOLING_SHARE) * rounds / REFINEMENTS,
+            scheduler.share(1.0 / (REFINEMENTS - stage)),
             progress -> best.freeze((done + progress) / REFINEMENTS, loop));
-        if (Tune.LOG) System.err.println("frozen " + best.radius() + " cells " + finer.size());
       }
       return new Solution(best.sites(), problem.space().toDistance(best.radius()));
     });
   }
 
-  private static CoverAnnealer cooled(Supplier<CoverAnnealer> fresh, int copies, double from, double rounds, Scheduler scheduler) {
+  /// Puts a few of some sites, and any that are missing from the count, at random cells.
+  private Points scattered(Points sites, int count, int few, SplittableRandom random) {
+    var gone = new BitSet();
+    random.ints(few, 0, count).forEach(gone::set);
+    var all = new Points.Builder(problem.space());
+    for (int site = 0; site < count; site++) {
+      if (site < sites.size() && !gone.get(site)) {
+        all.add(sites, site);
+      } else {
+        places.addNearest(cells, random.nextInt(cells.size()), all);
+      }
+    }
+    return all.build();
+  }
+
+  private CoverAnnealer cooled(
+      Function<SplittableRandom, CoverAnnealer> fresh,
+      int copies,
+      double from,
+      double rounds,
+      Scheduler scheduler) {
     var cooled = new ConcurrentLinkedQueue<CoverAnnealer>();
-    scheduler.runPortfolio(copies, (own, loop) -> {
-      CoverAnnealer annealer = fresh.get();
-      repeat(rounds, own, progress -> annealer.cool(from + (1 - from) * progress, loop));
-      cooled.add(annealer);
-    });
+    scheduler.runPortfolio(
+        copies,
+        (own, loop) -> {
+          CoverAnnealer annealer =
+              fresh.apply(new SplittableRandom(loop.random().nextLong() + runs));
+          repeat(rounds, own, progress -> annealer.cool(from + (1 - from) * progress, loop));
+          cooled.add(annealer);
+        });
     return Collections.min(cooled, Comparator.comparingDouble(CoverAnnealer::radius));
   }
 
@@ -114,14 +174,14 @@ public final class PartialCoverSearch {
     for (; done < rounds && !scheduler.isOver(); done++) {
       round.accept(Math.max(done / rounds, scheduler.progress()));
     }
-    if (Tune.LOG) System.err.println("rounds " + done);
   }
 
   private Points busiest(Points sites, int count) {
     var tree = new KdTree(Vectors.of(sites));
     var served = new double[sites.size()];
     for (int cell = 0; cell < cells.size(); cell++) {
-      served[tree.nearest(cells.centre(cell), 0)] += Math.min((double) cells.weight(cell), allowance.stake() / count);
+      served[tree.nearest(cells.centre(cell), 0)] +=
+          Math.min((double) cells.weight(cell), allowance.stake() / count);
     }
     var order = new IntList();
     IntStream.range(0, sites.size()).forEach(order::add);

@@ -1,14 +1,14 @@
 package depot.solver.partial;
 
-import depot.search.cells.CellBalls;
 import depot.search.IntList;
-import java.util.SplittableRandom;
-import depot.search.Tune;
+import depot.search.cells.CellBalls;
 import depot.spatial.Vectors;
-/// Moves one site at a time by Metropolis steps, against the few cells on its rim that depend on it.
-/// For one thread.
+import java.util.SplittableRandom;
+
+/// Moves one site at a time by Metropolis steps, against the few cells on its rim that depend on
+/// it. For one thread.
 final class SiteWalk {
-  private static final int PROPOSALS = (int) Tune.d("props", 10);
+  private static final int PROPOSALS = 10;
 
   /// A cell that can change the loss by less than this share of the temperature is ignored.
   private static final double NEGLIGIBLE = 0.01;
@@ -47,7 +47,9 @@ final class SiteWalk {
     double step =
         places.isAnywhere()
             ? wantedStep
-            : Math.max(wantedStep, Math.min(coverage.radius(), chord(start, places.nearestOther(start, start))));
+            : Math.max(
+                wantedStep,
+                Math.min(coverage.radius(), chord(start, places.nearestOther(start, start))));
     double range = RANGE_STEPS * step;
     double worth = gather(start, range, temperature);
     double[] site = start;
@@ -86,7 +88,8 @@ final class SiteWalk {
       double loss = coverage.lossWithout(cell, chord);
       chords[i] = chord;
       worth += loss - coverage.loss(cell);
-      if (loss > NEGLIGIBLE * temperature && (Math.abs(chord - coverage.radius()) - range) * coverage.slope(cell) < 0.5) {
+      if (loss > NEGLIGIBLE * temperature
+          && (Math.abs(chord - coverage.radius()) - range) * coverage.slope(cell) < 0.5) {
         rim[rimSize] = cell;
         rimLosses[rimSize++] = loss;
       }

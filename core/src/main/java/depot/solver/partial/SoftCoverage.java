@@ -1,15 +1,15 @@
 package depot.solver.partial;
 
-import java.util.Arrays;
-import depot.search.cells.CellBalls;
 import depot.search.IntList;
+import depot.search.cells.CellBalls;
 import depot.search.schedule.ParallelLoop;
-import depot.search.Tune;
+import java.util.Arrays;
+
 /// What share of each counted cell some sites leave uncovered, and what that costs.
 ///
-/// A cell on a site's rim is covered in proportion, and the shares that several sites miss multiply.
-/// A cell's cost starts capped, so that sites can move through cities. It grows towards the cell's
-/// weight while the cell stays uncovered.
+/// A cell on a site's rim is covered in proportion, and the shares that several sites miss
+/// multiply. A cell's cost starts capped, so that sites can move through cities. It grows towards
+/// the cell's weight while the cell stays uncovered.
 ///
 /// Threads update the shares without locks. A lost update only misleads the search until the next
 /// [#reset].
@@ -18,12 +18,12 @@ final class SoftCoverage {
   private static final double MIN_MISS = 1e-12;
 
   /// A square's half side, over its half diagonal.
-  private static final double RIM_PER_REACH = Tune.d("rim", 0.7);
+  private static final double RIM_PER_REACH = 0.7;
 
   /// A wide cell of strays counts as if they were near its middle.
   private static final double MAX_REACH_RADII = 0.3;
 
-  private static final double COST_GROWTH_PER_ROUND = Tune.d("grow", 0.3);
+  private static final double COST_GROWTH_PER_ROUND = 0.3;
   private static final int CELLS_PER_TASK = 2_048;
 
   final CellBalls cells;
@@ -49,7 +49,9 @@ final class SoftCoverage {
   SoftCoverage refinedTo(CellBalls parts, double[] partsToFixed) {
     var finer = new SoftCoverage(parts, partsToFixed, maxCost);
     int[] parents = parts.boxes().parents();
-    Arrays.setAll(finer.costs, part -> costs[parents[part]] * parts.weight(part) / cells.weight(parents[part]));
+    Arrays.setAll(
+        finer.costs,
+        part -> costs[parents[part]] * parts.weight(part) / cells.weight(parents[part]));
     return finer;
   }
 
@@ -58,7 +60,13 @@ final class SoftCoverage {
   /// @param blur widens every rim, as a share of the radius
   /// @param minCost no cell costs less, unless it weighs less
   /// @param fade the share of its cost that a cell loses
-  void reset(double[][] sites, double radius, double blur, double minCost, double fade, ParallelLoop loop) {
+  void reset(
+      double[][] sites,
+      double radius,
+      double blur,
+      double minCost,
+      double fade,
+      ParallelLoop loop) {
     this.radius = radius;
     this.blur = blur * radius;
     loop.forEach(
@@ -70,8 +78,10 @@ final class SoftCoverage {
   private void resetCells(int from, double minCost, double fade) {
     for (int cell = from; cell < Math.min(cells.size(), from + CELLS_PER_TASK); cell++) {
       double grown = costs[cell] * (1 + COST_GROWTH_PER_ROUND * Math.min(1, missed[cell]) - fade);
-      costs[cell] = Math.min(Math.max(grown, minCost), Math.min((double) cells.weight(cell), maxCost));
-      slopes[cell] = 0.5 / (RIM_PER_REACH * Math.min(cells.reach(cell), MAX_REACH_RADII * radius) + blur);
+      costs[cell] =
+          Math.min(Math.max(grown, minCost), Math.min((double) cells.weight(cell), maxCost));
+      slopes[cell] =
+          0.5 / (RIM_PER_REACH * Math.min(cells.reach(cell), MAX_REACH_RADII * radius) + blur);
       missed[cell] = miss(cell, toFixed[cell]);
     }
   }

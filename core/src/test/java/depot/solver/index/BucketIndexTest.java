@@ -1,12 +1,12 @@
 package depot.solver.index;
 
-import depot.search.IntList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
+import depot.search.IntList;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.Fixtures;
 import depot.spatial.Vec;

@@ -1,6 +1,7 @@
 package depot.lab.fuzz;
 
 import depot.audit.AuditRequest;
+import depot.audit.BandAudit;
 import depot.coreset.HullExtractor;
 import depot.coreset.ZOrderRange;
 import depot.geometry.Points;
@@ -11,6 +12,7 @@ import depot.plan.Coverage;
 import depot.query.AncestryQuery;
 import depot.query.AreaFilter;
 import depot.query.AuditQuery;
+import depot.query.BandQuery;
 import depot.query.CountQuery;
 import depot.query.CountedCellsQuery;
 import depot.query.DensityQuery;
@@ -23,6 +25,8 @@ import depot.query.OccupancyQuery;
 import depot.query.OutermostDropsQuery;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
+import depot.query.ShrinkBoxesQuery;
+import depot.query.SplitBoxesQuery;
 import depot.spatial.Area;
 import depot.spatial.NestedGrid;
 import java.nio.ByteBuffer;
@@ -96,6 +100,12 @@ public final class QueryTargets {
         queries.add(new HullQuery(space, 1, HullExtractor.ALL_SLICES, Coverage.NONE));
       }
       queries.addAll(InternalQuerySeeds.of(space, FuzzSeeds.area(space)));
+    }
+    for (Space space : List.of(Space.GEO, Space.EUCLIDEAN_2)) {
+      Points boxes = Points.of(space, -80, -80, -0.5, -0.5, 0, 0, 80, 80);
+      queries.add(new SplitBoxesQuery(boxes, new byte[] {0, 14}));
+      queries.add(new ShrinkBoxesQuery(boxes, new long[] {1, 2_000}));
+      queries.add(new BandQuery(new BandAudit(FuzzSeeds.drops(space, 3), 0, 0.5)));
     }
     return queries;
   }

@@ -8,6 +8,7 @@ import depot.plan.Demand;
 import depot.plan.Distances;
 import depot.plan.MisplacedDepot;
 import depot.plan.OpenLoad;
+import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
@@ -57,8 +58,11 @@ public final class PlanSummaryText {
     String farthest =
         service == null
             ? "an upper bound, from one round"
-            : "to the drop at %s in partition %s"
-                .formatted(Arrays.toString(service.farthestDrop()), service.farthestPartition());
+            : plan.details(PartialCover.Outcome.class).isPresent()
+                ? "the least at which these sites cover enough"
+                : "to the drop at %s in partition %s"
+                    .formatted(
+                        Arrays.toString(service.farthestDrop()), service.farthestPartition());
     lines.add("  radius       %-12s %s".formatted(radius(plan.space(), plan.radius()), farthest));
     lines.addAll(proof(plan));
     Plan.Movement movement = plan.movement();
@@ -248,7 +252,7 @@ public final class PlanSummaryText {
   private static List<String> proof(Plan plan) {
     int discs = plan.certificate().discs().count();
     String rows =
-        count(plan.certificate().rows().size(), "drop")
+        count(plan.certificate().rows().size(), plan.certificate().boxes() == null ? "drop" : "row")
             + (discs == 0 ? "" : " and " + count(discs, "solid disc"));
     return switch (plan.question().kind()) {
       case PLAN ->

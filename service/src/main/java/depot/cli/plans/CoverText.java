@@ -1,15 +1,16 @@
 package depot.cli.plans;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import depot.formats.Gazetteer;
-import java.util.List;
-import depot.plan.PartialCover;
-import depot.plan.Plan;
 import depot.cli.common.PlanSummaryText;
-import depot.plan.Question;
+import depot.formats.Gazetteer;
 import depot.geometry.Space;
 import depot.geometry.Weights;
+import depot.plan.PartialCover;
+import depot.plan.Plan;
+import depot.plan.Question;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+
 /// What the commands print of a plan under [PartialCover].
 final class CoverText {
   private static final int MAX_SITES_SHOWN = 3;
@@ -25,22 +26,34 @@ final class CoverText {
             : ServiceOptions.percent(rule.share());
     lines.add(
         "  cover        %s of the %s%s"
-            .formatted(asked, what, plan.question().kind() == Question.Kind.PLAN ? "; the factor is proved, but none is guaranteed beforehand" : ""));
-    plan.details(PartialCover.Outcome.class).map(PartialCover.Outcome::beyond).ifPresent(beyond -> {
-      lines.add("  beyond it    " + amount(plan, beyond.drops(), beyond.weight()));
-      beyond.sites().stream()
-          .filter(near -> near.site() >= 0 && near.site() < plan.sites().size())
-          .limit(MAX_SITES_SHOWN)
-          .map(near -> "               %s nearest to site %s%s".formatted(
-              amount(plan, near.drops(), near.weight()),
-              plan.labels().get(near.site()).id(),
-              plan.space() == Space.GEO ? ", near " + Gazetteer.nearest(plan.sites(), near.site()).name() : ""))
-          .forEach(lines::add);
-    });
+            .formatted(
+                asked,
+                what,
+                plan.question().kind() == Question.Kind.PLAN
+                    ? "; the factor is proved, but none is guaranteed beforehand"
+                    : ""));
+    plan.details(PartialCover.Outcome.class)
+        .map(PartialCover.Outcome::beyond)
+        .ifPresent(beyond -> {
+          lines.add("  beyond it    " + amount(plan, beyond.drops(), beyond.weight()));
+          beyond.sites().stream()
+              .filter(near -> near.site() >= 0 && near.site() < plan.sites().size())
+              .limit(MAX_SITES_SHOWN)
+              .map(near ->
+                  "               %s nearest to site %s%s"
+                      .formatted(
+                          amount(plan, near.drops(), near.weight()),
+                          plan.labels().get(near.site()).id(),
+                          plan.space() == Space.GEO
+                              ? ", near " + Gazetteer.nearest(plan.sites(), near.site()).name()
+                              : ""))
+              .forEach(lines::add);
+        });
     return lines;
   }
 
   private static String amount(Plan plan, long drops, BigDecimal weight) {
-    return PlanSummaryText.count(drops, "drop") + (plan.weight().isPresent() ? " of weight " + PlanSummaryText.weight(weight) : "");
+    return PlanSummaryText.count(drops, "drop")
+        + (plan.weight().isPresent() ? " of weight " + PlanSummaryText.weight(weight) : "");
   }
 }

@@ -1,10 +1,10 @@
 package depot.cli.plans;
 
-import depot.plan.PartialCover;
 import depot.files.PolygonReader;
 import depot.formats.DistanceLiteral;
 import depot.geometry.Space;
 import depot.plan.NearestSite;
+import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.ServiceRule;
@@ -28,10 +28,17 @@ final class ServiceOptions {
       description = "Give up this much of the radius, such as 5%%, for a lower mean distance.")
   private @Nullable String shortenTrips;
 
-  @Option(names = "--cover", paramLabel = "SHARE", description = "Only this share of the drops' weight, such as 99.9%%, need be within the radius.")
+  @Option(
+      names = "--cover",
+      paramLabel = "SHARE",
+      description =
+          "Only this share of the drops' weight, such as 99.9%%, need be within the radius.")
   private @Nullable String cover;
 
-  @Option(names = "--leave-out", paramLabel = "WEIGHT", description = "This many drops, or this much of their weight, may be beyond the radius.")
+  @Option(
+      names = "--leave-out",
+      paramLabel = "WEIGHT",
+      description = "This many drops, or this much of their weight, may be beyond the radius.")
   private @Nullable Double leaveOut;
 
   private final List<DistanceLiteral> lengths = new ArrayList<>();
@@ -44,21 +51,30 @@ final class ServiceOptions {
           switch (rule) {
             case NearestSite _ -> List.<String>of();
             case PartialCover rule -> CoverText.of(rule, plan);
-case ShorterTrips trips ->
+            case ShorterTrips trips ->
                 List.of(
-                    "  trips        may take up to %s more radius".formatted(percent(trips.share())));
+                    "  trips        may take up to %s more radius"
+                        .formatted(percent(trips.share())));
           });
     }
     return lines;
   }
 
-  static String percent(double share) { return BigDecimal.valueOf(share).movePointRight(2).stripTrailingZeros().toPlainString() + "%"; }
+  static String percent(double share) {
+    return BigDecimal.valueOf(share).movePointRight(2).stripTrailingZeros().toPlainString() + "%";
+  }
 
-ServiceRules rules() {
+  ServiceRules rules() {
     ServiceRules rules = ServiceRules.DEFAULT;
-    if (cover != null && leaveOut != null) { throw new IllegalArgumentException("give only one of --cover and --leave-out"); }
-    if (cover != null) { rules = rules.with(PartialCover.parseShare(cover)); }
-    if (leaveOut != null) { rules = rules.with(PartialCover.leavingOut(leaveOut)); }
+    if (cover != null && leaveOut != null) {
+      throw new IllegalArgumentException("give only one of --cover and --leave-out");
+    }
+    if (cover != null) {
+      rules = rules.with(PartialCover.parseShare(cover));
+    }
+    if (leaveOut != null) {
+      rules = rules.with(PartialCover.leavingOut(leaveOut));
+    }
     if (shortenTrips != null) {
       rules = rules.with(ShorterTrips.parse(shortenTrips));
     }

@@ -1,10 +1,10 @@
 package depot.cluster.archive;
 
-import depot.plan.RowBoxes;
 import depot.formats.CertificateHeader;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
+import depot.plan.RowBoxes;
 import depot.plan.SolidDiscs;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -18,17 +18,21 @@ import java.util.stream.Stream;
 /// | the rows' coordinates f64... | their weights i64...
 /// ```
 ///
-/// If the rows are boxes, [#BOXES] comes before them, and their greatest corners and demands follow.
+/// If the rows are boxes, [#BOXES] comes before them, and their greatest corners and demands
+/// follow.
 public final class CertificateCodec {
   private static final int WORDS_PER_DISC = 5;
 
   /// The bits of a NaN, which no coordinate has.
-private static final long BOXES = -1;
+  private static final long BOXES = -1;
 
-private CertificateCodec() {}
+  private CertificateCodec() {}
 
-  public static int sizeBytes(Certificate certificate) { int rowWords = certificate.rows().coordinates().length + certificate.weights().length;
-return Long.BYTES * (WORDS_PER_DISC * certificate.discs().count() + (certificate.boxes() == null ? rowWords : 1 + 2 * rowWords));
+  public static int sizeBytes(Certificate certificate) {
+    int rowWords = certificate.rows().coordinates().length + certificate.weights().length;
+    return Long.BYTES
+        * (WORDS_PER_DISC * certificate.discs().count()
+            + (certificate.boxes() == null ? rowWords : 1 + 2 * rowWords));
   }
 
   public static void write(Certificate certificate, ByteBuffer out) {
@@ -40,10 +44,16 @@ return Long.BYTES * (WORDS_PER_DISC * certificate.discs().count() + (certificate
         .flatMapToDouble(Arrays::stream)
         .forEachOrdered(out::putDouble);
     Arrays.stream(discs.weights()).forEachOrdered(out::putLong);
-    RowBoxes boxes = certificate.boxes(); if (boxes != null) { out.putLong(BOXES); }
-writePoints(certificate.rows(), out);
+    RowBoxes boxes = certificate.boxes();
+    if (boxes != null) {
+      out.putLong(BOXES);
+    }
+    writePoints(certificate.rows(), out);
     Arrays.stream(certificate.weights()).forEachOrdered(out::putLong);
-if (boxes != null) { writePoints(boxes.highs(), out); Arrays.stream(boxes.demands()).forEachOrdered(out::putLong); }
+    if (boxes != null) {
+      writePoints(boxes.highs(), out);
+      Arrays.stream(boxes.demands()).forEachOrdered(out::putLong);
+    }
   }
 
   /// Takes all the bytes that remain.
@@ -61,10 +71,15 @@ if (boxes != null) { writePoints(boxes.highs(), out); Arrays.stream(boxes.demand
             doubles(in, discCount),
             longs(in, discCount));
     boolean boxes = in.remaining() >= Long.BYTES && in.getLong(in.position()) == BOXES;
-in.position(in.position() + (boxes ? Long.BYTES : 0));
-int rows = in.remaining() / Long.BYTES / (space.axes() + 1) / (boxes ? 2 : 1);
+    in.position(in.position() + (boxes ? Long.BYTES : 0));
+    int rows = in.remaining() / Long.BYTES / (space.axes() + 1) / (boxes ? 2 : 1);
     return new Certificate(
-        readPoints(in, space, rows), longs(in, rows), header.lowerBound(), discs, header.centres(), boxes ? new RowBoxes(readPoints(in, space, rows), longs(in, rows)) : null);
+        readPoints(in, space, rows),
+        longs(in, rows),
+        header.lowerBound(),
+        discs,
+        header.centres(),
+        boxes ? new RowBoxes(readPoints(in, space, rows), longs(in, rows)) : null);
   }
 
   public static void writePoints(Points points, ByteBuffer out) {

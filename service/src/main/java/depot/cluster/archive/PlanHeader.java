@@ -60,7 +60,8 @@ public record PlanHeader(
         plan.radius(),
         plan.lowerBound(),
         plan.leastSites(),
-        plan.dropsLeftOut() + plan.details(PartialCover.Outcome.class).map(it -> it.beyond().drops()).orElse(0L),
+        plan.dropsLeftOut()
+            + plan.details(PartialCover.Outcome.class).map(it -> it.beyond().drops()).orElse(0L),
         body.key(),
         body.frontLength(),
         body.bytes().length);

@@ -1,9 +1,6 @@
 package depot.cluster.purge;
 
-import java.util.Arrays;
 import depot.cut.BoxFetcher;
-import depot.spatial.CellBoxes;
-import depot.plan.RowBoxes;
 import depot.cut.Cut;
 import depot.cut.VacatedSites;
 import depot.geometry.Points;
@@ -11,13 +8,16 @@ import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.RowBoxes;
 import depot.plan.Siting;
 import depot.query.AreaFilter;
 import depot.query.CountQuery;
 import depot.query.DropLookupQuery;
 import depot.query.FilteredQuery;
 import depot.spatial.Area;
+import depot.spatial.CellBoxes;
 import depot.store.PlaceFilter;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;

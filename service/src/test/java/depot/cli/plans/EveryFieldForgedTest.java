@@ -65,6 +65,8 @@ class EveryFieldForgedTest {
     Path weighted = write("weighted.csv", "lat,lon,kg\n1,1,2.5\n1,2,4\n30,30,7\n");
     forgeEach(plan("weighted", weighted, "-k=2", "--weight-column=kg"), weighted);
 
+    forgeEach(plan("cover", drops, "-k=3", "--cover=95%"), drops);
+
     var fields = new TreeSet<String>();
     addFields(Class.forName("depot.formats.PlanDocument"), "", fields);
     fields.removeIf(field -> rejected.stream().anyMatch(it -> (it + "/").startsWith(field + "/")));

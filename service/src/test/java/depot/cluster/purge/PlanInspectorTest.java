@@ -11,6 +11,7 @@ import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.RowBoxes;
 import depot.plan.Scope;
 import depot.plan.Siting;
 import depot.query.LocalDropSource;
@@ -195,6 +196,19 @@ class PlanInspectorTest {
     assertThat(isWithdrawn(plan, FAR.concat(NEIGHBOUR), retracted(PlaceFilter.EVERYTHING)))
         .isTrue();
     assertThat(isWithdrawn(plan, FAR.concat(NEIGHBOUR))).isFalse();
+  }
+
+  @Test
+  void aBoxOfTheCertificateShowsTheDropsOnItsSides() {
+    var box =
+        Certificate.ofBoxes(HOME, new long[] {1}, 1, new RowBoxes(NEIGHBOUR, new long[] {2_000}));
+    Plan plan = plan(IN_TOWN, NEIGHBOUR, 2).toBuilder().certificate(box).build();
+    Points otherCorners = Points.of(Space.GEO, 39.967686, -101.584, 39.968, -101.584318);
+
+    assertThat(isWithdrawn(plan, FAR.concat(HOME))).isTrue();
+    assertThat(isWithdrawn(plan, FAR.concat(NEIGHBOUR))).isTrue();
+    assertThat(isWithdrawn(plan, FAR)).isTrue();
+    assertThat(isWithdrawn(plan, FAR.concat(otherCorners))).isFalse();
   }
 
   private static RemovedPlaces erased(Polygon polygon, long version) {
