@@ -34,6 +34,7 @@ import depot.plan.Distances;
 import depot.plan.Goal;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.RowBoxes;
 import depot.plan.Scope;
 import depot.plan.ServiceRule;
 import depot.plan.ServiceRules;
@@ -124,9 +125,11 @@ class LayersTest {
         "rpc",
         "tls");
     oneWay("raft", "replica", "ratis", "recovery", "transport", "storage");
-    oneWay("solver", "trips", "hull", "repair", "anneal", "cover", "state", "index", "greedy");
-    oneWay("bound", "raster", "lattice", "volume", "exact", "lp", "tiling");
-    oneWay("search", "workingset", "schedule");
+    oneWay(
+        "solver", "partial", "trips", "hull", "repair", "anneal", "cover", "state", "index",
+        "greedy");
+    oneWay("bound", "boxes", "raster", "lattice", "volume", "exact", "lp", "tiling");
+    oneWay("search", "cells", "workingset", "schedule");
   }
 
   @Test
@@ -280,6 +283,7 @@ class LayersTest {
                 Siting.class,
                 Certificate.class,
                 SolidDiscs.class,
+                RowBoxes.class,
                 DiscKernel.class,
                 Distances.class,
                 Drops.class,

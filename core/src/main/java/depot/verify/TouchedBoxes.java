@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 /// from the centre to its middle is shorter than the ball's chord plus the box's reach, which is
 /// the chord from its middle to its farthest corner. Rounding only ever makes more boxes count.
 final class TouchedBoxes {
-  private static final int STRIDE = ReferenceGeometry.STRIDE;
   private static final double MIN_REGION_PER_RADIUS = 1e-9;
 
   /// Far more than a true certificate needs, so that a forged one cannot keep the search going.

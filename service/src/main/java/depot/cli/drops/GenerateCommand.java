@@ -33,7 +33,7 @@ public final class GenerateCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "WORKLOAD",
       description =
-          "courier, courier-dense, courier-mixed or courier-repeat; uniform-2d, -3d or -4d; planted-2d, -3d or -4d; or drift, which has a size of its own.")
+          "courier, courier-dense, courier-junk, courier-mixed or courier-repeat; uniform-2d, -3d or -4d; planted-2d, -3d or -4d; or drift, which has a size of its own.")
   private String name;
 
   @Option(
