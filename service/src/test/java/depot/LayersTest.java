@@ -15,6 +15,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.plan.PartialCover;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -283,7 +284,7 @@ class LayersTest {
                 Siting.class,
                 Certificate.class,
                 SolidDiscs.class,
-                RowBoxes.class,
+                RowBoxes.class, PartialCover.class,
                 DiscKernel.class,
                 Distances.class,
                 Drops.class,

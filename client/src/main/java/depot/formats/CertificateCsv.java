@@ -88,7 +88,7 @@ public final class CertificateCsv {
         header.lowerBound(),
         header.discs() == 0 ? SolidDiscs.none(header.space()) : readDiscs(header, files),
         header.centres(),
-        csv.header().names().contains(header.space().axisNames().getFirst() + "max")
+        csv.header().names().contains(header.space().axisNames().getFirst() + "Max")
             ? readBoxes(csv, rows)
             : null);
   }
@@ -97,7 +97,7 @@ public final class CertificateCsv {
     List<double[]> columns = new ArrayList<>();
     for (String axis : rows.space().axisNames()) {
       DoubleStream.Builder column = DoubleStream.builder();
-      csv.read(axis + "max", text -> column.add(Double.parseDouble(text)));
+      csv.read(axis + "Max", text -> column.add(Double.parseDouble(text)));
       columns.add(column.build().toArray());
     }
     var highs = new double[rows.coordinates().length];

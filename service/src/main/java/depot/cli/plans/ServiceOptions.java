@@ -50,7 +50,7 @@ final class ServiceOptions {
       lines.addAll(
           switch (rule) {
             case NearestSite _ -> List.<String>of();
-            case PartialCover rule -> CoverText.of(rule, plan);
+            case PartialCover partial -> CoverText.of(partial, plan);
             case ShorterTrips trips ->
                 List.of(
                     "  trips        may take up to %s more radius"
