@@ -30,10 +30,11 @@ public enum QueryType {
   COUNTED_CELLS(15, FormatLevel.RELEASE_0_2, CountedCellsQuery::decode),
   SPLIT_BOXES(20, FormatLevel.RELEASE_0_2, SplitBoxesQuery::decode),
   SHRINK_BOXES(21, FormatLevel.RELEASE_0_2, ShrinkBoxesQuery::decode),
-  BAND(22, FormatLevel.RELEASE_0_2, BandQuery::decode);
+  BAND(22, FormatLevel.RELEASE_0_2, BandQuery::decode),
+  DAYS(24, FormatLevel.RELEASE_0_2, DayFilter::decode);
 
   /// The types of [FilteredQuery], from the innermost to the outermost.
-  static final List<QueryType> FILTERS = List.of(AREA);
+  static final List<QueryType> FILTERS = List.of(AREA, DAYS);
 
   private static final byte VERSION = 1;
   private static final int HEADER_BYTES = 3;
