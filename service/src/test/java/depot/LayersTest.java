@@ -15,7 +15,6 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.plan.PartialCover;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -34,6 +33,7 @@ import depot.plan.DateWindow;
 import depot.plan.DiscKernel;
 import depot.plan.Distances;
 import depot.plan.Goal;
+import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.RowBoxes;
@@ -294,7 +294,8 @@ class LayersTest {
                 Siting.class,
                 Certificate.class,
                 SolidDiscs.class,
-                RowBoxes.class, PartialCover.class,
+                RowBoxes.class,
+                PartialCover.class,
                 DiscKernel.class,
                 Distances.class,
                 Drops.class,
