@@ -1,8 +1,10 @@
 package depot.planner;
 
+import depot.search.Workers;
 import java.util.Optional;
 
-/// Passes the drafts of one question from a planner to the one that may have to replace it.
+/// Passes the drafts of one question from a planner to the one that may have to replace it,
+/// and names the other nodes that may help its search.
 public interface DraftHandover {
   /// For a planner that has no predecessor and no standby.
   DraftHandover NONE =
@@ -26,5 +28,30 @@ public interface DraftHandover {
   /// own, since a certificate holds for no greater k.
   default DraftHandover forK(int k) {
     return NONE;
+  }
+
+  default Workers workers() {
+    return Workers.NONE;
+  }
+
+  /// The same, with workers. The handover of one of several values of k has none.
+  default DraftHandover with(Workers workers) {
+    record WithWorkers(DraftHandover drafts, Workers workers) implements DraftHandover {
+      @Override
+      public Optional<SearchDraft> inherited() {
+        return drafts.inherited();
+      }
+
+      @Override
+      public void offer(SearchDraft draft) {
+        drafts.offer(draft);
+      }
+
+      @Override
+      public DraftHandover forK(int k) {
+        return drafts.forK(k);
+      }
+    }
+    return new WithWorkers(this, workers);
   }
 }

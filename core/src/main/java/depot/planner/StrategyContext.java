@@ -51,8 +51,8 @@ record StrategyContext(
     return NetFetcher.fromCache(cut, planner.cache(), planner.maxCells());
   }
 
-  /// The question's threads, for some seconds from now.
+  /// The question's threads and workers, for some seconds from now.
   Scheduler scheduler(double seconds) {
-    return new Scheduler(question.effectiveThreads(), deadline.fromNow(seconds), planner.seed());
+    return new Scheduler(question.effectiveThreads(), deadline.fromNow(seconds), planner.seed(), handover.workers());
   }
 }

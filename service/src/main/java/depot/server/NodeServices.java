@@ -28,6 +28,9 @@ import depot.server.api.RecordRoutes;
 import depot.server.api.RemovalRoutes;
 import depot.server.http.Router;
 import java.io.IOException;
+import depot.runtime.PeriodicTask;
+import depot.cluster.workers.WorkerHost;
+import depot.cluster.workers.WorkerPlacement;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -55,6 +58,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final PlanningServices planning;
   private final RecordRoutes recordRoutes;
   private final JitWarmUp warmUp;
+  private final WorkerHost worker;
+  private final PeriodicTask workerUpkeep;
   private final String allowedAreaDigest;
 
   NodeServices(
@@ -95,6 +100,11 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             directory.resolve(NodeDirectory.FOREIGN));
     removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes, purge);
     warmUp = new JitWarmUp(topology, partitions, planning);
+    int cores = Runtime.getRuntime().availableProcessors();
+    worker = new WorkerHost(new WorkerPlacement(topology), peers, cores, System::nanoTime);
+    workerUpkeep =
+        new PeriodicTask(
+            "worker-lease", WorkerHost.IDLE_LEASE, () -> worker.maintain(partitions::dropsHeld));
   }
 
   /// Stores only measure intervals, and delete old versions by them, so their clock must not jump.
@@ -171,6 +181,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   @Override
   public void close() {
     warmUp.close();
+    workerUpkeep.close();
+    worker.close();
     planning.close();
     partitions.close();
   }

@@ -7,6 +7,8 @@ import depot.plan.SolidDiscs;
 import depot.search.HoleMap;
 import depot.search.Problem;
 import depot.search.schedule.ParallelLoop;
+import depot.search.schedule.RasterLpSchedule;
+import depot.search.schedule.WorkerGroup;
 import depot.spatial.KdTree;
 import depot.spatial.Slack;
 import depot.spatial.Vectors;
@@ -59,6 +61,8 @@ public final class RasterLp extends TiledLp {
   final TileSet tiles;
   HoleMap holes;
 
+  private final ParallelLoop loop;
+  private final WorkerGroup group;
   private final int k;
   private final Vectors depots;
   private final KdTree depotTree;
@@ -84,6 +88,8 @@ public final class RasterLp extends TiledLp {
   private RasterLp(Problem problem, LpScale scale, HoleMap holes, ParallelLoop loop) {
     super(scale, scale.newTables());
     this.holes = holes;
+    this.loop = loop;
+    group = new WorkerGroup(loop, () -> new ShardTask(this));
     k = problem.k();
     depots = Vectors.of(problem.fixed());
     depotTree = new KdTree(depots);
@@ -219,8 +225,19 @@ public final class RasterLp extends TiledLp {
     tiles.forEach(workers, (worker, tile) -> pricing(worker).renew(tile));
     round = next;
     numberRows();
+    List<Sweep> sweeps = sweeps(first);
+    sharded().ifPresentOrElse(shards -> shards.solve(sweeps), () -> solve(sweeps));
+  }
+
+  private Optional<ShardedRound> sharded() {
+    return group
+        .begin(RasterLpSchedule.maxShards(k))
+        .map(job -> new ShardedRound(this, tiles.all(), job, loop));
+  }
+
+  private void solve(List<Sweep> sweeps) {
     build();
-    for (Sweep sweep : sweeps(first)) {
+    for (Sweep sweep : sweeps) {
       sweep(sweep);
       rows.moveAnchors();
     }
@@ -241,14 +258,13 @@ public final class RasterLp extends TiledLp {
 
   /// By how much the balls that the last round added were too heavy, on average.
   public double meanOverload() {
-    return workers.stream().mapToDouble(worker -> worker.solver.overloadSum).sum()
-        / (1 + workers.stream().mapToInt(worker -> worker.solver.overloadCount).sum());
+    return overloadSum / (1 + overloadCount);
   }
 
   /// Makes the weights of the last round feasible. Returns their certificate, if they still add up
   /// to more than k.
   public Optional<Certificate> prove() {
-    makeFeasible();
+    sharded().ifPresentOrElse(ShardedRound::makeFeasible, this::makeFeasible);
     var units = new long[rows.anchors.length];
     double total = 0;
     for (int row = 0; row < units.length; row++) {

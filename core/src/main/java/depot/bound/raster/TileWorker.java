@@ -4,7 +4,9 @@ import java.util.SplittableRandom;
 
 /// What one thread needs to work on a tile.
 final class TileWorker {
-  final SplittableRandom random;
+  /// A [Shard] seeds it anew for each task.
+  SplittableRandom random;
+
   final TileSolver solver;
   final Raster raster;
   final TileProof proof;

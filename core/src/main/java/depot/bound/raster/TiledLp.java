@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BiConsumer;
 
 /// The steps of a round that need only some tiles and the rows that reach them. A [RasterLp] takes
-/// them on all tiles.
+/// them on all tiles, and a [Shard] on a part of them.
 abstract class TiledLp {
   /// Twice the margin that a certificate with discs must leave, on weights and on distances.
   static final double MARGIN = 1 + 2 * Slack.CHECKABLE;
@@ -30,6 +30,14 @@ abstract class TiledLp {
   double bound;
   Round round = Round.generating(Round.Effort.of(1), 0);
   RowArrays rows = new RowArrays(0);
+
+  /// The sum and number of the excesses of the balls that the last scan added.
+  double overloadSum;
+
+  int overloadCount;
+
+  /// The rows that the tiles' lists of near rows refer to.
+  private RowArrays listedRows = rows;
 
   TiledLp(LpScale scale, KernelTables kernels) {
     this.scale = scale;
@@ -56,6 +64,11 @@ abstract class TiledLp {
     return space.toChord(MARGIN * bound);
   }
 
+  /// A row loads no ball of a tile whose middle is farther from it than this.
+  double maxChordToMiddle(int row) {
+    return rows.reachChords[row] + (TileSet.DIAGONAL_SIDES / 2 + 0.01) * side;
+  }
+
   /// Enters a row's place, reach and weight in the arrays.
   void place(Row row, int number, double dropChord) {
     rows.rows[number] = row;
@@ -68,6 +81,7 @@ abstract class TiledLp {
   /// Lists the rows that reach each tile, and takes the balls' cover from their trial values.
   void build() {
     forEachTile((worker, tile) -> worker.solver.build(tile));
+    listedRows = rows;
   }
 
   /// The caller then moves the anchors.
@@ -78,6 +92,8 @@ abstract class TiledLp {
         worker.solver.overloadCount = 0;
       }
       forEachTile((worker, tile) -> worker.solver.sweepAndAddBalls(tile));
+      overloadSum = workers.stream().mapToDouble(worker -> worker.solver.overloadSum).sum();
+      overloadCount = workers.stream().mapToInt(worker -> worker.solver.overloadCount).sum();
     } else {
       float ignoreBelow = sweep == Sweep.ALL_BALLS ? -1 : 1 - round.tolerance();
       forEachTile((worker, tile) -> worker.solver.sweep(tile, ignoreBelow));
@@ -86,6 +102,9 @@ abstract class TiledLp {
 
   /// Lowers the anchors until no ball that is centred in these tiles is too heavy.
   void makeFeasible() {
+    if (listedRows != rows) {
+      build();
+    }
     // A weight that is not a number becomes 0.
     var proved = new AtomicIntegerArray(rows.anchors.length);
     for (int row = 0; row < rows.anchors.length; row++) {

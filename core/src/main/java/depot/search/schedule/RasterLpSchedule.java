@@ -62,6 +62,12 @@ public final class RasterLpSchedule {
   /// A short search has little or nothing to fall back on, and a plan may be twice this late.
   private static final double MIN_OVERTIME_SECONDS = 0.1;
 
+  /// Workers cannot take this share of a stage's work: pricing, and their messages.
+  private static final double UNSHARED_WORK_SHARE = 0.35;
+
+  /// A smaller shard would spend most of a round on messages.
+  private static final int MIN_SITES_PER_SHARD = 25;
+
   private final BoundSchedule stages;
   private final double minStageSeconds;
   private Scheduler stage;
@@ -74,7 +80,15 @@ public final class RasterLpSchedule {
   public RasterLpSchedule(Scheduler scheduler, int k) {
     this.stages = new BoundSchedule(scheduler, MIN_OVERTIME_SECONDS);
     this.stage = scheduler;
-    this.minStageSeconds = MIN_STAGE_SECONDS_PER_SITE * k / scheduler.threads();
+    this.minStageSeconds = 
+        MIN_STAGE_SECONDS_PER_SITE * k
+            * (UNSHARED_WORK_SHARE / scheduler.threads()
+                + (1 - UNSHARED_WORK_SHARE) / WorkerGroup.expectedThreads(scheduler, maxShards(k)));
+  }
+
+  /// The most parts into which a round is divided among threads and workers.
+  public static int maxShards(int k) {
+    return k / MIN_SITES_PER_SHARD;
   }
 
   /// The whole span.

@@ -47,6 +47,10 @@ public final class Scheduler {
     return new Scheduler(threads, Deadline.after(1, () -> 0), seed);
   }
 
+  public Scheduler withWorkers(Workers others) {
+    return new Scheduler(threads, deadline, seed, others);
+  }
+
   public int threads() {
     return threads;
   }

@@ -1,0 +1,200 @@
+package depot.cluster.workers;
+
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.NodeRole;
+import depot.cluster.rpc.HeaderAndPayload;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.RpcMethod;
+import depot.cluster.workers.WorkerCalls.Address;
+import depot.cluster.workers.WorkerCalls.Holder;
+import depot.cluster.workers.WorkerCalls.Offer;
+import depot.planner.WorkerTasks;
+import depot.runtime.Threads;
+import depot.search.Deadline;
+import depot.search.schedule.TaskHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Leases some of this node's threads to one search at a time.
+///
+/// All that a search has sent belongs to its lease, and is forgotten with it: when the search ends,
+/// or soon after its planner falls silent. So no drop is kept between plans, and none on the disk.
+public final class WorkerHost implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(WorkerHost.class);
+
+  /// A lease lapses after this long without a message. Call [#maintain] about as often.
+  public static final Duration IDLE_LEASE = Duration.ofSeconds(2);
+
+  private static final long ABANDON_CHECK_MILLIS = 10;
+
+  /// A worker offers its core to the node's writes and queries this often.
+  private static final long YIELD_PERIOD_NANOS = 500_000;
+
+  /// With fewer, a node saves its memory and time until a search asks for it.
+  private static final long MIN_DROPS_TO_REHEARSE = 500_000;
+
+  private static final int MAX_THREADS = 8;
+  private static final byte[] REFUSED = {};
+
+  private static final class Lease {
+    final Holder holder;
+    final List<TaskHost> threads;
+    final AtomicInteger running = new AtomicInteger();
+    volatile long lastUseNanos;
+
+    Lease(Holder holder, int threadCount) {
+      this.holder = holder;
+      threads = Stream.generate(WorkerTasks::newHost).limit(threadCount).toList();
+    }
+  }
+
+  private final WorkerPlacement placement;
+  private final int threadCount;
+  private final LongSupplier nanoClock;
+  private final ExecutorService executor = Threads.cachedPool("search-worker");
+  private @Nullable Lease lease;
+  private volatile @Nullable Future<?> rehearsal;
+  private volatile boolean wasAsked;
+
+  /// @param cores half of them are lent, so that the others are free for the node's own work
+  public WorkerHost(WorkerPlacement placement, Peers peers, int cores, LongSupplier nanoClock) {
+    this.placement = placement;
+    this.threadCount = Math.clamp(cores / 2, 1, MAX_THREADS);
+    this.nanoClock = nanoClock;
+    peers.serve(
+        WorkerCalls.LEASE, (holder, _) -> new Offer(claim(holder).isPresent() ? threadCount : 0));
+    peers.serve(WorkerCalls.STEP, this::step);
+    peers.serve(WorkerCalls.RELEASE, (holder, _) -> release(holder));
+  }
+
+  /// Ends a lapsed lease, and starts the one rehearsal if a search may need this node. A node with
+  /// one core cannot compile its code during a plan, so it lends nothing until that has ended.
+  public void maintain(LongSupplier dropsHeld) {
+    dropLapsedLease();
+    if (rehearsal == null && (wasAsked || expectsSearch(dropsHeld))) {
+      rehearsal = executor.submit(this::rehearse);
+    }
+  }
+
+  /// A planner rehearses too, for its own end.
+  private boolean expectsSearch(LongSupplier dropsHeld) {
+    List<String> nodes = placement.nodes();
+    Member self = placement.topology().self();
+    return self.has(NodeRole.PLANNER)
+        ? !nodes.isEmpty()
+        : nodes.contains(self.id()) && dropsHeld.getAsLong() >= MIN_DROPS_TO_REHEARSE;
+  }
+
+  private void rehearse() {
+    try {
+      WorkerTasks.rehearse(placement.topology().map().space(), newCheckpoint());
+      log.info("Ready to share searches with other nodes");
+    } catch (CancellationException _) {
+      // The node is stopping.
+    } catch (RuntimeException e) {
+      log.warn("The rehearsal of a shared search failed, so the first one may be slow", e);
+    }
+  }
+
+  synchronized boolean isLeased() {
+    return lease != null;
+  }
+
+  private synchronized void dropLapsedLease() {
+    if (lease != null
+        && lease.running.get() == 0
+        && nanoClock.getAsLong() - lease.lastUseNanos > IDLE_LEASE.toNanos()) {
+      lease = null;
+    }
+  }
+
+  private synchronized Optional<Lease> claim(Holder holder) {
+    wasAsked = true;
+    if (rehearsal == null || !rehearsal.isDone()) {
+      return Optional.empty();
+    }
+    if (lease != null && !lease.holder.equals(holder)) {
+      dropLapsedLease();
+    }
+    if (lease == null || (holder.scheduled() && !lease.holder.scheduled())) {
+      lease = new Lease(holder, threadCount);
+    }
+    if (!lease.holder.equals(holder)) {
+      return Optional.empty();
+    }
+    lease.lastUseNanos = nanoClock.getAsLong();
+    return Optional.of(lease);
+  }
+
+  private synchronized RpcMethod.Empty release(Holder holder) {
+    if (lease != null && lease.holder.equals(holder)) {
+      lease = null;
+    }
+    return new RpcMethod.Empty();
+  }
+
+  /// The work runs on a platform thread: a virtual one would hold the node's only carrier.
+  private byte[] step(HeaderAndPayload<Address> message, Deadline deadline)
+      throws InterruptedException, ExecutionException {
+    Lease held = claim(message.header().holder()).orElse(null);
+    if (held == null || message.header().thread() >= threadCount) {
+      return REFUSED;
+    }
+    TaskHost host = held.threads.get(message.header().thread());
+    Future<byte[]> reply =
+        executor.submit(() -> host.answer(message.copyOfPayload(), newCheckpoint()));
+    held.running.incrementAndGet();
+    try {
+      do {
+        try {
+          return reply.get(ABANDON_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException _) {
+          // Poll the deadline, which passes when the planner stops waiting.
+        }
+      } while (!deadline.passed());
+      return REFUSED;
+    } finally {
+      reply.cancel(true);
+      held.lastUseNanos = nanoClock.getAsLong();
+      held.running.decrementAndGet();
+    }
+  }
+
+  /// A lower priority would serve writes worse: a collection waits for every thread of the node.
+  private Runnable newCheckpoint() {
+    Thread owner = Thread.currentThread();
+    long[] lastYieldNanos = {nanoClock.getAsLong()};
+    return () -> {
+      if (owner.isInterrupted()) {
+        throw new CancellationException("the task was abandoned");
+      }
+      if (nanoClock.getAsLong() - lastYieldNanos[0] > YIELD_PERIOD_NANOS) {
+        yieldCore();
+        lastYieldNanos[0] = nanoClock.getAsLong();
+      }
+    };
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // Only the latency of other threads depends on it.
+  private static void yieldCore() {
+    Thread.yield();
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+}
