@@ -38,8 +38,11 @@ final class ShardedRound {
   private static final int MAX_ROW_BYTES = 36;
   private static final int TILE_HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
-  /// One exchange in a round loses 0.7% of the bound, and one after every sweep gains 0.03%.
+  /// Twice as many lose 0.2% of the bound.
   private static final int SWEEPS_PER_EXCHANGE = 3;
+
+  /// The last rounds exchange after every sweep, or the proof would find overloads at the borders.
+  private static final double MAX_STEP_TO_EXCHANGE_ALWAYS = 0.1;
 
   private static final Tile.Balls NO_BALLS = new Tile.Balls();
 
@@ -69,10 +72,11 @@ final class ShardedRound {
   /// Does what [TiledLp#build] and these sweeps do, with a move of the anchors after each.
   void solve(List<Sweep> sweeps) {
     List<ByteBuffer> replies = begin(false);
+    int period = lp.round.step() > MAX_STEP_TO_EXCHANGE_ALWAYS ? SWEEPS_PER_EXCHANGE : 1;
     var addedCover = new float[rows.anchors.length];
-    for (int from = 0; from < sweeps.size(); from += SWEEPS_PER_EXCHANGE) {
+    for (int from = 0; from < sweeps.size(); from += period) {
       sumChanges(replies, addedCover);
-      int to = Math.min(sweeps.size(), from + SWEEPS_PER_EXCHANGE);
+      int to = Math.min(sweeps.size(), from + period);
       List<Sweep> next = sweeps.subList(from, to);
       replies = job.step(shard -> laterMessage(shard, addedCover, next, to == sweeps.size()));
     }
