@@ -100,8 +100,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             directory.resolve(NodeDirectory.FOREIGN));
     removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes, purge);
     warmUp = new JitWarmUp(topology, partitions, planning);
-    int cores = Runtime.getRuntime().availableProcessors();
-    worker = new WorkerHost(new WorkerPlacement(topology), peers, cores, System::nanoTime);
+    worker = new WorkerHost(topology, peers);
     workerUpkeep =
         new PeriodicTask(
             "worker-lease", WorkerHost.IDLE_LEASE, () -> worker.maintain(partitions::dropsHeld));

@@ -60,6 +60,7 @@ public final class RasterLp extends TiledLp {
 
   final TileSet tiles;
   HoleMap holes;
+  int maxShards;
 
   private final ParallelLoop loop;
   private final WorkerGroup group;
@@ -91,6 +92,7 @@ public final class RasterLp extends TiledLp {
     this.loop = loop;
     group = new WorkerGroup(loop, () -> new ShardTask(this));
     k = problem.k();
+    maxShards = RasterLpSchedule.maxShards(k);
     depots = Vectors.of(problem.fixed());
     depotTree = new KdTree(depots);
     minBound = scale.minBound();
@@ -231,7 +233,7 @@ public final class RasterLp extends TiledLp {
 
   private Optional<ShardedRound> sharded() {
     return group
-        .begin(RasterLpSchedule.maxShards(k))
+        .begin(maxShards)
         .map(job -> new ShardedRound(this, tiles.all(), job, loop));
   }
 

@@ -21,9 +21,6 @@ public final class ShardRehearsal {
   private static final int DROPS = 30_000;
   private static final int WORKERS = 3;
 
-  /// It only permits that many shards.
-  private static final int SITES = 1_000;
-
   private static final int GENERATION_ROUNDS = 8;
   private static final int CONVERGENCE_ROUNDS = 3;
 
@@ -59,7 +56,7 @@ public final class ShardRehearsal {
         Stream.generate(() -> new TaskHost(new ShardTask()).onCallersThread(checkpoint))
             .limit(WORKERS)
             .toList();
-    var problem = new Problem(space, SITES, Siting.ANYWHERE);
+    var problem = new Problem(space, 1, Siting.ANYWHERE);
     double bound = island.radius() / ISLAND_RADIUS_BOUNDS;
     for (double work : WORKS) {
       Scheduler.unlimited(1, 0)
@@ -84,6 +81,7 @@ public final class ShardRehearsal {
 
   private static void solve(RasterLp lp, Points drops, double work) {
     var effort = Round.Effort.of(work);
+    lp.maxShards = WORKERS + 1;
     lp.setCandidates(drops, drops);
     for (int round = 1; round <= GENERATION_ROUNDS; round++) {
       lp.run(Round.generating(effort, (double) round / GENERATION_ROUNDS), lp.bound());

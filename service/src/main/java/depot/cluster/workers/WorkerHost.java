@@ -14,6 +14,9 @@ import depot.search.Deadline;
 import depot.search.schedule.TaskHost;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import depot.cluster.catalog.Topology;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
@@ -49,19 +52,23 @@ public final class WorkerHost implements AutoCloseable {
   private static final int MAX_THREADS = 8;
   private static final byte[] REFUSED = {};
 
-  private static final class Lease {
+  /// What the threads run: see [WorkerTasks].
+  record Tasks(Supplier<TaskHost> newHost, Consumer<Runnable> rehearsal) {}
+
+  private final class Lease {
     final Holder holder;
     final List<TaskHost> threads;
     final AtomicInteger running = new AtomicInteger();
     volatile long lastUseNanos;
 
-    Lease(Holder holder, int threadCount) {
+    Lease(Holder holder) {
       this.holder = holder;
-      threads = Stream.generate(WorkerTasks::newHost).limit(threadCount).toList();
+      threads = Stream.generate(tasks.newHost()).limit(threadCount).toList();
     }
   }
 
   private final WorkerPlacement placement;
+  private final Tasks tasks;
   private final int threadCount;
   private final LongSupplier nanoClock;
   private final ExecutorService executor = Threads.cachedPool("search-worker");
@@ -69,8 +76,18 @@ public final class WorkerHost implements AutoCloseable {
   private volatile @Nullable Future<?> rehearsal;
   private volatile boolean wasAsked;
 
+  public WorkerHost(Topology topology, Peers peers) {
+    this(
+        new WorkerPlacement(topology),
+        peers,
+        new Tasks(WorkerTasks::newHost, checkpoint -> WorkerTasks.rehearse(topology.map().space(), checkpoint)),
+        Runtime.getRuntime().availableProcessors(),
+        System::nanoTime);
+  }
+
   /// @param cores half of them are lent, so that the others are free for the node's own work
-  public WorkerHost(WorkerPlacement placement, Peers peers, int cores, LongSupplier nanoClock) {
+  WorkerHost(WorkerPlacement placement, Peers peers, Tasks tasks, int cores, LongSupplier nanoClock) {
+ this.tasks = tasks;
     this.placement = placement;
     this.threadCount = Math.clamp(cores / 2, 1, MAX_THREADS);
     this.nanoClock = nanoClock;
@@ -100,7 +117,7 @@ public final class WorkerHost implements AutoCloseable {
 
   private void rehearse() {
     try {
-      WorkerTasks.rehearse(placement.topology().map().space(), newCheckpoint());
+      tasks.rehearsal().accept(newCheckpoint());
       log.info("Ready to share searches with other nodes");
     } catch (CancellationException _) {
       // The node is stopping.
@@ -130,7 +147,7 @@ public final class WorkerHost implements AutoCloseable {
       dropLapsedLease();
     }
     if (lease == null || (holder.scheduled() && !lease.holder.scheduled())) {
-      lease = new Lease(holder, threadCount);
+      lease = new Lease(holder);
     }
     if (!lease.holder.equals(holder)) {
       return Optional.empty();
