@@ -3,8 +3,8 @@ package depot.planner;
 import depot.search.Workers;
 import java.util.Optional;
 
-/// Passes the drafts of one question from a planner to the one that may have to replace it,
-/// and names the other nodes that may help its search.
+/// Passes the drafts of one question from a planner to the one that may have to replace it, and
+/// names the other nodes that may help its search.
 public interface DraftHandover {
   /// For a planner that has no predecessor and no standby.
   DraftHandover NONE =

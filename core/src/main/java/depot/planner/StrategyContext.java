@@ -53,6 +53,7 @@ record StrategyContext(
 
   /// The question's threads and workers, for some seconds from now.
   Scheduler scheduler(double seconds) {
-    return new Scheduler(question.effectiveThreads(), deadline.fromNow(seconds), planner.seed(), handover.workers());
+    return new Scheduler(
+        question.effectiveThreads(), deadline.fromNow(seconds), planner.seed(), handover.workers());
   }
 }

@@ -232,9 +232,7 @@ public final class RasterLp extends TiledLp {
   }
 
   private Optional<ShardedRound> sharded() {
-    return group
-        .begin(maxShards)
-        .map(job -> new ShardedRound(this, tiles.all(), job, loop));
+    return group.begin(maxShards).map(job -> new ShardedRound(this, tiles.all(), job, loop));
   }
 
   private void solve(List<Sweep> sweeps) {

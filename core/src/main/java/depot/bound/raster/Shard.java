@@ -120,8 +120,18 @@ final class Shard extends TiledLp {
         readRow(message, row, dropChord);
         source.firstDisc += rows.rows[row].isDrop() ? 1 : 0;
       }
-      forEachTarget(ownByMiddle, source, source.firstRow, source.firstDisc, (target, it) -> target.dropSources.add(it));
-      forEachTarget(ownByMiddle, source, source.firstDisc, source.endRow, (target, it) -> target.discSources.add(it));
+      forEachTarget(
+          ownByMiddle,
+          source,
+          source.firstRow,
+          source.firstDisc,
+          (target, it) -> target.dropSources.add(it));
+      forEachTarget(
+          ownByMiddle,
+          source,
+          source.firstDisc,
+          source.endRow,
+          (target, it) -> target.discSources.add(it));
     }
   }
 
@@ -138,7 +148,8 @@ final class Shard extends TiledLp {
   }
 
   private void readRow(ByteBuffer message, int number, double dropChord) {
-    var row = new Row(space, new double[] {message.getDouble(), message.getDouble()}, message.get());
+    var row =
+        new Row(space, new double[] {message.getDouble(), message.getDouble()}, message.get());
     row.hole = row.isDrop() ? 0 : message.getDouble();
     row.weight = message.getFloat();
     place(row, number, dropChord);

@@ -61,7 +61,8 @@ public final class ShardRehearsal {
     for (double work : WORKS) {
       Scheduler.unlimited(1, 0)
           .withWorkers(() -> workers)
-          .runAbortably(loop -> solve(new RasterLp(problem, bound, island, work, loop), drops, work));
+          .runAbortably(
+              loop -> solve(new RasterLp(problem, bound, island, work, loop), drops, work));
     }
   }
 

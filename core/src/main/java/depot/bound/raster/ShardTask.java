@@ -49,7 +49,8 @@ public final class ShardTask implements WorkerTask {
 
   static Round readRound(ByteBuffer message) {
     return new Round(
-        new Round.Effort(message.getInt(), message.getDouble(), message.getDouble(), message.getInt()),
+        new Round.Effort(
+            message.getInt(), message.getDouble(), message.getDouble(), message.getInt()),
         message.get() != 0,
         message.getDouble(),
         message.getFloat(),

@@ -178,7 +178,8 @@ final class ShardedRound {
 
   @SuppressWarnings("EnumOrdinal") // The order of the sweeps' kinds is part of the format.
   private ByteBuffer laterMessage(int shard, float[] addedCover, List<Sweep> sweeps, boolean last) {
-    ByteBuffer message = WorkerTask.allocate(CHANGE_BYTES * shared[shard].length + 1 + sweeps.size());
+    ByteBuffer message =
+        WorkerTask.allocate(CHANGE_BYTES * shared[shard].length + 1 + sweeps.size());
     for (int row : shared[shard]) {
       message.putShort(floatToFloat16(addedCover[row])).putFloat(rows.anchors[row]);
     }

@@ -115,9 +115,9 @@ final class Tile {
       return Integer.BYTES + count * (3 * Short.BYTES + 1);
     }
 
-    /// `count:4 (x:2 y:2 idleRounds:1 value:2)*`, in half-precision floats, which hold the points of
-    /// the raster exactly. A ball of the cover has −1 idle rounds, and its value is its share. That
-    /// of any other is its weight less 1.
+    /// `count:4 (x:2 y:2 idleRounds:1 value:2)*`, in half-precision floats, which hold the points
+    /// of the raster exactly. A ball of the cover has −1 idle rounds, and its value is its share.
+    /// That of any other is its weight less 1.
     void write(ByteBuffer bytes) {
       bytes.putInt(count);
       for (int ball = 0; ball < count; ball++) {

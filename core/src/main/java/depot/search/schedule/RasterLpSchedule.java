@@ -80,8 +80,9 @@ public final class RasterLpSchedule {
   public RasterLpSchedule(Scheduler scheduler, int k) {
     this.stages = new BoundSchedule(scheduler, MIN_OVERTIME_SECONDS);
     this.stage = scheduler;
-    this.minStageSeconds = 
-        MIN_STAGE_SECONDS_PER_SITE * k
+    this.minStageSeconds =
+        MIN_STAGE_SECONDS_PER_SITE
+            * k
             * (UNSHARED_WORK_SHARE / scheduler.threads()
                 + (1 - UNSHARED_WORK_SHARE) / WorkerGroup.expectedThreads(scheduler, maxShards(k)));
   }

@@ -105,8 +105,7 @@ public final class SharedJob {
 
   /// Ends the job, and learns each thread's speed from the work that its part turned out to be.
   public void finish(IntToLongFunction workOfPart) {
-    double ownSeconds =
-        parts.stream().skip(firstOwnPart).mapToDouble(part -> part.seconds).sum();
+    double ownSeconds = parts.stream().skip(firstOwnPart).mapToDouble(part -> part.seconds).sum();
     long ownWork = IntStream.range(firstOwnPart, parts.size()).mapToLong(workOfPart).sum();
     for (int index = 0; index < parts.size(); index++) {
       Part part = parts.get(index);
@@ -149,7 +148,8 @@ public final class SharedJob {
         if (arrivals.tryAcquire(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
           left--;
           lastArrival = now();
-        } else if (now() - lastArrival > Math.max(MIN_SILENCE_SECONDS, lastArrival - startSeconds)) {
+        } else if (now() - lastArrival
+            > Math.max(MIN_SILENCE_SECONDS, lastArrival - startSeconds)) {
           return;
         }
       }

@@ -49,7 +49,11 @@ public final class TaskHost {
   /// @param body ends at its position
   static byte[] frame(long task, int step, ByteBuffer body) {
     var framed = new byte[HEADER_BYTES + body.position()];
-    ByteBuffer.wrap(framed).order(ByteOrder.LITTLE_ENDIAN).putLong(task).putInt(step).put(body.flip());
+    ByteBuffer.wrap(framed)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putLong(task)
+        .putInt(step)
+        .put(body.flip());
     return framed;
   }
 

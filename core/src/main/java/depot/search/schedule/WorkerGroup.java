@@ -73,7 +73,8 @@ public final class WorkerGroup {
   public Optional<SharedJob> begin(int maxParts) {
     List<Member> remote =
         loop.scheduler().workers().ready().stream()
-            .map(worker -> members.computeIfAbsent(worker, _ -> new Member(worker, FIRST_WORKER_SPEED)))
+            .map(worker ->
+                members.computeIfAbsent(worker, _ -> new Member(worker, FIRST_WORKER_SPEED)))
             .filter(member -> member.speed >= MIN_WORKER_SPEED)
             .limit(Math.max(0, maxParts - loop.threads()))
             .toList();

@@ -8,15 +8,15 @@ import depot.plan.Certificate;
 import depot.plan.Siting;
 import depot.search.HoleMap;
 import depot.search.Problem;
+import depot.search.Worker;
 import depot.search.schedule.Scheduler;
+import depot.search.schedule.TaskHost;
 import depot.verify.CertificateCheck;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import depot.search.Worker;
-import depot.search.schedule.TaskHost;
-import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -62,15 +62,30 @@ class RasterLpTest {
     "45, -180, 25, 0.03, 4, 2, 20, 20"
   })
   void norDoesOneOnWorkersThatComeAndGo(
-      double latitude, double longitude, double bound, double holeBounds, int rounds, double work, int inRounds, int inProof) {
+      double latitude,
+      double longitude,
+      double bound,
+      double holeBounds,
+      int rounds,
+      double work,
+      int inRounds,
+      int inProof) {
     checkProof(latitude, longitude, bound, holeBounds, rounds, work, inRounds, inProof);
   }
 
   private static void checkProof(
-      double latitude, double longitude, double bound, double holeBounds, int rounds, double work, int workersInRounds, int workersInProof) {
+      double latitude,
+      double longitude,
+      double bound,
+      double holeBounds,
+      int rounds,
+      double work,
+      int workersInRounds,
+      int workersInProof) {
     var tilesOnWorkers = new AtomicInteger();
     List<Worker> workers =
-        Stream.generate(() -> new TaskHost(new ShardTask()).onCallersThread(tilesOnWorkers::incrementAndGet))
+        Stream.generate(() ->
+                new TaskHost(new ShardTask()).onCallersThread(tilesOnWorkers::incrementAndGet))
             .limit(60)
             .toList();
     var ready = new AtomicInteger(workersInRounds);
@@ -98,7 +113,7 @@ class RasterLpTest {
                 lp.run(Round.generating(Round.Effort.of(work), 0.6), bound);
               }
               ready.set(workersInProof);
- tilesOnWorkers.set(0);
+              tilesOnWorkers.set(0);
               return lp.prove().orElseThrow();
             });
 

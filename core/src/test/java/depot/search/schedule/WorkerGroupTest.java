@@ -66,7 +66,7 @@ class WorkerGroupTest {
   void norIsOneThatHasBegunAnotherTask() {
     Worker shared = sound();
 
-    run(100, List.of(shared, shared::call), WorkerGroupTest::checkSums);
+    run(100, List.of(shared, message -> shared.call(message.clone())), WorkerGroupTest::checkSums);
   }
 
   @Test
@@ -75,7 +75,11 @@ class WorkerGroupTest {
 
     scheduler(0.03, List.of(stallingAfter(0)))
         .runAbortably(loop ->
-            steps.add(new WorkerGroup(loop, RunningSum::new).begin(2).orElseThrow().step(_ -> number(1))));
+            steps.add(
+                new WorkerGroup(loop, RunningSum::new)
+                    .begin(2)
+                    .orElseThrow()
+                    .step(_ -> number(1))));
 
     assertThat(steps).isEmpty();
     assertThat(stalledCalls).singleElement().matches(CompletableFuture::isCancelled);
@@ -130,14 +134,16 @@ class WorkerGroupTest {
 
   private void run(double seconds, List<Worker> workers, Consumer<WorkerGroup> search) {
     var _ =
-        scheduler(seconds, workers).compute(loop -> {
-          search.accept(new WorkerGroup(loop, RunningSum::new));
-          return true;
-        });
+        scheduler(seconds, workers)
+            .compute(loop -> {
+              search.accept(new WorkerGroup(loop, RunningSum::new));
+              return true;
+            });
   }
 
   private Scheduler scheduler(double seconds, List<Worker> workers) {
-    return new Scheduler(1, Deadline.after(seconds, () -> nanos.addAndGet(1_000_000)), 0, () -> workers);
+    return new Scheduler(
+        1, Deadline.after(seconds, () -> nanos.addAndGet(1_000_000)), 0, () -> workers);
   }
 
   private static ByteBuffer number(int value) {

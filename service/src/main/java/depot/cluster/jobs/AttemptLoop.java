@@ -1,13 +1,13 @@
 package depot.cluster.jobs;
 
+import depot.cluster.archive.Requester;
 import depot.cluster.tree.Reach;
-import depot.cut.RefusalDeadline;
-import depot.plan.Question;
-import depot.search.Deadline;
 import depot.cluster.workers.ClusterWorkers;
 import depot.cluster.workers.WorkerPlacement;
+import depot.cut.RefusalDeadline;
+import depot.plan.Question;
 import depot.planner.WorkerTasks;
-import depot.cluster.archive.Requester;
+import depot.search.Deadline;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// The threads that the [WorkerHost]s of a planner's zone have leased to one of its searches. A node
-/// whose call fails or is abandoned is left out until it grants a lease again.
+/// The threads that the [WorkerHost]s of a planner's zone have leased to one of its searches. A
+/// node whose call fails or is abandoned is left out until it grants a lease again.
 public final class ClusterWorkers implements Workers, AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(ClusterWorkers.class);
 

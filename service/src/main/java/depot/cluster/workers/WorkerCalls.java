@@ -18,7 +18,8 @@ final class WorkerCalls {
 
   record Address(Holder holder, int thread) {}
 
-  static final RpcMethod<Holder, Offer> LEASE = RpcMethod.of("worker.lease", Holder.class, Offer.class);
+  static final RpcMethod<Holder, Offer> LEASE =
+      RpcMethod.of("worker.lease", Holder.class, Offer.class);
 
   /// The reply is empty if the node has refused the message, or abandoned it.
   static final RpcMethod<HeaderAndPayload<Address>, byte[]> STEP =

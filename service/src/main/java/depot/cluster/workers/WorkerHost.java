@@ -2,6 +2,7 @@ package depot.cluster.workers;
 
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
+import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
@@ -14,9 +15,6 @@ import depot.search.Deadline;
 import depot.search.schedule.TaskHost;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import depot.cluster.catalog.Topology;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
@@ -25,7 +23,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -80,14 +80,17 @@ public final class WorkerHost implements AutoCloseable {
     this(
         new WorkerPlacement(topology),
         peers,
-        new Tasks(WorkerTasks::newHost, checkpoint -> WorkerTasks.rehearse(topology.map().space(), checkpoint)),
+        new Tasks(
+            WorkerTasks::newHost,
+            checkpoint -> WorkerTasks.rehearse(topology.map().space(), checkpoint)),
         Runtime.getRuntime().availableProcessors(),
         System::nanoTime);
   }
 
   /// @param cores half of them are lent, so that the others are free for the node's own work
-  WorkerHost(WorkerPlacement placement, Peers peers, Tasks tasks, int cores, LongSupplier nanoClock) {
- this.tasks = tasks;
+  WorkerHost(
+      WorkerPlacement placement, Peers peers, Tasks tasks, int cores, LongSupplier nanoClock) {
+    this.tasks = tasks;
     this.placement = placement;
     this.threadCount = Math.clamp(cores / 2, 1, MAX_THREADS);
     this.nanoClock = nanoClock;

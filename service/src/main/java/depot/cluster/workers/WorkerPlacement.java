@@ -16,9 +16,9 @@ import java.util.regex.Pattern;
 ///
 /// @param ownCores whether machines with the same host have cores of their own, as in a test
 public record WorkerPlacement(Topology topology, boolean ownCores) {
-  /// Lets nodes on one host work for each other, which gains as much as on separate machines if each
-  /// is confined to other cores. It is off because such nodes normally share their cores, and then
-  /// only add messages. See journal/decisions/search-on-workers.md.
+  /// Lets nodes on one host work for each other, which gains as much as on separate machines if
+  /// each is confined to other cores. It is off because such nodes normally share their cores, and
+  /// then only add messages. See journal/decisions/search-on-workers.md.
   public static final String OWN_CORES_PROPERTY = "depot.ownCores";
 
   private static final Pattern LOOPBACK = Pattern.compile("localhost|127\\.[0-9.]+|\\[?::1]?");
@@ -27,7 +27,8 @@ public record WorkerPlacement(Topology topology, boolean ownCores) {
     this(topology, Boolean.getBoolean(OWN_CORES_PROPERTY));
   }
 
-  /// None while the cluster has nodes that may not know the calls, or no search that could use them.
+  /// None while the cluster has nodes that may not know the calls, or no search that could use
+  /// them.
   List<String> nodes() {
     ClusterMap map = topology.map();
     if (map.formatLevel() < FormatLevels.RELEASE_0_2 || map.space().axes() != 2) {

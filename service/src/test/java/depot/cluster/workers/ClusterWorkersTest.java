@@ -82,7 +82,7 @@ class ClusterWorkersTest {
     assertThat(WorkerTasks.maxWorkers(question, 8)).isGreaterThan(33);
 
     ClusterWorkers workers = leased(3, false);
-    await().until(() -> hosts.stream().allMatch(WorkerHost::isLeased) || workers.ready().isEmpty());
+    await().until(() -> hosts.stream().allMatch(WorkerHost::isLeased));
     assertThat(workers.ready()).hasSize(3);
   }
 
