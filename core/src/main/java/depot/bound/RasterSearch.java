@@ -162,7 +162,7 @@ final class RasterSearch {
   /// The bound at which the weight that a proof leaves should be just above k.
   private double steered(RasterLp lp, Round round) {
     int k = problem.k();
-    double ratio = lp.totalWeight() / (k * (1 + round.expectedLoss(lp.meanOverload())));
+    double ratio = lp.totalWeight() / (k * (1 + lp.expectedLoss(round)));
     double error = Math.abs(ratio - 1);
     boolean quick = round.effort().isQuick();
     boolean settled =

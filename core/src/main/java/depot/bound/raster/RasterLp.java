@@ -8,6 +8,7 @@ import depot.search.HoleMap;
 import depot.search.Problem;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.RasterLpSchedule;
+import depot.search.schedule.SharedJob;
 import depot.search.schedule.WorkerGroup;
 import depot.spatial.KdTree;
 import depot.spatial.Slack;
@@ -56,6 +57,9 @@ public final class RasterLp extends TiledLp {
   private static final float DISC_STEP_FLOOR = 0.05f;
   private static final float DISC_STEP_FACTOR = 2;
 
+  /// A proof removes up to this much more of the weight at the borders between shards.
+  private static final double BORDER_LOSS_SHARE = 0.0007;
+
   private static final double CERTIFICATE_UNITS_PER_WEIGHT = 0x1p24;
 
   final TileSet tiles;
@@ -71,6 +75,7 @@ public final class RasterLp extends TiledLp {
   private final double maxBound;
   private final List<RowPricing> pricings = new ArrayList<>();
   private int rounds;
+  private boolean wasSharded;
 
   /// The rows of [#startFrom], until the first candidates give them their tiles.
   private List<Row> inherited = List.of();
@@ -232,7 +237,9 @@ public final class RasterLp extends TiledLp {
   }
 
   private Optional<ShardedRound> sharded() {
-    return group.begin(maxShards).map(job -> new ShardedRound(this, tiles.all(), job, loop));
+    Optional<SharedJob> job = group.begin(maxShards);
+    wasSharded = job.isPresent();
+    return job.map(parts -> new ShardedRound(this, tiles.all(), parts, loop));
   }
 
   private void solve(List<Sweep> sweeps) {
@@ -259,6 +266,11 @@ public final class RasterLp extends TiledLp {
   /// By how much the balls that the last round added were too heavy, on average.
   public double meanOverload() {
     return overloadSum / (1 + overloadCount);
+  }
+
+  /// See [Round#expectedLoss].
+  public double expectedLoss(Round next) {
+    return next.expectedLoss(meanOverload()) + (wasSharded ? BORDER_LOSS_SHARE : 0);
   }
 
   /// Makes the weights of the last round feasible. Returns their certificate, if they still add up
