@@ -29,6 +29,7 @@ import depot.geometry.Space;
 import depot.geometry.Weights;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
+import depot.plan.DateWindow;
 import depot.plan.DiscKernel;
 import depot.plan.Distances;
 import depot.plan.Goal;
@@ -65,6 +66,7 @@ class LayersTest {
           "raft",
           "store",
           "runtime",
+          "osm",
           "files",
           "client",
           "formats",
@@ -80,6 +82,7 @@ class LayersTest {
           "index",
           "load",
           "plan",
+          "roads",
           "workload",
           "spatial",
           "geometry");
@@ -110,7 +113,7 @@ class LayersTest {
 
   @Test
   void theLayersWithinALayerDependOneWay() {
-    oneWay("cli", "plans", "drops", "nodes", "local", "common");
+    oneWay("cli", "plans", "roads", "drops", "nodes", "local", "common");
     oneWay("server", "api", "http");
     oneWay(
         "cluster",
@@ -137,6 +140,7 @@ class LayersTest {
             "cut",
             "query",
             "plan",
+            "roads",
             "solver",
             "bound",
             "search",
@@ -211,7 +215,7 @@ class LayersTest {
   void theSearchesComputeTheSameOnEveryMachine() {
     noClasses()
         .that()
-        .resideInAnyPackage(layers(List.of("solver", "bound", "search", "planner", "cut")))
+        .resideInAnyPackage(layers(List.of("solver", "bound", "search", "planner", "cut", "roads")))
         .should()
         .callMethodWhere(
             target(owner(equivalentTo(Math.class)))
@@ -268,6 +272,11 @@ class LayersTest {
   }
 
   @Test
+  void onlyTheImporterUsesGraphHopper() {
+    forbid(LAYERS.stream().filter(layer -> !layer.equals("osm")).toList(), "com.graphhopper..");
+  }
+
+  @Test
   void theVerifierSharesOnlyTheRecordsThatItChecks() {
     var records =
         belongToAnyOf(
@@ -276,6 +285,7 @@ class LayersTest {
                 Coverage.class,
                 Question.class,
                 Scope.class,
+                DateWindow.class,
                 Polygon.class,
                 Siting.class,
                 Certificate.class,

@@ -18,10 +18,13 @@ import depot.formats.BadInputException;
 import depot.formats.DraftFile;
 import depot.formats.PlanFiles;
 import depot.formats.RowText;
+import depot.geometry.Days;
 import depot.geometry.Points;
+import depot.plan.DateWindow;
 import depot.plan.Plan;
 import depot.plan.Scope;
 import depot.plan.SiteLabel;
+import depot.query.DayFilter;
 import depot.spatial.Area;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -84,14 +87,11 @@ public final class AssignCommand implements Callable<Integer> {
         var spool = new PipeSpool()) {
       reading.restoreColumns(paths, directory, terminal);
       DropFiles given = spool.withoutPipes(reading.files(paths));
-      requireNotAnInput();
+      DraftFile draft = InputPaths.draftOfOutput(spec, out);
       DropFiles files = reading.withColumnsOfPlan(given, directory, terminal).asTables();
       requireKnownPartitions(files, plan);
       var assignment = new Assignment(plan, columnsOf(files, plan, terminal));
-      Path hidden =
-          out.resolveSibling(
-              ".%s.%s.draft".formatted(out.getFileName(), ProcessHandle.current().pid()));
-      try (var draft = new DraftFile(hidden)) {
+      try (draft) {
         try (CsvWriter csv =
             CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(draft.open())) {
           csv.writeRecord(assignment.header());
@@ -101,7 +101,7 @@ public final class AssignCommand implements Callable<Integer> {
             reading.readAgain(one, threads.here(), chunk -> assignment.write(chunk, csv));
           }
         }
-        Files.move(hidden, out, REPLACE_EXISTING);
+        Files.move(draft.path(), out, REPLACE_EXISTING);
       }
       terminal.result("%s. They are in %s".formatted(assignment.summary(), out));
       return ExitCode.DONE;
@@ -120,14 +120,6 @@ public final class AssignCommand implements Callable<Integer> {
             file.toString(),
             "the plan covers only some partitions, and this file is not named for one, as 17.csv is; rename it, or give --partition-column");
       }
-    }
-  }
-
-  private void requireNotAnInput() throws IOException {
-    InputPaths.requireNotAnInput(spec, "--out", out);
-    // The rows would replace a link itself, even /dev/stdout.
-    if (Files.isSymbolicLink(out) || (Files.exists(out) && !Files.isRegularFile(out))) {
-      throw new BadInputException(out.toString(), "--out must be a plain file, and no link to one");
     }
   }
 
@@ -160,6 +152,7 @@ public final class AssignCommand implements Callable<Integer> {
     private final List<String> columns;
     private final Scope scope;
     private final Area area;
+    private final DayFilter days;
     private final AuditRequest audit;
     private final boolean mayLeaveOut;
     private final boolean hasCodes;
@@ -172,6 +165,7 @@ public final class AssignCommand implements Callable<Integer> {
       this.columns = columns;
       this.scope = plan.question().scope();
       this.area = new Area(plan.space(), scope.within(), scope.exclude());
+      this.days = DayFilter.of(plan.space(), scope.window());
       this.audit = AuditRequest.counting(plan.sites());
       this.mayLeaveOut = !scope.equals(Scope.EVERYTHING) || !plan.complete();
       this.hasCodes = plan.labels().stream().anyMatch(label -> !label.code().isEmpty());
@@ -210,7 +204,8 @@ public final class AssignCommand implements Callable<Integer> {
         int partition = chunk.partitions()[drop];
         if (!scope.includes(partition)
             || plan.missing().contains(partition)
-            || !area.contains(drops.coordinates(), drops.offset(drop))) {
+            || !area.contains(drops.coordinates(), drops.offset(drop))
+            || isOutsideWindow(chunk.drops().day(drop))) {
           leftOut++;
           fields.addAll(added("", "", "true", ""));
         } else {
@@ -224,6 +219,13 @@ public final class AssignCommand implements Callable<Integer> {
         }
         csv.writeRecord(fields);
       }
+    }
+
+    /// A row without a date may be a new order, and gets a site unless the plan excluded such.
+    private boolean isOutsideWindow(int day) {
+      return day == Days.NONE
+          ? scope.window().undated() == DateWindow.Undated.EXCLUDE
+          : !days.passes(day);
     }
 
     String summary() {
