@@ -55,14 +55,14 @@ public final class AggregationTree {
 
   /// A plan's share of a node's cores, while its queries compete with others'.
   public enum Priority {
-    /// For work that no question waits for. It needs format level 5.
-    @JsonProperty("background")
-    BACKGROUND(1),
     @JsonProperty("normal")
     NORMAL(1),
     /// The nightly plan's: about half, even beside all the what-ifs that two planners admit.
     @JsonProperty("scheduled")
-    SCHEDULED(64);
+    SCHEDULED(64),
+    /// For work that no question waits for. It needs format level 5.
+    @JsonProperty("background")
+    BACKGROUND(1);
 
     private final int weight;
 
