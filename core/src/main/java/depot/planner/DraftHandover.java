@@ -50,6 +50,11 @@ public interface DraftHandover {
       public DraftHandover forK(int k) {
         return same.forK(k);
       }
+
+      @Override
+      public Workers workers() {
+        return same.workers();
+      }
     };
   }
 

@@ -279,7 +279,11 @@ public final class Timing {
     /// Background work begins after this long with no question on any planner.
     public static final Duration QUIET_BEFORE_BACKGROUND_WORK = Duration.ofMillis(500);
 
-    /// Between its checks for such questions.
+    /// After this long it no longer waits for short what-ifs on other planners, which may never
+    /// end.
+    public static final Duration MAX_YIELDING_TO_WHAT_IFS = Duration.ofMinutes(2);
+
+    /// Between its checks for questions.
     public static final Duration QUESTION_WATCH_DELAY = Duration.ofMillis(40);
   }
 

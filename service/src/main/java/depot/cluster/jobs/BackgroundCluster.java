@@ -2,6 +2,7 @@ package depot.cluster.jobs;
 
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanListing;
+import depot.cluster.archive.Requester;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.partition.Marks;
 import depot.cluster.rpc.Timeouts;
@@ -58,8 +59,15 @@ record BackgroundCluster(
   }
 
   @Override
-  public BackgroundPlanner.Watch watch() throws InterruptedException {
-    var watch = new QuestionWatch(planners, busyHere);
+  public BackgroundPlanner.Watch watch(boolean overdue) throws InterruptedException {
+    var watch =
+        new QuestionWatch(
+            planners,
+            busyHere,
+            open ->
+                !overdue
+                    || open.requester() != Requester.USER
+                    || open.seconds() > PlannerCapacity.LONG_SECONDS);
     try {
       Thread.sleep(Timing.Planning.QUIET_BEFORE_BACKGROUND_WORK);
       return watch;

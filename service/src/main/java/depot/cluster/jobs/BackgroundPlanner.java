@@ -97,7 +97,9 @@ public final class BackgroundPlanner {
     Optional<Plan> earlier(Question question) throws IOException;
 
     /// Returns once a question that is open now has been seen.
-    Watch watch() throws InterruptedException;
+    ///
+    /// @param overdue other planners' short what-ifs then do not count
+    Watch watch(boolean overdue) throws InterruptedException;
   }
 
   /// Looks out for questions until it is closed.
@@ -143,6 +145,9 @@ public final class BackgroundPlanner {
 
   private Optional<Question> expected = Optional.empty();
   private long newestPlanId;
+
+  /// From when questions first kept the work that is due from ending, until it is overdue.
+  private Optional<Deadline> postponed = Optional.empty();
 
   BackgroundPlanner(Cluster cluster, PlannerMemory memory, Sizes sizes, LongSupplier nanoClock) {
     this.cluster = cluster;
@@ -194,6 +199,8 @@ public final class BackgroundPlanner {
         work(this::refresh);
       } else if (warm != null && isSearchDue(warm)) {
         work(stop -> search(warm, stop));
+      } else {
+        postponed = Optional.empty();
       }
     } catch (IOException e) {
       log.debug("Background work waits for the catalog: {}", e.getMessage());
@@ -279,12 +286,15 @@ public final class BackgroundPlanner {
 
   private void work(Task task) throws IOException, InterruptedException {
     long purges = memory.purges();
-    try (Watch watch = cluster.watch()) {
+    try (Watch watch = cluster.watch(postponed.filter(Deadline::passed).isPresent())) {
       if (!watch.sawQuestion()) {
         Deadline begun = Deadline.after(0, nanoClock);
         task.run(() -> closed || watch.sawQuestion() || memory.purges() != purges);
         rest =
             begun.fromNow(Math.min(MAX_REST_SECONDS, REST_TO_WORK_RATIO * begun.secondsElapsed()));
+      }
+      if (watch.sawQuestion() && postponed.isEmpty()) {
+        postponed = Optional.of(after(Timing.Planning.MAX_YIELDING_TO_WHAT_IFS));
       }
     }
     nextSurvey = nextSurvey.endingAfter(Timing.Planning.BUSY_SURVEY_DELAY.toMillis() / 1e3);

@@ -8,8 +8,10 @@ import depot.search.Deadline;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
@@ -22,8 +24,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Follows one request to its end: finds it a planner, and another whenever that one stops
-/// answering or says that it is impaired. Two planners may then work on it at once, but the chain
-/// takes only one plan for a request. Only a planner's [AttemptLoop] makes attempts.
+/// answering, says that it is impaired or finds no slot for it. Two planners may then work on it at
+/// once, but the chain takes only one plan for a request. Only a planner's [AttemptLoop] makes
+/// attempts.
 ///
 /// One thread at a time uses it.
 final class PlanJobClient {
@@ -50,6 +53,9 @@ final class PlanJobClient {
 
   /// The planners whose last reply said that another may reach more of the data.
   private final Set<String> impaired = new HashSet<>();
+
+  /// By their last replies, how many threads the busy planners would give it.
+  private final Map<String, Integer> spareThreads = new HashMap<>();
 
   private Deadline nextOffer;
   private boolean moved;
@@ -146,7 +152,7 @@ final class PlanJobClient {
   }
 
   /// Gives the request to a planner: the first that holds its draft or is idle, so that one of them
-  /// stays warm, or failing that any with room, and an impaired one last.
+  /// stays warm, or failing that the one that would give it most threads, and an impaired one last.
   ///
   /// @param suits is asked once the planner has replied
   private Optional<RequestState> offer(Iterable<String> candidates, Predicate<String> suits) {
@@ -162,7 +168,9 @@ final class PlanJobClient {
       }
     }
     Collections.rotate(busy, request.hashCode());
-    busy.sort(Comparator.comparing(impaired::contains));
+    busy.sort(
+        Comparator.<String, Boolean>comparing(impaired::contains)
+            .thenComparing(planner -> -threadsOn(planner)));
     return placeAmong(busy);
   }
 
@@ -178,27 +186,36 @@ final class PlanJobClient {
         return new RequestState.Withdrawn();
       }
       status.post(working);
-      Optional<RequestState> polled =
-          poll(working.planner(), PlanJobServer.Action.START, question.withoutLargeQuestion());
-      if (polled.isEmpty()) {
-        log.info(
-            "Planner {} does not answer for request {}; moving it to another",
-            working.planner(),
-            request);
-        lost.add(working.planner());
-        if (hasLostTooManyPlanners(working.planner()) || planners.mayEndTheLast(lost)) {
-          return refusalAfterLosing(lost);
-        }
-      }
-      state = polled.isPresent() ? polled.get() : moveFrom(working.planner());
-      if (state instanceof RequestState.Working now && impaired.contains(now.planner())) {
-        state = moveFromImpaired(now.planner()).orElse(state);
-      }
+      state = nextState(working.planner());
       if (state instanceof RequestState.Working && replyLimit().passed()) {
         return overdue(state);
       }
     }
     return state;
+  }
+
+  /// Polls the request's planner, and moves the request if that one cannot finish it. This is the
+  /// only place that does.
+  private RequestState nextState(String planner) throws InterruptedException {
+    RequestState state =
+        poll(planner, PlanJobServer.Action.START, question.withoutLargeQuestion()).orElse(null);
+    return switch (state) {
+      case null -> moveFromSilent(planner);
+      case RequestState.Working _ when impaired.contains(planner) && nextOffer.passed() ->
+          moveToSound(planner, _ -> true).orElse(state);
+      // Its slots may be held by plans that wait for data which it cannot reach.
+      case RequestState.Busy _ when !moved ->
+          moveToSound(planner, other -> threadsOn(other) > 0)
+              .orElse(impaired.contains(planner) ? cutOff(planner) : state);
+      default -> state;
+    };
+  }
+
+  private static RequestState cutOff(String planner) {
+    return new RequestState.Unavailable(
+        "planner %s cannot reach all partitions, and no other planner took the question. See 'depot status'"
+            .formatted(planner),
+        List.of());
   }
 
   /// One that answers again was only paused or cut off, or has been restarted.
@@ -218,7 +235,12 @@ final class PlanJobClient {
   }
 
   /// Every planner is told who has had the request, since this client may not outlive the next.
-  private RequestState moveFrom(String planner) throws InterruptedException {
+  private RequestState moveFromSilent(String planner) throws InterruptedException {
+    log.info("Planner {} does not answer for request {}; moving it to another", planner, request);
+    lost.add(planner);
+    if (hasLostTooManyPlanners(planner) || planners.mayEndTheLast(lost)) {
+      return refusalAfterLosing(lost);
+    }
     RequestState state = place(planners.selectSuccessorOf(planner));
     var had = new ArrayList<>(lost);
     if (state instanceof RequestState.Working successor) {
@@ -229,20 +251,20 @@ final class PlanJobClient {
   }
 
   /// Empty if no sound planner takes the request. It then stays, since its planner may recover.
-  private Optional<RequestState> moveFromImpaired(String planner) {
-    if (!nextOffer.passed()) {
-      return Optional.empty();
-    }
+  private Optional<RequestState> moveToSound(String planner, Predicate<String> suits) {
     var others = new ArrayList<String>();
     planners.selectSuccessorOf(planner).forEach(others::add);
     others.remove(planner);
     Optional<RequestState> state =
-        offer(others, other -> !impaired.contains(other))
+        offer(others, other -> !impaired.contains(other) && suits.test(other))
             .filter(answer -> !(answer instanceof RequestState.Busy));
     if (state.isEmpty()) {
       nextOffer = deadline.fromNow(SECONDS_BETWEEN_OFFERS);
     } else {
-      log.info("Planner {} cannot reach the data for request {}; moved it", planner, request);
+      log.info(
+          "Planner {} cannot reach the data, or has no slot, for request {}; moved it",
+          planner,
+          request);
       moved = true;
       release(planner);
     }
@@ -279,6 +301,11 @@ final class PlanJobClient {
     planners.tellAll(message(PlanJobServer.Action.WITHDRAW, question.withoutLargeQuestion()));
   }
 
+  /// A planner of 0.1.0 does not say.
+  private int threadsOn(String planner) {
+    return spareThreads.getOrDefault(planner, 1);
+  }
+
   private boolean isAbandoned() {
     return clientDisconnected != null && clientDisconnected.getAsBoolean();
   }
@@ -300,6 +327,7 @@ final class PlanJobClient {
     Optional<PlanJobServer.PollReply> reply = planners.poll(planner, message(action, job));
     reply.ifPresent(answered -> {
       joined = answered.joined();
+      spareThreads.compute(planner, (_, _) -> answered.spareThreads());
       if (answered.impaired() == null) {
         impaired.remove(planner);
       } else {

@@ -145,19 +145,22 @@ public final class PlanJobServer {
   /// @param joined another client started the request
   /// @param job the id under which this planner is working on it
   /// @param impaired true or absent. Another planner may [reach][Reach] more of the data
+  /// @param spareThreads with a refusal to start it only if idle: how many threads it would get, or
+  ///   0 if it would have to queue
   record PollReply(
       Optional<RequestState> state,
       boolean joined,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String job,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean impaired) {
-    static final PollReply UNKNOWN = new PollReply(Optional.empty(), false, null, null);
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean impaired,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer spareThreads) {
+    static final PollReply UNKNOWN = new PollReply(Optional.empty(), false, null, null, null);
 
     static PollReply of(RequestState state, boolean joined) {
-      return new PollReply(Optional.of(state), joined, null, null);
+      return new PollReply(Optional.of(state), joined, null, null, null);
     }
 
     private PollReply from(Reach reach) {
-      return new PollReply(state, joined, job, reach.isImpaired() ? true : null);
+      return new PollReply(state, joined, job, reach.isImpaired() ? true : null, spareThreads);
     }
   }
 
@@ -235,7 +238,7 @@ public final class PlanJobServer {
     }
 
     PollReply reply(RequestState state, Poll poll) {
-      return new PollReply(Optional.of(state), !firstClient.equals(poll.client()), id, null);
+      return new PollReply(Optional.of(state), !firstClient.equals(poll.client()), id, null, null);
     }
 
     boolean isOpen() {
@@ -446,7 +449,8 @@ public final class PlanJobServer {
                         && capacity.hasSlotFor(asked.seconds(), asked.requester()))));
     if (full || !welcome) {
       String reason = "%s is working on %s plans".formatted(node, open.size());
-      return PollReply.of(new RequestState.Busy(reason), false);
+      int threads = full ? 0 : capacity.spareThreads(asked.seconds(), asked.requester());
+      return new PollReply(Optional.of(new RequestState.Busy(reason)), false, null, null, threads);
     }
     Job job = remember(new Job(poll));
     unpublished.began(job.id, job::describe);

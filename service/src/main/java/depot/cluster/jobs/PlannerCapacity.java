@@ -27,7 +27,7 @@ public final class PlannerCapacity {
   private static final int MAX_SLOTS_PER_POOL = 4;
 
   /// A question with more seconds than this is long.
-  private static final double LONG_SECONDS = 5;
+  static final double LONG_SECONDS = 5;
 
   /// Even a plan with no time left has this much work to do.
   private static final double MIN_WORK_SECONDS = 0.5;
@@ -171,6 +171,12 @@ public final class PlannerCapacity {
     SlotPool pool = usualPool(seconds);
     return requester != Requester.USER
         || in(pool, running).count() + in(pool, queued).count() < pool.slots;
+  }
+
+  /// The threads that a plan with these seconds would get now; 0 if it would wait for a slot.
+  synchronized int spareThreads(double seconds, Requester requester) {
+    var slot = new Slot(usualPool(seconds), requester, false, Deadline.after(seconds, () -> 0));
+    return hasSlotFor(seconds, requester) ? threadsFor(slot, cores) : 0;
   }
 
   private SlotPool usualPool(double seconds) {

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -112,11 +113,11 @@ record PlannerClient(Topology topology, Peers peers) {
   }
 
   /// False also if it does not answer.
-  boolean hasOpenRequest(String planner) {
+  boolean hasOpenRequest(String planner, Predicate<OpenRequest> counts) {
     return !peers.detector().isSuspected(planner)
         && peers
             .tryCall(planner, PlanJobServer.LIST, new RpcMethod.Empty(), Timeouts.CALL)
-            .filter(open -> open.length > 0)
+            .filter(open -> Arrays.stream(open).anyMatch(counts))
             .isPresent();
   }
 

@@ -6,6 +6,7 @@ import depot.runtime.Timing;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /// Tells background work that some planner has a question. Planners share the data nodes, and may
 /// share a machine, so work on any of them would slow that question.
@@ -15,7 +16,8 @@ final class QuestionWatch implements BackgroundPlanner.Watch {
   private volatile boolean seen;
 
   /// @param busyHere whether this node is answering a question. It is asked very often
-  QuestionWatch(PlannerClient planners, BooleanSupplier busyHere) {
+  /// @param counts which questions on other planners do
+  QuestionWatch(PlannerClient planners, BooleanSupplier busyHere, Predicate<OpenRequest> counts) {
     this.busyHere = busyHere;
     this.polls =
         planners.planners().stream()
@@ -24,7 +26,7 @@ final class QuestionWatch implements BackgroundPlanner.Watch {
                     Threads.virtual("question-watch"),
                     Duration.ZERO,
                     Timing.Planning.QUESTION_WATCH_DELAY,
-                    () -> note(planners.hasOpenRequest(planner))))
+                    () -> note(planners.hasOpenRequest(planner, counts))))
             .toList();
   }
 

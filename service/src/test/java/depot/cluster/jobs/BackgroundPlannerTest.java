@@ -10,6 +10,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
+import depot.plan.DateWindow;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
@@ -21,6 +22,7 @@ import depot.query.PartitionSnapshot;
 import depot.search.Deadline;
 import depot.search.schedule.WorkClock;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -92,6 +94,15 @@ class BackgroundPlannerTest {
   }
 
   @Test
+  void aStreamOfWhatIfsElsewhereDoesNotKeepItCold() throws Exception {
+    cluster.save(DROPS);
+    cluster.questionOpen = true;
+
+    assertThat(piecesOfWorkIn(200)).isPositive();
+    assertThat(prepared()).isPresent();
+  }
+
+  @Test
   void aQuestionEndsTheWorkThatIsUnderWay() throws Exception {
     cluster.save(DROPS);
     cluster.asksOnceWorkBegins = true;
@@ -114,6 +125,10 @@ class BackgroundPlannerTest {
                 NIGHTLY.withFixed(Points.of(PLANE, 0, 0)),
                 NIGHTLY.withSiting(Siting.AT_DROPS),
                 NIGHTLY.withShorterTrips(0.05),
+                NIGHTLY.withScope(
+                    Scope.EVERYTHING.withWindow(
+                        new DateWindow(
+                            LocalDate.EPOCH, null, null, List.of(), DateWindow.Undated.UNSTATED))),
                 NIGHTLY.withScope(new Scope(List.of(0), List.of(), List.of()))))
         .allMatch(other -> memory.preparedFor(other, null).isEmpty());
   }
@@ -241,8 +256,8 @@ class BackgroundPlannerTest {
     }
 
     @Override
-    public BackgroundPlanner.Watch watch() {
-      return () -> questionOpen;
+    public BackgroundPlanner.Watch watch(boolean overdue) {
+      return () -> questionOpen && !overdue;
     }
   }
 }

@@ -52,6 +52,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import org.eclipse.jetty.server.Handler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -519,6 +520,7 @@ class PlanRequestsTest {
 
   @Test
   void aRequestThatWasToldToTryAgainIsTriedAgain() throws Exception {
+    network.dead.addAll(List.of("n1", "n2"));
     for (RequestState end :
         List.of(
             new RequestState.Busy("no slot"),
@@ -780,6 +782,34 @@ class PlanRequestsTest {
 
     List.of("r0 on n0", "r1 on n1", "r2 on n2").forEach(this::job);
     assertThat(states).filteredOn(RequestState.Busy.class::isInstance).hasSize(100 - 3 * 32);
+  }
+
+  @Test
+  void aWhatIfGoesToTheBusyPlannerThatWouldGiveItMostThreads() throws Exception {
+    start(3, "r0", LONG);
+    start(3, "r1", Question.of(5, 6));
+    start(3, "r2", LONG);
+    List.of("r0 on n0", "r1 on n1", "r2 on n2").forEach(this::job);
+
+    for (String id : List.of("a", "b", "c")) {
+      assertThat(((RequestState.Working) start(3, id, Question.of(5, 2))).planner())
+          .isEqualTo("n1");
+      assertThat(job(id + " on n1").threads()).isEqualTo(4);
+      job(id + " on n1").outcome().complete(PUBLISHED);
+      await().until(() -> servers.get(1).openRequests().length == 1);
+    }
+  }
+
+  @Test
+  void aRequestThatFoundNoSlotMovesOnceToAPlannerThatHasOne() throws Exception {
+    var end = inBackground(() -> answer(4, "a", () -> false));
+    var noSlot = new RequestState.Busy("no slot");
+
+    job("a on n0").outcome().complete(noSlot);
+    job("a on n1").outcome().complete(noSlot);
+
+    assertThat(end.get()).isEqualTo(noSlot);
+    assertThat(jobs).containsOnlyKeys("a on n0", "a on n1");
   }
 
   @Test
