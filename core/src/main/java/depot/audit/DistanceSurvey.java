@@ -43,8 +43,12 @@ final class DistanceSurvey {
   }
 
   /// The drops at one place, which a site serves.
-  void add(int site, SegmentLeaf leaf, int index) {
-    offer(site, leaf, index);
+  ///
+  /// @param minChord the place is no nearer to the site
+  void add(int site, SegmentLeaf leaf, int index, double minChord) {
+    if (minChord <= nearestChords[site]) {
+      offer(site, leaf, index);
+    }
     for (counted += leaf.count(index); nextSampled < counted; advance()) {
       sample.add(distance(site, leaf, index));
     }

@@ -39,12 +39,17 @@ final class CurveStrategy implements PlanStrategy {
     this.strategyFor = strategyFor;
   }
 
+  @Override
+  public void search(Cut cut, double pinSeconds) {
+    search(cut, pinSeconds, SearchListener.NONE);
+  }
+
   /// Each search ends early by the time of its final audit, so the shares are equal and fixed.
   ///
   /// After a takeover, the values of k that have no draft get their shares, the one that was being
   /// searched gets the rest, and those before it are done.
   @Override
-  public void search(Cut cut, double pinSeconds) {
+  public void search(Cut cut, double pinSeconds, SearchListener listener) {
     List<Integer> left =
         questions.subList(begun.size(), questions.size()).stream().map(Question::k).toList();
     List<Integer> inherited = left.stream().filter(isInherited::test).toList();
@@ -55,11 +60,12 @@ final class CurveStrategy implements PlanStrategy {
       share = Math.min(share, equalShareSeconds);
     }
     for (int k : left) {
+      SearchListener own = k == left.getLast() ? listener : SearchListener.NONE;
       if (inherited.contains(k)) {
         double rest = k == inherited.getLast() ? Math.max(0, seconds - afresh * share) : 0;
-        begin(equalShareSeconds, rest).search(cut, pinSeconds);
+        begin(equalShareSeconds, rest).search(cut, pinSeconds, own);
       } else {
-        begin(share, share).search(cut, pinSeconds);
+        begin(share, share).search(cut, pinSeconds, own);
       }
     }
   }

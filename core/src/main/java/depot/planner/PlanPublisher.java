@@ -1,7 +1,9 @@
 package depot.planner;
 
+import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
+import depot.plan.Question;
 import depot.search.Deadline;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -9,7 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /// Puts the plans of one question into an order of all plans, along which no partition's version
-/// falls. One thread uses it.
+/// falls. One thread at a time uses it.
 ///
 /// An attempt calls [#beginCut], pins, may [#reserve], audits, [takes ids][#takeSiteIds], calls
 /// [#publish], and ends with [#release]. Safety rests on [#publish] alone. A reservation only keeps
@@ -49,6 +51,16 @@ public interface PlanPublisher {
   /// The plan with its id; or empty if it was not published, because its cut is too old, an earlier
   /// plan covers a newer version or the archive was out of reach. The planner then pins again.
   Optional<Plan> publish(Plan plan);
+
+  /// What this planner has measured of its last steps. With no commit noted in it, searches take
+  /// all of their time and the final cut follows them.
+  default LastStepTimes lastStepTimes() {
+    return new LastStepTimes();
+  }
+
+  /// Says which certificate the plan will probably have, so that it can be sent while the cut is
+  /// pinned and audited. It may be called during any other method.
+  default void expectCertificate(Question question, Certificate certificate) {}
 
   /// Gives up the reservation, if one is still held.
   default void release() {}

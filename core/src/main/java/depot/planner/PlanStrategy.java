@@ -17,6 +17,11 @@ interface PlanStrategy {
   /// Works on an early cut, for as long as the question allows.
   default void search(Cut cut, double pinSeconds) {}
 
+  /// The same, for a strategy that can tell how its search will end.
+  default void search(Cut cut, double pinSeconds, SearchListener listener) {
+    search(cut, pinSeconds);
+  }
+
   /// Audits the result on the final cut, and repairs it until the guarantee holds.
   SiteEvaluation evaluate(Cut cut);
 

@@ -57,6 +57,10 @@ public interface DropSource {
     return ask(cut, query, retryUntil);
   }
 
+  /// Says that a plan waits for nothing but its queries on this cut. On a cluster they then go
+  /// ahead of the summaries that its search has left running.
+  default void expectFinalAudit(Coverage cut) {}
+
   /// The bytes that have crossed the network on behalf of this object, in the whole tree.
   long bytesMoved();
 

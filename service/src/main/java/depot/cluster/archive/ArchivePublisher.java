@@ -4,8 +4,11 @@ import depot.cluster.archive.PlanChainReply.TicketState;
 import depot.cluster.catalog.LeaderTime;
 import depot.cluster.membership.MissingPartitions;
 import depot.cluster.rpc.RpcTransport;
+import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
+import depot.plan.Question;
+import depot.planner.LastStepTimes;
 import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
 import depot.planner.SiteIdRequest;
@@ -85,6 +88,7 @@ public final class ArchivePublisher implements PlanPublisher {
   private @Nullable CheckedDrops drops;
   private int lostReservations;
   private int savedBodies;
+  private volatile PlanBodyClient.Staging staged = PlanBodyClient.Staging.NONE;
   private volatile boolean closed;
   private volatile @Nullable PlanOutcome finalRefusal;
   private String lastFailure = NO_CATALOG;
@@ -175,7 +179,7 @@ public final class ArchivePublisher implements PlanPublisher {
       }
       Coverage cut = pinned.raisedTo(reply.raised());
       if (drops != null) {
-        drops.expect(cut);
+        drops.expectFinalAudit(cut);
       }
       return Optional.of(cut);
     } catch (ArchiveUnavailableException _) {
@@ -184,6 +188,16 @@ public final class ArchivePublisher implements PlanPublisher {
       Thread.currentThread().interrupt();
       return Optional.empty();
     }
+  }
+
+  @Override
+  public LastStepTimes lastStepTimes() {
+    return chain.lastStepTimes();
+  }
+
+  @Override
+  public void expectCertificate(Question question, Certificate certificate) {
+    staged = bodies.stage(() -> PlanBody.back(question, List.of(), certificate));
   }
 
   @Override
@@ -273,7 +287,7 @@ public final class ArchivePublisher implements PlanPublisher {
       }
       savedBodies++;
       log.debug("Saving a body of {} bytes", body.bytes().length);
-      List<String> holders = bodies.save(body, header.body()).orElse(null);
+      List<String> holders = bodies.save(body, header.body(), staged).orElse(null);
       if (holders == null) {
         log.warn("Too few machines saved the plan for request {}", request);
         return fail(

@@ -104,9 +104,11 @@ public final class CheckedDrops implements DropSource {
             Thread::startVirtualThread));
   }
 
-  /// Begins to compare a cut that was pinned just now, unless that has begun.
-  void expect(Coverage cut) {
+  /// Also begins to compare the cut, which was pinned just now, unless that has begun.
+  @Override
+  public void expectFinalAudit(Coverage cut) {
     var _ = checkOf(cut);
+    drops.expectFinalAudit(cut);
   }
 
   private Check checkOf(Coverage cut) {

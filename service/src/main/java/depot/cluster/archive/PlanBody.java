@@ -46,26 +46,53 @@ record PlanBody(byte[] bytes) {
 
   static PlanBody of(Plan plan) {
     byte[] json = PlanJson.write(plan);
+    return of(
+        ByteBuffer.allocate(PREFIX_BYTES + json.length)
+            .put(FORMAT)
+            .putInt(json.length)
+            .put(json)
+            .array(),
+        back(
+            plan.question(),
+            plan.smallerPlans().stream().map(Plan::certificate).toList(),
+            plan.certificate()));
+  }
+
+  static PlanBody of(byte[] front, byte[] back) {
+    return new PlanBody(
+        ByteBuffer.allocate(front.length + back.length).put(front).put(back).array());
+  }
+
+  static byte[] back(Question question, List<Certificate> ofSmallerPlans, Certificate certificate) {
     double[] candidates =
-        plan.question().siting() instanceof Siting.Among among
+        question.siting() instanceof Siting.Among among
             ? among.candidates().coordinates()
             : new double[0];
-    int backBytes =
-        Integer.BYTES
-            + Double.BYTES * candidates.length
-            + plan.smallerPlans().stream()
-                .mapToInt(it -> Integer.BYTES + CertificateCodec.sizeBytes(it.certificate()))
-                .sum()
-            + CertificateCodec.sizeBytes(plan.certificate());
-    var bytes = ByteBuffer.allocate(PREFIX_BYTES + json.length + backBytes);
-    bytes.put(FORMAT).putInt(json.length).put(json).putInt(candidates.length);
+    var bytes =
+        ByteBuffer.allocate(
+            Integer.BYTES
+                + Double.BYTES * candidates.length
+                + ofSmallerPlans.stream()
+                    .mapToInt(it -> Integer.BYTES + CertificateCodec.sizeBytes(it))
+                    .sum()
+                + CertificateCodec.sizeBytes(certificate));
+    bytes.putInt(candidates.length);
     Arrays.stream(candidates).forEachOrdered(bytes::putDouble);
-    for (Plan smaller : plan.smallerPlans()) {
-      bytes.putInt(CertificateCodec.sizeBytes(smaller.certificate()));
-      CertificateCodec.write(smaller.certificate(), bytes);
+    for (Certificate smaller : ofSmallerPlans) {
+      bytes.putInt(CertificateCodec.sizeBytes(smaller));
+      CertificateCodec.write(smaller, bytes);
     }
-    CertificateCodec.write(plan.certificate(), bytes);
-    return new PlanBody(bytes.array());
+    CertificateCodec.write(certificate, bytes);
+    return bytes.array();
+  }
+
+  /// The second half of the key of any body with this back.
+  static String digestOfBack(byte[] back) {
+    return new PlanBody(back).digest(0, back.length);
+  }
+
+  static String digestOfBack(String key) {
+    return requireKey(key).substring(2 * DIGEST_BYTES);
   }
 
   static boolean isKey(String key) {

@@ -1,11 +1,13 @@
 package depot.cluster.archive;
 
 import depot.cluster.catalog.ClusterMap;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
 import depot.cluster.catalog.ZoneSpread;
 import depot.cluster.membership.BoundedFanOut;
+import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
@@ -14,6 +16,7 @@ import depot.search.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +32,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,6 +57,37 @@ final class PlanBodyClient {
   private static final RpcMethod<BodyRequest, PlanBody> GET =
       new RpcMethod<>("archive.get", MessageCodec.json(BodyRequest.class), BODY);
 
+  /// These two save a body in two parts, and need format level 5. The reply to the second has no
+  /// key if the node lacks the back.
+  private static final RpcMethod<byte[], Boolean> STAGE_BACK =
+      new RpcMethod<>(
+          "archive.stage-back",
+          new MessageCodec<>(it -> it, it -> it),
+          MessageCodec.json(Boolean.class));
+
+  private static final RpcMethod<HeaderAndPayload<BodyRequest>, Stored> PUT_FRONT =
+      new RpcMethod<>(
+          "archive.put-front",
+          MessageCodec.packed(BodyRequest.class),
+          MessageCodec.json(Stored.class));
+
+  /// A smaller back adds little to the time of its front.
+  private static final int MIN_STAGED_BYTES = 128 << 10;
+
+  /// A back that was sent ahead of its front.
+  ///
+  /// @param arrivals for each node, whether it has taken it
+  record Staging(
+      CompletableFuture<String> digest, Map<String, CompletableFuture<Boolean>> arrivals) {
+    static final Staging NONE = new Staging(CompletableFuture.completedFuture(""), Map.of());
+
+    /// Waits for the back of this body, if it is on its way to the node.
+    boolean hasReached(String node, String key) {
+      CompletableFuture<Boolean> arrival = arrivals.get(node);
+      return arrival != null && digest.join().equals(PlanBody.digestOfBack(key)) && arrival.join();
+    }
+  }
+
   record BodyRequest(String key, PlanBody.Extent extent) {}
 
   /// The bodies that a node has synced to its disk.
@@ -71,6 +107,14 @@ final class PlanBodyClient {
     this.topology = topology;
     this.peers = peers;
     peers.serve(PUT, (body, _) -> stored(Set.of(own.put(body)), false));
+    var backs = new StagedBacks(Runtime.getRuntime().maxMemory());
+    peers.serve(STAGE_BACK, (back, _) -> backs.add(back));
+    peers.serve(
+        PUT_FRONT,
+        (front, _) -> {
+          Optional<PlanBody> body = backs.complete(front.header().key(), front.copyOfPayload());
+          return stored(body.isPresent() ? Set.of(own.put(body.get())) : Set.of(), false);
+        });
     peers.serve(COPY, (listing, deadline) -> stored(fetch(listing, deadline), false));
     peers.serve(
         KEYS,
@@ -108,13 +152,40 @@ final class PlanBodyClient {
     }
   }
 
+  /// Begins to send a back to the other nodes on which its body is likely to be saved.
+  Staging stage(Supplier<byte[]> encoder) {
+    if (topology.map().formatLevel() < FormatLevels.RELEASE_0_2) {
+      return Staging.NONE;
+    }
+    CompletableFuture<byte[]> back =
+        CompletableFuture.supplyAsync(encoder, Thread::startVirtualThread);
+    return new Staging(
+        back.thenApplyAsync(PlanBody::digestOfBack, Thread::startVirtualThread),
+        candidates(List.of(), _ -> true).stream()
+            .limit(COPIES)
+            .map(Member::id)
+            .filter(node -> !isSelf(node))
+            .collect(
+                Collectors.toMap(
+                    node -> node,
+                    node ->
+                        back.thenApplyAsync(
+                            bytes -> stageOn(node, bytes), Thread::startVirtualThread))));
+  }
+
+  private boolean stageOn(String node, byte[] back) {
+    return back.length >= MIN_STAGED_BYTES
+        && peers.tryCall(node, STAGE_BACK, back, Timeouts.slowTransfer(back.length)).orElse(false);
+  }
+
   /// Saves a body on enough machines, turning to a further node when one fails or is slow. The
   /// remaining copies may still be on their way. Returns the holders, or nothing if too few took
   /// it.
   ///
   /// With three zones or more the saved copies must span two. With two zones they need not if the
   /// other is silent, or its loss would stop every plan.
-  Optional<List<String>> save(PlanBody body, String key) throws InterruptedException {
+  Optional<List<String>> save(PlanBody body, String key, Staging staged)
+      throws InterruptedException {
     record Receipt(Member node, boolean saved) {}
     int needed = topology.map().copiesToSave();
     int zones = needed > 1 ? zonesOf(topology.map()).size() : 1;
@@ -129,7 +200,8 @@ final class PlanBodyClient {
           Member node = inOrderOfPreference(candidates, started).getFirst();
           candidates.remove(node);
           inFlight.add(node);
-          Thread.startVirtualThread(() -> receipts.add(new Receipt(node, put(node, body, key))));
+          Thread.startVirtualThread(
+              () -> receipts.add(new Receipt(node, put(node, body, key, staged))));
         };
     // All the copies start together, so that one paused node or slow disk delays nothing.
     int wanted = COPIES;
@@ -196,10 +268,20 @@ final class PlanBodyClient {
   }
 
   /// Whether the node has synced the very bytes that were sent.
-  private boolean put(Member node, PlanBody body, String key) {
-    return ask(node, PUT, body, Timeouts.slowTransfer(body.bytes().length))
-        .filter(receipt -> receipt.keys().contains(key))
-        .isPresent();
+  private boolean put(Member node, PlanBody body, String key, Staging staged) {
+    Deadline timeout = Timeouts.after(Timeouts.slowTransfer(body.bytes().length));
+    Predicate<BodyLocations.Inventory> hasBody = receipt -> receipt.keys().contains(key);
+    if (staged.hasReached(node.id(), key)) {
+      var front =
+          HeaderAndPayload.of(
+              new BodyRequest(key, PlanBody.Extent.FRONT),
+              Arrays.copyOf(body.bytes(), body.frontLength()));
+      if (ask(node, PUT_FRONT, front, timeout.timeLeft()).filter(hasBody).isPresent()) {
+        return true;
+      }
+    }
+    return !timeout.passed()
+        && ask(node, PUT, body, timeout.timeLeft()).filter(hasBody).isPresent();
   }
 
   /// Has a node fetch a plan's body from its holders, unless it has it. Returns whether it does

@@ -3,6 +3,7 @@ package depot.cluster.archive;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.LeaderTime;
 import depot.plan.Question;
+import depot.planner.LastStepTimes;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
 import java.time.Duration;
@@ -29,6 +30,7 @@ final class PlanChainClient {
   private final Catalog catalog;
   private final AtomicLong newestSeen = new AtomicLong();
   private final LeaderClocks clocks = new LeaderClocks();
+  private final LastStepTimes lastStepTimes = new LastStepTimes();
 
   /// The cluster's, once a reply has had it.
   private volatile @Nullable String seriesKey;
@@ -39,6 +41,11 @@ final class PlanChainClient {
 
   Catalog catalog() {
     return catalog;
+  }
+
+  /// This node's, with the time of each commit noted in it.
+  LastStepTimes lastStepTimes() {
+    return lastStepTimes;
   }
 
   /// The newest plan in any reply so far.
@@ -117,6 +124,7 @@ final class PlanChainClient {
         command.getClass().getSimpleName(),
         (receivedNanos - sentNanos) / 1_000_000);
     clocks.observe(decoded.time(), sentNanos, receivedNanos);
+    lastStepTimes.noteCommit((receivedNanos - sentNanos) / 1e9);
     newestSeen.accumulateAndGet(decoded.newestId(), Math::max);
     return decoded;
   }

@@ -2,9 +2,11 @@ package depot.cluster.jobs;
 
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
+import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.planner.LastStepTimes;
 import depot.planner.PlanPublisher;
 import depot.planner.SiteIdRequest;
 import depot.runtime.Timing;
@@ -124,6 +126,16 @@ final class EarlierPlanLookup implements PlanPublisher {
       failure = String.valueOf(e.getMessage());
       return OptionalLong.empty();
     }
+  }
+
+  @Override
+  public LastStepTimes lastStepTimes() {
+    return next.lastStepTimes();
+  }
+
+  @Override
+  public void expectCertificate(Question asked, Certificate certificate) {
+    next.expectCertificate(asked, certificate);
   }
 
   @Override

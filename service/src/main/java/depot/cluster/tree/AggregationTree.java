@@ -58,7 +58,12 @@ public final class AggregationTree {
     NORMAL(1),
     /// The nightly plan's: about half, even beside all the what-ifs that two planners admit.
     @JsonProperty("scheduled")
-    SCHEDULED(64);
+    SCHEDULED(64),
+    /// These two are for a plan's final audit, and need format level 5.
+    @JsonProperty("final")
+    FINAL(8),
+    @JsonProperty("scheduled-final")
+    SCHEDULED_FINAL(512);
 
     private final int weight;
 
@@ -263,6 +268,11 @@ public final class AggregationTree {
     /// Bulk queries queue apart. An audit would otherwise wait for every slice of a large summary.
     private final QueryOwner bulkOwner;
 
+    /// So do the queries of the last step, which would wait for those that the search has
+    /// abandoned.
+    private final long finalOwnerId;
+
+    private volatile Coverage finalCut = Coverage.NONE;
     private final IntConsumer onStall;
 
     Root(Priority priority, IntConsumer onStall) {
@@ -270,6 +280,27 @@ public final class AggregationTree {
       long node = topology.self().id().hashCode();
       owner = new QueryOwner((node << 32) + rootsCreated.incrementAndGet(), priority);
       bulkOwner = new QueryOwner((node << 32) + rootsCreated.incrementAndGet(), priority);
+      finalOwnerId = (node << 32) + rootsCreated.incrementAndGet();
+    }
+
+    @Override
+    public void expectFinalAudit(Coverage cut) {
+      finalCut = cut;
+    }
+
+    private QueryOwner ownerOf(TreeOperation<?> operation, List<PartitionTask> tasks) {
+      if (!(operation instanceof TreeOperation.Query<?> asked)) {
+        return owner;
+      } else if (asked.query().isBulk()) {
+        return bulkOwner;
+      } else if (!Set.copyOf(finalCut.entries())
+          .containsAll(tasks.stream().map(PartitionTask::entry).toList())) {
+        return owner;
+      }
+      Priority raised =
+          owner.priority() == Priority.SCHEDULED ? Priority.SCHEDULED_FINAL : Priority.FINAL;
+      return new QueryOwner(
+          finalOwnerId, formatLevel() < FormatLevels.RELEASE_0_2 ? owner.priority() : raised);
     }
 
     @Override
@@ -374,8 +405,8 @@ public final class AggregationTree {
           operation instanceof TreeOperation.Pin
               ? nodesOf(tasks, caller.peers().detector()::isSuspected)
               : List.of();
-      boolean bulk = operation instanceof TreeOperation.Query<R> asked && asked.query().isBulk();
-      var request = new TreeRequest<>(operation, bulk ? bulkOwner : owner, tasks, 0, suspects);
+
+      var request = new TreeRequest<>(operation, ownerOf(operation, tasks), tasks, 0, suspects);
       long startNanos = nanoClock.getAsLong();
       TreeResponse<R> response =
           new ScatterGather<>(caller, fanIn, request, retryUntil, deadline, onStall).run();
