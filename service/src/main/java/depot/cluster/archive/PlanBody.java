@@ -1,5 +1,7 @@
 package depot.cluster.archive;
 
+import depot.plan.Question;
+import java.util.List;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.formats.CertificateHeader;
 import depot.formats.PlanJson;
