@@ -1,5 +1,13 @@
 package depot.client;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.List;
+import java.io.InterruptedIOException;
+import depot.formats.PlanFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.PlanJson;
@@ -86,7 +94,7 @@ public final class PlanClient {
         if (status.has("plan")) {
           long id = status.get("plan").asLong();
           requireCurrent(id, reply, (nanoClock.getAsLong() - startNanos) / 1e9);
-          return get(id);
+          return getAtOnce(id);
         }
         if (status.has("radius")) {
           progress.accept(
@@ -166,13 +174,40 @@ public final class PlanClient {
   ///
   /// @throws ClusterException 404 if there is none, and 410 if it has expired or was deleted
   public Plan get(long id) throws IOException {
-    return withCertificate(connection.send(hedgedGet("/v1/plans/" + id)));
+    return withCertificate(connection.send(hedgedGet("/v1/plans/" + id)), Map.of());
+  }
+
+  /// For a plan that has just been published. Each of its files costs the node a read of the
+  /// catalog, so they are fetched side by side. Every plan has these two, if only with a header.
+  private Plan getAtOnce(long id) throws IOException {
+    var fetches = new TreeMap<String, Future<byte[]>>();
+    for (String name : List.of(PlanFiles.CERTIFICATE, PlanFiles.DISCS)) {
+      var fetch = new FutureTask<>(() -> file(id, name));
+      fetches.put(name, fetch);
+      Thread.startVirtualThread(fetch);
+    }
+    try {
+      return withCertificate(connection.send(hedgedGet("/v1/plans/" + id)), fetches);
+    } finally {
+      fetches.values().forEach(fetch -> fetch.cancel(true));
+    }
+  }
+
+  private static byte[] await(Future<byte[]> fetch) {
+    try {
+      return fetch.get();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new UncheckedIOException(new InterruptedIOException("the wait for a plan's file was interrupted"));
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
+    }
   }
 
   private Optional<Plan> latestWhere(String condition) throws IOException {
     String path = "/v1/plans/latest?atLeast=" + newestSeen.get() + condition;
     try {
-      return Optional.of(withCertificate(connection.send(hedgedGet(path))));
+      return Optional.of(withCertificate(connection.send(hedgedGet(path)), Map.of()));
     } catch (ClusterException problem) {
       if (problem.status() == 404) {
         return Optional.empty();
@@ -181,12 +216,13 @@ public final class PlanClient {
     }
   }
 
-  private Plan withCertificate(HttpResponse<byte[]> plan) throws IOException {
+  /// @param fetches those of its files that have been asked for already
+ private Plan withCertificate(HttpResponse<byte[]> plan, Map<String, Future<byte[]>> fetches) throws IOException {
     JsonNode tree = json(plan);
     long id = tree.get("id").asLong();
     newestSeen.accumulateAndGet(id, Math::max);
     try {
-      return PlanJson.read(plan.body(), name -> file(id, name));
+      return PlanJson.read(plan.body(), name -> fetches.containsKey(name) ? await(fetches.get(name)) : file(id, name));
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

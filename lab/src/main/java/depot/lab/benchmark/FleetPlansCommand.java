@@ -1,5 +1,7 @@
 package depot.lab.benchmark;
 
+import depot.cli.common.ClusterOptions;
+import picocli.CommandLine.Mixin;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.client.ClusterException;
@@ -55,8 +57,7 @@ final class FleetPlansCommand implements Callable<Integer> {
 
   @ParentCommand private FleetCommand fleet = new FleetCommand();
 
-  @Option(names = "--url", required = true, description = "The token is $DEPOT_TOKEN.")
-  private List<URI> urls = List.of();
+  @Mixin private ClusterOptions nodes = new ClusterOptions();
 
   @Option(names = "--traffic", description = "Drops a second.")
   private double dropsPerSecond = 463;
@@ -75,9 +76,9 @@ final class FleetPlansCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     long seed = new Random().nextLong();
-    Optional<String> token = Optional.ofNullable(System.getenv("DEPOT_TOKEN"));
-    try (var reader = new ClusterConnection(urls, token, ClusterConnection.DEFAULT_RETRY_TIMEOUT);
-        var writer = new ClusterConnection(urls, token, WRITE_TIMEOUT);
+    
+    try (var reader = nodes.connect();
+        var writer = nodes.connect(WRITE_TIMEOUT);
         var traffic =
             new LiveTraffic(
                 List.of(new PartitionClient(writer)),

@@ -1,5 +1,10 @@
 package depot.cli.plans;
 
+import tools.jackson.databind.JsonNode;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import static java.util.stream.Collectors.toSet;
 
 import depot.cli.common.ParallelTasks;
@@ -33,33 +38,45 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
   /// Leaves room in a question for the most depots and vertices.
   private static final int MAX_COLUMN_VALUES = 300_000;
 
+  /// The map's density is fetched this long before the plan is due, so that it delays no file.
+  private static final double DENSITY_LEAD_SECONDS = 4;
+
   /// An interrupted command withdraws its question, which frees the planner for others.
   @Override
   public Answer answer(Question question, Consumer<Space> checkSpace) throws IOException {
-    PlanOutcome outcome = ask(question, checkSpace);
-    try {
-      return new Answer(
-          outcome,
-          outcome instanceof PlanOutcome.Issued
-              ? connection.getJson("/v1/density")
-              : NullNode.getInstance());
-    } catch (IOException failure) {
-      terminal.warn("the map will show no drops: " + failure.getMessage());
-      return new Answer(outcome, NullNode.getInstance());
-    }
-  }
-
-  private PlanOutcome ask(Question question, Consumer<Space> checkSpace) throws IOException {
     Space space = new PartitionClient(connection).shape().space();
     checkSpace.accept(space);
     long startNanos = System.nanoTime();
     PlanClient.Pending pending = new PlanClient(connection).ask(withinLimits(question));
-    try (var _ = new ShutdownCleanup(pending::withdraw)) {
-      return new PlanOutcome.Issued(
-          // A draft's own time stands still until there is a better one.
-          pending.await(draft ->
+    var densityDue = new CompletableFuture<Boolean>();
+    CompletableFuture<JsonNode> density =
+        densityDue
+            .completeOnTimeout(true, (long) (1e3 * (question.seconds() - DENSITY_LEAD_SECONDS)), TimeUnit.MILLISECONDS)
+            .thenApplyAsync(_ -> density(), Thread::startVirtualThread);
+    Plan plan;
+    try (var _ = new ShutdownCleanup(pending::withdraw);
+        var _ = new OutputRehearsal(space, question.seconds())) {
+      // A draft's own time stands still until there is a better one.
+      plan = pending.await(draft ->
               terminal.progress(
-                  PlanSummaryText.of(space, draft, (System.nanoTime() - startNanos) / 1e9))));
+                  PlanSummaryText.of(space, draft, (System.nanoTime() - startNanos) / 1e9)));
+      densityDue.complete(true);
+    } finally {
+      densityDue.cancel(false);
+    }
+    try {
+      return new Answer(new PlanOutcome.Issued(plan), density.join());
+    } catch (CompletionException failure) {
+      terminal.warn("the map will show no drops: " + Objects.requireNonNull(failure.getCause()).getMessage());
+      return new Answer(new PlanOutcome.Issued(plan), NullNode.getInstance());
+    }
+  }
+
+  private JsonNode density() {
+    try {
+      return connection.getJson("/v1/density");
+    } catch (IOException failure) {
+      throw new CompletionException(failure);
     }
   }
 

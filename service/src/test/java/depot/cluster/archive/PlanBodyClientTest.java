@@ -47,7 +47,7 @@ class PlanBodyClientTest {
                     network.peersOf(node.id())))
             .toList();
     PlanBody body = PlanBody.of(SamplePlans.at("plan", 1, 1));
-    Optional<List<String>> holders = clients.getFirst().save(body, body.key());
+    Optional<List<String>> holders = clients.getFirst().save(body, body.key(), PlanBodyClient.Staging.NONE);
     for (String node : holders.orElse(List.of())) {
       if (!List.of(deadZones).contains(network.member(node).orElseThrow().zone())) {
         await()
