@@ -1,27 +1,27 @@
 package depot.client;
 
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.Future;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
-import java.io.InterruptedIOException;
-import depot.formats.PlanFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
 import depot.formats.QuestionJson;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -198,9 +198,12 @@ public final class PlanClient {
       return fetch.get();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-      throw new UncheckedIOException(new InterruptedIOException("the wait for a plan's file was interrupted"));
+      throw new UncheckedIOException(
+          new InterruptedIOException("the wait for a plan's file was interrupted"));
     } catch (ExecutionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
+      throw e.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException(e.getCause());
     }
   }
 
@@ -217,12 +220,15 @@ public final class PlanClient {
   }
 
   /// @param fetches those of its files that have been asked for already
- private Plan withCertificate(HttpResponse<byte[]> plan, Map<String, Future<byte[]>> fetches) throws IOException {
+  private Plan withCertificate(HttpResponse<byte[]> plan, Map<String, Future<byte[]>> fetches)
+      throws IOException {
     JsonNode tree = json(plan);
     long id = tree.get("id").asLong();
     newestSeen.accumulateAndGet(id, Math::max);
     try {
-      return PlanJson.read(plan.body(), name -> fetches.containsKey(name) ? await(fetches.get(name)) : file(id, name));
+      return PlanJson.read(
+          plan.body(),
+          name -> fetches.containsKey(name) ? await(fetches.get(name)) : file(id, name));
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

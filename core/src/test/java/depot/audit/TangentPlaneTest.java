@@ -39,9 +39,11 @@ class TangentPlaneTest {
       Points drops = around(latitude, degrees, 5_000, 2);
       Points sites = around(latitude, degrees, 4, 3);
       AuditRequest audit = AuditRequest.counting(sites);
-      int[] siteOf = IntStream.range(0, drops.size()).map(drop -> audit.siteOf(drops, drop)).toArray();
+      int[] siteOf =
+          IntStream.range(0, drops.size()).map(drop -> audit.siteOf(drops, drop)).toArray();
       List<AuditResult.Finding> findings = audit.run(0, List.of(Segment.of(drops))).findings();
-      assertThat(findings.stream().mapToLong(AuditResult.Finding::drops).sum()).isEqualTo(drops.size());
+      assertThat(findings.stream().mapToLong(AuditResult.Finding::drops).sum())
+          .isEqualTo(drops.size());
       for (AuditResult.Finding found : findings) {
         var distances =
             IntStream.range(0, drops.size())
@@ -59,7 +61,8 @@ class TangentPlaneTest {
     var random = new SplittableRandom(seed);
     var coordinates = new double[2 * count];
     for (int at = 0; at < coordinates.length; at += 2) {
-      coordinates[at] = random.nextDouble(Math.max(-90, latitude - degrees), Math.min(90, latitude + degrees));
+      coordinates[at] =
+          random.nextDouble(Math.max(-90, latitude - degrees), Math.min(90, latitude + degrees));
       coordinates[at + 1] = random.nextDouble(Math.max(-180, 180 - degrees), 180);
     }
     return Points.of(Space.GEO, coordinates);

@@ -27,7 +27,8 @@ import org.junit.jupiter.api.Test;
 /// The final cut, begun while the search runs. The catalog is so slow that it is due at once, and
 /// the search's first report waits for it.
 class EarlyFinalCutTest {
-  private static final Points FIRST = Points.of(Space.EUCLIDEAN_2, new Random(1).doubles(4_000).toArray());
+  private static final Points FIRST =
+      Points.of(Space.EUCLIDEAN_2, new Random(1).doubles(4_000).toArray());
   private static final Points FAR = Points.of(Space.EUCLIDEAN_2, 9, 9);
 
   private final GrowingDrops drops = new GrowingDrops(FIRST, Segment.of(FIRST), 0);
@@ -61,7 +62,8 @@ class EarlyFinalCutTest {
           drops.save(FAR);
           drops.clock.advance(1_500_000_000L);
         });
-    assertThat(events).startsWith("begin", "reserve", "search goes on", "begin", "reserve", "publish");
+    assertThat(events)
+        .startsWith("begin", "reserve", "search goes on", "begin", "reserve", "publish");
     assertThat(plan.coverage().versionOf(0)).isEqualTo(2);
     assertThat(plan.issuedAt()).isEqualTo(Instant.ofEpochSecond(2));
   }
@@ -82,7 +84,8 @@ class EarlyFinalCutTest {
 
   @Test
   void aSearchThatFailsGivesUpTheReservation() {
-    assertThatThrownBy(() -> ask(() -> {
+    assertThatThrownBy(() ->
+            ask(() -> {
               throw new IllegalStateException("a bug");
             }))
         .hasMessage("a bug");
@@ -94,7 +97,10 @@ class EarlyFinalCutTest {
     Plan plan =
         Plans.issued(
             new Planner(drops, new SlowCatalog(), InstantSource.system(), 1)
-                .answer(Question.of(5, 0.1).withThreads(1), Deadline.after(0.1, drops.clock), null,
+                .answer(
+                    Question.of(5, 0.1).withThreads(1),
+                    Deadline.after(0.1, drops.clock),
+                    null,
                     _ -> {
                       if (!reported.getAndSet(true)) {
                         awaitEarlyCut();
@@ -103,7 +109,9 @@ class EarlyFinalCutTest {
                       }
                     }));
     var verifier = new Verifier(plan);
-    drops.batches().stream().limit(plan.coverage().versionOf(0)).forEach(batch -> verifier.accept(0, batch));
+    drops.batches().stream()
+        .limit(plan.coverage().versionOf(0))
+        .forEach(batch -> verifier.accept(0, batch));
     assertThat(verifier.finish(Set.of(0), 1).faults()).isEmpty();
     return plan;
   }

@@ -1,7 +1,6 @@
 package depot.lab.benchmark;
 
 import depot.cli.common.ClusterOptions;
-import picocli.CommandLine.Mixin;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.client.ClusterException;
@@ -12,7 +11,6 @@ import depot.formats.PlanFiles;
 import depot.plan.Plan;
 import depot.workload.TrafficGenerator;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.LocalTime;
@@ -23,13 +21,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParentCommand;
@@ -76,7 +74,7 @@ final class FleetPlansCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     long seed = new Random().nextLong();
-    
+
     try (var reader = nodes.connect();
         var writer = nodes.connect(WRITE_TIMEOUT);
         var traffic =

@@ -1,5 +1,6 @@
 package depot.cli.drops;
 
+import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.geometry.Weights;
@@ -8,26 +9,37 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Writer;
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The layout of a backup's file of drops: CSV with one drop to a row. Its header names its
 /// columns.
 ///
 /// @param weighted whether it has the column `weight`. A partition keeps only the total at each
-///   place, which the drops there share evenly
-record BackupRows(Space space, boolean weighted) {
+///   place on each day, which those drops share evenly
+/// @param dated whether it has the column `date`, which is blank for a drop that has none
+record BackupRows(Space space, boolean weighted, boolean dated) {
+  /// With the columns that a page needs as well.
+  BackupRows widenedFor(Segment page) {
+    return new BackupRows(space, weighted || page.hasWeights(), dated || page.hasDates());
+  }
+
   /// Empty unless a backup in this space may have that header.
   static Optional<BackupRows> withHeader(Space space, @Nullable String header) {
-    return List.of(new BackupRows(space, false), new BackupRows(space, true)).stream()
+    return Stream.of(false, true)
+        .flatMap(dated ->
+            Stream.of(new BackupRows(space, false, dated), new BackupRows(space, true, dated)))
         .filter(layout -> layout.header().equals(header))
         .findAny();
   }
 
   String header() {
-    return String.join(",", space.axisNames()) + (weighted ? ",weight" : "");
+    return String.join(",", space.axisNames())
+        + (weighted ? ",weight" : "")
+        + (dated ? ",date" : "");
   }
 
   /// Writes enough digits for the same doubles to be read back.
@@ -39,7 +51,8 @@ record BackupRows(Space space, boolean weighted) {
         boolean repeats =
             drop > 0
                 && Arrays.equals(all, at - axes, at, all, at, at + axes)
-                && drops.weight(drop - 1) == drops.weight(drop);
+                && drops.weight(drop - 1) == drops.weight(drop)
+                && drops.day(drop - 1) == drops.day(drop);
         if (!repeats) {
           format(drops, drop, row);
         }
@@ -55,6 +68,9 @@ record BackupRows(Space space, boolean weighted) {
     }
     if (weighted) {
       row.append(Weights.decimal(drops.weight(drop))).append(',');
+    }
+    if (dated) {
+      row.append(Days.text(drops.day(drop))).append(',');
     }
     row.setCharAt(row.length() - 1, '\n');
   }
@@ -72,7 +88,9 @@ record BackupRows(Space space, boolean weighted) {
               weighted
                   ? new BigDecimal(fields[place.length]).movePointRight(3).longValueExact()
                   : Weights.UNIT;
-          drops.add(place, 0, 1, weight);
+          String date = dated ? fields[fields.length - 1] : "";
+          drops.add(
+              place, 0, 1, weight, date.isEmpty() ? Days.NONE : Days.of(LocalDate.parse(date)));
         });
     return drops.build();
   }

@@ -1,10 +1,5 @@
 package depot.cli.plans;
 
-import tools.jackson.databind.JsonNode;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
 import static java.util.stream.Collectors.toSet;
 
 import depot.cli.common.ParallelTasks;
@@ -24,12 +19,17 @@ import depot.planner.PlanOutcome;
 import depot.verify.Verifier;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.NullNode;
 
 /// The drops of a running cluster.
@@ -51,13 +51,17 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
     var densityDue = new CompletableFuture<Boolean>();
     CompletableFuture<JsonNode> density =
         densityDue
-            .completeOnTimeout(true, (long) (1e3 * (question.seconds() - DENSITY_LEAD_SECONDS)), TimeUnit.MILLISECONDS)
+            .completeOnTimeout(
+                true,
+                (long) (1e3 * (question.seconds() - DENSITY_LEAD_SECONDS)),
+                TimeUnit.MILLISECONDS)
             .thenApplyAsync(_ -> density(), Thread::startVirtualThread);
     Plan plan;
     try (var _ = new ShutdownCleanup(pending::withdraw);
         var _ = new OutputRehearsal(space, question.seconds())) {
       // A draft's own time stands still until there is a better one.
-      plan = pending.await(draft ->
+      plan =
+          pending.await(draft ->
               terminal.progress(
                   PlanSummaryText.of(space, draft, (System.nanoTime() - startNanos) / 1e9)));
       densityDue.complete(true);
@@ -67,7 +71,8 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
     try {
       return new Answer(new PlanOutcome.Issued(plan), density.join());
     } catch (CompletionException failure) {
-      terminal.warn("the map will show no drops: " + Objects.requireNonNull(failure.getCause()).getMessage());
+      terminal.warn(
+          "the map will show no drops: " + Objects.requireNonNull(failure.getCause()).getMessage());
       return new Answer(new PlanOutcome.Issued(plan), NullNode.getInstance());
     }
   }

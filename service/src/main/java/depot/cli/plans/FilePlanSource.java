@@ -22,6 +22,8 @@ import depot.search.Deadline;
 import depot.verify.Verifier;
 import depot.web.MapPage;
 import java.io.IOException;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -54,12 +56,14 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
               checkSpace.accept(drops.space());
               question.requireCompatible(drops.space(), expected);
               if (asked.isEmpty() || asked.contains(partition)) {
-                accumulators.computeIfAbsent(partition, _ -> new SegmentAccumulator()).add(drops);
+                accumulators
+                    .computeIfAbsent(partition, _ -> new SegmentAccumulator())
+                    .add(scope.window().filters() ? drops : drops.undated());
               }
             });
     reading.requireFewRejects(_ -> true);
     scope.requireAmong(accumulators.keySet());
-    return plan(question, space, accumulators);
+    return plan(question.askedOn(LocalDate.now(ZoneId.systemDefault())), space, accumulators);
   }
 
   private boolean hasPartitionColumn() {

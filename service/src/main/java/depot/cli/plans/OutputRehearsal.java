@@ -48,8 +48,14 @@ final class OutputRehearsal implements AutoCloseable {
   private void run(Space space) {
     PlanOutcome outcome =
         new Planner(new WarmUpDropSource(space), PlanPublisher.ALONE, InstantSource.system(), 0)
-            .answer(Question.of(SITES, 0).withThreads(1), Deadline.after(0, System::nanoTime).orWhen(() -> closed), null, _ -> {});
-    for (int round = 0; round < ROUNDS && !closed && outcome instanceof PlanOutcome.Issued(Plan plan); round++) {
+            .answer(
+                Question.of(SITES, 0).withThreads(1),
+                Deadline.after(0, System::nanoTime).orWhen(() -> closed),
+                null,
+                _ -> {});
+    for (int round = 0;
+        round < ROUNDS && !closed && outcome instanceof PlanOutcome.Issued(Plan plan);
+        round++) {
       rehearse(withManyRows(plan));
     }
   }
@@ -58,13 +64,18 @@ final class OutputRehearsal implements AutoCloseable {
     Certificate few = plan.certificate();
     int[] repeated = IntStream.range(0, ROWS).map(row -> row % few.rows().size()).toArray();
     return plan.toBuilder()
-        .certificate(new Certificate(few.rows().select(repeated), LongStream.rangeClosed(1, ROWS).toArray(), few.lowerBound()))
+        .certificate(
+            new Certificate(
+                few.rows().select(repeated),
+                LongStream.rangeClosed(1, ROWS).toArray(),
+                few.lowerBound()))
         .build();
   }
 
   private static void rehearse(Plan written) {
     Map<String, byte[]> files = CertificateCsv.files(written.certificate());
-    Plan plan = PlanJson.read(PlanJson.write(written), name -> Objects.requireNonNull(files.get(name)));
+    Plan plan =
+        PlanJson.read(PlanJson.write(written), name -> Objects.requireNonNull(files.get(name)));
     var _ = PlanSummaryText.of(plan);
     var _ = MapPage.standalone(plan, NullNode.getInstance());
     var _ = SiteFormats.csv(plan);

@@ -1,7 +1,5 @@
 package depot.cluster.archive;
 
-import depot.plan.Question;
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.formats.CertificateHeader;
 import depot.formats.PlanJson;
@@ -9,12 +7,14 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.Plan;
+import depot.plan.Question;
 import depot.plan.Siting;
 import depot.plan.SolidDiscs;
 import depot.store.Digest;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /// A plan as the archive stores and sends it, before it has an id.
