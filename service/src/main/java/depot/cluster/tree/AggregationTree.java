@@ -18,6 +18,7 @@ import depot.query.PartitionQuery;
 import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -59,11 +60,15 @@ public final class AggregationTree {
     /// The nightly plan's: about half, even beside all the what-ifs that two planners admit.
     @JsonProperty("scheduled")
     SCHEDULED(64),
+    /// For work that no question waits for. It needs format level 5.
+    @JsonProperty("background")
+    BACKGROUND(1),
     /// These two are for a plan's final audit, and need format level 5.
     @JsonProperty("final")
     FINAL(8),
     @JsonProperty("scheduled-final")
     SCHEDULED_FINAL(512);
+
 
     private final int weight;
 
@@ -136,6 +141,14 @@ public final class AggregationTree {
   /// and its queries have one share of each node's cores, with another for its bulk queries.
   public DropSource drops(Priority priority) {
     return new Root(priority, cutOffDetector::noteStall);
+  }
+
+  /// The same for background work. Each turn asks other replicas first, among those that are
+  /// equally near.
+  public DropSource backgroundDrops(int turn) {
+    var root = new Root(Priority.BACKGROUND, _ -> {});
+    root.rotation = turn;
+    return root;
   }
 
   public DropSource drops() {
@@ -274,6 +287,8 @@ public final class AggregationTree {
 
     private volatile Coverage finalCut = Coverage.NONE;
     private final IntConsumer onStall;
+
+    private volatile int rotation;
 
     Root(Priority priority, IntConsumer onStall) {
       this.onStall = onStall;
@@ -443,8 +458,10 @@ public final class AggregationTree {
       var tasks = new ArrayList<PartitionTask>();
       for (Coverage.Entry entry : entries) {
         Set<String> slow = passedOver.getOrDefault(entry.partition(), Set.of());
+        var replicas = new ArrayList<>(topology.map().replicas(entry.partition()));
+        Collections.rotate(replicas, nearFirst ? -rotation : 0);
         List<String> nodes =
-            topology.map().replicas(entry.partition()).stream()
+            replicas.stream()
                 .map(Member::id)
                 .sorted(
                     Comparator.<String, Boolean>comparing(slow::contains)
