@@ -71,7 +71,12 @@ public final class CertificateCsv {
         discs.centres(),
         ",size,hole,weight",
         (row, index) ->
-            row.append(',').append(discs.sizes()[index]).append(',').append(discs.holes()[index]).append(',').append(discs.weights()[index]));
+            row.append(',')
+                .append(discs.sizes()[index])
+                .append(',')
+                .append(discs.holes()[index])
+                .append(',')
+                .append(discs.weights()[index]));
   }
 
   /// @param files gives the content of a file, by its name

@@ -69,7 +69,6 @@ public final class AggregationTree {
     @JsonProperty("scheduled-final")
     SCHEDULED_FINAL(512);
 
-
     private final int weight;
 
     Priority(int weight) {
