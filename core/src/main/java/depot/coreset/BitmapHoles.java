@@ -6,8 +6,8 @@ import static depot.coreset.OccupancyBitmap.PAGE_BLOCKS;
 import depot.coreset.OccupancyBitmap.Page;
 import depot.geometry.Space;
 import depot.geometry.Sphere;
+import depot.spatial.LongMap;
 import depot.spatial.NestedGrid;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -30,7 +30,14 @@ public final class BitmapHoles {
 
   private static final double MAX_LATITUDE = 89.9;
 
-  private record PageHoles(Page bits, AtomicReferenceArray<@Nullable BlockHoles> blocks) {}
+  /// @param worsts a bound on all pixels of each block, or 0 if none is known. It spares most
+  ///   visits to a block. Any bound that was ever read is true, so threads need no locks.
+  private record PageHoles(
+      long key, Page bits, AtomicReferenceArray<@Nullable BlockHoles> blocks, float[] worsts) {
+    PageHoles(long key, Page bits) {
+      this(key, bits, new AtomicReferenceArray<>(PAGE_BLOCKS), new float[PAGE_BLOCKS]);
+    }
+  }
 
   private final boolean geo;
   private final double blockHeightUnits;
@@ -42,7 +49,7 @@ public final class BitmapHoles {
   /// On the sphere, the number of blocks around a parallel. Otherwise 0.
   private final long columnsAround;
 
-  private final Map<Long, PageHoles> pages = new HashMap<>();
+  private final LongMap<PageHoles> pages = new LongMap<>();
   private final Map<Long, BlockHoles.CellShape> shapesByBlockRow = new ConcurrentHashMap<>();
 
   public BitmapHoles(Space space, OccupancyBitmap bitmap) {
@@ -55,9 +62,8 @@ public final class BitmapHoles {
     if (!geo || 180 % blockWidthUnits == 0) {
       bitmap
           .pages()
-          .forEach((key, page) ->
-              pages.put(
-                  key, new PageHoles(page.expanded(), new AtomicReferenceArray<>(PAGE_BLOCKS))));
+          .forEach(
+              (key, page) -> pages.computeIfAbsent(key, _ -> new PageHoles(key, page.expanded())));
     }
   }
 
@@ -65,21 +71,24 @@ public final class BitmapHoles {
   /// this. They then rest on drops that this map has too. Call it before the map is shared.
   public void inherit(BitmapHoles other) {
     boolean contained =
-        other.pages.entrySet().stream()
+        other.pages.values().stream()
             .allMatch(theirs -> {
-              PageHoles mine = pages.get(theirs.getKey());
-              return mine != null && mine.bits.equals(theirs.getValue().bits);
+              PageHoles mine = pages.get(theirs.key);
+              return mine != null && mine.bits.equals(theirs.bits);
             });
     if (contained
         && blockHeightUnits == other.blockHeightUnits
         && blockWidthUnits == other.blockWidthUnits) {
       // The arrays are not shared: what this map computes may rest on pages that the other lacks.
-      pages.forEach((key, mine) -> {
-        PageHoles theirs = other.pages.get(key);
-        for (int block = 0; theirs != null && block < PAGE_BLOCKS; block++) {
-          mine.blocks.set(block, theirs.blocks.get(block));
-        }
-      });
+      pages
+          .values()
+          .forEach(mine -> {
+            PageHoles theirs = other.pages.get(mine.key);
+            for (int block = 0; theirs != null && block < PAGE_BLOCKS; block++) {
+              mine.blocks.setPlain(block, theirs.blocks.get(block));
+              mine.worsts[block] = theirs.worsts[block];
+            }
+          });
     }
   }
 
@@ -111,8 +120,12 @@ public final class BitmapHoles {
         : Math.floorMod(column + half, columnsAround) - half;
   }
 
+  private @Nullable PageHoles pageOf(long row, long column) {
+    return pages.get(OccupancyBitmap.pageKey(row, column));
+  }
+
   private long @Nullable [] bits(long row, long column) {
-    PageHoles page = pages.get(OccupancyBitmap.pageKey(row, wrap(column)));
+    PageHoles page = pageOf(row, wrap(column));
     return page == null ? null : page.bits.block(OccupancyBitmap.indexInPage(row, wrap(column)));
   }
 
@@ -193,15 +206,23 @@ public final class BitmapHoles {
           column++) {
         long wrapped = wrap(column);
         if (page == null || (wrapped & 7) == 0 || wrapped == -columnsAround / 2) {
-          page = pages.get(OccupancyBitmap.pageKey(row, wrapped));
+          page = pageOf(row, wrapped);
         }
-        BlockHoles block = page == null ? null : holes(page, row, wrapped);
-        if (block == null) {
+        if (page == null) {
           return TOO_WIDE;
         }
-        if (block.worst() > worst) {
+        int index = OccupancyBitmap.indexInPage(row, wrapped);
+        float known = page.worsts[index];
+        if (known == 0 || known > worst) {
+          BlockHoles block = holes(page, row, wrapped);
+          if (block == null) {
+            return TOO_WIDE;
+          }
           double x = centreColumn - (double) column;
           worst = scanBlock(block, centreRow - (double) row, x, width, measuring, worst);
+          if (known != block.worst()) {
+            page.worsts[index] = block.worst();
+          }
           if (worst == TOO_WIDE) {
             break;
           }

@@ -3,7 +3,7 @@ package depot.bound.raster;
 import depot.geometry.Space;
 import depot.geometry.Sphere;
 import depot.plan.DiscKernel;
-import java.util.List;
+import java.util.stream.DoubleStream;
 
 /// The kernels of solid discs, tabulated by the squared chord from a disc's centre as a share of
 /// the square of its [#reachChord]. A *size* is an index into [DiscKernel#PROVED].
@@ -23,6 +23,12 @@ final class KernelTables {
 
   /// Covers the rounding of an index that was computed with floats.
   private static final double INDEX_ERROR = 0.05;
+
+  private static final double[][] COEFFICIENTS =
+      DiscKernel.PROVED.stream()
+          .map(kernel -> kernel.coefficients().stream().mapToDouble(c -> c * DiscKernel.UNIT))
+          .map(DoubleStream::toArray)
+          .toArray(double[][]::new);
 
   /// Between four nodes, the interpolation of their entries is no less than the kernel.
   final float[] upper = new float[SIZES * (ENTRIES + 1)];
@@ -104,7 +110,7 @@ final class KernelTables {
 
   /// The margin for interpolation extends past the end of the spline.
   private double reach(int size) {
-    int knots = DiscKernel.PROVED.get(size).coefficients().size() + 1;
+    int knots = COEFFICIENTS[size].length + 1;
     return knots * knotSpacing(size) + 1.1 * nodeDiagonal;
   }
 
@@ -141,11 +147,10 @@ final class KernelTables {
   }
 
   private static double knotSpacing(int size) {
-    return (radius(size) + 1) / (DiscKernel.PROVED.get(size).coefficients().size() - 0.5);
+    return (radius(size) + 1) / (COEFFICIENTS[size].length - 0.5);
   }
 
   private static double coefficient(int size, int index) {
-    List<Integer> coefficients = DiscKernel.PROVED.get(size).coefficients();
-    return index < coefficients.size() ? coefficients.get(Math.max(0, index)) * DiscKernel.UNIT : 0;
+    return index < COEFFICIENTS[size].length ? COEFFICIENTS[size][Math.max(0, index)] : 0;
   }
 }

@@ -17,7 +17,7 @@ final class RowPricing {
   private static final float MAX_DISC_PRICE = 0.997f;
 
   private static final int EXTREME_TRIES = 64;
-  private static final int NET_TRIES = 200;
+  private static final int NET_TRIES = 600;
   private static final int DISC_TRIES = 20;
   private static final int DISC_PROBES_PER_SIDE = 3;
 
@@ -59,7 +59,7 @@ final class RowPricing {
     for (int size = tile.largestDisc; size > Row.DROP && tile.rows.isEmpty(); size--) {
       Row disc = discAt(tile, 0, 0, size);
       if (findHole(disc, true)) {
-        disc.weight = 0.2f;
+        disc.weight = 0.3f;
         tile.rows.add(disc);
         tile.deepInSolid = size == KernelTables.SIZES - 1 && lp.worth(disc) == 1;
       }
@@ -79,7 +79,7 @@ final class RowPricing {
     for (int n = 0; n < count; n++) {
       double[] drop = drops.at(indices[(int) ((long) n * indices.length / count)]);
       var row = new Row(lp.space, drop, Row.DROP);
-      row.weight = 0.1f / count;
+      row.weight = 0.25f / count;
       tile.rows.add(row);
     }
   }

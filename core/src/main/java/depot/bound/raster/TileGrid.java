@@ -21,6 +21,7 @@ final class TileGrid {
   private static final double BAND_HEIGHT_SIDES = 0.98;
 
   private static final int TESTS_PER_EDGE = 8;
+  private static final int RECENT_BANDS = 256;
 
   /// On the plane, coordinates may be up to this many sides from the origin.
   private static final double MAX_SIDES = 1 << 29;
@@ -30,8 +31,11 @@ final class TileGrid {
   private final double bandHeight;
   private final int lastBand;
   private final Map<Integer, Integer> cellsByBand;
-  private int latestBand = -1;
-  private int latestBandCells;
+
+  /// This thread's cache of that map.
+  private final int[] recentBands = new int[RECENT_BANDS];
+
+  private final int[] recentCells = new int[RECENT_BANDS];
 
   TileGrid(Space space, double side) {
     this(space, side, new ConcurrentHashMap<>());
@@ -100,7 +104,8 @@ final class TileGrid {
   }
 
   private long key(int band, long place) {
-    long wrapped = space == Space.GEO ? Math.floorMod(place, cells(band)) : place;
+    boolean outside = space == Space.GEO && (place < 0 || place >= cells(band));
+    long wrapped = outside ? Math.floorMod(place, cells(band)) : place;
     return ((long) band << Integer.SIZE) | (wrapped & 0xffff_ffffL);
   }
 
@@ -117,11 +122,12 @@ final class TileGrid {
   }
 
   private int cells(int band) {
-    if (band != latestBand) {
-      latestBandCells = cellsByBand.computeIfAbsent(band, this::fewestCells);
-      latestBand = band;
+    int slot = band % RECENT_BANDS;
+    if (recentBands[slot] != band || recentCells[slot] == 0) {
+      recentCells[slot] = cellsByBand.computeIfAbsent(band, this::fewestCells);
+      recentBands[slot] = band;
     }
-    return latestBandCells;
+    return recentCells[slot];
   }
 
   private int fewestCells(int band) {

@@ -3,18 +3,17 @@ package depot.bound.raster;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.search.schedule.ParallelLoop;
+import depot.spatial.LongMap;
 import depot.spatial.Vectors;
 import depot.spatial.ZOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.LongStream;
 
 /// The tiles that hold candidate rows, and all those whose balls such rows can load. A ball centred
 /// outside them is empty.
@@ -29,8 +28,14 @@ final class TileSet {
   /// A prime, so that stepping by it visits every task.
   private static final long TASK_STRIDE = 1_000_003;
 
+  private static final int CANDIDATES_PER_TASK = 1 << 14;
   private static final int OPERATIONS_PER_CANDIDATE = 15;
   private static final int OPERATIONS_PER_LINK = 60;
+
+  /// No band is so far from the origin.
+  private static final long NO_KEY = Long.MIN_VALUE;
+
+  private static final int[] NO_DROPS = {};
 
   final double side;
 
@@ -44,11 +49,8 @@ final class TileSet {
   private final ParallelLoop loop;
   private final TileGrid grid;
 
-  /// Keys are multiplied by an odd constant, as their own hash codes collide along diagonals.
-  private final Map<Long, Tile> byScrambledKey = new HashMap<>();
-
-  private List<Tile> tiles = new ArrayList<>();
-  private int sortedTiles;
+  private final LongMap<Tile> byKey = new LongMap<>();
+  private List<Tile> tiles = List.of();
 
   TileSet(Space space, double side, double maxBound, ParallelLoop loop) {
     this.space = space;
@@ -62,12 +64,11 @@ final class TileSet {
 
   /// In Z-order.
   List<Tile> all() {
-    if (sortedTiles < tiles.size()) {
-      var middles = new Points.Builder(space, tiles.size());
-      tiles.forEach(tile -> middles.add(grid.middle(tile.key), 0));
-      tiles =
-          new ArrayList<>(Arrays.stream(ZOrder.of(middles.build())).mapToObj(tiles::get).toList());
-      sortedTiles = tiles.size();
+    if (tiles.size() < byKey.size()) {
+      List<Tile> unsorted = byKey.values();
+      var middles = new Points.Builder(space, unsorted.size());
+      unsorted.forEach(tile -> middles.add(grid.middle(tile.key), 0));
+      tiles = Arrays.stream(ZOrder.of(middles.build())).mapToObj(unsorted::get).toList();
     }
     return tiles;
   }
@@ -85,7 +86,7 @@ final class TileSet {
   /// The tile that holds a point, if it may have rows.
   Optional<Tile> occupiedAt(double[] point) {
     return grid.holds(point[0], point[1])
-        ? Optional.ofNullable(byScrambledKey.get(scramble(grid.keyOf(point[0], point[1]))))
+        ? Optional.ofNullable(byKey.get(grid.keyOf(point[0], point[1])))
             .filter(tile -> !tile.dropTargets.isEmpty())
         : Optional.empty();
   }
@@ -115,7 +116,7 @@ final class TileSet {
           int start = worker.random.nextInt(size);
           int stride = worker.random.nextInt(size) | 1;
           for (int step = 0; step < size; step++) {
-            int index = first + (start + step * stride) % size;
+            int index = first + ((start + step * stride) & (size - 1));
             if (index < sorted.size()) {
               task.accept(worker, sorted.get(index));
             }
@@ -124,31 +125,59 @@ final class TileSet {
         });
   }
 
+  /// Consecutive drops in one tile.
+  private record Run(Tile tile, int from, int to) {}
+
   private void distribute(Points drops, BiConsumer<Tile, int[]> assign) {
-    tiles.forEach(tile -> assign.accept(tile, new int[0]));
-    var indices = new HashMap<Tile, IndexList>();
-    var occupied = new ArrayList<Tile>();
-    var current = new IndexList();
-    long currentKey = Long.MIN_VALUE;
-    for (int drop = 0; drop < drops.size(); drop++) {
-      double first = drops.coordinate(drop, 0);
-      double second = drops.coordinate(drop, 1);
-      if (grid.holds(first, second)) {
-        long key = grid.keyOf(first, second);
-        if (key != currentKey) {
-          currentKey = key;
-          current = indices.computeIfAbsent(tileAt(key), _ -> new IndexList());
-          if (current.size == 0) {
-            occupied.add(tileAt(key));
-          }
-        }
-        current.add(drop);
-      }
+    byKey.values().forEach(tile -> assign.accept(tile, NO_DROPS));
+    var runsByTile = new LinkedHashMap<Tile, List<Run>>();
+    for (List<Run> runs :
+        loop.map(Math.ceilDiv(drops.size(), CANDIDATES_PER_TASK), task -> findRuns(drops, task))) {
+      runs.forEach(run -> runsByTile.computeIfAbsent(run.tile(), _ -> new ArrayList<>()).add(run));
     }
     loop.countWork((long) OPERATIONS_PER_CANDIDATE * drops.size());
-    indices.forEach((tile, list) -> assign.accept(tile, list.toArray()));
+    var occupied = new ArrayList<>(runsByTile.keySet());
+    var runs = List.copyOf(runsByTile.values());
+    loop.forEach(runs.size(), n -> assign.accept(occupied.get(n), indicesOf(runs.get(n))));
     occupied.removeIf(tile -> !tile.dropTargets.isEmpty());
     link(occupied, _ -> maxBound, tile -> tile.dropTargets, target -> target.dropSources);
+  }
+
+  private List<Run> findRuns(Points drops, int task) {
+    TileGrid own = grid.copy();
+    var runs = new ArrayList<Run>();
+    int from = task * CANDIDATES_PER_TASK;
+    int end = Math.min(drops.size(), from + CANDIDATES_PER_TASK);
+    long current = NO_KEY;
+    for (int drop = from; drop <= end; drop++) {
+      long key = NO_KEY;
+      if (drop < end && own.holds(drops.coordinate(drop, 0), drops.coordinate(drop, 1))) {
+        key = own.keyOf(drops.coordinate(drop, 0), drops.coordinate(drop, 1));
+      }
+      if (key != current) {
+        if (current != NO_KEY) {
+          runs.add(new Run(tileAt(own, current), from, drop));
+        }
+        current = key;
+        from = drop;
+      }
+    }
+    return runs;
+  }
+
+  private static int[] indicesOf(List<Run> runs) {
+    int count = 0;
+    for (Run run : runs) {
+      count += run.to() - run.from();
+    }
+    var indices = new int[count];
+    int next = 0;
+    for (Run run : runs) {
+      for (int drop = run.from(); drop < run.to(); drop++) {
+        indices[next++] = drop;
+      }
+    }
+    return indices;
   }
 
   private void link(
@@ -156,76 +185,44 @@ final class TileSet {
       ToDoubleFunction<Tile> reach,
       Function<Tile, List<Tile>> targets,
       Function<Tile, List<Tile>> sources) {
-    var missing = new long[some.size()][];
     loop.forEach(
         some.size(),
         grid::copy,
         (own, index) -> {
           Tile tile = some.get(index);
-          missing[index] = findNear(own, tile, reach.applyAsDouble(tile), targets.apply(tile));
+          List<Tile> near = findNear(own, tile, reach.applyAsDouble(tile));
+          targets.apply(tile).addAll(near);
+          for (Tile target : near) {
+            synchronized (target) {
+              sources.apply(target).add(tile);
+            }
+          }
+          loop.countWork((long) OPERATIONS_PER_LINK * near.size());
         });
-    for (int index = 0; index < some.size(); index++) {
-      Tile tile = some.get(index);
-      List<Tile> near = targets.apply(tile);
-      Arrays.stream(missing[index]).forEach(key -> near.add(tileAt(key)));
-      near.forEach(target -> sources.apply(target).add(tile));
-      loop.countWork((long) OPERATIONS_PER_LINK * near.size());
-    }
   }
 
-  /// Lists the tiles whose balls a tile's rows can load, and returns the keys of those that do not
-  /// exist yet.
-  private long[] findNear(TileGrid own, Tile tile, double reach, List<Tile> found) {
+  /// The tiles whose balls a tile's rows can load. Those that do not exist yet are made.
+  private List<Tile> findNear(TileGrid own, Tile tile, double reach) {
     double distance = reach + DIAGONAL_SIDES * side;
     var middle = new double[3];
-    var missing = LongStream.builder();
+    var found = new ArrayList<Tile>((int) (4 * distance * distance / (side * side)));
     own.forEachNear(
         tile.key,
         distance,
         key -> {
-          Tile known = byScrambledKey.get(scramble(key));
+          Tile known = byKey.get(key);
           if (known == null) {
             space.embed(own.middle(key), 0, middle, 0);
           }
           double[] origin = known == null ? middle : known.chart.origin;
-          if (Vectors.squaredChord(tile.chart.origin, 0, origin, 0, 3) > distance * distance) {
-            return;
-          }
-          if (known == null) {
-            missing.add(key);
-          } else {
-            found.add(known);
+          if (Vectors.squaredChord(tile.chart.origin, 0, origin, 0, 3) <= distance * distance) {
+            found.add(known == null ? tileAt(own, key) : known);
           }
         });
-    return missing.build().toArray();
+    return found;
   }
 
-  private Tile tileAt(long key) {
-    return byScrambledKey.computeIfAbsent(
-        scramble(key),
-        _ -> {
-          tiles.add(new Tile(key, grid.chart(key)));
-          return tiles.getLast();
-        });
-  }
-
-  private static long scramble(long key) {
-    return key * 0x9e3779b97f4a7c15L;
-  }
-
-  private static final class IndexList {
-    private int[] values = new int[8];
-    private int size;
-
-    void add(int value) {
-      if (size == values.length) {
-        values = Arrays.copyOf(values, 2 * size);
-      }
-      values[size++] = value;
-    }
-
-    int[] toArray() {
-      return Arrays.copyOf(values, size);
-    }
+  private Tile tileAt(TileGrid own, long key) {
+    return byKey.computeIfAbsent(key, _ -> new Tile(key, own.chart(key)));
   }
 }
