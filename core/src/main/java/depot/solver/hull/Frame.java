@@ -62,6 +62,17 @@ final class Frame {
     return (otherX - x) * northX + (otherY - y) * northY + (otherZ - z) * northZ;
   }
 
+  /// Makes a view do the same as [#east] and [#north], for vectors from an anchor.
+  void aim(PackedRim.View view, Frame anchor) {
+    view.eastX = (float) eastX;
+    view.eastY = (float) eastY;
+    view.northX = (float) northX;
+    view.northY = (float) northY;
+    view.northZ = (float) northZ;
+    view.anchorEast = (float) east(anchor.x, anchor.y);
+    view.anchorNorth = (float) north(anchor.x, anchor.y, anchor.z);
+  }
+
   double squaredChord(double otherX, double otherY, double otherZ) {
     return (otherX - x) * (otherX - x) + (otherY - y) * (otherY - y) + (otherZ - z) * (otherZ - z);
   }

@@ -40,7 +40,7 @@ final class Relaxer {
       Frame frame,
       boolean present,
       Site[] neighbours,
-      RimPoints.@Nullable Nearby nearby,
+      @Nullable PackedRim nearby,
       double energy,
       double farthest,
       boolean regular,
@@ -293,10 +293,10 @@ final class Relaxer {
   /// Whether a rim point that a site served before the trial is now out of every site's sight. It
   /// would cost no energy there, and so look like a gain.
   private boolean losesRimPoint(Saved before) {
-    RimPoints.Nearby nearby = before.nearby();
-    if (nearby == null) {
+    if (before.nearby() == null) {
       return false;
     }
+    RimPoints.Nearby nearby = before.nearby().list();
     double served = 1.001 * Math.max(objective.radius(), before.farthest());
     double maxGap = served + Math.sqrt(before.frame().squaredChord(nearby.anchor()));
     double sight = Objective.MAX_GAP_RADII * objective.radius();

@@ -11,7 +11,7 @@ final class Site {
   /// The sites that may bound its cell, nearest first. The array is replaced, never changed.
   Site[] neighbours = {};
 
-  RimPoints.@Nullable Nearby nearby;
+  @Nullable PackedRim nearby;
 
   /// The earlier site that [MovePrice#origin] last found for it.
   @Nullable Frame origin;
@@ -51,14 +51,12 @@ final class Site {
   }
 
   /// A list with all the rim points within `range` of the site.
-  RimPoints.Nearby nearby(RimPoints rim, double range) {
-    RimPoints.Nearby list = nearby;
-    if (list == null
-        || list.source() != rim
-        || Math.sqrt(frame.squaredChord(list.anchor())) + range > list.range()) {
-      list = rim.near(frame, range);
-      nearby = list;
+  PackedRim nearby(RimPoints rim, double range) {
+    if (nearby == null
+        || nearby.list().source() != rim
+        || Math.sqrt(frame.squaredChord(nearby.list().anchor())) + range > nearby.list().range()) {
+      nearby = PackedRim.of(rim.near(frame, range));
     }
-    return list;
+    return nearby;
   }
 }

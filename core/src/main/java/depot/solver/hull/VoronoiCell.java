@@ -1,5 +1,6 @@
 package depot.solver.hull;
 
+import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 
 /// Computes one site's Voronoi cell in its tangent plane, and the [Features] of the region in it.
@@ -13,30 +14,17 @@ final class VoronoiCell {
 
   static final int MAX_NEIGHBOURS = 30;
 
-  /// Each bisector adds at most one vertex to the first square. The rest is room for rounding.
-  private static final int MAX_VERTICES = 2 * MAX_NEIGHBOURS;
+  /// The first half-planes are the sides of a square around the site's sight. The others are
+  /// bisectors.
+  private static final int FIRST_BISECTOR = 4;
 
-  private static final int NO_BISECTOR = -1;
+  private static final int MAX_PLANES = FIRST_BISECTOR + MAX_NEIGHBOURS + 1;
 
   /// In a regular cell, the squared distances to the neighbours differ by less than this ratio, and
   /// are at least this many squared radii. In a perfect lattice they are 3.
   private static final double REGULAR_RATIO = 1.2;
 
   private static final double REGULAR_SQUARED_RADII = 2.6;
-
-  /// A convex polygon. The edge from each vertex to the next lies on a bisector, or on the square.
-  private static final class Outline {
-    final double[] east = new double[MAX_VERTICES + 1];
-    final double[] north = new double[MAX_VERTICES + 1];
-    final int[] bisectors = new int[MAX_VERTICES + 1];
-    int size;
-
-    void add(double vertexEast, double vertexNorth, int bisector) {
-      east[size] = vertexEast;
-      north[size] = vertexNorth;
-      bisectors[size++] = bisector;
-    }
-  }
 
   private final Objective objective;
   private final HullRegion region;
@@ -48,27 +36,32 @@ final class VoronoiCell {
   /// offset is multiplied by this.
   private final double offsetScale;
 
-  /// The bisectors: a point `p` is on this site's side if `p · neighbour ≤ offset`.
-  private final double[] neighbourEast = new double[MAX_NEIGHBOURS + 1];
+  private final HalfPlanes planes = new HalfPlanes();
 
-  private final double[] neighbourNorth = new double[MAX_NEIGHBOURS + 1];
-  private final double[] offsets = new double[MAX_NEIGHBOURS + 1];
-  private final double[] spacings = new double[MAX_NEIGHBOURS + 1];
-  private final Site[] owners = new Site[MAX_NEIGHBOURS + 1];
-  private int bisectorCount;
+  /// For each bisector, the distance to its neighbour, and that one's place in the list.
+  private final double[] spacings = new double[MAX_PLANES];
 
-  /// The bisectors that bound the finished cell.
-  private final int[] edges = new int[MAX_VERTICES];
+  private final int[] owners = new int[MAX_PLANES];
+  private Site[] neighbours = {};
 
-  private int edgeCount;
-  private Outline outline = new Outline();
-  private Outline spare = new Outline();
+  /// It stands in the place after the last of the list.
+  private @Nullable Site newcomer;
+
+  /// The vertex at the start of each edge.
+  private final double[] vertexEast = new double[MAX_PLANES];
+
+  private final double[] vertexNorth = new double[MAX_PLANES];
+
+  /// The bisectors among the edges.
+  private final int[] adjacent = new int[MAX_PLANES];
+
+  private int adjacentCount;
 
   /// No point of the cell that the site can see is farther than the root of this.
   private double squaredExtent;
 
-  private final double[] excesses = new double[MAX_VERTICES + 1];
-  private final int[] crossing = new int[MAX_VERTICES];
+  private final PackedRim.View view = new PackedRim.View();
+  private int[] inCell = {};
   private final double[] grid = new double[3];
   private final HullRegion.Hit hit = new HullRegion.Hit();
   private long evaluations;
@@ -81,6 +74,12 @@ final class VoronoiCell {
     this.squaredFreeRadius = objective.freeRadius() * objective.freeRadius();
     double sine = objective.radius() * region.surface().curvature();
     this.offsetScale = 0.5 * Math.sqrt(1 - sine * sine);
+    planes.set(0, 1, 0, sight);
+    planes.set(1, 0, 1, sight);
+    planes.set(2, -1, 0, sight);
+    planes.set(3, 0, -1, sight);
+    view.minSquared = (float) squaredFreeRadius;
+    view.maxSquared = (float) (sight * sight);
   }
 
   /// Those of the site that was evaluated last.
@@ -90,11 +89,12 @@ final class VoronoiCell {
 
   /// How many sites share an edge with the one that was evaluated last.
   int adjacentCount() {
-    return edgeCount;
+    return adjacentCount;
   }
 
   Site adjacent(int index) {
-    return owners[edges[index]];
+    int place = owners[adjacent[index]];
+    return place < neighbours.length ? neighbours[place] : requireNonNull(newcomer);
   }
 
   /// The work since the last call.
@@ -112,7 +112,7 @@ final class VoronoiCell {
     computeOutline(site, newcomer);
     features.clear();
     if (squaredExtent > squaredFreeRadius) {
-      for (int vertex = 0; vertex < outline.size; vertex++) {
+      for (int vertex = 0; vertex < planes.edgeCount; vertex++) {
         addFeaturesAt(site.frame, vertex);
       }
       addRimPoints(site);
@@ -123,105 +123,83 @@ final class VoronoiCell {
     site.regular = isRegular();
   }
 
-  private void computeOutline(Site site, @Nullable Site newcomer) {
-    outline.size = 0;
-    outline.add(sight, sight, NO_BISECTOR);
-    outline.add(-sight, sight, NO_BISECTOR);
-    outline.add(-sight, -sight, NO_BISECTOR);
-    outline.add(sight, -sight, NO_BISECTOR);
-    squaredExtent = sight * sight;
-    bisectorCount = 0;
-    if (newcomer != null && newcomer != site) {
-      clip(site.frame, newcomer);
-    }
-    for (Site neighbour : site.neighbours) {
-      if (neighbour != newcomer) {
-        clip(site.frame, neighbour);
+  private void computeOutline(Site site, @Nullable Site missing) {
+    neighbours = site.neighbours;
+    newcomer = missing;
+    planes.count = FIRST_BISECTOR;
+    for (int place = 0; place <= neighbours.length; place++) {
+      Site other = place < neighbours.length ? neighbours[place] : missing;
+      if (other != null && other != site && other.present) {
+        addBisector(site.frame, other.frame, place);
       }
     }
-    edgeCount = 0;
-    for (int vertex = 0; vertex < outline.size; vertex++) {
-      if (outline.bisectors[vertex] != NO_BISECTOR) {
-        edges[edgeCount++] = outline.bisectors[vertex];
-      }
+    int nearest = Integer.MAX_VALUE;
+    for (int plane = 0; plane < planes.count; plane++) {
+      int bits = Float.floatToRawIntBits(planes.gaps[plane]);
+      nearest = Math.min(nearest, (bits & ~HalfPlanes.INDEX_BITS) | plane);
     }
+    planes.findEdges(CellLoops.FASTEST.get(), nearest & HalfPlanes.INDEX_BITS, 2 * (float) sight);
+    findVertices();
   }
 
-  /// Cuts off what is nearer to a neighbour, by the method of Sutherland and Hodgman.
-  private void clip(Frame site, Site neighbour) {
-    Frame other = neighbour.frame;
+  private void addBisector(Frame site, Frame other, int place) {
     double squaredChord = site.squaredChord(other);
-    if (!neighbour.present || squaredChord > 4 * squaredExtent || squaredChord < 1e-12) {
+    if (squaredChord > 4 * sight * sight || squaredChord < 1e-12) {
       return;
     }
     double east = site.east(other.x, other.y);
     double north = site.north(other.x, other.y, other.z);
-    double offset = offsetScale * squaredChord;
-    Outline from = outline;
-    int size = from.size;
-    boolean cuts = false;
-    for (int i = 0; i < size; i++) {
-      excesses[i] = east * from.east[i] + north * from.north[i] - offset;
-      cuts |= excesses[i] > 0;
-    }
-    if (!cuts || 3 * size > 2 * MAX_VERTICES) {
-      return;
-    }
-    excesses[size] = excesses[0];
-    from.east[size] = from.east[0];
-    from.north[size] = from.north[0];
-    Outline to = spare;
-    to.size = 0;
-    for (int i = 0; i < size; i++) {
-      boolean kept = excesses[i] <= 0;
-      if (kept) {
-        to.add(from.east[i], from.north[i], from.bisectors[i]);
-      }
-      if (kept != excesses[i + 1] <= 0) {
-        double share = excesses[i] / (excesses[i] - excesses[i + 1]);
-        to.add(
-            from.east[i] + share * (from.east[i + 1] - from.east[i]),
-            from.north[i] + share * (from.north[i + 1] - from.north[i]),
-            kept ? bisectorCount : from.bisectors[i]);
-      }
-    }
-    outline = to;
-    spare = from;
-    neighbourEast[bisectorCount] = east;
-    neighbourNorth[bisectorCount] = north;
-    offsets[bisectorCount] = offset;
-    spacings[bisectorCount] = Math.sqrt(east * east + north * north);
-    owners[bisectorCount++] = neighbour;
+    float spacing = (float) Math.sqrt((float) (east * east + north * north));
+    double scale = 1 / spacing;
+    planes.set(planes.count, east * scale, north * scale, offsetScale * squaredChord * scale);
+    spacings[planes.count] = spacing;
+    owners[planes.count++] = place;
+  }
+
+  private void findVertices() {
+    adjacentCount = 0;
     double extent = 0;
-    for (int i = 0; i < to.size; i++) {
-      double squared = to.east[i] * to.east[i] + to.north[i] * to.north[i];
-      extent = squared > extent ? squared : extent;
+    int before = planes.edges[planes.edgeCount - 1];
+    for (int vertex = 0; vertex < planes.edgeCount; vertex++) {
+      int after = planes.edges[vertex];
+      double east = planes.east[before];
+      double north = planes.north[before];
+      double gap = planes.gaps[before];
+      double scale = 1 / (east * planes.north[after] - north * planes.east[after]);
+      double x = (gap * planes.north[after] - north * planes.gaps[after]) * scale;
+      double y = (east * planes.gaps[after] - gap * planes.east[after]) * scale;
+      vertexEast[vertex] = x;
+      vertexNorth[vertex] = y;
+      extent = Math.max(extent, x * x + y * y);
+      adjacent[adjacentCount] = after;
+      adjacentCount += (FIRST_BISECTOR - 1 - after) >>> 31;
+      before = after;
     }
-    squaredExtent = extent < squaredExtent ? extent : squaredExtent;
+    squaredExtent = Math.min(extent, sight * sight);
   }
 
   private void addFeaturesAt(Frame site, int vertex) {
-    double east = outline.east[vertex];
-    double north = outline.north[vertex];
+    double east = vertexEast[vertex];
+    double north = vertexNorth[vertex];
     double squared = east * east + north * north;
     if (squared <= squaredFreeRadius) {
       return;
     }
-    int previous = vertex == 0 ? outline.size - 1 : vertex - 1;
-    int before = outline.bisectors[previous];
-    int after = outline.bisectors[vertex];
-    if (before != NO_BISECTOR && after != NO_BISECTOR && squared < sight * sight) {
+    int previous = vertex == 0 ? planes.edgeCount - 1 : vertex - 1;
+    int before = planes.edges[previous];
+    int after = planes.edges[vertex];
+    if (before >= FIRST_BISECTOR && after >= FIRST_BISECTOR && squared < sight * sight) {
       site.toGrid(east, north, grid);
       if (region.contains(grid[0], grid[1])) {
         features.add(site, east, north, barycentric(east, north, before, after), 1.0 / 3);
         return;
       }
     }
-    if (before != NO_BISECTOR) {
+    if (before >= FIRST_BISECTOR) {
       addEdgeExit(site, before, vertex, previous);
     }
-    if (after != NO_BISECTOR) {
-      addEdgeExit(site, after, vertex, vertex + 1 == outline.size ? 0 : vertex + 1);
+    if (after >= FIRST_BISECTOR) {
+      addEdgeExit(site, after, vertex, vertex + 1 == planes.edgeCount ? 0 : vertex + 1);
     }
   }
 
@@ -229,28 +207,28 @@ final class VoronoiCell {
   /// Negative coordinates count as zero.
   private double barycentric(double east, double north, int first, int second) {
     double area =
-        neighbourEast[first] * neighbourNorth[second]
-            - neighbourNorth[first] * neighbourEast[second];
+        neighbourEast(first) * neighbourNorth(second)
+            - neighbourNorth(first) * neighbourEast(second);
     if (area == 0) {
       return 0;
     }
-    double ofFirst = (east * neighbourNorth[second] - north * neighbourEast[second]) / area;
-    double ofSecond = (north * neighbourEast[first] - east * neighbourNorth[first]) / area;
+    double ofFirst = (east * neighbourNorth(second) - north * neighbourEast(second)) / area;
+    double ofSecond = (north * neighbourEast(first) - east * neighbourNorth(first)) / area;
     double own = 1 - ofFirst - ofSecond;
     return own <= 0 ? 0 : own / (own + (ofFirst > 0 ? ofFirst : 0) + (ofSecond > 0 ? ofSecond : 0));
   }
 
   /// Walks along an edge from a vertex outside the region, and adds the first point inside it.
   private void addEdgeExit(Frame site, int bisector, int vertex, int otherEnd) {
-    double towardsEast = neighbourEast[bisector] / spacings[bisector];
-    double towardsNorth = neighbourNorth[bisector] / spacings[bisector];
-    double gap = offsets[bisector] / spacings[bisector];
+    double towardsEast = planes.east[bisector];
+    double towardsNorth = planes.north[bisector];
+    double gap = planes.gaps[bisector];
     if (gap >= sight) {
       return;
     }
     // Positions along the edge are measured from its point nearest to the site.
-    double far = outline.north[vertex] * towardsEast - outline.east[vertex] * towardsNorth;
-    double near = outline.north[otherEnd] * towardsEast - outline.east[otherEnd] * towardsNorth;
+    double far = vertexNorth[vertex] * towardsEast - vertexEast[vertex] * towardsNorth;
+    double near = vertexNorth[otherEnd] * towardsEast - vertexEast[otherEnd] * towardsNorth;
     double sign = far < 0 ? -1 : 1;
     far = Math.min(sign * far, Math.sqrt(sight * sight - gap * gap));
     near = Math.max(sign * near, Math.sqrt(Math.max(0, squaredFreeRadius - gap * gap)));
@@ -275,7 +253,7 @@ final class VoronoiCell {
     double boundaryEast = -hit.normalY * site.cellWidth;
     double boundaryNorth = hit.normalX;
     double whole =
-        neighbourEast[bisector] * boundaryEast + neighbourNorth[bisector] * boundaryNorth;
+        neighbourEast(bisector) * boundaryEast + neighbourNorth(bisector) * boundaryNorth;
     double leverage =
         Math.abs(whole) < 1e-9
             ? 0.5
@@ -283,74 +261,64 @@ final class VoronoiCell {
     features.add(site, east, north, leverage, 0.5);
   }
 
+  private double neighbourEast(int bisector) {
+    return planes.east[bisector] * spacings[bisector];
+  }
+
+  private double neighbourNorth(int bisector) {
+    return planes.north[bisector] * spacings[bisector];
+  }
+
+  /// Adds each block's farthest point within the cell.
   private void addRimPoints(Site site) {
-    RimPoints.Nearby nearby = site.nearby(objective.rim(), sight);
-    float[] gaps = nearby.gaps();
-    if (gaps.length == 0) {
-      return;
-    }
-    double extent = Math.sqrt(squaredExtent);
-    double maxGap = extent + Math.sqrt(site.frame.squaredChord(nearby.anchor()));
-    for (int i = 0; i < gaps.length && gaps[i] < maxGap; i++) {
-      addFarthestOf(site.frame, nearby.blocks()[i], extent);
+    PackedRim rim = site.nearby(objective.rim(), sight);
+    float[] vectors = rim.vectors();
+    int count = findInCell(site.frame, rim);
+    for (int next = 0, block = 0; next < count; ) {
+      while (rim.ends()[block] <= inCell[next]) {
+        block++;
+      }
+      double east = 0;
+      double north = 0;
+      for (; next < count && inCell[next] < rim.ends()[block]; next++) {
+        double pointEast = view.east(vectors, inCell[next]);
+        double pointNorth = view.north(vectors, inCell[next]);
+        if (pointEast * pointEast + pointNorth * pointNorth > east * east + north * north) {
+          east = pointEast;
+          north = pointNorth;
+        }
+      }
+      features.add(site.frame, east, north, 1, 1);
     }
   }
 
-  /// Adds the block's farthest point within the cell.
-  private void addFarthestOf(Frame site, RimPoints.Block block, double extent) {
-    double east = site.east(block.x(), block.y());
-    double north = site.north(block.x(), block.y(), block.z());
-    double squared = east * east + north * north;
-    double min = objective.freeRadius() - block.radius();
-    double max = extent + block.radius();
-    if ((min > 0 && squared < min * min) || squared > max * max) {
-      return;
+  private int findInCell(Frame site, PackedRim rim) {
+    int blocks = rim.ends().length;
+    if (blocks == 0) {
+      return 0;
     }
-    int crossingCount = 0;
-    for (int i = 0; i < edgeCount; i++) {
-      int edge = edges[i];
-      double excess = excess(edge, east, north);
-      double margin = block.radius() * spacings[edge];
-      if (excess > margin) {
-        return;
-      }
-      if (excess > -margin) {
-        crossing[crossingCount++] = edge;
+    Frame anchor = rim.list().anchor();
+    double maxGap = Math.sqrt(squaredExtent) + Math.sqrt(site.squaredChord(anchor));
+    while (rim.list().gaps()[blocks - 1] >= maxGap) {
+      if (--blocks == 0) {
+        return 0;
       }
     }
-    double farthest = squaredFreeRadius;
-    double[] points = block.points();
-    for (int at = 0; at < points.length; at += 3) {
-      double pointEast = site.east(points[at], points[at + 1]);
-      double pointNorth = site.north(points[at], points[at + 1], points[at + 2]);
-      squared = pointEast * pointEast + pointNorth * pointNorth;
-      boolean farther = squared > farthest && squared <= sight * sight;
-      for (int i = 0; farther && i < crossingCount; i++) {
-        farther = excess(crossing[i], pointEast, pointNorth) <= 0;
-      }
-      if (farther) {
-        farthest = squared;
-        east = pointEast;
-        north = pointNorth;
-      }
+    if (inCell.length < rim.vectors().length / 3) {
+      inCell = new int[rim.vectors().length];
     }
-    if (farthest > squaredFreeRadius) {
-      features.add(site, east, north, 1, 1);
-    }
-  }
-
-  private double excess(int bisector, double east, double north) {
-    return neighbourEast[bisector] * east + neighbourNorth[bisector] * north - offsets[bisector];
+    site.aim(view, anchor);
+    return CellLoops.FASTEST.get().findInCell(rim.vectors(), rim.ends()[blocks - 1], view, planes, inCell);
   }
 
   private boolean isRegular() {
-    if (edgeCount != 6 || outline.size != 6) {
+    if (adjacentCount != 6 || planes.edgeCount != 6) {
       return false;
     }
     double min = Double.POSITIVE_INFINITY;
     double max = 0;
-    for (int i = 0; i < edgeCount; i++) {
-      double offset = offsets[edges[i]];
+    for (int i = 0; i < adjacentCount; i++) {
+      double offset = planes.gaps[adjacent[i]] * spacings[adjacent[i]];
       min = offset < min ? offset : min;
       max = offset > max ? offset : max;
     }
