@@ -36,7 +36,8 @@ final class VectorCellLoops extends CellLoops {
       FloatVector norths = FloatVector.fromArray(FLOATS, planes.north, at);
       FloatVector sine = norths.mul(east).sub(easts.mul(north));
       FloatVector cosine = easts.mul(east).add(norths.mul(north));
-      FloatVector position = FloatVector.fromArray(FLOATS, planes.gaps, at).sub(cosine.mul(gap)).div(sine).add(extent);
+      FloatVector position =
+          FloatVector.fromArray(FLOATS, planes.gaps, at).sub(cosine.mul(gap)).div(sine).add(extent);
       IntVector behind = sine.sub(HalfPlanes.MIN_SINE).reinterpretAsInts();
       IntVector key = position.reinterpretAsInts().or(behind.lanewise(ASHR, 31).lanewise(LSHR, 1));
       key = key.and(Integer.MAX_VALUE - INDEX_BITS).or(IntVector.fromArray(INTS, INDICES, at));
@@ -59,11 +60,16 @@ final class VectorCellLoops extends CellLoops {
           x.mul(view.northX).add(y.mul(view.northY)).add(z.mul(view.northZ)).add(view.anchorNorth);
       FloatVector squared = east.mul(east).add(north.mul(north));
       FloatVector room = FloatVector.broadcast(FLOATS, view.maxSquared).sub(squared);
-      IntVector signs = squared.sub(view.minSquared).reinterpretAsInts().or(room.reinterpretAsInts());
+      IntVector signs =
+          squared.sub(view.minSquared).reinterpretAsInts().or(room.reinterpretAsInts());
       for (int n = 0; n < planes.edgeCount; n++) {
         int edge = planes.edges[n];
         FloatVector along = east.mul(planes.east[edge]).add(north.mul(planes.north[edge]));
-        signs = FloatVector.broadcast(FLOATS, planes.gaps[edge]).sub(along).reinterpretAsInts().or(signs);
+        signs =
+            FloatVector.broadcast(FLOATS, planes.gaps[edge])
+                .sub(along)
+                .reinterpretAsInts()
+                .or(signs);
       }
       for (long inside = signs.compare(GE, 0).toLong(); inside != 0; inside &= inside - 1) {
         found[size] = at + Long.numberOfTrailingZeros(inside);

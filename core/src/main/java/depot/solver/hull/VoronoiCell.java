@@ -1,6 +1,7 @@
 package depot.solver.hull;
 
 import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 
 /// Computes one site's Voronoi cell in its tangent plane, and the [Features] of the region in it.
@@ -308,7 +309,9 @@ final class VoronoiCell {
       inCell = new int[rim.vectors().length];
     }
     site.aim(view, anchor);
-    return CellLoops.FASTEST.get().findInCell(rim.vectors(), rim.ends()[blocks - 1], view, planes, inCell);
+    return CellLoops.FASTEST
+        .get()
+        .findInCell(rim.vectors(), rim.ends()[blocks - 1], view, planes, inCell);
   }
 
   private boolean isRegular() {
