@@ -62,12 +62,12 @@ record HullMethod(
   @Override
   public boolean improve(Scheduler span) {
     var serves = new AtomicBoolean(true);
-    span.runAbortably(loop -> serves.set(anneal(span, loop)));
+    var schedule = new HullSchedule(audits, span, problem.k(), !problem.origin().isEmpty());
+    schedule.withOvertime().runAbortably(loop -> serves.set(anneal(span, schedule, loop)));
     return serves.get();
   }
 
-  private boolean anneal(Scheduler span, ParallelLoop loop) {
-    var schedule = new HullSchedule(audits, span, problem.k());
+  private boolean anneal(Scheduler span, HullSchedule schedule, ParallelLoop loop) {
     boolean limited = maxMoved < problem.k();
     boolean warm = !problem.origin().isEmpty();
     int earlyStages = schedule.earlyStages();
@@ -100,12 +100,13 @@ record HullMethod(
       cover =
           annealer.polish(
               stage.share(1),
-              schedule.overtime(),
+              schedule.polishingLimit(),
               rounds,
               warm ? WARM_POLISHING_BAND : POLISHING_BAND);
       if (cover.isEmpty()) {
         return false;
       }
+      schedule.endOvertime();
       audit = limited && annealer.countMoved() > maxMoved ? null : startAudit(cover.get());
     }
     Scheduler wait = schedule.withGrace();

@@ -11,17 +11,18 @@ class LongMapTest {
 
   @Test
   void threadsThatAddTheSameKeyAllGetOneValue() {
-    var map = new LongMap<long[]>();
+    var map = new LongMap<Object>();
 
-    List<long[]> given =
+    List<Object> given =
         IntStream.range(0, 8 * KEYS)
             .parallel()
-            .mapToObj(n -> map.computeIfAbsent(key(n % KEYS), key -> new long[] {key}))
+            .mapToObj(n -> map.computeIfAbsent(key(n % KEYS), _ -> new Object()))
             .toList();
 
+    assertThat(given.stream().distinct()).hasSize(KEYS);
     assertThat(map.size()).isEqualTo(KEYS);
     assertThat(IntStream.range(0, given.size()))
-        .allMatch(n -> given.get(n) == map.get(key(n % KEYS)) && given.get(n)[0] == key(n % KEYS));
+        .allMatch(n -> given.get(n).equals(map.get(key(n % KEYS))));
     assertThat(map.get(key(KEYS))).isNull();
   }
 

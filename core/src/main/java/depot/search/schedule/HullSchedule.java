@@ -12,8 +12,11 @@ public final class HullSchedule {
   /// The first of several stages has this much processor time for each site.
   private static final double FIRST_STAGE_SECONDS_PER_SITE = 3e-4;
 
-  /// There is only one stage unless the time would hold this many first ones.
-  private static final double MIN_FIRST_STAGES = 5;
+  /// A fresh search has only one stage unless the time would hold this many first ones.
+  private static final double MIN_FIRST_STAGES = 12;
+
+  /// With time for fewer than this many, a search is *brief*, and even a warm one has one stage.
+  private static final double MAX_BRIEF_FIRST_STAGES = 5;
 
   /// A stage has this many rounds, times its processor seconds for each site to the power 2/3.
   private static final double ROUNDS_FACTOR = 3_000;
@@ -30,7 +33,7 @@ public final class HullSchedule {
 
   /// Without an early stage, only an audit of greedy sites has been timed, and that is far quicker.
   /// The only stage leaves this share of the time, or this many such audits, for its one audit.
-  private static final double SINGLE_STAGE_RESERVED_SHARE = 0.22;
+  private static final double SINGLE_STAGE_RESERVED_SHARE = 0.15;
 
   private static final double SINGLE_STAGE_RESERVED_AUDITS = 2.2;
 
@@ -41,32 +44,61 @@ public final class HullSchedule {
   /// end.
   private static final double GRACE_SHARE = 0.03;
 
+  /// A search that is stopped before its first sites are whole leaves the greedy ones, which reach
+  /// a third farther. So it may overrun its span by this much, or by the span's length if that is
+  /// less.
+  private static final double MAX_OVERTIME_SECONDS = 0.5;
+
+  /// Polishing may use this share of that to close violations.
+  private static final double POLISHING_OVERTIME_SHARE = 0.2;
+
   /// With this much processor time for each site, a quarter of it is enough.
   private static final double AMPLE_SECONDS_PER_SITE = 0.012;
 
   private final SiteSchedule audits;
   private final Scheduler span;
   private final int sites;
+  private final boolean warm;
+  private final Overtime overtime;
+  private final double overtimeSeconds;
+  private boolean sitesOwed;
 
   /// How many first stages the time would hold.
   private final double firstStages;
 
-  public HullSchedule(SiteSchedule audits, Scheduler span, int sites) {
+  public HullSchedule(SiteSchedule audits, Scheduler span, int sites, boolean warm) {
     this.audits = audits;
     this.span = span;
     this.sites = sites;
+    this.warm = warm;
+    this.overtimeSeconds =
+        Math.min(MAX_OVERTIME_SECONDS, span.secondsElapsed() + span.secondsLeft());
+    this.overtime = new Overtime(span, overtimeSeconds);
+    this.sitesOwed = !warm;
+    overtime.grant(sitesOwed);
     this.firstStages = span.secondsLeft() * span.threads() / sites / FIRST_STAGE_SECONDS_PER_SITE;
   }
 
   /// Whether a search has so little time that a coarser grid serves it better.
   public static boolean isBrief(Scheduler span, int sites) {
     return span.secondsLeft() * span.threads() / sites
-        < MIN_FIRST_STAGES * FIRST_STAGE_SECONDS_PER_SITE;
+        < MAX_BRIEF_FIRST_STAGES * FIRST_STAGE_SECONDS_PER_SITE;
   }
 
   /// Whether a quarter of a span's threads would do about as well as more.
   public static boolean isAmple(Scheduler span, int sites) {
     return span.secondsLeft() * span.threads() / sites >= AMPLE_SECONDS_PER_SITE;
+  }
+
+  /// The whole span, and some overtime until a fresh search has given its first sites.
+  public Scheduler withOvertime() {
+    return overtime.span();
+  }
+
+  /// Call it when a stage has given sites.
+  public void endOvertime() {
+    sitesOwed = false;
+    overtime.grant(false);
   }
 
   /// The span in which to wait for the audit of the last stage.
@@ -77,7 +109,7 @@ public final class HullSchedule {
 
   /// How many stages should come before the last.
   public int earlyStages() {
-    return firstStages < MIN_FIRST_STAGES
+    return firstStages < (warm ? MAX_BRIEF_FIRST_STAGES : MIN_FIRST_STAGES)
         ? 0
         : (int) Math.round(StrictMath.log(firstStages) / StrictMath.log(STAGE_GROWTH));
   }
@@ -112,8 +144,10 @@ public final class HullSchedule {
   }
 
   /// The span from now until which polishing may overrun its stage.
-  public Scheduler overtime() {
-    return beforeLastAudit().share(REPAIR_SHARE);
+  public Scheduler polishingLimit() {
+    return sitesOwed
+        ? span.with(span.deadline().extendedBy(POLISHING_OVERTIME_SHARE * overtimeSeconds))
+        : beforeLastAudit().share(REPAIR_SHARE);
   }
 
   /// The span from now after which there is just time for one audit.

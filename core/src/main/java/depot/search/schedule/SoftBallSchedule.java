@@ -1,6 +1,5 @@
 package depot.search.schedule;
 
-import depot.search.Deadline;
 import java.util.function.Supplier;
 
 /// The timing of the search for a bound in a solid volume. Each stage fits weights and proves them.
@@ -28,15 +27,14 @@ public final class SoftBallSchedule {
   private static final double NET_WAIT_SHARE = 0.25;
 
   private final Scheduler scheduler;
-  private final Deadline latest;
-  private volatile boolean overtimeGranted;
+  private final Overtime overtime;
   private double fitSeconds;
   private double secondsPerNode = TYPICAL_SECONDS_PER_NODE;
 
   public SoftBallSchedule(Scheduler scheduler) {
     this.scheduler = scheduler;
-    this.latest =
-        scheduler.deadline().extendedBy(BoundSchedule.MAX_OVERTIME_SHARE * scheduler.secondsLeft());
+    this.overtime =
+        new Overtime(scheduler, BoundSchedule.MAX_OVERTIME_SHARE * scheduler.secondsLeft());
   }
 
   /// The span by which the search plans.
@@ -46,7 +44,7 @@ public final class SoftBallSchedule {
 
   /// The same span, except that it lasts a little longer during the last proof.
   public Scheduler withOvertime() {
-    return scheduler.with(latest.orWhen(() -> !overtimeGranted && scheduler.isOver()));
+    return overtime.span();
   }
 
   public boolean hasTimeForStage(int k) {
@@ -76,7 +74,7 @@ public final class SoftBallSchedule {
 
   /// The span for the proof of the latest fit.
   public Scheduler proof(boolean last) {
-    overtimeGranted = last;
+    overtime.grant(last);
     return last ? scheduler : scheduler.forSeconds(EARLY_PROOF_FITS * fitSeconds);
   }
 

@@ -81,6 +81,10 @@ final class Frame {
     return squaredChord(other.x, other.y, other.z);
   }
 
+  double component(int axis) {
+    return axis == 0 ? x : axis == 1 ? y : z;
+  }
+
   double[] vector() {
     return new double[] {x, y, z};
   }

@@ -59,7 +59,7 @@ public final class HullAnnealer {
   /// short search ends at a longer radius, and the lattice's spacing should be right for that.
   private static final double START_SHARE = 0.99;
 
-  private static final double START_SHORTFALL_ROUNDS = 0.3;
+  private static final double START_SHORTFALL_ROUNDS = 0.4;
 
   private static final int FIRST_SWEEPS = 10;
   private static final int ROUNDS_BETWEEN_GAP_CHECKS = 8;

@@ -2,11 +2,11 @@ package depot.solver.hull;
 
 import depot.search.schedule.ParallelLoop;
 import depot.spatial.KdTree;
+import depot.spatial.LongMap;
 import depot.spatial.Vec;
 import depot.spatial.Vectors;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
 
 /// The sites from which annealing starts: a hexagonal lattice, which is the thinnest cover of the
@@ -144,13 +144,14 @@ final class LatticeStart {
     record Index(long column, long row) {}
     double rowHeight = 1.5 * radius;
     double spacing = Math.sqrt(3) * radius;
-    var indexes = new LinkedHashSet<Index>();
+    var indexes = new LongMap<Index>();
     for (int at = 0; at < projected.length; at += 2) {
       long row = Math.round(projected[at + 1] / rowHeight);
-      indexes.add(new Index(Math.round(projected[at] / spacing - row / 2.0), row));
+      long column = Math.round(projected[at] / spacing - row / 2.0);
+      indexes.computeIfAbsent((row << Integer.SIZE) + column, _ -> new Index(column, row));
     }
     var points = new ArrayList<Frame>();
-    for (Index index : indexes) {
+    for (Index index : indexes.values()) {
       double along = (index.column() + index.row() / 2.0) * spacing;
       double across = index.row() * rowHeight;
       double squared = along * along + across * across;

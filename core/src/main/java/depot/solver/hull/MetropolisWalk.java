@@ -16,7 +16,7 @@ final class MetropolisWalk {
   private static final double REGULAR_PICK_RATE = 0.1;
 
   /// This share of the insertions and moves starts at the farthest feature of many sites.
-  private static final double WORST_FEATURE_SHARE = 0.25;
+  private static final double WORST_FEATURE_SHARE = 0.4;
 
   private static final int WORST_FEATURE_PICKS = 30;
 

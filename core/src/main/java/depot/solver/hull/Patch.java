@@ -3,6 +3,7 @@ package depot.solver.hull;
 import depot.spatial.Vec;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -159,21 +160,50 @@ final class Patch {
 
   /// Gives every evaluated site its list of neighbours.
   void findNeighbours() {
-    for (Site site : all) {
+    int axis = widestAxis();
+    var sorted = new ArrayList<>(all);
+    sorted.sort(Comparator.comparingDouble(site -> site.frame.component(axis)));
+    double range = NEIGHBOUR_RANGE_RADII * radius;
+    int from = 0;
+    int to = 0;
+    for (Site site : sorted) {
+      double position = site.frame.component(axis);
+      while (sorted.get(from).frame.component(axis) < position - range) {
+        from++;
+      }
+      while (to < sorted.size() && sorted.get(to).frame.component(axis) <= position + range) {
+        to++;
+      }
       if (site.evaluated) {
-        findNeighbours(site);
+        findNeighbours(site, sorted, from, to);
       }
     }
   }
 
+  private int widestAxis() {
+    var spreads = new double[3];
+    for (Site site : all) {
+      for (int axis = 0; axis < spreads.length; axis++) {
+        spreads[axis] +=
+            Math.abs(site.frame.component(axis) - all.getFirst().frame.component(axis));
+      }
+    }
+    int wider = spreads[1] > spreads[0] ? 1 : 0;
+    return spreads[2] > spreads[wider] ? 2 : wider;
+  }
+
   void findNeighbours(Site site) {
+    findNeighbours(site, all, 0, all.size());
+  }
+
+  private void findNeighbours(Site site, List<Site> among, int from, int to) {
     if (byDistance.length < all.size()) {
       byDistance = new long[2 * all.size()];
     }
     double squaredRange = Vec.square(NEIGHBOUR_RANGE_RADII * radius);
     int count = 0;
-    for (int i = 0; i < all.size(); i++) {
-      Site other = all.get(i);
+    for (int i = from; i < to; i++) {
+      Site other = among.get(i);
       double squared = site.frame.squaredChord(other.frame);
       if (squared < squaredRange && other != site && other.present) {
         // The bits of a float that is not negative sort as the float does.
@@ -183,7 +213,7 @@ final class Patch {
     Arrays.sort(byDistance, 0, count);
     site.neighbours = new Site[Math.min(count, VoronoiCell.MAX_NEIGHBOURS)];
     for (int i = 0; i < site.neighbours.length; i++) {
-      site.neighbours[i] = all.get((int) byDistance[i]);
+      site.neighbours[i] = among.get((int) byDistance[i]);
     }
   }
 

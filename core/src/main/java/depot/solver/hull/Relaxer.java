@@ -14,7 +14,7 @@ final class Relaxer {
   private static final int MAX_SWEEPS = 16;
 
   /// A site that steps by more than this many bands has its neighbours relaxed again.
-  private static final double WAKING_STEP_BANDS = 0.5;
+  private static final double WAKING_STEP_BANDS = 0.7;
 
   /// A trial is abandoned if this many sweeps with the last one's gain would not save it. The
   /// number falls to zero by the last sweep.
