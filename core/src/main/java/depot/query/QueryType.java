@@ -28,6 +28,9 @@ public enum QueryType {
   HULLS(13, FormatLevel.FIRST, HullQuery::decode),
   OUTERMOST_DROPS(14, FormatLevel.FIRST, OutermostDropsQuery::decode),
   COUNTED_CELLS(15, FormatLevel.RELEASE_0_2, CountedCellsQuery::decode),
+  SPLIT_BOXES(20, FormatLevel.RELEASE_0_2, SplitBoxesQuery::decode),
+  SHRINK_BOXES(21, FormatLevel.RELEASE_0_2, ShrinkBoxesQuery::decode),
+  BAND(22, FormatLevel.RELEASE_0_2, BandQuery::decode),
   DAYS(24, FormatLevel.RELEASE_0_2, DayFilter::decode);
 
   /// The types of [FilteredQuery], from the innermost to the outermost.
