@@ -249,6 +249,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The catalog knew too little of the schedule's requests (PC2, KN9, SE11)](bugs/nightly-request-ends.md) | PC2, KN9, SE11 |
 | [The nightly request was unknown between two attempts (PC2)](bugs/nightly-request-unknown.md) | PC2 |
 | [With no locale, commands wrote to another directory (OP2)](bugs/no-locale.md) | OP2 |
+| [A 429 from a planner that had just been cut off](bugs/no-slot-on-a-cut-off-planner.md) | A request that found no slot ended there, though other planners were idle |
 | [A secured cluster's files were readable by all (SE13)](bugs/node-directory-mode.md) | SE13 |
 | [Old files that were believed during a restart (no id)](bugs/old-files-at-a-restart.md) | no id |
 | [One stale address lost acknowledged drops](bugs/one-cluster-identity.md) | N3, TC1 |

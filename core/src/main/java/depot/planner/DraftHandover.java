@@ -50,11 +50,6 @@ public interface DraftHandover {
       public DraftHandover forK(int k) {
         return same.forK(k);
       }
-
-      @Override
-      public Workers workers() {
-        return same.workers();
-      }
     };
   }
 

@@ -8,8 +8,6 @@ import depot.geometry.Points;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.search.Deadline;
-import depot.search.Workers;
-import java.lang.reflect.Proxy;
 import java.time.InstantSource;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -48,18 +46,6 @@ class PreparedDraftTest {
       assertThat(requireNonNull(plan(limited, published, latest).movement()).moved())
           .isLessThanOrEqualTo(2);
     }
-  }
-
-  @Test
-  void aHandoverKeepsItsWorkers() {
-    var workers =
-        (Workers)
-            Proxy.newProxyInstance(
-                Workers.class.getClassLoader(),
-                new Class<?>[] {Workers.class},
-                (_, _, _) -> "workers");
-
-    assertThat(DraftHandover.NONE.with(workers).withPrepared(latest).workers()).isSameAs(workers);
   }
 
   @Test

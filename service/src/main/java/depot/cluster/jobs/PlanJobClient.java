@@ -170,7 +170,7 @@ final class PlanJobClient {
     Collections.rotate(busy, request.hashCode());
     busy.sort(
         Comparator.<String, Boolean>comparing(impaired::contains)
-            .thenComparing(planner -> -threadsOn(planner)));
+            .thenComparingInt(planner -> -threadsOn(planner)));
     return placeAmong(busy);
   }
 
