@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance allowance) {
   private static final int CELLS_PER_SITE = 60;
   private static final int MIN_CELLS = 8_192;
-  private static final int MAX_CELLS = 1 << 19;
+  private static final int MAX_CELLS = 640_000;
 
   /// Drops that arrive during the search raise what a share leaves out. The bound allows for this
   /// much more, at about a tenth of that in the bound.
@@ -72,7 +72,7 @@ record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance a
   }
 
   BoxBoundSearch boundSearch(int k, Consumer<BoxWeights> found) {
-    return new BoxBoundSearch(problem(k), allowance, refiner(), cells, found);
+    return new BoxBoundSearch(problem(k), allowance, refiner(), cells, maxCells(), found);
   }
 
   /// With the allowance that a later cut is unlikely to exceed.

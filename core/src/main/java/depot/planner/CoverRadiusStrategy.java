@@ -29,7 +29,7 @@ final class CoverRadiusStrategy implements PlanStrategy {
   private static final int QUICK_BOUND_ROUNDS = 4;
   private static final double BOUND_THREAD_SHARE = 0.67;
 
-  /// With more sites, the bound has time for one run only.
+  /// With more sites, each search has time for one run only.
   private static final int MAX_SITES_FOR_SEVERAL_RUNS = 100;
 
   /// The bound starts at this share of the radius of greedy sites, or of good ones.
@@ -192,8 +192,7 @@ final class CoverRadiusStrategy implements PlanStrategy {
   private void shrinkRadius(CoverCells on, Scheduler scheduler) {
     PartialCoverSearch search = on.siteSearch();
     Scheduler untilZero = scheduler.until(() -> best.radius() == 0);
-    GrowingRuns.run(
-        FIRST_SITE_ROUNDS, untilZero, rounds -> anneal(on, search, rounds, untilZero.share(1)));
+    GrowingRuns.run(k > MAX_SITES_FOR_SEVERAL_RUNS && context.question().factor() == 1 ? GrowingRuns.UNLIMITED : FIRST_SITE_ROUNDS, untilZero, rounds -> anneal(on, search, rounds, untilZero.share(1)));
   }
 
   private void anneal(CoverCells on, PartialCoverSearch search, int rounds, Scheduler scheduler) {

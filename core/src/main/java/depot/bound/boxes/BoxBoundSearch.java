@@ -44,24 +44,27 @@ public final class BoxBoundSearch {
   /// A row's box holds this many times the demand that its weight needs, so that it can grow.
   private static final double DEMAND_HEADROOM = 1.5;
 
-  private static final int REFINEMENTS = 3;
-  private static final double PROGRESS_PER_REFINEMENT = 0.15;
+  private static final int REFINEMENTS = 4;
+  private static final double PROGRESS_PER_REFINEMENT = 0.08;
 
   private static final int MIN_ROUNDS_PER_REFINEMENT = 4;
   private static final double MAX_PROGRESS_TO_REFINE = 0.7;
-  private static final double ROW_GROWTH_PER_REFINEMENT = 1.4;
+  private static final double ROW_GROWTH_PER_REFINEMENT = 1.5;
 
   /// A row loses its own reach from the bound, and about this share of its cell's, as it stands for
   /// all of that.
   private static final double CELL_REACH_SHARE = 0.3;
 
-  /// With fewer cells, none is forgotten, and sweeps can afford to be finer.
+  /// The loss of n parts falls with √n, so parts should go with this power of the loss.
+private static final double PARTS_EXPONENT = 0.67;
+
+/// With fewer cells, none is forgotten, and sweeps can afford to be finer.
   private static final int FEW_CELLS = 2_000;
 
   private static final double LAST_RESOLUTION_FOR_FEW_CELLS = 4e-5;
 
   /// A refinement forgets a cell whose row is below this share of both its cap and the mean weight.
-  private static final double NEGLIGIBLE_SHARE = 0.1;
+  private static final double NEGLIGIBLE_SHARE = 0.3;
 
   /// The radius that k sites need falls with about this power of k.
   private static final double RADIUS_EXPONENT = 0.5;
@@ -74,7 +77,7 @@ public final class BoxBoundSearch {
   private final Space space;
   private final Allowance allowance;
   private final CellRefiner refiner;
-  private final CellBalls cells;
+  private final CellBalls cells; private final int maxRows;
   private final Consumer<BoxWeights> found;
 
   /// @param problem where the number of sites is sought, its k is a guess at that
@@ -83,8 +86,7 @@ public final class BoxBoundSearch {
       Problem problem,
       Allowance allowance,
       CellRefiner refiner,
-      CellBalls cells,
-      Consumer<BoxWeights> found) {
+      CellBalls cells, int maxRows, Consumer<BoxWeights> found) { this.maxRows = maxRows;
     this.problem = problem;
     this.space = problem.space();
     this.allowance = allowance;
@@ -292,12 +294,8 @@ public final class BoxBoundSearch {
         new CellBalls(
             refiner.split(
                 kept,
-                cell ->
-                    old[before[cell]]
-                        * programme.coveredShare(before[cell])
-                        * (CELL_REACH_SHARE * parents.reach(before[cell])
-                            + programme.rows().reach(before[cell])),
-                (int) (ROW_GROWTH_PER_REFINEMENT * parents.size())));
+                cell -> splitPriority(before[cell], parents, programme),
+                Math.min(maxRows, (int) (ROW_GROWTH_PER_REFINEMENT * parents.size()))));
     var weights = new double[parts.size()];
     Arrays.setAll(
         weights,
@@ -307,6 +305,12 @@ public final class BoxBoundSearch {
         });
     programme.replaceRows(rowsFor(parts, weights, programme.price()), weights);
     return parts;
+  }
+
+  /// A row costs the bound about its weight times its reach, where the balls that touch it are tight.
+  private static double splitPriority(int cell, CellBalls parents, BoxProgramme programme) {
+    double reach = CELL_REACH_SHARE * parents.reach(cell) + programme.rows().reach(cell);
+    return StrictMath.pow(programme.weights()[cell] * programme.coveredShare(cell) * reach, PARTS_EXPONENT);
   }
 
   private boolean hasFewCells() {

@@ -33,7 +33,7 @@ final class CoverAnnealer {
   private static final int SITES_PER_HOLE_TRIED = 8;
 
   /// A site moves to a hole that is worth this much less, since its neighbours will close in.
-  private static final double FIRST_RELOCATION_BIAS = 2;
+  private static final double FIRST_RELOCATION_BIAS = 4;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Hole(double[] site, double gain) {}
