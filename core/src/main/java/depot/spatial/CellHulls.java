@@ -1,6 +1,7 @@
 package depot.spatial;
 
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /// The convex hull of the drops in each occupied cell of a square grid, on a surface. Immutable.
 ///
@@ -119,6 +120,17 @@ public final class CellHulls {
     }
     CellHulls merged = size() == 0 ? other : other.size() == 0 ? this : union(other);
     return merged.size() > maxCells ? OVERFLOW : merged;
+  }
+
+  /// Only the cells whose keys pass a test.
+  public CellHulls retaining(LongPredicate wanted) {
+    var kept = new Builder();
+    for (int cell = 0; cell < size(); cell++) {
+      if (wanted.test(keys[cell])) {
+        kept.copyBefore(this, cell, keys[cell] + 1);
+      }
+    }
+    return kept.build();
   }
 
   private CellHulls union(CellHulls other) {

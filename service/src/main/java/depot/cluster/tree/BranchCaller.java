@@ -56,6 +56,9 @@ record BranchCaller(
       Consumer<Optional<TreeResponse<R>>> onEnd) {
     TreeOperation<R> operation = parent.operation();
     boolean local = isSelf(branch.node());
+    if (operation instanceof TreeOperation.Query || operation instanceof TreeOperation.Pin) {
+      partitions.notePlan(parent.owner().priority() != AggregationTree.Priority.BACKGROUND);
+    }
     if (local && operation instanceof TreeOperation.Query) {
       return startLocalQuery(parent, branch, deadline, onEnd);
     }
