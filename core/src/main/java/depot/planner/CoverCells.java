@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance allowance) {
   private static final int CELLS_PER_SITE = 60;
   private static final int MIN_CELLS = 8_192;
-  private static final int MAX_CELLS = 640_000;
+  
 
   /// Drops that arrive during the search raise what a share leaves out. The bound allows for this
   /// much more, at about a tenth of that in the bound.
@@ -110,7 +110,7 @@ record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance a
   }
 
   private int maxCells() {
-    return Math.min(MAX_CELLS, context.planner().maxCells() / 2);
+    return Math.max(MIN_CELLS, Math.min(CellRefiner.MAX_CELLS, context.planner().maxCells() / 2) / context.valuesOfK());
   }
 
   private CellRefiner refiner() {

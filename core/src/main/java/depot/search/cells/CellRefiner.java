@@ -12,7 +12,10 @@ import java.util.stream.IntStream;
 
 /// Makes counted cells finer where it matters most, within a budget.
 public record CellRefiner(BoxSource source) {
-  private static final byte MAX_HALVINGS = 8;
+  /// So many fit in one message, as a query's result or as a certificate beside the most candidates.
+public static final int MAX_CELLS = 800_000;
+
+private static final byte MAX_HALVINGS = 8;
   private static final int MAX_GROWTH_PER_QUERY = 6;
   private static final int MIN_CELLS_PER_QUERY = 4_096;
   private static final int MAX_QUERIES = 12;
@@ -60,7 +63,7 @@ public record CellRefiner(BoxSource source) {
                 Math.sqrt(
                     Math.max(0, cells.reach(cell) - Math.abs(chords[cell] - chord))
                         * Math.min((double) cells.weight(cell), stake)),
-            (int) (growth * cells.size()) + 1));
+            Math.min(MAX_CELLS, (int) (growth * cells.size()) + 1)));
   }
 
   /// Splits cells until those with a greater reach weigh at most half the stake.
@@ -102,11 +105,11 @@ public record CellRefiner(BoxSource source) {
   /// @param budget about the most cells that result
   public CellBoxes split(CellBoxes cells, IntToDoubleFunction priority, int budget) {
     double[] priorities = IntStream.range(0, cells.size()).mapToDouble(priority).toArray();
-    double unit = priorityPerPart(priorities, budget);
-    CellBoxes chosen = cells.filter(cell -> halvings(priorities[cell], unit) > 0);
+    byte[] all = halvingsWithin(budget, priorities);
+    CellBoxes chosen = cells.filter(cell -> all[cell] > 0);
     var halvings = new byte[chosen.size()];
     for (int i = 0; i < halvings.length; i++) {
-      halvings[i] = halvings(priorities[chosen.parents()[i]], unit);
+      halvings[i] = all[chosen.parents()[i]];
     }
     return replace(cells, chosen, source.split(chosen, halvings));
   }
@@ -135,8 +138,8 @@ public record CellRefiner(BoxSource source) {
     return all.build();
   }
 
-  /// By bisection, about the greatest that uses the budget.
-  private static double priorityPerPart(double[] priorities, int budget) {
+  /// Bisects on the priority for each part. Cells that tie then take turns until the budget is used.
+ private static byte[] halvingsWithin(int budget, double[] priorities) {
     double high = Arrays.stream(priorities).max().orElse(0);
     double low = high * 0x1p-40;
     for (int step = 0; step < 14; step++) {
@@ -148,7 +151,18 @@ public record CellRefiner(BoxSource source) {
       low = parts >= budget ? middle : low;
       high = parts >= budget ? high : middle;
     }
-    return low;
+    var halvings = new byte[priorities.length];
+    long spare = budget;
+    for (int cell = 0; cell < halvings.length; cell++) {
+      halvings[cell] = halvings(priorities[cell], high);
+      spare -= 1L << halvings[cell];
+    }
+    for (int cell = 0; cell < halvings.length && spare > 0; cell++) {
+      byte more = halvings(priorities[cell], low);
+      spare -= (1L << more) - (1L << halvings[cell]);
+      halvings[cell] = more;
+    }
+    return halvings;
   }
 
   private static byte halvings(double priority, double unit) {
