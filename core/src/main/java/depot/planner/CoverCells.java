@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 /// The counted cells of one cut, and the searches that work on them.
 record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance allowance) {
   private static final int CELLS_PER_SITE = 60;
-  private static final int MIN_CELLS = 8_192;
+  private static final int MIN_CELLS = 4_096; private static final double MAX_GROWTH_BY_WEIGHT = 5;
   
 
   /// Drops that arrive during the search raise what a share leaves out. The bound allows for this
@@ -39,8 +39,10 @@ record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance a
   /// @param fineness 1 for the usual number of cells
   CoverCells forSites(int sites, int fineness) {
     long budget = (long) fineness * Math.max(MIN_CELLS, CELLS_PER_SITE * sites);
-    return with(
-        refiner().evenly(cells, allowance.stake(), sites, (int) Math.min(budget, maxCells())));
+    CellBalls even = refiner().evenly(cells, allowance.stake(), sites, (int) Math.min(budget, maxCells()));
+// The more may stay uncovered, the more the sites keep to the densest places, with a small radius.
+double odds = (double) allowance.uncovered() / allowance.needed();
+return with(refiner().toWeight(even, (double) allowance.needed() / budget, (int) Math.min(budget * Math.min(1 + odds, MAX_GROWTH_BY_WEIGHT), maxCells())));
   }
 
   CoverCells forRadius(double radius) {

@@ -88,8 +88,7 @@ final class CoverRadiusStrategy implements PlanStrategy {
       context
           .scheduler(context.deadline().secondsLeft() - reserve)
           .until(() -> best.radius() <= target * bound.radius())
-          .runSideBySide(
-              BOUND_THREAD_SHARE,
+          .runSideBySide(BOUND_THREAD_SHARE,
               sites -> shrinkRadius(on, sites),
               proof -> raiseBound(on.withRoomForArrivals(audit.rule()), proof));
       requireBound(on);

@@ -39,7 +39,10 @@ public final class BoxBoundSearch {
   private static final double REPORTED_EXCESS_PER_STEP = 0.05;
 
   /// The drops that are left out typically take about this share of k from the total weight.
-  private static final double FIRST_PRICE = 0.2;
+  private static final double LEFT_OUT_WEIGHT_PER_SITE = 0.2;
+
+/// At the price of the dearest drops, those that must be covered would weigh over k.
+private static final double NEEDED_WEIGHT_PER_SITE = 1.5;
 
   /// A row's box holds this many times the demand that its weight needs, so that it can grow.
   private static final double DEMAND_HEADROOM = 1.5;
@@ -190,7 +193,7 @@ private static final double PARTS_EXPONENT = 0.67;
       ParallelLoop loop) {
     double radius = start;
     CellBalls parents = cells;
-    double price = FIRST_PRICE * problem.k() / allowance.stake();
+    double price = problem.k() * (LEFT_OUT_WEIGHT_PER_SITE / (allowance.uncovered() + 1) + NEEDED_WEIGHT_PER_SITE / allowance.needed());
     double[] even = evenWeights(radius, price, loop);
     var programme =
         new BoxProgramme(

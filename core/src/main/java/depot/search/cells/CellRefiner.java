@@ -50,6 +50,11 @@ private static final byte MAX_HALVINGS = 8;
         budget);
   }
 
+  /// Splits the cells that weigh more than a limit, the heaviest most.
+  public CellBalls toWeight(CellBalls start, double limit, int budget) {
+    return repeatedly(start, (cells, cell) -> cells.reach(cell) > 0 && cells.weight(cell) > limit ? (double) cells.weight(cell) : 0, budget);
+  }
+
   /// Splits the heavy cells that the edge of some sites' cover crosses.
   ///
   /// @param growth about how many times as many cells result

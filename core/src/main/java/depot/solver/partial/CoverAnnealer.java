@@ -1,5 +1,7 @@
 package depot.solver.partial;
 
+import depot.plan.Question;
+import java.util.stream.Stream;
 import depot.geometry.Points;
 import depot.search.IntList;
 import depot.search.cells.Allowance;
@@ -26,24 +28,23 @@ final class CoverAnnealer {
   private static final double FROZEN_BLUR = 0.0003;
   private static final double STEERING_GAIN = 0.03;
   private static final double PROGRESS_AT_TRUE_COSTS = 0.8;
-  private static final double TARGET_ACCEPTANCE = 0.35;
+  private static final double COUNT_GAIN = 0.07; private static final double MAX_COUNT_CHANGE = 0.03; private static final double TARGET_ACCEPTANCE = 0.35;
   private static final double MAX_STEP_RADII = 0.15;
   private static final double MIN_STEP_RADII = 1e-5;
   private static final int SWEEPS_PER_ROUND = 2;
   private static final int SITES_PER_HOLE_TRIED = 8;
 
   /// A site moves to a hole that is worth this much less, since its neighbours will close in.
-  private static final double FIRST_RELOCATION_BIAS = 4;
+  private static final double MAX_RELOCATION_BIAS = 6;
+
+ private static final double BIAS_PER_ROOT_OF_SITES = 0.07;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Hole(double[] site, double gain) {}
 
   private final AllowedPlaces places;
   private final Allowance allowance;
-  private final double[][] sites;
-  private final double[] steps;
-  private final double[] worths;
-  private final double unit;
+  private double[][] sites; private double[] steps; private double[] worths; private double unit;
   private SoftCoverage coverage;
   private double radius;
 
@@ -75,7 +76,10 @@ final class CoverAnnealer {
     return radius;
   }
 
-  CellBalls cells() {
+  /// Compares runs whose numbers of sites may differ.
+double area() { return sites.length * radius * radius; }
+
+CellBalls cells() {
     return coverage.cells;
   }
 
@@ -96,7 +100,7 @@ final class CoverAnnealer {
         loop);
     sweep(unit * between(FIRST_TEMPERATURE, LAST_TEMPERATURE, progress), loop);
     double[] losses = cumulativeLosses();
-    relocate(losses, between(FIRST_RELOCATION_BIAS, 1, progress), loop);
+    relocate(losses, between(Math.min(MAX_RELOCATION_BIAS, 1 + BIAS_PER_ROOT_OF_SITES * Math.sqrt(sites.length)), 1, progress), loop);
     steer(losses, STEERING_GAIN);
   }
 
@@ -108,6 +112,18 @@ final class CoverAnnealer {
     coverage.reset(sites, radius, blur, Math.max(leastCost(), minCost), 0, loop);
     sweep(unit * between(LAST_TEMPERATURE, FROZEN_TEMPERATURE, progress), loop);
     steer(cumulativeLosses(), blur);
+  }
+
+  /// Opens or closes a few sites, so that the radius drifts towards a chord.
+  void steerCount(double chord, ParallelLoop loop) {
+    double change = Math.clamp(COUNT_GAIN * (radius / chord - 1), -MAX_COUNT_CHANGE, MAX_COUNT_CHANGE);
+    int count = Math.clamp((long) (sites.length * (1 + change) + loop.random().nextDouble()), 1, Question.MAX_SITES);
+    int[] kept = Arrays.stream(cheapestFirst().toArray()).skip(Math.max(0, sites.length - count)).sorted().toArray();
+    Stream<double[]> opened = count > kept.length ? Stream.of(bestHoles(cumulativeLosses(), loop)).limit(count - kept.length).map(Hole::site) : Stream.empty();
+    sites = Stream.concat(IntStream.of(kept).mapToObj(site -> sites[site]), opened).toArray(double[][]::new);
+    steps = IntStream.range(0, sites.length).mapToDouble(site -> site < kept.length ? steps[kept[site]] : MAX_STEP_RADII).toArray();
+    worths = new double[sites.length];
+    unit = allowance.stake() / sites.length;
   }
 
   /// Half of a cell that cannot be left out uses up the allowance.
@@ -154,8 +170,8 @@ final class CoverAnnealer {
     radius *= 1 + gain * Math.clamp(excess, -1, 1);
   }
 
-  /// Moves the sites that are worth least to the best of some holes, drawn by their losses.
-  private void relocate(double[] losses, double bias, ParallelLoop loop) {
+  /// Some places for a new site, drawn by the cells' losses, the best first.
+  private Hole[] bestHoles(double[] losses, ParallelLoop loop) {
     double[] draws = loop.random().doubles(1 + sites.length / SITES_PER_HOLE_TRIED).toArray();
     var holes = new Hole[draws.length];
     loop.forEach(
@@ -167,9 +183,14 @@ final class CoverAnnealer {
           holes[i] = new Hole(site, coverage.gain(site, near));
         });
     Arrays.sort(holes, Comparator.comparingDouble(Hole::gain).reversed());
-    var cheapestFirst = new IntList();
+    return holes; }
+
+  private IntList cheapestFirst() { var cheapestFirst = new IntList();
     IntStream.range(0, sites.length).forEach(cheapestFirst::add);
-    cheapestFirst.sortBy(site -> worths[site]);
+    cheapestFirst.sortBy(site -> worths[site]); return cheapestFirst; }
+
+  /// Moves the sites that are worth least to the best holes.
+  private void relocate(double[] losses, double bias, ParallelLoop loop) { Hole[] holes = bestHoles(losses, loop); IntList cheapestFirst = cheapestFirst();
     var near = new IntList();
     for (int i = 0; i < Math.min(holes.length, sites.length); i++) {
       int site = cheapestFirst.get(i);

@@ -1,5 +1,6 @@
 package depot.solver.partial;
 
+import java.util.function.BiConsumer;
 import depot.geometry.Points;
 import depot.search.IntList;
 import depot.search.Problem;
@@ -27,7 +28,7 @@ public final class PartialCoverSearch {
   /// The share of a run that cools; the rest freezes.
   private static final double COOLING_SHARE = 0.7;
 
-  /// Sites that are good already begin this far into the cooling.
+/// Sites that are good already begin this far into the cooling.
   private static final double WARM_PROGRESS = 0.7;
 
   /// How often the cells on the sites' rims are split while freezing, and how many that adds.
@@ -90,6 +91,14 @@ public final class PartialCoverSearch {
   /// @param start at most `count` sites, with a radius above 0
   /// @param warm whether they are good already
   public Solution anneal(Solution start, int count, boolean warm, int rounds, Scheduler scheduler) {
+return anneal(start, count, warm, rounds, scheduler, (_, _) -> {}); }
+
+/// The same, but the number of sites changes, so that the radius ends near that of the start.
+public Solution annealForRadius(Solution start, int rounds, Scheduler scheduler) {
+double chord = problem.space().toChord(start.radius());
+return anneal(start, Math.max(1, start.sites().size()), false, rounds, scheduler, (annealer, loop) -> annealer.steerCount(chord, loop)); }
+
+private Solution anneal(Solution start, int count, boolean warm, int rounds, Scheduler scheduler, BiConsumer<CoverAnnealer, ParallelLoop> afterRound) {
     runs++;
     return scheduler.compute(loop -> {
       double[] toFixed = cells.chordsTo(problem.fixed(), loop);
@@ -115,7 +124,7 @@ public final class PartialCoverSearch {
               copies,
               warm ? WARM_PROGRESS : 0,
               COOLING_SHARE * rounds,
-              scheduler.share(COOLING_SHARE));
+              scheduler.share(COOLING_SHARE), afterRound);
       for (int stage = 0; stage < REFINEMENTS && !scheduler.isOver(); stage++) {
         CellBalls finer =
             refiner.alongRims(
@@ -155,18 +164,16 @@ public final class PartialCoverSearch {
       Function<SplittableRandom, CoverAnnealer> fresh,
       int copies,
       double from,
-      double rounds,
-      Scheduler scheduler) {
-    var cooled = new ConcurrentLinkedQueue<CoverAnnealer>();
+      double rounds, Scheduler scheduler, BiConsumer<CoverAnnealer, ParallelLoop> afterRound) { var cooled = new ConcurrentLinkedQueue<CoverAnnealer>();
     scheduler.runPortfolio(
         copies,
         (own, loop) -> {
           CoverAnnealer annealer =
               fresh.apply(new SplittableRandom(loop.random().nextLong() + runs));
-          repeat(rounds, own, progress -> annealer.cool(from + (1 - from) * progress, loop));
+          repeat(rounds, own, progress -> { annealer.cool(from + (1 - from) * progress, loop); afterRound.accept(annealer, loop); });
           cooled.add(annealer);
         });
-    return Collections.min(cooled, Comparator.comparingDouble(CoverAnnealer::radius));
+    return Collections.min(cooled, Comparator.comparingDouble(CoverAnnealer::area));
   }
 
   private static void repeat(double rounds, Scheduler scheduler, DoubleConsumer round) {
