@@ -22,9 +22,9 @@ import java.util.stream.IntStream;
 
 /// The counted cells of one cut, and the searches that work on them.
 record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance allowance) {
-  private static final int CELLS_PER_SITE = 60;
-  private static final int MIN_CELLS = 4_096; private static final double MAX_GROWTH_BY_WEIGHT = 5;
-  
+  private static final int CELLS_PER_SITE = 100;
+  private static final int MIN_CELLS = 4_096;
+  private static final double MAX_GROWTH_BY_WEIGHT = 5;
 
   /// Drops that arrive during the search raise what a share leaves out. The bound allows for this
   /// much more, at about a tenth of that in the bound.
@@ -39,10 +39,17 @@ record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance a
   /// @param fineness 1 for the usual number of cells
   CoverCells forSites(int sites, int fineness) {
     long budget = (long) fineness * Math.max(MIN_CELLS, CELLS_PER_SITE * sites);
-    CellBalls even = refiner().evenly(cells, allowance.stake(), sites, (int) Math.min(budget, maxCells()));
-// The more may stay uncovered, the more the sites keep to the densest places, with a small radius.
-double odds = (double) allowance.uncovered() / allowance.needed();
-return with(refiner().toWeight(even, (double) allowance.needed() / budget, (int) Math.min(budget * Math.min(1 + odds, MAX_GROWTH_BY_WEIGHT), maxCells())));
+    CellBalls even =
+        refiner().evenly(cells, allowance.stake(), sites, (int) Math.min(budget, maxCells()));
+    // The more may stay uncovered, the more the sites keep to the densest places, with a small
+    // radius.
+    double odds = (double) allowance.uncovered() / allowance.needed();
+    return with(
+        refiner()
+            .toWeight(
+                even,
+                (double) allowance.needed() / budget,
+                (int) Math.min(budget * Math.min(1 + odds, MAX_GROWTH_BY_WEIGHT), maxCells())));
   }
 
   CoverCells forRadius(double radius) {
@@ -112,7 +119,9 @@ return with(refiner().toWeight(even, (double) allowance.needed() / budget, (int)
   }
 
   private int maxCells() {
-    return Math.max(MIN_CELLS, Math.min(CellRefiner.MAX_CELLS, context.planner().maxCells() / 2) / context.valuesOfK());
+    return Math.max(
+        MIN_CELLS,
+        Math.min(CellRefiner.MAX_CELLS, context.planner().maxCells() / 2) / context.valuesOfK());
   }
 
   private CellRefiner refiner() {

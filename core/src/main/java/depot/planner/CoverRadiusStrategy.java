@@ -88,7 +88,8 @@ final class CoverRadiusStrategy implements PlanStrategy {
       context
           .scheduler(context.deadline().secondsLeft() - reserve)
           .until(() -> best.radius() <= target * bound.radius())
-          .runSideBySide(BOUND_THREAD_SHARE,
+          .runSideBySide(
+              BOUND_THREAD_SHARE,
               sites -> shrinkRadius(on, sites),
               proof -> raiseBound(on.withRoomForArrivals(audit.rule()), proof));
       requireBound(on);
@@ -191,7 +192,12 @@ final class CoverRadiusStrategy implements PlanStrategy {
   private void shrinkRadius(CoverCells on, Scheduler scheduler) {
     PartialCoverSearch search = on.siteSearch();
     Scheduler untilZero = scheduler.until(() -> best.radius() == 0);
-    GrowingRuns.run(k > MAX_SITES_FOR_SEVERAL_RUNS && context.question().factor() == 1 ? GrowingRuns.UNLIMITED : FIRST_SITE_ROUNDS, untilZero, rounds -> anneal(on, search, rounds, untilZero.share(1)));
+    GrowingRuns.run(
+        k > MAX_SITES_FOR_SEVERAL_RUNS && context.question().factor() == 1
+            ? GrowingRuns.UNLIMITED
+            : FIRST_SITE_ROUNDS,
+        untilZero,
+        rounds -> anneal(on, search, rounds, untilZero.share(1)));
   }
 
   private void anneal(CoverCells on, PartialCoverSearch search, int rounds, Scheduler scheduler) {

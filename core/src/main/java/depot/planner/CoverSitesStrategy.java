@@ -32,17 +32,17 @@ final class CoverSitesStrategy implements PlanStrategy {
   private static final double RUN_TIME_SHARE = 0.6;
 
   /// With more sites, a run finds its own count, and leaves time only to complete its cover.
-private static final int MAX_SITES_FOR_FIXED_COUNTS = 60;
+  private static final int MAX_SITES_FOR_FIXED_COUNTS = 60;
 
-private static final double STEERED_RUN_TIME_SHARE = 0.93;
+  private static final double STEERED_RUN_TIME_SHARE = 0.93;
 
-/// With more greedy sites, each search has time for one run only.
-private static final int MAX_SITES_FOR_SEVERAL_RUNS = 250;
+  /// With more greedy sites, each search has time for one run only.
+  private static final int MAX_SITES_FOR_SEVERAL_RUNS = 250;
 
-/// A greedy cover has about this many times the sites of a good one.
-private static final int GREEDY_EXCESS = 2;
+  /// A greedy cover has about this many times the sites of a good one.
+  private static final int GREEDY_EXCESS = 2;
 
-private static final int AUDITS_RESERVED = 8;
+  private static final int AUDITS_RESERVED = 8;
   private static final double PUBLISHING_SHARE = 0.03;
 
   private final StrategyContext context;
@@ -109,7 +109,8 @@ private static final int AUDITS_RESERVED = 8;
     CoverCells coarse = cellsOf(cut);
     Points kept = cells == null ? best : CoverCells.surviving(best, cells.cut().coverage(), cut);
     Points sites = completed(coarse, kept).orElseThrow(this::unreachable);
-    CoverCells on = coarse.forSites(Math.ceilDiv(sites.size(), GREEDY_EXCESS) + audit.fixed().size(), 1);
+    CoverCells on =
+        coarse.forSites(Math.ceilDiv(sites.size(), GREEDY_EXCESS) + audit.fixed().size(), 1);
     var again = new ArrayList<BoxWeights>();
     if (bound.sites() > 0) {
       context
@@ -166,7 +167,11 @@ private static final int AUDITS_RESERVED = 8;
 
   private void reduceSites(CoverCells on, Scheduler scheduler) {
     var runs = new Runs(on, scheduler);
-    if (best.size() <= MAX_SITES_FOR_SEVERAL_RUNS) { GrowingRuns.run(FIRST_SITE_ROUNDS, scheduler, runs::next); } else if (!scheduler.isOver()) { runs.next(GrowingRuns.UNLIMITED); }
+    if (best.size() <= MAX_SITES_FOR_SEVERAL_RUNS) {
+      GrowingRuns.run(FIRST_SITE_ROUNDS, scheduler, runs::next);
+    } else if (!scheduler.isOver()) {
+      runs.next(GrowingRuns.UNLIMITED);
+    }
   }
 
   /// Each run anneals as many sites as the last one's radius suggests.
@@ -174,8 +179,10 @@ private static final int AUDITS_RESERVED = 8;
     private final CoverCells on;
     private final PartialCoverSearch search;
     private final Scheduler scheduler;
+
     /// Annealing would bring greedy sites to about this radius.
-private Solution last = new Solution(best, radius / StrictMath.pow(GREEDY_EXCESS, 1 / SITES_EXPONENT));
+    private Solution last =
+        new Solution(best, radius / StrictMath.pow(GREEDY_EXCESS, 1 / SITES_EXPONENT));
 
     private boolean warm;
 
@@ -193,23 +200,35 @@ private Solution last = new Solution(best, radius / StrictMath.pow(GREEDY_EXCESS
               1,
               Math.min(
                   best.size() - 1,
-                  Math.max((int) suggested, Math.max(leastSites(bound), best.size() / GREEDY_EXCESS))));
+                  Math.max(
+                      (int) suggested, Math.max(leastSites(bound), best.size() / GREEDY_EXCESS))));
       Solution start = scheduler.compute(loop -> search.resized(last.sites(), count, loop));
-      Solution guess = best.size() > MAX_SITES_FOR_FIXED_COUNTS
-? search.annealForRadius(new Solution(start.sites(), radius), rounds, scheduler.share(STEERED_RUN_TIME_SHARE))
-: search.anneal(new Solution(start.sites(), radius), count, warm, rounds, scheduler.share(RUN_TIME_SHARE));
+      Solution guess =
+          best.size() > MAX_SITES_FOR_FIXED_COUNTS
+              ? search.annealForRadius(
+                  new Solution(start.sites(), radius),
+                  rounds,
+                  scheduler.share(STEERED_RUN_TIME_SHARE))
+              : search.anneal(
+                  new Solution(start.sites(), radius),
+                  count,
+                  warm,
+                  rounds,
+                  scheduler.share(RUN_TIME_SHARE));
       last = on.audited(guess.sites(), guess.radius());
       warm = rounds == GrowingRuns.UNLIMITED;
       if (last.radius() <= radius) {
         offer(last.sites());
-      } else { completed(on, last.sites()).ifPresent(CoverSitesStrategy.this::offer);
+      } else {
+        completed(on, last.sites()).ifPresent(CoverSitesStrategy.this::offer);
       }
     }
   }
 
   private void raiseBound(CoverCells on, Scheduler scheduler) {
     scheduler.runAbortably(loop ->
-        GrowingRuns.run(best.size() > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_BOUND_ROUNDS,
+        GrowingRuns.run(
+            best.size() > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_BOUND_ROUNDS,
             scheduler,
             rounds -> raiseBound(on, rounds, scheduler.share(1), loop)));
   }

@@ -55,6 +55,20 @@ class PartialCoverTest {
   }
 
   @Test
+  void aSmallShareGetsCellsAsFineAsItsRadius() {
+    Points drops = Workload.named("courier", 20_000, 1, 1).partition(0);
+
+    assertThat(solve(Question.of(10, 0.5).withCover(0.05), drops).factor()).isLessThan(1.5);
+  }
+
+  @Test
+  void manySitesForARadiusComeNearTheirBound() {
+    Plan plan = solve(Question.fewestSites(0.05).withSeconds(0.5).withCover(0.97), SQUARE);
+
+    assertThat(plan.k()).isBetween(100, plan.leastSites() * 5 / 4);
+  }
+
+  @Test
   void aShareIsComputedExactly() {
     Points line =
         new Points(

@@ -41,13 +41,13 @@ public final class BoxBoundSearch {
   /// The drops that are left out typically take about this share of k from the total weight.
   private static final double LEFT_OUT_WEIGHT_PER_SITE = 0.2;
 
-/// At the price of the dearest drops, those that must be covered would weigh over k.
-private static final double NEEDED_WEIGHT_PER_SITE = 1.5;
+  /// At the price of the dearest drops, those that must be covered would weigh over k.
+  private static final double NEEDED_WEIGHT_PER_SITE = 1.5;
 
   /// A row's box holds this many times the demand that its weight needs, so that it can grow.
   private static final double DEMAND_HEADROOM = 1.5;
 
-  private static final int REFINEMENTS = 4;
+  private static final int REFINEMENTS = 3;
   private static final double PROGRESS_PER_REFINEMENT = 0.08;
 
   private static final int MIN_ROUNDS_PER_REFINEMENT = 4;
@@ -59,9 +59,9 @@ private static final double NEEDED_WEIGHT_PER_SITE = 1.5;
   private static final double CELL_REACH_SHARE = 0.3;
 
   /// The loss of n parts falls with √n, so parts should go with this power of the loss.
-private static final double PARTS_EXPONENT = 0.67;
+  private static final double PARTS_EXPONENT = 0.67;
 
-/// With fewer cells, none is forgotten, and sweeps can afford to be finer.
+  /// With fewer cells, none is forgotten, and sweeps can afford to be finer.
   private static final int FEW_CELLS = 2_000;
 
   private static final double LAST_RESOLUTION_FOR_FEW_CELLS = 4e-5;
@@ -80,7 +80,8 @@ private static final double PARTS_EXPONENT = 0.67;
   private final Space space;
   private final Allowance allowance;
   private final CellRefiner refiner;
-  private final CellBalls cells; private final int maxRows;
+  private final CellBalls cells;
+  private final int maxRows;
   private final Consumer<BoxWeights> found;
 
   /// @param problem where the number of sites is sought, its k is a guess at that
@@ -89,7 +90,10 @@ private static final double PARTS_EXPONENT = 0.67;
       Problem problem,
       Allowance allowance,
       CellRefiner refiner,
-      CellBalls cells, int maxRows, Consumer<BoxWeights> found) { this.maxRows = maxRows;
+      CellBalls cells,
+      int maxRows,
+      Consumer<BoxWeights> found) {
+    this.maxRows = maxRows;
     this.problem = problem;
     this.space = problem.space();
     this.allowance = allowance;
@@ -193,7 +197,10 @@ private static final double PARTS_EXPONENT = 0.67;
       ParallelLoop loop) {
     double radius = start;
     CellBalls parents = cells;
-    double price = problem.k() * (LEFT_OUT_WEIGHT_PER_SITE / (allowance.uncovered() + 1) + NEEDED_WEIGHT_PER_SITE / allowance.needed());
+    double price =
+        problem.k()
+            * (LEFT_OUT_WEIGHT_PER_SITE / (allowance.uncovered() + 1)
+                + NEEDED_WEIGHT_PER_SITE / allowance.needed());
     double[] even = evenWeights(radius, price, loop);
     var programme =
         new BoxProgramme(
@@ -310,10 +317,12 @@ private static final double PARTS_EXPONENT = 0.67;
     return parts;
   }
 
-  /// A row costs the bound about its weight times its reach, where the balls that touch it are tight.
+  /// A row costs the bound about its weight times its reach, where the balls that touch it are
+  /// tight.
   private static double splitPriority(int cell, CellBalls parents, BoxProgramme programme) {
     double reach = CELL_REACH_SHARE * parents.reach(cell) + programme.rows().reach(cell);
-    return StrictMath.pow(programme.weights()[cell] * programme.coveredShare(cell) * reach, PARTS_EXPONENT);
+    return StrictMath.pow(
+        programme.weights()[cell] * programme.coveredShare(cell) * reach, PARTS_EXPONENT);
   }
 
   private boolean hasFewCells() {

@@ -12,10 +12,11 @@ import java.util.stream.IntStream;
 
 /// Makes counted cells finer where it matters most, within a budget.
 public record CellRefiner(BoxSource source) {
-  /// So many fit in one message, as a query's result or as a certificate beside the most candidates.
-public static final int MAX_CELLS = 800_000;
+  /// So many fit in one message, as a query's result or as a certificate beside the most
+  /// candidates.
+  public static final int MAX_CELLS = 800_000;
 
-private static final byte MAX_HALVINGS = 8;
+  private static final byte MAX_HALVINGS = 8;
   private static final int MAX_GROWTH_PER_QUERY = 6;
   private static final int MIN_CELLS_PER_QUERY = 4_096;
   private static final int MAX_QUERIES = 12;
@@ -27,7 +28,7 @@ private static final byte MAX_HALVINGS = 8;
   private static final double STRAY_SHARE = 0.25;
 
   /// A cell is heavy if this many such cells weigh one site's share of the stake.
-  private static final double HEAVY_CELLS_PER_SITE = 4;
+  private static final double HEAVY_CELLS_PER_SITE = 1.5;
 
   /// A few cells with all the drops. None spans the equator or the prime meridian.
   public CellBalls coarsest(Space space) {
@@ -52,7 +53,11 @@ private static final byte MAX_HALVINGS = 8;
 
   /// Splits the cells that weigh more than a limit, the heaviest most.
   public CellBalls toWeight(CellBalls start, double limit, int budget) {
-    return repeatedly(start, (cells, cell) -> cells.reach(cell) > 0 && cells.weight(cell) > limit ? (double) cells.weight(cell) : 0, budget);
+    return repeatedly(
+        start,
+        (cells, cell) ->
+            cells.reach(cell) > 0 && cells.weight(cell) > limit ? (double) cells.weight(cell) : 0,
+        budget);
   }
 
   /// Splits the heavy cells that the edge of some sites' cover crosses.
@@ -143,8 +148,9 @@ private static final byte MAX_HALVINGS = 8;
     return all.build();
   }
 
-  /// Bisects on the priority for each part. Cells that tie then take turns until the budget is used.
- private static byte[] halvingsWithin(int budget, double[] priorities) {
+  /// Bisects on the priority for each part. Cells that tie then take turns until the budget is
+  /// used.
+  private static byte[] halvingsWithin(int budget, double[] priorities) {
     double high = Arrays.stream(priorities).max().orElse(0);
     double low = high * 0x1p-40;
     for (int step = 0; step < 14; step++) {

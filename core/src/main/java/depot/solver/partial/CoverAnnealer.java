@@ -1,8 +1,7 @@
 package depot.solver.partial;
 
-import depot.plan.Question;
-import java.util.stream.Stream;
 import depot.geometry.Points;
+import depot.plan.Question;
 import depot.search.IntList;
 import depot.search.cells.Allowance;
 import depot.search.cells.CellBalls;
@@ -11,6 +10,7 @@ import depot.spatial.ZOrder;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// Anneals a fixed number of sites to lose as little as they can under [SoftCoverage], and steers
 /// the radius so that the loss stays at what is allowed.
@@ -28,23 +28,28 @@ final class CoverAnnealer {
   private static final double FROZEN_BLUR = 0.0003;
   private static final double STEERING_GAIN = 0.03;
   private static final double PROGRESS_AT_TRUE_COSTS = 0.8;
-  private static final double COUNT_GAIN = 0.07; private static final double MAX_COUNT_CHANGE = 0.03; private static final double TARGET_ACCEPTANCE = 0.35;
+  private static final double COUNT_GAIN = 0.07;
+  private static final double MAX_COUNT_CHANGE = 0.03;
+  private static final double TARGET_ACCEPTANCE = 0.35;
   private static final double MAX_STEP_RADII = 0.15;
   private static final double MIN_STEP_RADII = 1e-5;
-  private static final int SWEEPS_PER_ROUND = 2;
+
   private static final int SITES_PER_HOLE_TRIED = 8;
 
   /// A site moves to a hole that is worth this much less, since its neighbours will close in.
   private static final double MAX_RELOCATION_BIAS = 6;
 
- private static final double BIAS_PER_ROOT_OF_SITES = 0.07;
+  private static final double BIAS_PER_ROOT_OF_SITES = 0.07;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Hole(double[] site, double gain) {}
 
   private final AllowedPlaces places;
   private final Allowance allowance;
-  private double[][] sites; private double[] steps; private double[] worths; private double unit;
+  private double[][] sites;
+  private double[] steps;
+  private double[] worths;
+  private double unit;
   private SoftCoverage coverage;
   private double radius;
 
@@ -77,9 +82,11 @@ final class CoverAnnealer {
   }
 
   /// Compares runs whose numbers of sites may differ.
-double area() { return sites.length * radius * radius; }
+  double area() {
+    return sites.length * radius * radius;
+  }
 
-CellBalls cells() {
+  CellBalls cells() {
     return coverage.cells;
   }
 
@@ -100,7 +107,13 @@ CellBalls cells() {
         loop);
     sweep(unit * between(FIRST_TEMPERATURE, LAST_TEMPERATURE, progress), loop);
     double[] losses = cumulativeLosses();
-    relocate(losses, between(Math.min(MAX_RELOCATION_BIAS, 1 + BIAS_PER_ROOT_OF_SITES * Math.sqrt(sites.length)), 1, progress), loop);
+    relocate(
+        losses,
+        between(
+            Math.min(MAX_RELOCATION_BIAS, 1 + BIAS_PER_ROOT_OF_SITES * Math.sqrt(sites.length)),
+            1,
+            progress),
+        loop);
     steer(losses, STEERING_GAIN);
   }
 
@@ -116,12 +129,31 @@ CellBalls cells() {
 
   /// Opens or closes a few sites, so that the radius drifts towards a chord.
   void steerCount(double chord, ParallelLoop loop) {
-    double change = Math.clamp(COUNT_GAIN * (radius / chord - 1), -MAX_COUNT_CHANGE, MAX_COUNT_CHANGE);
-    int count = Math.clamp((long) (sites.length * (1 + change) + loop.random().nextDouble()), 1, Question.MAX_SITES);
-    int[] kept = Arrays.stream(cheapestFirst().toArray()).skip(Math.max(0, sites.length - count)).sorted().toArray();
-    Stream<double[]> opened = count > kept.length ? Stream.of(bestHoles(cumulativeLosses(), loop)).limit(count - kept.length).map(Hole::site) : Stream.empty();
-    sites = Stream.concat(IntStream.of(kept).mapToObj(site -> sites[site]), opened).toArray(double[][]::new);
-    steps = IntStream.range(0, sites.length).mapToDouble(site -> site < kept.length ? steps[kept[site]] : MAX_STEP_RADII).toArray();
+    double change =
+        Math.clamp(COUNT_GAIN * (radius / chord - 1), -MAX_COUNT_CHANGE, MAX_COUNT_CHANGE);
+    int count =
+        Math.clamp(
+            (long) (sites.length * (1 + change) + loop.random().nextDouble()),
+            1,
+            Question.MAX_SITES);
+    int[] kept =
+        Arrays.stream(cheapestFirst().toArray())
+            .skip(Math.max(0, sites.length - count))
+            .sorted()
+            .toArray();
+    Stream<double[]> opened =
+        count > kept.length
+            ? Stream.of(bestHoles(cumulativeLosses(), loop))
+                .limit(count - kept.length)
+                .map(Hole::site)
+            : Stream.empty();
+    sites =
+        Stream.concat(IntStream.of(kept).mapToObj(site -> sites[site]), opened)
+            .toArray(double[][]::new);
+    steps =
+        IntStream.range(0, sites.length)
+            .mapToDouble(site -> site < kept.length ? steps[kept[site]] : MAX_STEP_RADII)
+            .toArray();
     worths = new double[sites.length];
     unit = allowance.stake() / sites.length;
   }
@@ -137,22 +169,21 @@ CellBalls cells() {
   }
 
   private void sweep(double temperature, ParallelLoop loop) {
-    for (int sweep = 0; sweep < SWEEPS_PER_ROUND; sweep++) {
-      loop.forEach(
-              sites.length,
-              () -> new SiteWalk(coverage, places, loop.random().split()),
-              (walk, site) -> {
-                SiteWalk.Result result = walk.walk(sites[site], steps[site] * radius, temperature);
-                sites[site] = result.site();
-                worths[site] = result.worth();
-                steps[site] =
-                    Math.clamp(
-                        steps[site] * (1 + result.acceptance() - TARGET_ACCEPTANCE),
-                        MIN_STEP_RADII,
-                        MAX_STEP_RADII);
-              })
-          .forEach(walk -> loop.countWork(walk.work()));
-    }
+
+    loop.forEach(
+            sites.length,
+            () -> new SiteWalk(coverage, places, loop.random().split()),
+            (walk, site) -> {
+              SiteWalk.Result result = walk.walk(sites[site], steps[site] * radius, temperature);
+              sites[site] = result.site();
+              worths[site] = result.worth();
+              steps[site] =
+                  Math.clamp(
+                      steps[site] * (1 + result.acceptance() - TARGET_ACCEPTANCE),
+                      MIN_STEP_RADII,
+                      MAX_STEP_RADII);
+            })
+        .forEach(walk -> loop.countWork(walk.work()));
   }
 
   private double[] cumulativeLosses() {
@@ -183,14 +214,20 @@ CellBalls cells() {
           holes[i] = new Hole(site, coverage.gain(site, near));
         });
     Arrays.sort(holes, Comparator.comparingDouble(Hole::gain).reversed());
-    return holes; }
+    return holes;
+  }
 
-  private IntList cheapestFirst() { var cheapestFirst = new IntList();
+  private IntList cheapestFirst() {
+    var cheapestFirst = new IntList();
     IntStream.range(0, sites.length).forEach(cheapestFirst::add);
-    cheapestFirst.sortBy(site -> worths[site]); return cheapestFirst; }
+    cheapestFirst.sortBy(site -> worths[site]);
+    return cheapestFirst;
+  }
 
   /// Moves the sites that are worth least to the best holes.
-  private void relocate(double[] losses, double bias, ParallelLoop loop) { Hole[] holes = bestHoles(losses, loop); IntList cheapestFirst = cheapestFirst();
+  private void relocate(double[] losses, double bias, ParallelLoop loop) {
+    Hole[] holes = bestHoles(losses, loop);
+    IntList cheapestFirst = cheapestFirst();
     var near = new IntList();
     for (int i = 0; i < Math.min(holes.length, sites.length); i++) {
       int site = cheapestFirst.get(i);

@@ -1,6 +1,5 @@
 package depot.solver.partial;
 
-import java.util.function.BiConsumer;
 import depot.geometry.Points;
 import depot.search.IntList;
 import depot.search.Problem;
@@ -18,6 +17,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -28,7 +28,7 @@ public final class PartialCoverSearch {
   /// The share of a run that cools; the rest freezes.
   private static final double COOLING_SHARE = 0.7;
 
-/// Sites that are good already begin this far into the cooling.
+  /// Sites that are good already begin this far into the cooling.
   private static final double WARM_PROGRESS = 0.7;
 
   /// How often the cells on the sites' rims are split while freezing, and how many that adds.
@@ -91,14 +91,28 @@ public final class PartialCoverSearch {
   /// @param start at most `count` sites, with a radius above 0
   /// @param warm whether they are good already
   public Solution anneal(Solution start, int count, boolean warm, int rounds, Scheduler scheduler) {
-return anneal(start, count, warm, rounds, scheduler, (_, _) -> {}); }
+    return anneal(start, count, warm, rounds, scheduler, (_, _) -> {});
+  }
 
-/// The same, but the number of sites changes, so that the radius ends near that of the start.
-public Solution annealForRadius(Solution start, int rounds, Scheduler scheduler) {
-double chord = problem.space().toChord(start.radius());
-return anneal(start, Math.max(1, start.sites().size()), false, rounds, scheduler, (annealer, loop) -> annealer.steerCount(chord, loop)); }
+  /// The same, but the number of sites changes, so that the radius ends near that of the start.
+  public Solution annealForRadius(Solution start, int rounds, Scheduler scheduler) {
+    double chord = problem.space().toChord(start.radius());
+    return anneal(
+        start,
+        Math.max(1, start.sites().size()),
+        false,
+        rounds,
+        scheduler,
+        (annealer, loop) -> annealer.steerCount(chord, loop));
+  }
 
-private Solution anneal(Solution start, int count, boolean warm, int rounds, Scheduler scheduler, BiConsumer<CoverAnnealer, ParallelLoop> afterRound) {
+  private Solution anneal(
+      Solution start,
+      int count,
+      boolean warm,
+      int rounds,
+      Scheduler scheduler,
+      BiConsumer<CoverAnnealer, ParallelLoop> afterRound) {
     runs++;
     return scheduler.compute(loop -> {
       double[] toFixed = cells.chordsTo(problem.fixed(), loop);
@@ -124,7 +138,8 @@ private Solution anneal(Solution start, int count, boolean warm, int rounds, Sch
               copies,
               warm ? WARM_PROGRESS : 0,
               COOLING_SHARE * rounds,
-              scheduler.share(COOLING_SHARE), afterRound);
+              scheduler.share(COOLING_SHARE),
+              afterRound);
       for (int stage = 0; stage < REFINEMENTS && !scheduler.isOver(); stage++) {
         CellBalls finer =
             refiner.alongRims(
@@ -164,13 +179,22 @@ private Solution anneal(Solution start, int count, boolean warm, int rounds, Sch
       Function<SplittableRandom, CoverAnnealer> fresh,
       int copies,
       double from,
-      double rounds, Scheduler scheduler, BiConsumer<CoverAnnealer, ParallelLoop> afterRound) { var cooled = new ConcurrentLinkedQueue<CoverAnnealer>();
+      double rounds,
+      Scheduler scheduler,
+      BiConsumer<CoverAnnealer, ParallelLoop> afterRound) {
+    var cooled = new ConcurrentLinkedQueue<CoverAnnealer>();
     scheduler.runPortfolio(
         copies,
         (own, loop) -> {
           CoverAnnealer annealer =
               fresh.apply(new SplittableRandom(loop.random().nextLong() + runs));
-          repeat(rounds, own, progress -> { annealer.cool(from + (1 - from) * progress, loop); afterRound.accept(annealer, loop); });
+          repeat(
+              rounds,
+              own,
+              progress -> {
+                annealer.cool(from + (1 - from) * progress, loop);
+                afterRound.accept(annealer, loop);
+              });
           cooled.add(annealer);
         });
     return Collections.min(cooled, Comparator.comparingDouble(CoverAnnealer::area));

@@ -69,7 +69,7 @@ final class SiteWalk {
     for (int i = 0; i < near.size() && accepted > 0; i++) {
       coverage.move(near.get(i), chords[i], cells.chord(near.get(i), site));
     }
-    work += 1_000 + 30L * near.size() + 4L * PROPOSALS * rimSize;
+    work += 1_500 + 45L * near.size() + 4L * PROPOSALS * rimSize;
     return new Result(site, worth, (double) accepted / PROPOSALS);
   }
 

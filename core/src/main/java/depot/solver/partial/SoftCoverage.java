@@ -17,8 +17,8 @@ final class SoftCoverage {
   /// Above 0, so that a site's part can be divided out again.
   private static final double MIN_MISS = 1e-12;
 
-  /// A square's half side, over its half diagonal.
-  private static final double RIM_PER_REACH = 0.7;
+  /// A little under a square's half side, over its half diagonal.
+  private static final double RIM_PER_REACH = 0.6;
 
   /// A wide cell of strays counts as if they were near its middle.
   private static final double MAX_REACH_RADII = 0.3;
