@@ -67,14 +67,16 @@ class Cluster:
     def status(self):
         return self._connection.json("GET", "/v1/status")
 
-    def ingest(self, drops, partition, load=None, columns=None, progress=None, weights=None, dates=None):
+    def ingest(
+        self, drops, partition, load=None, columns=None, progress=None, weights=None, dates=None, period=None
+    ):
         """Saves drops as one load of a partition, and returns how many rows were new.
 
         A load counts once, so after any failure call this again. `load` is its id, by default a
         hash of the rows, the same that `depot ingest` gives a file of them. `columns` names a data
         frame's coordinates, latitude first. `progress` gets the rows saved and the rows in all.
         `weights` names a frame's column of weights, or has one for each row. So does `dates`, which
-        may also be one date for all.
+        may also be one date for all. `period`, such as "2026-12-01..2026-12-31", is as for `--period`.
         """
         objections = []
         array = _points.to_array(drops, self.space, columns, objections.append)
@@ -93,7 +95,10 @@ class Cluster:
             )
         if objections and not self._has_load(partition, load, sha256):
             raise ValueError(objections[0])
-        if _points.is_weighted(thousandths) or days.any():
+        if period is not None:
+            _points.require_in_period(days, period)
+            manifest["period"] = period
+        if _points.is_weighted(thousandths) or days.any() or period is not None:
             self._require_columns()
         own = {"partition": partition, "id": load, "rows": len(array), "savedRows": int}
         opened = self._connection.json("PUT", path, manifest, expect=own)

@@ -172,6 +172,13 @@ def to_days(drops: Any, dates: Any, rows: int) -> np.ndarray:
     return days
 
 
+def require_in_period(days: np.ndarray, period: str) -> None:
+    first, last = to_days(None, str(period).partition("..")[::2], 2)
+    outside = (days != 0) & ((days < first) | (days > last))
+    if outside.any():
+        raise ValueError(f"the date of row {int(np.argmax(outside))} is outside the period {period}")
+
+
 def _date_text(value: Any) -> str:
     text = str(value).strip()
     if text in _GAPS:

@@ -3,6 +3,7 @@ package depot.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.LoadJson;
+import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.load.Load;
@@ -11,12 +12,14 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /// Opens, fills, lists and closes loads. Every call is safe to repeat, and any number of clients
@@ -44,7 +47,7 @@ public final class LoadClient {
   ///
   /// @throws ClusterException with status 409 if the id belongs to other rows
   public Load open(int partition, LoadManifest manifest) throws IOException {
-    byte[] body = JsonMapper.shared().writeValueAsBytes(manifest);
+    byte[] body = JsonMapper.shared().writeValueAsBytes(LoadJson.write(manifest));
     return load(ApiRequest.of("PUT", path(partition, manifest.id()), JSON, body));
   }
 
@@ -101,6 +104,15 @@ public final class LoadClient {
   /// @param partition empty for all of them
   public List<Load> withId(OptionalInt partition, String id) throws IOException {
     return list(partition, "&id=" + URLEncoder.encode(LoadManifest.requireValidId(id), UTF_8));
+  }
+
+  /// The month before which a partition takes no dated drop. Ask only a cluster that takes dates.
+  public Optional<YearMonth> expiredBefore(int partition) throws IOException {
+    JsonNode reply =
+        ClusterConnection.json(
+            connection.send(ApiRequest.get("/v1/partitions/%s/expiry".formatted(partition))),
+            "partition");
+    return reply.optional("before").map(month -> Days.parseMonth(month.asString()));
   }
 
   /// The loads of a partition whose rows have this hash.

@@ -8,6 +8,7 @@ import depot.geometry.Polygon;
 import depot.load.Load;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.time.YearMonth;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
@@ -55,6 +56,16 @@ public record RemovalClient(ClusterConnection connection, boolean dryRun) {
     String path =
         "/v1/partitions/%s/erasures/%s".formatted(partition, PartitionClient.pathSegment(id));
     return send(partition, "PUT", path, "application/geo+json", GeoJsonPolygons.write(polygons));
+  }
+
+  /// Removes a partition's drops that are dated before a month. It refuses any such from then on.
+  public RemovalAcknowledgment expire(int partition, YearMonth before) throws IOException {
+    return send(
+        partition,
+        "PUT",
+        "/v1/partitions/%s/expiries/%s".formatted(partition, before),
+        "application/json",
+        new byte[0]);
   }
 
   private RemovalAcknowledgment send(

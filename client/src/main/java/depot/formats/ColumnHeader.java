@@ -4,6 +4,7 @@ import static depot.formats.BadInputException.quote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.BadInputException.Fault;
+import depot.geometry.Days;
 import depot.geometry.Space;
 import depot.geometry.Weights;
 import depot.index.Segment;
@@ -252,6 +253,10 @@ public record ColumnHeader(
 
   /// Why slots that are each allowed do not make a row, if they do not.
   public @Nullable String errorIn(double[] slots) {
+    if (dates.period().isPresent() && !dates.period().get().allows(day(slots))) {
+      return "the date %s is outside the period %s"
+          .formatted(Days.text(day(slots)), dates.period().get());
+    }
     return weightSlot < 0 || countSlot < 0 || Segment.canWeigh(count(slots), weight(slots))
         ? null
         : "%s drops cannot weigh %s together; each weighs at least 0.001"

@@ -1,6 +1,7 @@
 package depot.formats;
 
 import depot.geometry.Days;
+import depot.load.LoadPeriod;
 import depot.plan.DateWindow;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -9,9 +10,11 @@ import java.util.stream.Stream;
 ///
 /// @param column the one that has each row's date
 /// @param dayOfAll if there is no column: the [day][Days] of every row, or [Days#NONE]
-public record DateSource(Optional<String> column, DateFormat format, int dayOfAll) {
+/// @param period a row outside it is a bad row
+public record DateSource(
+    Optional<String> column, DateFormat format, int dayOfAll, Optional<LoadPeriod> period) {
   public static final DateSource NONE =
-      new DateSource(Optional.empty(), DateFormat.USUAL, Days.NONE);
+      new DateSource(Optional.empty(), DateFormat.USUAL, Days.NONE, Optional.empty());
 
   /// From what a user gave.
   ///
@@ -28,11 +31,16 @@ public record DateSource(Optional<String> column, DateFormat format, int dayOfAl
     return new DateSource(
         column,
         format.map(DateFormat::of).orElse(DateFormat.USUAL),
-        day.map(text -> Days.of(DateWindow.parseDay("date", text))).orElse(Days.NONE));
+        day.map(text -> Days.of(DateWindow.parseDay("date", text))).orElse(Days.NONE),
+        Optional.empty());
+  }
+
+  public DateSource within(Optional<LoadPeriod> days) {
+    return new DateSource(column, format, dayOfAll, days);
   }
 
   /// See [DateFormat#seeing].
   DateSource seeing(Stream<String> dates) {
-    return new DateSource(column, format.seeing(dates), dayOfAll);
+    return new DateSource(column, format.seeing(dates), dayOfAll, period);
   }
 }

@@ -2,7 +2,9 @@ package depot.formats;
 
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.load.LoadPeriod;
 import java.util.LinkedHashMap;
+import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -11,6 +13,24 @@ import tools.jackson.databind.node.ObjectNode;
 public final class LoadJson {
   private LoadJson() {}
 
+  /// The body of a request that opens a load.
+  public static ObjectNode write(LoadManifest manifest) {
+    return withRestOf(
+        manifest,
+        JsonMapper.shared()
+            .createObjectNode()
+            .put("id", manifest.id())
+            .put("rows", manifest.rows()));
+  }
+
+  private static ObjectNode withRestOf(LoadManifest manifest, ObjectNode json) {
+    json.put("batchRows", manifest.batchRows())
+        .put("sha256", manifest.sha256())
+        .put("restore", manifest.restore());
+    manifest.period().ifPresent(period -> json.put("period", period.toString()));
+    return json;
+  }
+
   public static ObjectNode write(Load load) {
     LoadManifest manifest = load.manifest();
     ObjectNode json = JsonMapper.shared().createObjectNode();
@@ -18,8 +38,7 @@ public final class LoadJson {
         .put("id", load.id())
         .put("state", load.state().toString());
     json.put("rows", manifest.rows()).put("savedRows", load.savedRows());
-    json.put("batchRows", manifest.batchRows()).put("sha256", manifest.sha256());
-    json.put("restore", manifest.restore());
+    withRestOf(manifest, json);
     if (load.state() == Load.State.RETRACTED_IN_PART) {
       json.put("closed", true);
     }
@@ -48,6 +67,9 @@ public final class LoadJson {
         json.path("rows").asLong(0),
         json.has("batchRows") ? json.path("batchRows").asInt(0) : LoadManifest.MAX_BATCH_ROWS,
         json.path("sha256").asString(""),
-        json.path("restore").asBoolean(false));
+        json.path("restore").asBoolean(false),
+        json.hasNonNull("period")
+            ? Optional.of(LoadPeriod.parse(json.path("period").asString("")))
+            : Optional.empty());
   }
 }

@@ -2,6 +2,7 @@ package depot.geometry;
 
 import java.time.LocalDate;
 import java.time.YearMonth;
+import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 
 /// The dates of drops, as numbers of days since 1970-01-01, and their months, as numbers of months
@@ -60,6 +61,19 @@ public final class Days {
   /// @throws IllegalArgumentException unless its days are [#RULE]
   public static int monthOf(YearMonth month) {
     return monthOf(of(month.atDay(1)));
+  }
+
+  /// Reads a month such as `2026-01`.
+  ///
+  /// @throws IllegalArgumentException unless its days are [#RULE]
+  public static YearMonth parseMonth(String text) {
+    try {
+      return yearMonth(monthOf(YearMonth.parse(text)));
+    } catch (DateTimeParseException | IllegalArgumentException bad) {
+      throw new IllegalArgumentException(
+          "a month is written like 2026-01, and is from 1971 to 2099, not '%.40s'".formatted(text),
+          bad);
+    }
   }
 
   /// The month with a number.

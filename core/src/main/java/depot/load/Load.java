@@ -4,6 +4,7 @@ import depot.plan.OpenLoad;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.SequencedMap;
 
 /// One file's rows in one partition, and how many of them are saved.
@@ -68,6 +69,20 @@ public record Load(
   /// Whether it is open, or its retraction has begun and not ended.
   public boolean isUnfinished() {
     return isOpen() || (state == State.RETRACTED && savedRows > 0);
+  }
+
+  /// Why another load of its partition may not be opened, if their periods overlap. One that has
+  /// ended with no rows claims no days.
+  public Optional<String> overlapWith(LoadManifest other) {
+    return manifest
+        .period()
+        .filter(own ->
+            (isOpen() || savedRows > 0)
+                && !id().equals(other.id())
+                && other.period().filter(own::overlaps).isPresent())
+        .map(own ->
+            "the period %s overlaps %s, which is that of load '%s' of partition %s. Retract that load to replace it, or send late rows in a load with no period"
+                .formatted(other.period().orElseThrow(), own, id(), partition));
   }
 
   public boolean hasAllRows() {

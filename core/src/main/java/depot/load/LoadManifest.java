@@ -1,5 +1,7 @@
 package depot.load;
 
+import java.util.Optional;
+
 /// What a load holds, declared before any of it is sent. Batch `n` of a load is always its rows
 /// from `n * batchRows` on, so the same rows give the same batches from a file of any format.
 ///
@@ -7,7 +9,15 @@ package depot.load;
 /// @param sha256 of the rows in order, in hexadecimal; the client computes it
 /// @param restore whether it brings a backup into an empty partition. Such a load stays open until
 ///   it is closed, and until then the partition takes nothing else
-public record LoadManifest(String id, long rows, int batchRows, String sha256, boolean restore) {
+/// @param period if it states one, it has no row outside it, and no other load of its partition
+///   states any of those days
+public record LoadManifest(
+    String id,
+    long rows,
+    int batchRows,
+    String sha256,
+    boolean restore,
+    Optional<LoadPeriod> period) {
   public static final int MAX_ID_CHARS = 128;
   public static final int MAX_BATCH_ROWS = 65_536;
   public static final int MAX_BATCHES = 1 << 18;
@@ -30,6 +40,11 @@ public record LoadManifest(String id, long rows, int batchRows, String sha256, b
     if (!sha256.matches("[0-9a-f]{64}")) {
       throw new IllegalArgumentException("sha256 is 64 hexadecimal digits in lower case");
     }
+  }
+
+  /// A load that states no period.
+  public LoadManifest(String id, long rows, int batchRows, String sha256, boolean restore) {
+    this(id, rows, batchRows, sha256, restore, Optional.empty());
   }
 
   /// @throws IllegalArgumentException if the text cannot be the id of a load

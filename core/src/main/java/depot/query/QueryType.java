@@ -28,6 +28,7 @@ public enum QueryType {
   HULLS(13, FormatLevel.FIRST, HullQuery::decode),
   OUTERMOST_DROPS(14, FormatLevel.FIRST, OutermostDropsQuery::decode),
   COUNTED_CELLS(15, FormatLevel.RELEASE_0_2, CountedCellsQuery::decode),
+  MONTHS(23, FormatLevel.RELEASE_0_2, (_, space) -> new MonthsQuery(space)),
   DAYS(24, FormatLevel.RELEASE_0_2, DayFilter::decode);
 
   /// The types of [FilteredQuery], from the innermost to the outermost.

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
@@ -30,11 +31,13 @@ import java.util.function.Consumer;
 ///   partition is under a number that no other has, so see [#partitions]
 /// @param inOrder whether a reader gets each file's chunks one at a time, in the file's order
 /// @param keepText whether chunks have all the fields of their rows
+/// @param joined whether the files are also read one after another, as if they were one
 public record DropFiles(
     SortedMap<Integer, DropFile> byPartition,
     ColumnMapping columns,
     boolean inOrder,
-    boolean keepText) {
+    boolean keepText,
+    boolean joined) {
   /// Consecutive rows of one file, with at least one drop. The same file always gives the same
   /// chunks.
   ///
@@ -60,7 +63,7 @@ public record DropFiles(
 
   public DropFiles(
       SortedMap<Integer, DropFile> byPartition, ColumnMapping columns, boolean inOrder) {
-    this(byPartition, columns, inOrder, false);
+    this(byPartition, columns, inOrder, false, false);
   }
 
   public DropFiles {
@@ -117,7 +120,7 @@ public record DropFiles(
     wanted
         .entrySet()
         .removeIf(it -> !partitions.contains(it.getValue().partitionInName().orElse(it.getKey())));
-    return new DropFiles(wanted, columns, inOrder, keepText);
+    return new DropFiles(wanted, columns, inOrder, keepText, joined);
   }
 
   /// Whether any of the files, which must not be pipes, has all of these columns.
@@ -145,7 +148,20 @@ public record DropFiles(
   /// count or its weight.
   public DropFiles asTables() {
     return new DropFiles(
-        byPartition, columns.withCount(Optional.empty()).withWeight(Optional.empty()), true, true);
+        byPartition,
+        columns.withCount(Optional.empty()).withWeight(Optional.empty()),
+        true,
+        true,
+        joined);
+  }
+
+  /// The same files read as one, in the order of their names. They are under no partitions.
+  public DropFiles asOne() {
+    var byName = new TreeMap<Integer, DropFile>();
+    byPartition.values().stream()
+        .sorted(Comparator.comparing(DropFile::toString))
+        .forEachOrdered(file -> byName.put(byName.size(), file));
+    return new DropFiles(byName, columns, true, keepText, true);
   }
 
   /// The size of all the files; a pipe counts as nothing.

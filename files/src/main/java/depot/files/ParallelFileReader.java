@@ -33,12 +33,17 @@ final class ParallelFileReader {
     final ChunkReader reader;
 
     /// Completes when the chunk that was taken last has been passed to the sink, or has failed.
-    private CompletableFuture<?> lastChunkDone = CompletableFuture.completedFuture(true);
+    private CompletableFuture<?> lastChunkDone;
 
-    OpenFile(int partition, DropFile file, ChunkReader reader) {
+    OpenFile(int partition, DropFile file, ChunkReader reader, CompletableFuture<?> previous) {
+      this.lastChunkDone = previous;
       this.partition = partition;
       this.file = file;
       this.reader = reader;
+    }
+
+    synchronized CompletableFuture<?> lastChunkDone() {
+      return lastChunkDone;
     }
 
     /// @param done must be completed once the chunk has been passed to the sink
@@ -50,6 +55,8 @@ final class ParallelFileReader {
       return taken;
     }
   }
+
+  private static final CompletableFuture<?> NO_CHUNK = CompletableFuture.completedFuture(true);
 
   private record TakenChunk(ChunkReader.RawChunk chunk, CompletableFuture<?> previous) {}
 
@@ -67,6 +74,7 @@ final class ParallelFileReader {
 
   private final boolean inOrder;
   private final OpenFile first;
+  private OpenFile newest;
   private boolean firstTaken;
 
   ParallelFileReader(DropFiles files, ReadOptions options, Consumer<Chunk> sink) {
@@ -76,7 +84,8 @@ final class ParallelFileReader {
     this.sink = new ReferenceSystemCheck().andThen(sink);
     this.options = options;
     unopened = files.byPartition().entrySet().iterator();
-    first = open(unopened.next());
+    first = open(unopened.next(), NO_CHUNK);
+    newest = first;
   }
 
   Space run(int threads) {
@@ -118,16 +127,19 @@ final class ParallelFileReader {
     if (!failures.isEmpty()) {
       return Optional.empty();
     }
-    if (!unopened.hasNext()) {
-      return Optional.ofNullable(open.peek());
+    Optional<OpenFile> unfinished = Optional.ofNullable(open.peek());
+    if (!unopened.hasNext() || (files.joined() && unfinished.isPresent())) {
+      return unfinished;
     }
-    OpenFile file = open(unopened.next());
+    OpenFile file = open(unopened.next(), files.joined() ? newest.lastChunkDone() : NO_CHUNK);
+    newest = file;
     ColumnHeader expected = first.reader.header();
     file.reader.header().requireSpace(expected.space(), expected.source());
     return Optional.of(file);
   }
 
-  private OpenFile open(Map.Entry<Integer, DropFile> entry) {
+  /// @param previous what its first chunk must wait for
+  private OpenFile open(Map.Entry<Integer, DropFile> entry, CompletableFuture<?> previous) {
     try {
       var own =
           new ChunkReader.Options(
@@ -139,7 +151,8 @@ final class ParallelFileReader {
               files.keepText());
 
       var file =
-          new OpenFile(entry.getKey(), entry.getValue(), ChunkReader.open(entry.getValue(), own));
+          new OpenFile(
+              entry.getKey(), entry.getValue(), ChunkReader.open(entry.getValue(), own), previous);
       open.add(file);
       return file;
     } catch (IOException e) {

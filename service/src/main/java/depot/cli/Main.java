@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import depot.cli.common.ExitCode;
 import depot.cli.drops.BackupCommand;
 import depot.cli.drops.EraseCommand;
+import depot.cli.drops.ExpireCommand;
 import depot.cli.drops.GenerateCommand;
 import depot.cli.drops.IngestCommand;
 import depot.cli.drops.LoadsCommand;
@@ -49,6 +50,7 @@ import picocli.CommandLine.Command;
       LoadsCommand.class,
       RetractCommand.class,
       EraseCommand.class,
+      ExpireCommand.class,
       PurgeCommand.class,
       UpCommand.class,
       DownCommand.class,

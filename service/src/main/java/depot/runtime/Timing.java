@@ -262,6 +262,9 @@ public final class Timing {
 
     /// A scheduled plan is requested at most this long after it is due.
     public static final Duration SCHEDULE_CHECK_DELAY = Duration.ofSeconds(1);
+
+    /// Between two looks at whether a month has outlived the retention period.
+    public static final Duration RETENTION_CHECK_DELAY = Duration.ofSeconds(20);
   }
 
   /// Publishing plans, and repairing their copies.

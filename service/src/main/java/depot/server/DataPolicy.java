@@ -7,13 +7,18 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
-/// Which drops a node takes, and how long plans are kept. Every node should have the same.
+/// Which drops a node takes, and how long plans and drops are kept. Every node should have the
+/// same.
 ///
 /// @param allowedArea a batch with a drop outside these polygons is refused; none for no limit
 /// @param planRetention after this long a named plan is deleted; empty to keep it for ever
-public record DataPolicy(List<Polygon> allowedArea, Optional<Duration> planRetention) {
-  public static final DataPolicy NONE = new DataPolicy(List.of(), Optional.empty());
+/// @param dropRetentionMonths how many months of dated drops are kept before the current one
+public record DataPolicy(
+    List<Polygon> allowedArea, Optional<Duration> planRetention, OptionalInt dropRetentionMonths) {
+  public static final DataPolicy NONE =
+      new DataPolicy(List.of(), Optional.empty(), OptionalInt.empty());
 
   String allowedAreaDigest() {
     var encoded = new byte[PolygonCodec.size(allowedArea)];

@@ -21,6 +21,7 @@ import depot.cluster.rpc.RpcEndpoint;
 import depot.raft.Replica;
 import depot.raft.StateMachine;
 import depot.server.api.ApiDescription;
+import depot.server.api.ExpiryRoutes;
 import depot.server.api.LoadRoutes;
 import depot.server.api.PartitionRoutes;
 import depot.server.api.ProbeRoutes;
@@ -52,6 +53,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final PartitionRoutes partitionRoutes;
   private final LoadRoutes loadRoutes;
   private final RemovalRoutes removalRoutes;
+  private final ExpiryRoutes expiryRoutes;
   private final PlanningServices planning;
   private final RecordRoutes recordRoutes;
   private final JitWarmUp warmUp;
@@ -84,6 +86,9 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     loadRoutes = new LoadRoutes(topology, partitions, partitionRoutes, recordRoutes);
     LossCheck.serve(peers, partitions);
     policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(topology, retention));
+    policy
+        .dropRetentionMonths()
+        .ifPresent(months -> planning.expireOldDrops(topology, partitions, months));
     var purge =
         new NodePurge(
             topology,
@@ -94,6 +99,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             directory.resolve(NodeDirectory.GROUPS),
             directory.resolve(NodeDirectory.FOREIGN));
     removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes, purge);
+    expiryRoutes = new ExpiryRoutes(partitions, partitionRoutes, InstantSource.system());
     warmUp = new JitWarmUp(topology, partitions, planning);
   }
 
@@ -109,6 +115,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     loadRoutes.addTo(router);
     recordRoutes.addTo(router);
     removalRoutes.addTo(router);
+    expiryRoutes.addTo(router);
     planning.addTo(router, maxSeconds);
     ApiDescription.addTo(router);
   }

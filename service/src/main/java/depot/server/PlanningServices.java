@@ -19,6 +19,8 @@ import depot.cluster.jobs.PlanRequests;
 import depot.cluster.jobs.PlannerCapacity;
 import depot.cluster.jobs.RecentRequests;
 import depot.cluster.partition.PartitionAccess;
+import depot.cluster.partition.PartitionHost;
+import depot.cluster.purge.DropRetention;
 import depot.cluster.purge.NodePurge;
 import depot.cluster.rpc.Peers;
 import depot.cluster.tree.AggregationTree;
@@ -36,6 +38,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +66,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   private final ClusterCalendar calendar;
   private final PeriodicTask catalogWatch;
   private volatile Optional<PeriodicTask> planExpiry = Optional.empty();
+  private volatile Optional<PeriodicTask> dropExpiry = Optional.empty();
   private volatile Optional<PeriodicTask> nightlyTask = Optional.empty();
   private volatile Optional<Thread> nameReservation = Optional.empty();
   private @Nullable PlanJobServer jobServer;
@@ -284,6 +289,23 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
                 }));
   }
 
+  /// Starts to expire the dated drops that are older than so many months before the current one.
+  void expireOldDrops(Topology topology, PartitionHost partitions, int months) {
+    var retention = new DropRetention(months, tree::drops, partitions);
+    dropExpiry =
+        Optional.of(
+            PeriodicTask.withFixedDelay(
+                Threads.virtual("drop-expiry"),
+                Timing.Planning.RETENTION_CHECK_DELAY,
+                Timing.Planning.RETENTION_CHECK_DELAY,
+                () -> {
+                  if (isPlanningMember(topology)) {
+                    calendar.refreshIfDue();
+                    retention.expireIfDue(LocalDate.ofInstant(calendar.instant(), ZoneOffset.UTC));
+                  }
+                }));
+  }
+
   private static boolean isPlanningMember(Topology topology) {
     return topology.self().has(NodeRole.PLANNER)
         && topology.map().members().stream().map(Member::id).anyMatch(topology.self().id()::equals);
@@ -300,6 +322,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
       jobServer.close();
     }
     planExpiry.ifPresent(PeriodicTask::closeNow);
+    dropExpiry.ifPresent(PeriodicTask::closeNow);
     nightlyTask.ifPresent(PeriodicTask::closeNow);
     nameReservation.ifPresent(Thread::interrupt);
     treeKeepAlive.close();

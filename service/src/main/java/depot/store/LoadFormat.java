@@ -4,18 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.load.LoadPeriod;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 
 /// The bytes of loads, in checkpoints, log entries and their answers. Big-endian:
 ///
 /// ```
 /// loads    = count:4 (partition:4 manifest state:1 savedRows:8 count:1 (sender:text rows:8)*)*
-/// manifest = id:text rows:8 batchRows:4 sha256:32 restore:1
+/// manifest = id:text rows:8 batchRows:4 sha256:32 (restore + 2·hasPeriod):1 period?
+/// period   = first:4 last:4
 /// state    = 'O' (open) | 'C' (complete) | 'R' (retracted) | 'P' (retracted in part)
 /// text     = length:2 UTF-8
 /// ```
@@ -23,6 +26,8 @@ import java.util.List;
 /// Readers throw [IllegalArgumentException] or [java.nio.BufferUnderflowException] at other bytes.
 public final class LoadFormat {
   private static final int SHA256_BYTES = 32;
+  private static final int RESTORE = 1;
+  private static final int HAS_PERIOD = 2;
 
   private LoadFormat() {}
 
@@ -69,13 +74,18 @@ public final class LoadFormat {
   }
 
   public static byte[] encode(LoadManifest manifest) {
-    return ByteBuffer.allocate(size(manifest))
+    var bytes = ByteBuffer.allocate(size(manifest));
+    bytes
         .put(encode(manifest.id()))
         .putLong(manifest.rows())
         .putInt(manifest.batchRows())
         .put(HexFormat.of().parseHex(manifest.sha256()))
-        .put((byte) (manifest.restore() ? 1 : 0))
-        .array();
+        .put(
+            (byte)
+                ((manifest.restore() ? RESTORE : 0)
+                    | (manifest.period().isPresent() ? HAS_PERIOD : 0)));
+    manifest.period().ifPresent(period -> bytes.putInt(period.first()).putInt(period.last()));
+    return bytes.array();
   }
 
   public static LoadManifest readManifest(ByteBuffer bytes) {
@@ -84,8 +94,16 @@ public final class LoadFormat {
     int batchRows = bytes.getInt();
     var sha256 = new byte[SHA256_BYTES];
     bytes.get(sha256);
+    byte flags = bytes.get();
     return new LoadManifest(
-        id, rows, batchRows, HexFormat.of().formatHex(sha256), bytes.get() != 0);
+        id,
+        rows,
+        batchRows,
+        HexFormat.of().formatHex(sha256),
+        (flags & RESTORE) != 0,
+        (flags & HAS_PERIOD) == 0
+            ? Optional.empty()
+            : Optional.of(new LoadPeriod(bytes.getInt(), bytes.getInt())));
   }
 
   public static byte[] encode(String text) {
@@ -111,6 +129,11 @@ public final class LoadFormat {
   }
 
   private static int size(LoadManifest manifest) {
-    return encode(manifest.id()).length + Long.BYTES + Integer.BYTES + SHA256_BYTES + 1;
+    return encode(manifest.id()).length
+        + Long.BYTES
+        + Integer.BYTES
+        + SHA256_BYTES
+        + 1
+        + (manifest.period().isPresent() ? 2 * Integer.BYTES : 0);
   }
 }

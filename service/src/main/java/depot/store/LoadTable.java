@@ -1,8 +1,11 @@
 package depot.store;
 
+import depot.geometry.Days;
+import depot.geometry.Drops;
 import depot.load.Load;
 import depot.load.Load.State;
 import depot.load.LoadManifest;
+import depot.load.LoadPeriod;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -86,6 +89,16 @@ final class LoadTable {
               .formatted(
                   known.id(), partition, known.manifest().rows(), known.manifest().sha256()));
     }
+    if (known != null
+        && manifest.period().isPresent()
+        && !manifest.period().equals(known.manifest().period())) {
+      throw new RefusedException(
+          "load '%s' of partition %s was opened with the period %s, which cannot change"
+              .formatted(
+                  known.id(),
+                  partition,
+                  known.manifest().period().map(LoadPeriod::toString).orElse("left out")));
+    }
     if (known != null && (known.isOpen() || known.hasAllRows())) {
       return known;
     }
@@ -96,6 +109,7 @@ final class LoadTable {
           "partition %s has other drops or loads; restore into a new cluster".formatted(partition));
     }
     requireNoRestore();
+    requireNoOverlap(known == null ? manifest : known.manifest());
     if (open.size() >= MAX_OPEN_LOADS) {
       throw new RefusedException(
           "partition %s has %s open loads; finish or close some first"
@@ -110,6 +124,29 @@ final class LoadTable {
         known == null
             ? new Load(partition, manifest, State.OPEN, 0, new LinkedHashMap<>())
             : inState(known, State.OPEN));
+  }
+
+  private void requireNoOverlap(LoadManifest manifest) {
+    if (manifest.period().isPresent()) {
+      for (Load other : all.values()) {
+        other
+            .overlapWith(manifest)
+            .ifPresent(reason -> {
+              throw new RefusedException(reason);
+            });
+      }
+    }
+  }
+
+  void requireInPeriod(String id, Drops drops) {
+    Optional<LoadPeriod> period = require(id).manifest().period();
+    for (int row = 0; period.isPresent() && row < drops.size(); row++) {
+      if (!period.get().allows(drops.day(row))) {
+        throw new RefusedException(
+            "the date %s is outside %s, the period of load '%s', so the batch was not saved"
+                .formatted(Days.text(drops.day(row)), period.get(), id));
+      }
+    }
   }
 
   Load close(String id, EntryRules rules) {

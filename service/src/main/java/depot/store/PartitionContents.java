@@ -2,11 +2,13 @@ package depot.store;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Weights;
 import depot.index.DamagedSegmentException;
+import depot.index.DatedSegments;
 import depot.index.Segment;
 import depot.load.Load;
 import depot.load.LoadManifest;
@@ -22,6 +24,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// The batches of one partition, wherever they are: runs, the memtable, and the parts of incomplete
@@ -52,6 +55,9 @@ final class PartitionContents {
   private Memtable memtable;
   private long digest;
 
+  /// The month before which dated drops have expired, or [Days#NONE].
+  int expiredBefore;
+
   /// The latest removal that a purge has had to wait for.
   private long purging;
 
@@ -76,6 +82,7 @@ final class PartitionContents {
     this.digest = manifest.digest();
     try {
       openCheckpoint(manifest, checkpoint);
+      expiredBefore = runs.live().stream().mapToInt(Expiry::latestIn).max().orElse(Days.NONE);
       if (loads.anyRestore()) {
         limitPendingRetractions();
       }
@@ -126,6 +133,7 @@ final class PartitionContents {
       return earlier.get().answer(batch);
     }
     loads.admit(inLoad);
+    inLoad.ifPresent(position -> loads.requireInPeriod(position.loadId(), drops));
     SaveResult result = part.count() == 1 ? append(batch, drops) : savePart(part, drops);
     if (result instanceof SaveResult.Saved) {
       inLoad.ifPresent(loads::count);
@@ -178,6 +186,7 @@ final class PartitionContents {
     Digest hash = Digest.of(List.of(RESTORE_ID_PREFIX, BackupReceipt.encode(page)));
     var own = new BatchReceipt(new BatchKey(hash, hash), version, 0);
     receipts.put(own.id(), own);
+    expiredBefore = Math.max(expiredBefore, Expiry.latestAmong(receipts.values().stream()));
     memtable.add(Drops.of(Points.of(space)), List.copyOf(receipts.values()));
     digest += own.shareOfDigest();
     flush();
@@ -334,7 +343,18 @@ final class PartitionContents {
     }
   }
 
+  /// @param months those of a new batch's drops
+  private void requireUnexpired(IntStream months) {
+    if (expiredBefore != Days.NONE
+        && months.anyMatch(month -> month != Days.NONE && month < expiredBefore)) {
+      throw new RefusedException(
+          "the drops of partition %s before %s have expired, and this batch has such dates, so it was not saved. Leave those rows out"
+              .formatted(partition, Days.yearMonth(expiredBefore)));
+    }
+  }
+
   private SaveResult append(BatchKey batch, Drops drops) throws IOException {
+    requireUnexpired(IntStream.range(0, drops.size()).map(row -> Days.monthOf(drops.day(row))));
     requireRoomFor(drops.weight());
     var receipt = new BatchReceipt(batch, version() + 1, drops.size());
     append(receipt, drops);
@@ -359,6 +379,8 @@ final class PartitionContents {
     if (parts.isEmpty()) {
       return new SaveResult.Incomplete();
     }
+    requireUnexpired(
+        DatedSegments.dropsByMonth(parts.get()).keySet().stream().mapToInt(month -> month));
     requireRoomFor(
         parts.get().stream()
             .mapToLong(Segment::weight)
@@ -417,7 +439,7 @@ final class PartitionContents {
       SortedRun run = runs.live().get(index);
       List<SortedRun> older = runs.live().subList(0, index);
       Optional<Removal> pending = removals.pendingIn(run);
-      if (pending.isEmpty()) {
+      if (pending.isEmpty() || removals.isExpiry(run)) {
         continue;
       }
       if (pending.get().erased().isEmpty()) {

@@ -6,6 +6,7 @@ import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import depot.index.DatedSegments;
 import depot.index.Segment;
 import depot.load.Load;
 import depot.load.LoadManifest;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 /// whatever came after it.
 ///
 /// A [Removal] is recorded at once, and applied by a merge. No reader ever sees a pending one: a
-/// version can be read only after [#applyRemovals].
+/// version can be read only after [#applyRemovals], or without the months of a pending [Expiry].
 ///
 /// Safe for any number of threads. Whatever reads a file may throw [DamagedSegmentException].
 public final class PartitionStore implements AutoCloseable {
@@ -153,6 +154,19 @@ public final class PartitionStore implements AutoCloseable {
     return erase(id, polygons, dryRun, EntryRules.STRICT);
   }
 
+  /// Removes the dated drops before a [month][Days#monthOf], and refuses any such from now on.
+  ///
+  /// @throws RefusedException if a restore is under way
+  public synchronized RemovalResult expire(int before, boolean dryRun) throws IOException {
+    requireOpen();
+    return noted(remover.expire(before, dryRun));
+  }
+
+  /// The month of the latest expiry, or [Days#NONE].
+  public synchronized int expiredBefore() {
+    return contents.expiredBefore;
+  }
+
   /// Counts what an erasure would take from the current version, without holding batches up.
   ///
   /// @throws RefusedException as [#erase] does, and if counting is too much work for a log entry
@@ -204,7 +218,7 @@ public final class PartitionStore implements AutoCloseable {
   }
 
   private RemovalResult noted(RemovalResult result) {
-    removalWaits |= contents.removals.anyPendingIn(contents.runs.live());
+    removalWaits |= contents.removals.blocksReading(contents.runs.live());
     notifyAll();
     return result;
   }
@@ -238,7 +252,7 @@ public final class PartitionStore implements AutoCloseable {
       return false;
     }
     RunSet.Cover cover = contents.runs.cover(version);
-    return isWhole(cover, version) && contents.removals.anyPendingIn(cover.whole());
+    return isWhole(cover, version) && contents.removals.blocksReading(cover.whole());
   }
 
   @SuppressWarnings("WaitNotInLoop") // The caller's loop yields without the lock.
@@ -524,6 +538,7 @@ public final class PartitionStore implements AutoCloseable {
     RunSet.Cover cover;
     Supplier<Drops> rest;
     long lastRemoval;
+    int expiredBefore;
     synchronized (this) {
       if (closed || version < 0 || version > contents.version()) {
         return Optional.empty();
@@ -533,7 +548,7 @@ public final class PartitionStore implements AutoCloseable {
         return Optional.empty();
       }
       contents.pins.use(version, cover.reach(), clock.millis());
-      if (contents.removals.anyPendingIn(cover.whole())) {
+      if (contents.removals.blocksReading(cover.whole())) {
         return Optional.empty();
       }
       rest =
@@ -541,6 +556,7 @@ public final class PartitionStore implements AutoCloseable {
               ? () -> cover.partly().get().arrivalsUpTo(version)
               : contents.memtableUpTo(Math.max(version, contents.runs.lastVersion()));
       lastRemoval = contents.removals.latestUpTo(version);
+      expiredBefore = contents.removals.pendingExpiry(cover.whole());
       cover.runs().forEach(SortedRun::retain);
     }
     try {
@@ -555,7 +571,8 @@ public final class PartitionStore implements AutoCloseable {
       }
       return Optional.of(
           new SnapshotHandle(
-              new PartitionSnapshot(partition, version, layers, digests::digestAt, lastRemoval),
+              new PartitionSnapshot(partition, version, layers, digests::digestAt, lastRemoval)
+                  .splitSegments(run -> DatedSegments.withoutMonthsBefore(run, expiredBefore)),
               cover.runs()));
     } catch (RuntimeException | InternalError failure) {
       cover.runs().forEach(SortedRun::release);
@@ -596,7 +613,7 @@ public final class PartitionStore implements AutoCloseable {
       return false;
     }
     // Plans may be waiting for a removal, so it is not throttled.
-    boolean applies = !merge.get().removals().isEmpty();
+    boolean applies = merge.get().isUrgent();
     return run(
         merge.get(),
         () -> {

@@ -8,15 +8,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 
-/// A version that took drops away: the *retraction* of a batch, or the *erasure* of an area.
+/// A version that took drops away: the *retraction* of a batch, the *erasure* of an area, or an
+/// [Expiry].
 ///
 /// It has a [SortedRun] of its own, which is *pending* until a [RunMerge] joins it with every run
-/// that it takes drops from. A retraction's run holds the drops to subtract; an erasure's is empty.
+/// that it takes drops from. A retraction's run holds the drops to subtract; any other's is empty.
 ///
 /// @param since it takes no drop of the versions up to this one
 /// @param drops how many it took
-/// @param erased the polygons of an erasure; none for a retraction. Once it is applied, those that
-///   a later erasure repeats may be left out
+/// @param erased the polygons of an erasure; otherwise none. Once it is applied, those that a later
+///   erasure repeats may be left out
 record Removal(long version, long since, long drops, List<Polygon> erased) {
   /// An erasure goes to every partition, and may be repeated every night. Equal polygons are
   /// therefore one object in a process.

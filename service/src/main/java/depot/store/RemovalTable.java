@@ -3,10 +3,12 @@ package depot.store;
 import static java.util.stream.Collectors.toSet;
 
 import depot.audit.DropLookup;
+import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import depot.index.DatedSegments;
 import depot.index.Segment;
 import depot.spatial.Area;
 import java.util.ArrayList;
@@ -22,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -157,21 +160,43 @@ final class RemovalTable {
         drops.space(), List.of(drops.clippedTo(new Area(drops.space(), List.of(), polygons))));
   }
 
-  /// For each of some consecutive runs, its drops in an area, less those that a pending erasure in
-  /// a later one covers. Each distinct polygon is indexed once.
-  List<Segment> clipped(List<SortedRun> runs, Area area) {
+  /// For each of some consecutive runs, its drops in an area, less those that a pending erasure or
+  /// expiry in a later one takes. Each distinct polygon is indexed once.
+  List<List<Segment>> clipped(List<SortedRun> runs, Area area) {
     return clipped(runs, area, () -> {});
   }
 
-  List<Segment> clipped(List<SortedRun> runs, Area area, Runnable yieldPoint) {
-    var clipped = new ArrayList<Segment>();
+  List<List<Segment>> clipped(List<SortedRun> runs, Area area, Runnable yieldPoint) {
+    var clipped = new ArrayList<List<Segment>>();
+    int expiredBefore = pendingExpiry(runs);
     var excluded = new HashSet<Polygon>();
     Area left = area;
     for (SortedRun run : runs.reversed()) {
-      clipped.add(run.segment().withYieldPoint(yieldPoint).clippedTo(left));
+      clipped.add(
+          DatedSegments.withoutMonthsBefore(
+              run.segment().withYieldPoint(yieldPoint).clippedTo(left), expiredBefore));
       left = left.without(erasedBy(run).stream().filter(excluded::add).toList());
     }
     return clipped.reversed();
+  }
+
+  /// The latest month that a pending expiry among some runs names, or [Days#NONE]. No run after it
+  /// has a drop before that month.
+  int pendingExpiry(List<SortedRun> runs) {
+    return runs.stream()
+        .filter(run -> pendingIn(run).isPresent())
+        .mapToInt(Expiry::latestIn)
+        .max()
+        .orElse(Days.NONE);
+  }
+
+  boolean isExpiry(SortedRun run) {
+    return pendingExpiry(List.of(run)) != Days.NONE;
+  }
+
+  /// Whether some runs must be merged before they are read. A reader can pass over expired months.
+  boolean blocksReading(List<SortedRun> runs) {
+    return runs.stream().anyMatch(run -> pendingIn(run).isPresent() && !isExpiry(run));
   }
 
   private List<Polygon> erasedBy(SortedRun run) {
@@ -219,9 +244,10 @@ final class RemovalTable {
 
   /// The thousandths that runs from version 0 on add, less those that they remove.
   long netWeight(List<SortedRun> runs, Space space) {
-    List<Segment> left = clipped(runs, new Area(space, List.of(), List.of()));
+    List<List<Segment>> left = clipped(runs, new Area(space, List.of(), List.of()));
     return IntStream.range(0, runs.size())
-        .mapToLong(run -> signOf(runs.get(run)) * left.get(run).weight())
+        .mapToLong(
+            run -> signOf(runs.get(run)) * left.get(run).stream().mapToLong(Segment::weight).sum())
         .sum();
   }
 
@@ -274,11 +300,29 @@ final class RemovalTable {
   /// What an erasure would take from the live runs, if anything. It reads only the leaves that an
   /// edge of a polygon passes through.
   Optional<Removal> erasureOf(Area area, List<SortedRun> live) {
-    List<Segment> inArea = clipped(live, area);
+    return removalOf(area, Segment::drops, live);
+  }
+
+  /// The same for the expiry of the months before one.
+  Optional<Removal> expiryOf(Space space, int before, List<SortedRun> live) {
+    return removalOf(
+        new Area(space, List.of(), List.of()),
+        part ->
+            part.drops()
+                - DatedSegments.withoutMonthsBefore(part, before).stream()
+                    .mapToLong(Segment::drops)
+                    .sum(),
+        live);
+  }
+
+  /// @param taken how many it takes of some drops in the area
+  private Optional<Removal> removalOf(
+      Area area, ToLongFunction<Segment> taken, List<SortedRun> live) {
+    List<List<Segment>> inArea = clipped(live, area);
     long drops = 0;
     long since = 0;
     for (int run = live.size() - 1; run >= 0; run--) {
-      long count = inArea.get(run).drops();
+      long count = inArea.get(run).stream().mapToLong(taken).sum();
       drops += pendingIn(live.get(run)).isPresent() ? -count : count;
       since = count > 0 ? live.get(run).range().from() : since;
     }

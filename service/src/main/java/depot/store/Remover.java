@@ -3,6 +3,7 @@ package depot.store;
 import depot.geometry.Drops;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import depot.index.DatedSegments;
 import depot.index.Segment;
 import depot.load.Load;
 import depot.query.PolygonCodec;
@@ -15,8 +16,9 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
-/// Applies retractions and erasures to a partition. Each costs about what saving a batch does: the
-/// older runs are rewritten later, outside the log. Not thread-safe; [PartitionStore] guards it.
+/// Applies retractions, erasures and expiries to a partition. Each costs about what saving a batch
+/// does: the older runs are rewritten later, outside the log. Not thread-safe; [PartitionStore]
+/// guards it.
 ///
 /// A removal has a [BatchReceipt], as a batch has, so it happens once, has a share of the digest,
 /// and is remembered by backups.
@@ -86,6 +88,26 @@ final class Remover {
     return append(erasureKey(id, polygons), erasure, List.of());
   }
 
+  /// Takes the dated drops before a month, and refuses any such from now on.
+  RemovalResult expire(int before, boolean dryRun) throws IOException {
+    contents.loads.requireNoRestore();
+    BatchKey key = Expiry.key(before);
+    if (before <= contents.expiredBefore) {
+      return contents
+          .find(key.id())
+          .map(earlier -> repeat(earlier, key, dryRun))
+          .orElse(new RemovalResult.Removed(contents.version(), 0, true));
+    }
+    contents.flush();
+    Optional<Removal> expiry = contents.removals.expiryOf(space, before, contents.runs.live());
+    if (dryRun) {
+      return new RemovalResult.Removed(contents.version(), dropsOf(expiry), false);
+    }
+    beginRecording();
+    contents.expiredBefore = before;
+    return append(key, expiry, List.of());
+  }
+
   /// From now on the partition keeps its [UnpurgedPlaces]. The rows of any earlier retraction are
   /// not known.
   void beginRecording() {
@@ -124,8 +146,8 @@ final class Remover {
     return new BatchKey(derive(ERASURE_PREFIX, id), Digest.of(List.of(ERASURE_PREFIX, encoded)));
   }
 
-  /// A drop of the batch is still here unless an erasure since then has covered its place. Whatever
-  /// is at such a place now came later, and is another batch's.
+  /// A drop of the batch is still here unless it has expired, or an erasure since then has covered
+  /// its place. Whatever is at such a place now came later, and is another batch's.
   private RemovalResult retractSaved(
       BatchReceipt saved, BatchPart part, Drops drops, boolean dryRun, EntryRules rules)
       throws IOException {
@@ -143,8 +165,12 @@ final class Remover {
     if (parts.isEmpty()) {
       return new RemovalResult.Incomplete();
     }
+    List<Segment> unexpired =
+        parts.get().stream()
+            .flatMap(one -> DatedSegments.withoutMonthsBefore(one, contents.expiredBefore).stream())
+            .toList();
     Segment notErased =
-        contents.removals.notErasedAfter(saved.version(), Segment.of(space, parts.get()));
+        contents.removals.notErasedAfter(saved.version(), Segment.of(space, unexpired));
     if (saved.restored() && history.wasErasedBeforeBackup()) {
       notErased = history.leftSince(history.timeOf(saved).orElseThrow(), notErased);
     }

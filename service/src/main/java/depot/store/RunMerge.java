@@ -58,6 +58,11 @@ record RunMerge(List<SortedRun> inputs, List<Removal> removals) {
     return new RunMerge(inputs.subList(0, kept), removals);
   }
 
+  /// Whether readers may be waiting for it.
+  boolean isUrgent() {
+    return new RemovalTable(removals).blocksReading(inputs);
+  }
+
   /// @param progress is run before each small piece of work, if the merge applies removals
   SortedRun writeInto(Path directory, BooleanSupplier abandoned, Runnable progress)
       throws IOException {
@@ -96,9 +101,10 @@ record RunMerge(List<SortedRun> inputs, List<Removal> removals) {
     var table = new RemovalTable(removals);
     var added = new ArrayList<Segment>();
     var retracted = new ArrayList<Segment>();
-    List<Segment> left = table.clipped(inputs, new Area(space, List.of(), List.of()), progress);
+    List<List<Segment>> left =
+        table.clipped(inputs, new Area(space, List.of(), List.of()), progress);
     for (int run = 0; run < inputs.size(); run++) {
-      (table.pendingIn(inputs.get(run)).isPresent() ? retracted : added).add(left.get(run));
+      (table.pendingIn(inputs.get(run)).isPresent() ? retracted : added).addAll(left.get(run));
     }
     Segment.difference(space, added, retracted, writer);
     return table.netDrops(inputs);

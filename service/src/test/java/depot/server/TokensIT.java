@@ -65,6 +65,7 @@ class TokensIT {
       POST /v1/partitions/0/batches/b/retract admin
       POST /v1/partitions/0/loads/l/batches/0/retract admin
       PUT /v1/partitions/0/erasures/e admin
+      PUT /v1/partitions/0/expiries/2020-01 admin
       POST /v1/admin/partitions/0/purge admin
       POST /v1/admin/nodes/n/purge admin
       POST /v1/admin/nodes/n/drain admin

@@ -22,7 +22,7 @@ public final class PipeSpool implements AutoCloseable {
         file.setValue(file.getValue().copiedTo(own(directory.resolve("pipe"))));
       }
     }
-    return new DropFiles(kept, files.columns(), files.inOrder(), files.keepText());
+    return new DropFiles(kept, files.columns(), files.inOrder(), files.keepText(), files.joined());
   }
 
   @Override

@@ -11,8 +11,10 @@ import depot.formats.BadInputException;
 import depot.geometry.Drops;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.load.LoadPeriod;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -33,6 +35,9 @@ import java.util.stream.Collectors;
 
 /// The loads that some files hold. The files are read once for their manifests, and again for each
 /// use of their rows.
+///
+/// Files that state a period and share a partition are the parts of one export. They count as one
+/// file, under the name of the first.
 final class FileLoads {
   /// One file's rows in one partition.
   record FilePart(DropFile file, int partition) {}
@@ -45,7 +50,11 @@ final class FileLoads {
 
   private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
-  private final DropFiles files;
+  private DropFiles files;
+
+  /// The position of each part of an export; empty if the files are no such parts.
+  private final Map<DropFile, Integer> positions = new HashMap<>();
+
   private final LiteralLoads earlier;
   private final FileOptions reading;
   private final Function<DropFiles.Chunk, SortedMap<Integer, Drops>> router;
@@ -74,14 +83,75 @@ final class FileLoads {
     this.givenId = earlier.givenId();
     this.terminal = terminal;
     scanAsSaved();
+    if (period().isPresent()
+        && distinct.stream().map(FilePart::partition).distinct().count() < distinct.size()) {
+      scanAsOne();
+    }
     reading.report(terminal);
+  }
+
+  private Optional<LoadPeriod> period() {
+    return files.columns().dates().period();
+  }
+
+  private void scanAsOne() throws IOException {
+    var byRows = new HashMap<Map<Integer, LoadManifest>, DropFile>();
+    manifestsByFile()
+        .forEach((file, rows) -> {
+          DropFile same = byRows.put(rows, file);
+          if (same != null) {
+            throw new IllegalArgumentException(
+                "%s has the same rows as %s, and as parts of one load both would count; leave one out"
+                    .formatted(file, same));
+          }
+        });
+    for (FilePart part : givenId.isPresent() ? List.<FilePart>of() : firstPartOfEachFile()) {
+      if (earlier
+          .client()
+          .find(part.partition(), manifestOf(part).id())
+          .filter(load -> load.isOpen() || load.savedRows() > 0)
+          .isPresent()) {
+        throw new IOException(
+            "%s is a load of its own already, so as a part of another it would count twice; nothing was changed. Retract it first, without --period"
+                .formatted(part.file()));
+      }
+    }
+    terminal.note(
+        "The %s files are the parts of one load, and count as one file".formatted(all().size()));
+    files = files.asOne();
+    files.byPartition().forEach((position, file) -> positions.put(file, position));
+    scan();
+  }
+
+  private Collection<FilePart> firstPartOfEachFile() {
+    return distinct.stream()
+        .collect(Collectors.toMap(FilePart::file, part -> part, (first, _) -> first))
+        .values();
+  }
+
+  private DropFile fileOf(DropFiles.Chunk chunk) {
+    return files.joined() ? files.byPartition().firstEntry().getValue() : chunk.file();
+  }
+
+  private long numberOf(DropFiles.Chunk chunk) {
+    return (long) positions.getOrDefault(chunk.file(), 0) << Integer.SIZE | chunk.number();
+  }
+
+  /// The earliest date among a part's rows.
+  Optional<LocalDate> firstDateOf(FilePart part) {
+    return Objects.requireNonNull(scans.get(part.file())).firstDate(part.partition());
+  }
+
+  private Map<DropFile, Map<Integer, LoadManifest>> manifestsByFile() {
+    var all = new HashMap<DropFile, Map<Integer, LoadManifest>>();
+    manifests.forEach((part, manifest) ->
+        all.computeIfAbsent(part.file(), _ -> new TreeMap<>()).put(part.partition(), manifest));
+    return all;
   }
 
   /// Those whose loads have been opened, by this run or by an earlier one.
   Set<DropFile> saved(Collection<DropFile> among, LoadClient client) throws IOException {
-    var byFile = new HashMap<DropFile, Map<Integer, LoadManifest>>();
-    manifests.forEach((part, manifest) ->
-        byFile.computeIfAbsent(part.file(), _ -> new TreeMap<>()).put(part.partition(), manifest));
+    Map<DropFile, Map<Integer, LoadManifest>> byFile = manifestsByFile();
     var saved = new HashSet<DropFile>();
     for (DropFile file : among) {
       if (LiteralLoads.isSaved(byFile.getOrDefault(file, Map.of()), client)) {
@@ -92,7 +162,7 @@ final class FileLoads {
   }
 
   Collection<DropFile> all() {
-    return files.byPartition().values();
+    return (files.joined() ? files.byPartition().headMap(1) : files.byPartition()).values();
   }
 
   /// Those that have no good row, and so no part.
@@ -149,20 +219,22 @@ final class FileLoads {
   /// Reads the files again, and passes each of these parts' rows to the sink in order.
   void readAgain(Set<FilePart> parts, PartSink sink) {
     var wanted = new TreeMap<>(files.byPartition());
-    wanted.values().retainAll(filesOf(parts));
+    if (!files.joined() || parts.isEmpty()) {
+      wanted.values().retainAll(filesOf(parts));
+    }
     if (wanted.isEmpty()) {
       return;
     }
     reading.readAgain(
-        new DropFiles(wanted, files.columns(), true),
+        new DropFiles(wanted, files.columns(), true, false, files.joined()),
         THREADS,
         chunk -> {
           SortedMap<Integer, Drops> byPartition = router.apply(chunk);
-          Objects.requireNonNull(scans.get(chunk.file()))
-              .requireUnchanged(chunk.number(), byPartition);
+          Objects.requireNonNull(scans.get(fileOf(chunk)))
+              .requireUnchanged(numberOf(chunk), byPartition);
           try {
             for (Map.Entry<Integer, Drops> rows : byPartition.entrySet()) {
-              var part = new FilePart(chunk.file(), rows.getKey());
+              var part = new FilePart(fileOf(chunk), rows.getKey());
               if (parts.contains(part)) {
                 sink.accept(part, rows.getValue());
               }
@@ -246,8 +318,8 @@ final class FileLoads {
         terminal,
         chunk -> {
           scans
-              .computeIfAbsent(chunk.file(), FileScan::new)
-              .add(chunk.number(), router.apply(chunk));
+              .computeIfAbsent(fileOf(chunk), FileScan::new)
+              .add(numberOf(chunk), router.apply(chunk));
           inspector.accept(chunk);
         });
 
@@ -255,17 +327,19 @@ final class FileLoads {
     for (DropFile file : files.byPartition().values()) {
       Map<Integer, LoadManifest> ofFile =
           Optional.ofNullable(scans.get(file))
-              .map(it -> it.finish(givenId))
+              .map(it -> it.finish(givenId, period()))
               .orElseGet(TreeMap::new);
       ofFile.forEach((partition, manifest) -> {
         var part = new FilePart(file, partition);
         manifests.put(part, manifest);
         FilePart first = byLoad.putIfAbsent(new LoadKey(partition, manifest.id()), part);
-        if (first == null) {
+        if (first == null
+            || (period().isPresent()
+                && (givenId.isPresent() || !manifestOf(first).hasSameRowsAs(manifest)))) {
           distinct.add(part);
         } else if (givenId.isPresent()) {
           throw new IllegalArgumentException(
-              "%s and %s both have rows for partition %s, and a load is one file's rows; ingest them one at a time, each with its own --load"
+              "%s and %s both have rows for partition %s, and a load is one file's rows; ingest them one at a time, each with its own --load, or state their --period if they are the parts of one export"
                   .formatted(first.file(), file, partition));
         } else if (!manifestOf(first).hasSameRowsAs(manifest)) {
           throw new IllegalArgumentException(

@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import depot.client.RowHasher;
 import depot.files.DropFile;
 import depot.formats.BadInputException;
+import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Weights;
 import depot.load.LoadManifest;
+import depot.load.LoadPeriod;
 import depot.store.Digest;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// What the first reading of a file finds: the count and hash of its rows in each partition. It
@@ -34,6 +38,7 @@ final class FileScan {
   private final Map<Long, Long> checksumByChunk = new HashMap<>();
   private final Map<Integer, Long> thousandthsByPartition = new HashMap<>();
 
+  private final Map<Integer, Integer> firstDayByPartition = new HashMap<>();
   private volatile boolean hasColumns;
 
   FileScan(DropFile file) {
@@ -53,7 +58,19 @@ final class FileScan {
                 .formatted(partition, Weights.MAX / Weights.UNIT));
       }
       hashers.computeIfAbsent(partition, _ -> new RowHasher()).add(rows);
+      if (rows.isDated()) {
+        IntStream.range(0, rows.size())
+            .map(rows::day)
+            .filter(day -> day != Days.NONE)
+            .min()
+            .ifPresent(day -> firstDayByPartition.merge(partition, day, Math::min));
+      }
     });
+  }
+
+  /// The earliest date of its rows in a partition.
+  Optional<LocalDate> firstDate(int partition) {
+    return Optional.ofNullable(firstDayByPartition.get(partition)).map(LocalDate::ofEpochDay);
   }
 
   boolean hasColumns() {
@@ -65,7 +82,7 @@ final class FileScan {
   /// @param givenId by default a hash of the whole file's rows, so that two files are not mistaken
   ///   for one load because they have the same few rows in some partition. It leaves weights and
   ///   dates out, so that a file which is sent again with them, or without, cannot count twice
-  SortedMap<Integer, LoadManifest> finish(Optional<String> givenId) {
+  SortedMap<Integer, LoadManifest> finish(Optional<String> givenId, Optional<LoadPeriod> period) {
     var hashes = new TreeMap<Integer, RowHasher.Hashes>();
     hashers.forEach((partition, hasher) -> hashes.put(partition, hasher.finishBoth()));
     String id = givenId.orElseGet(() -> defaultId(hashes));
@@ -75,7 +92,7 @@ final class FileScan {
       long wanted =
           Math.max(MAX_BUFFERED_ROWS / hashes.size(), Math.ceilDiv(rows, LoadManifest.MAX_BATCHES));
       int batchRows = Math.clamp(wanted, MIN_BATCH_ROWS, LoadManifest.MAX_BATCH_ROWS);
-      manifests.put(partition, new LoadManifest(id, rows, batchRows, hash.whole(), false));
+      manifests.put(partition, new LoadManifest(id, rows, batchRows, hash.whole(), false, period));
     });
     hashers.clear();
     return manifests;

@@ -10,13 +10,17 @@ import depot.client.RowHasher;
 import depot.files.DropFile;
 import depot.geometry.Drops;
 import depot.load.Load;
+import depot.load.LoadManifest;
 import java.io.IOException;
+import java.time.LocalDate;
+import java.time.YearMonth;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -91,9 +95,16 @@ final class Ingestion {
     ParallelTasks.forEach(
         parts,
         CALLS_AT_ONCE,
-        part ->
-            checks.put(
-                part, LoadCheck.of(part.file(), part.partition(), files.manifestOf(part), client)));
+        part -> {
+          LoadCheck check =
+              LoadCheck.of(part.file(), part.partition(), files.manifestOf(part), client);
+          checks.put(part, check);
+          if (check.sameId().isEmpty()) {
+            objectionToDates(part)
+                .ifPresent(
+                    reason -> refusals.putIfAbsent(part.file(), part.file() + ": " + reason));
+          }
+        });
     Map<FilePart, Load> prefixes = findPrefixes(checks, files::readAsBefore);
     prefixes.putAll(findPrefixes(checks, (wanted, sink) -> files.readAgain(wanted, sink::accept)));
     Set<DropFile> unfinished =
@@ -119,6 +130,24 @@ final class Ingestion {
             terminal.warn(
                 "load '%s' of partition %s is unfinished, with %s saved; see 'depot loads'"
                     .formatted(load.id(), load.partition(), PlanSummaryText.progress(load))));
+  }
+
+  /// The partition would refuse these too, but by then the file's other loads might be open.
+  private Optional<String> objectionToDates(FilePart part) throws IOException {
+    Optional<LocalDate> first = files.firstDateOf(part);
+    Optional<YearMonth> expired =
+        first.isEmpty() ? Optional.empty() : client.expiredBefore(part.partition());
+    if (expired.isPresent() && first.orElseThrow().isBefore(expired.get().atDay(1))) {
+      return Optional.of(
+          "it has a row of %s, and the drops of partition %s before %s have expired. Leave those rows out"
+              .formatted(first.get(), part.partition(), expired.get()));
+    }
+    LoadManifest manifest = files.manifestOf(part);
+    return manifest.period().isEmpty()
+        ? Optional.empty()
+        : client.listAll(OptionalInt.of(part.partition())).stream()
+            .flatMap(load -> load.overlapWith(manifest).stream())
+            .findFirst();
   }
 
   private void warnOfCopy(DropFile file, List<LoadCheck> checks) {

@@ -35,7 +35,8 @@ record LiteralLoads(
     var saved = new HashSet<DropFile>();
     for (DropFile file : candidates) {
       var scan = new FileScan(file);
-      if (read(file, threads, scan::add) && isSaved(scan.finish(givenId), client)) {
+      if (read(file, threads, scan::add)
+          && isSaved(scan.finish(givenId, Optional.empty()), client)) {
         saved.add(file);
       }
     }

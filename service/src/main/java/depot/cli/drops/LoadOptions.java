@@ -9,10 +9,12 @@ import depot.client.PartitionClient;
 import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.formats.BadInputException;
+import depot.formats.DateSource;
 import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.load.LoadPeriod;
 import depot.spatial.Area;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,6 +62,13 @@ final class LoadOptions {
           "The id of each file's load in its partition, such as the day that the files cover (default: a hash of the file's rows).")
   private @Nullable String loadId;
 
+  @Option(
+      names = "--period",
+      paramLabel = "DAY..DAY",
+      description =
+          "The days that the files cover. A row outside them is bad, and another load that states any of them is refused. Files that share a partition are then the parts of one load.")
+  private @Nullable String period;
+
   @Mixin private FileOptions reading;
 
   /// Checks the options, before any call to a cluster.
@@ -75,7 +84,9 @@ final class LoadOptions {
     if (givenId.isEmpty()) {
       given.byPartition().values().forEach(LoadOptions::requireNotFromBackup);
     }
-    return given;
+    DateSource dates =
+        given.columns().dates().within(Optional.ofNullable(period).map(LoadPeriod::parse));
+    return new DropFiles(given.byPartition(), given.columns().withDates(dates));
   }
 
   /// Reads every file once.
@@ -110,7 +121,7 @@ final class LoadOptions {
                     area -> strays.computeIfAbsent(chunk.file(), _ -> stray(chunk, area))),
             terminal);
 
-    if (loads.hasColumns()) {
+    if (loads.hasColumns() || period != null) {
       new PartitionClient(connection).requireColumns();
     }
     for (FileLoads.FilePart part : loads.distinct()) {

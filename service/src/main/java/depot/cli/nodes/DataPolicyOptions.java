@@ -9,12 +9,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /// The options of a node that make its [DataPolicy].
 final class DataPolicyOptions {
   private static final int MAX_RETENTION_DAYS = 36_500;
+  private static final int MAX_RETENTION_MONTHS = 1_200;
 
   @Option(
       names = "--allowed-area",
@@ -30,7 +32,20 @@ final class DataPolicyOptions {
           "Deletes named plans this long after they were published (default: never). Give it to every planner.")
   private @Nullable Double retentionDays;
 
+  @Option(
+      names = "--drop-retention-months",
+      paramLabel = "MONTHS",
+      description =
+          "Expires dated drops once so many whole months have followed theirs (default: never). Give it to every planner.")
+  private @Nullable Integer retentionMonths;
+
   DataPolicy read(Space space) {
+    if (retentionMonths != null
+        && (retentionMonths < 1 || retentionMonths > MAX_RETENTION_MONTHS)) {
+      throw new IllegalArgumentException(
+          "--drop-retention-months must be from 1 to %s, not %s"
+              .formatted(MAX_RETENTION_MONTHS, retentionMonths));
+    }
     List<Polygon> polygons =
         allowedArea == null
             ? List.of()
@@ -44,6 +59,7 @@ final class DataPolicyOptions {
     return new DataPolicy(
         polygons,
         Optional.ofNullable(retentionDays)
-            .map(days -> Duration.ofMillis((long) (days * Duration.ofDays(1).toMillis()))));
+            .map(days -> Duration.ofMillis((long) (days * Duration.ofDays(1).toMillis()))),
+        retentionMonths == null ? OptionalInt.empty() : OptionalInt.of(retentionMonths));
   }
 }

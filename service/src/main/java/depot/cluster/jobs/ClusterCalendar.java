@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /// otherwise use up the request of a night to come, and one that is behind would let a night pass.
 /// Of two middle clocks the earlier counts, since a late plan is made up and an early one is not.
 ///
-/// Between readings it runs on this node's monotonic clock. One thread calls [#refreshIfDue].
+/// Between readings it runs on this node's monotonic clock. Its users call [#refreshIfDue].
 public final class ClusterCalendar implements InstantSource {
   private static final RpcMethod<RpcMethod.Empty, Reply> READ =
       RpcMethod.of("plans.time-of-day", Reply.class);

@@ -82,7 +82,8 @@ record HostedPartition(
     PartitionCommand entry = command.unwrapped();
     if (entry instanceof PartitionCommand.Save
         || entry instanceof PartitionCommand.Restore
-        || entry instanceof PartitionCommand.Skip) {
+        || entry instanceof PartitionCommand.Skip
+        || (entry instanceof PartitionCommand.Expire expiry && !expiry.dryRun())) {
       return write(encoded, 0, MAX_RUNS, timeout);
     }
     if (isDryRun(entry)) {
@@ -118,6 +119,7 @@ record HostedPartition(
 
   private static boolean isDryRun(PartitionCommand entry) {
     return (entry instanceof PartitionCommand.Erase erase && erase.dryRun())
+        || (entry instanceof PartitionCommand.Expire expiry && expiry.dryRun())
         || (entry instanceof PartitionCommand.Retract retract && retract.dryRun());
   }
 

@@ -2,6 +2,7 @@ package depot.cluster.partition;
 
 import depot.cluster.catalog.FormatLevels;
 import depot.formats.DropBinary;
+import depot.geometry.Days;
 import depot.geometry.Polygon;
 import depot.load.Load;
 import depot.load.LoadManifest;
@@ -25,7 +26,7 @@ import java.util.stream.Stream;
 /// ```
 /// command = format:1 partition:4 (pin | retain | save | open | close | list | restore
 ///                                 | retract | erase | purge | strict | record | seal | forget
-///                                 | finish | skip)
+///                                 | finish | skip | expire)
 /// pin     = 'P'
 /// retain  = 'K' version:8
 /// save    = 'S' part request:8 (0 | 1 load:text sender:text index:4 rows:4) block
@@ -42,6 +43,7 @@ import java.util.stream.Stream;
 /// forget  = 'G' version:8
 /// finish  = 'F' load:text version:8
 /// skip    = 'V' version:8
+/// expire  = 'M' dryRun:1 month:4
 /// ```
 ///
 /// See [DropBinary] for a block, [BackupReceipt] for a receipt, [PolygonCodec] for polygons, and
@@ -186,6 +188,27 @@ sealed interface PartitionCommand {
     }
   }
 
+  /// Removes the dated drops before a month. It names the month, so no replica reads a clock.
+  ///
+  /// @param dryRun only counts them
+  record Expire(int partition, boolean dryRun, int before) implements PartitionCommand {
+    public Expire {
+      if (before <= Days.NONE || before > Days.monthOf(Days.LAST)) {
+        throw new IllegalArgumentException("an expiry before month " + before);
+      }
+    }
+
+    @Override
+    public byte[] encode() {
+      return header(partition, 'M', 1 + Integer.BYTES).put(flag(dryRun)).putInt(before).array();
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_2;
+    }
+  }
+
   /// Begins a purge; see [PartitionStore#beginPurge]. A log is trimmed by whole files, so padding
   /// fills the one that has the removed drops.
   record Purge(int partition, int paddingBytes) implements PartitionCommand {
@@ -219,6 +242,9 @@ sealed interface PartitionCommand {
 
     @Override
     public int formatLevel() {
+      if (manifest.period().isPresent()) {
+        return FormatLevels.RELEASE_0_2;
+      }
       return manifest.rows() == 0 ? FormatLevels.REMOVALS : FormatLevels.FIRST;
     }
   }
@@ -231,7 +257,7 @@ sealed interface PartitionCommand {
     }
   }
 
-  /// Changes nothing. Its answer is a page of loads.
+  /// Changes nothing. Its answer is a page of loads, and the month of the latest expiry.
   record ListLoads(int partition, LoadQuery query) implements PartitionCommand {
     @Override
     public byte[] encode() {
@@ -265,6 +291,9 @@ sealed interface PartitionCommand {
 
     @Override
     public int formatLevel() {
+      if (loads.stream().anyMatch(load -> load.manifest().period().isPresent())) {
+        return FormatLevels.RELEASE_0_2;
+      }
       return loads.stream().anyMatch(load -> load.isRetracted() || load.manifest().rows() == 0)
           ? FormatLevels.REMOVALS
           : FormatLevels.FIRST;
@@ -421,6 +450,7 @@ sealed interface PartitionCommand {
       case 'T' -> new Retract(readFlag(bytes), Save.read(partition, bytes));
       case 'E' ->
           new Erase(partition, readFlag(bytes), Digest.read(bytes), PolygonCodec.read(bytes));
+      case 'M' -> new Expire(partition, readFlag(bytes), bytes.getInt());
       case 'U' -> Purge.read(partition, bytes);
       case 'X' -> new Strict(readWrapped(partition, "OCRTEU", bytes));
       case 'Y' -> new Recorded(readWrapped(partition, "TEU", bytes));

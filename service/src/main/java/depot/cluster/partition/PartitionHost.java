@@ -8,6 +8,7 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.Timeouts;
+import depot.geometry.Days;
 import depot.geometry.Polygon;
 import depot.load.Load;
 import depot.load.LoadManifest;
@@ -35,6 +36,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.time.YearMonth;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -247,6 +249,19 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     return forwarder.submit(
         recorded(new PartitionCommand.Erase(partition, dryRun, digest, polygons)),
         Timeouts.after(timeout));
+  }
+
+  /// Has the partition's leader remove the dated drops before a month, from any node.
+  public PartitionReply expire(int partition, YearMonth before, boolean dryRun, Duration timeout)
+      throws InterruptedException {
+    return forwarder.submit(
+        new PartitionCommand.Expire(partition, dryRun, Days.monthOf(before)),
+        Timeouts.after(timeout));
+  }
+
+  /// The answer's `drops` is the month of the partition's latest expiry, or [Days#NONE].
+  public PartitionReply latestExpiry(int partition, Duration timeout) throws InterruptedException {
+    return listLoads(partition, NO_LOAD, timeout);
   }
 
   /// Begins to purge a partition, from any node. Empty if it has no leader that takes the entries,

@@ -12,7 +12,8 @@ import java.util.Optional;
 /// The outcome of a command to a partition.
 ///
 /// @param drops those of the batch that was saved, or of the whole partition for a pin; those that
-///   a removal took; or the leader's applied index, for a purge
+///   a removal took; the leader's applied index, for a purge; or the month of the latest expiry,
+///   for a list of loads
 /// @param digest of the version, for a pin
 /// @param text the id of the node that leads, if the kind is [Kind#DONE], [Kind#CONFLICT] or
 ///   [Kind#NOT_LEADER], and otherwise the reason; empty if unknown

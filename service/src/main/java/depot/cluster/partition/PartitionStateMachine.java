@@ -145,6 +145,8 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       return answer(current.countErasure(erase.id(), erase.polygons(), command.rules()));
     } else if (entry instanceof PartitionCommand.Retract(boolean dryRun, var batch) && dryRun) {
       return retract(current, batch, dropsOf(batch), true, command.rules());
+    } else if (entry instanceof PartitionCommand.Expire expiry) {
+      return answer(current.expire(expiry.before(), true));
     } else if (entry instanceof PartitionCommand.FinishRestore(int _, String id, long version)) {
       current.requireRestored(id, version);
     }
@@ -308,6 +310,8 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       }
       case PartitionCommand.Erase(int _, boolean dryRun, var id, var polygons) ->
           current -> Optional.of(answer(current.erase(id, polygons, dryRun, rules)));
+      case PartitionCommand.Expire(int _, boolean dryRun, int before) ->
+          current -> Optional.of(answer(current.expire(before, dryRun)));
       case PartitionCommand.Purge _ ->
           current -> {
             forgetPurgedCheckpoints();
@@ -318,7 +322,10 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       case PartitionCommand.CloseLoad(int _, String id) ->
           current -> Optional.of(PartitionReply.of(List.of(current.closeLoad(id, rules))));
       case PartitionCommand.ListLoads(int _, var query) ->
-          current -> Optional.of(PartitionReply.of(current.loads(query)));
+          current ->
+              Optional.of(
+                  new PartitionReply(
+                      Kind.DONE, 0, current.expiredBefore(), 0, "", false, current.loads(query)));
       case PartitionCommand.Restore(int _, String restoreId, var loads, var receipts) ->
           current -> {
             current.restore(restoreId, receipts, loads, rules);

@@ -185,7 +185,7 @@ public final class RemovalRoutes {
   }
 
   /// @param parameters all that the route takes
-  private static boolean isDryRun(HttpCall call, String... parameters) {
+  static boolean isDryRun(HttpCall call, String... parameters) {
     call.requireOnlyParameters(parameters);
 
     // Gains a count before a removal that cannot be undone; its benefit was not measured. Off,
@@ -199,7 +199,7 @@ public final class RemovalRoutes {
   }
 
   /// @param conflict what to say if the id is known with other content
-  private static HttpReply reply(int partition, String conflict, PartitionReply outcome) {
+  static HttpReply reply(int partition, String conflict, PartitionReply outcome) {
     return switch (outcome.kind()) {
       case DONE -> {
         HttpReply reply =

@@ -26,7 +26,13 @@ public enum Permission {
 
   /// These describe the cluster, and show neither a drop nor a site.
   private static final Set<String> COMMON =
-      Set.of("/v1/partitions", "/v1/loads", "/v1/status", "/metrics", "/openapi.json");
+      Set.of(
+          "/v1/partitions",
+          "/v1/loads",
+          "/v1/partitions/{p}/expiry",
+          "/v1/status",
+          "/metrics",
+          "/openapi.json");
 
   /// The permissions that authorize a route, the usual one first. Only the secret authorizes calls
   /// between nodes, and a change that is not listed here needs an administrator.
@@ -70,7 +76,9 @@ public enum Permission {
   }
 
   static boolean removesDrops(String pattern) {
-    return pattern.endsWith("/retract") || pattern.startsWith("/v1/partitions/{p}/erasures/");
+    return pattern.endsWith("/retract")
+        || pattern.startsWith("/v1/partitions/{p}/erasures/")
+        || pattern.startsWith("/v1/partitions/{p}/expiries/");
   }
 
   static boolean reads(String method) {

@@ -19,13 +19,17 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
+@Execution(ExecutionMode.CONCURRENT)
 class DatesIT {
   private static final String DAY = "--date-column=day";
   private static final LocalDate START = LocalDate.of(2024, 1, 1);
@@ -177,6 +181,79 @@ class DatesIT {
             .isGreaterThanOrEqualTo(before.size() - 1L);
         before = plan.labels();
       }
+    }
+  }
+
+  @Test
+  void aPeriodJoinsThePartsOfAnExportAndKeepsOtherExportsOfItsDaysOut() throws IOException {
+    Path a = write("a.csv", "lat,lon,region,day\n1,1,0,2024-01-01\n2,2,1,2024-01-02\n");
+    Path b = write("b.csv", "lat,lon,region,day\n3,3,1,2024-01-31\n");
+    Path late = write("late.csv", "lat,lon,region,day\n4,4,1,2024-01-31\n");
+    String region = "--partition-column=region";
+    String january = "--period=2024-01-01..2024-01-31";
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 1, 2, "--single-copy")) {
+      assertThat(
+              depot(cluster, "ingest", a, b, region, DAY, "--period=2024-01-01..2024-01-30")
+                  .exits(2)
+                  .err())
+          .contains("b.csv:2", "outside the period");
+      assertThat(run(cluster, "ingest", a, b, region, DAY, january)).contains("3 new rows");
+      assertThat(run(cluster, "ingest", b, a, region, DAY, january)).contains("0 new rows");
+      assertThat(refusal(cluster, "ingest", b, region, DAY, "--period=2024-01-31..2024-02-29"))
+          .contains("overlaps 2024-01-01..2024-01-31");
+      assertThat(run(cluster, "ingest", late, region, DAY)).contains("1 new row");
+
+      String manifest =
+          "{\"rows\": 1, \"sha256\": \"" + "0".repeat(64) + "\", \"period\": \"%s..2024-02-29\"}";
+      assertThat(send(cluster, "PUT", "0/loads/x", "", manifest.formatted("2024-01-31")).body())
+          .contains("409", "overlaps");
+      assertThat(send(cluster, "PUT", "0/loads/x", "", manifest.formatted("2024-02-01")).body())
+          .contains("\"period\":\"2024-02-01..");
+      assertThat(
+              send(cluster, "PUT", "0/loads/x/batches/0?date=2024-03-01", "json", "[[1,1]]").body())
+          .contains("409", "outside");
+
+      assertThat(run(cluster, "retract", a, b, region, DAY, january)).contains("Retracted 3 drops");
+      assertThat(refusal(cluster, "ingest", a, late, region, DAY, january))
+          .contains("would count twice");
+      assertThat(run(cluster, "ingest", a, b, region, DAY, january, "--load=again"))
+          .contains("3 new rows");
+      assertThat(verified(cluster).coverage().drops()).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void expiredDropsStayGoneAndARetentionPeriodTakesMore() throws IOException {
+    LocalDate today = LocalDate.now(ZoneOffset.UTC);
+    Path file =
+        write(
+            "0.csv",
+            "lat,lon,day\n1,1,2020-01-31\n2,2,2020-02-01\n3,3,\n4,4,%s\n".formatted(today));
+    Path backup = directory.resolve("backup");
+    try (var old = TestCluster.up(directory.resolve("old"), 1, 2, "--single-copy")) {
+      run(old, "ingest", file, DAY);
+      assertThat(verified(old).coverage().drops()).isEqualTo(4);
+      assertThat(send(old, "PUT", "0/expiries/2099-01", "", "").body())
+          .contains("400", "months that have ended");
+      assertThat(run(old, "expire", "--before=2020-03", "--dry-run"))
+          .contains("Would expire 2 drops");
+      assertThat(run(old, "expire", "--before=2020-02")).contains("Expired 1 drop");
+      assertThat(run(old, "ingest", file, DAY)).contains("0 new rows");
+      assertThat(verified(old).coverage().drops()).isEqualTo(3);
+      run(old, "backup", "--out", backup);
+    }
+    try (var fresh =
+        TestCluster.up(
+            directory.resolve("new"), 1, 2, "--single-copy", "--", "--drop-retention-months=12")) {
+      run(fresh, "restore", backup);
+      assertThat(refusal(fresh, "ingest", file, DAY, "--partition=1")).contains("have expired");
+      assertThat(
+              send(fresh, "PUT", "0/batches/new?date=2020-01-01", "json", "[[1,1]]").statusCode())
+          .isEqualTo(409);
+      Awaitility.await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> !send(fresh, "GET", "0/drops", "", "").body().contains("2020"));
+      assertThat(run(fresh, "retract", file, DAY)).contains("Retracted 2 drops");
     }
   }
 

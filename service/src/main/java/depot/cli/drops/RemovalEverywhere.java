@@ -1,0 +1,53 @@
+package depot.cli.drops;
+
+import depot.cli.common.ParallelTasks;
+import depot.cli.common.PlanSummaryText;
+import depot.cli.common.Terminal;
+import depot.client.ClusterConnection;
+import depot.client.PartitionClient;
+import depot.client.RemovalAcknowledgment;
+import depot.client.RemovalClient;
+import java.io.IOException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+
+/// One removal in every partition of a cluster.
+///
+/// @param name such as "erasure"
+/// @param advice what to do if only some partitions have confirmed it
+record RemovalEverywhere(String name, String advice, boolean dryRun) {
+  private static final int PARTITIONS_AT_ONCE = 16;
+
+  interface Removal {
+    RemovalAcknowledgment in(RemovalClient client, int partition) throws IOException;
+  }
+
+  /// Says how many drops went, and from how many partitions.
+  String run(ClusterConnection connection, Terminal terminal, Removal removal) throws IOException {
+    int partitions = new PartitionClient(connection).shape().partitions();
+    var client = new RemovalClient(connection, dryRun);
+    var answers = new ConcurrentLinkedQueue<RemovalAcknowledgment>();
+    try {
+      ParallelTasks.forEach(
+          IntStream.range(0, partitions).boxed().toList(),
+          PARTITIONS_AT_ONCE,
+          partition -> {
+            answers.add(removal.in(client, partition));
+            terminal.progress("%s of %s partitions".formatted(answers.size(), partitions));
+          });
+    } catch (IOException failure) {
+      if (!dryRun && !answers.isEmpty()) {
+        terminal.warn(
+            "only %s of %s partitions have confirmed the %s; %s"
+                .formatted(answers.size(), partitions, name, advice));
+      }
+      throw failure;
+    }
+    return "%s in %s"
+        .formatted(
+            PlanSummaryText.count(
+                answers.stream().mapToLong(RemovalAcknowledgment::removed).sum(), "drop"),
+            PlanSummaryText.count(
+                answers.stream().filter(it -> it.removed() > 0).count(), "partition"));
+  }
+}

@@ -1,0 +1,90 @@
+package depot.cluster.purge;
+
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.partition.PartitionHost;
+import depot.cluster.partition.PartitionReply;
+import depot.cluster.rpc.Timeouts;
+import depot.geometry.Days;
+import depot.plan.Coverage;
+import depot.query.DropSource;
+import depot.query.MonthsQuery;
+import depot.runtime.Timing;
+import java.time.LocalDate;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Expires the months that are older than the retention period. Every planner does so, since an
+/// expiry that is repeated changes nothing. One thread calls [#expireIfDue].
+///
+/// No clock is trusted alone. The period counts back from the newest month that has drops, so the
+/// senders' dates must agree with the cluster's calendar that the time has passed.
+public final class DropRetention {
+  private static final Logger log = LoggerFactory.getLogger(DropRetention.class);
+
+  /// A few mistyped years could agree with a wrong clock.
+  private static final double MIN_KEPT_SHARE = 0.01;
+
+  private final int months;
+  private final Supplier<DropSource> drops;
+  private final PartitionHost partitions;
+
+  /// The month before which every partition has confirmed an expiry.
+  private int expiredBefore = Days.NONE;
+
+  /// @param months how many are kept before the current one
+  public DropRetention(int months, Supplier<DropSource> drops, PartitionHost partitions) {
+    this.months = months;
+    this.drops = drops;
+    this.partitions = partitions;
+  }
+
+  public void expireIfDue(LocalDate today) throws InterruptedException {
+    DropSource source = drops.get();
+    int current = Days.isDay(today.toEpochDay()) ? Days.monthOf(Days.of(today)) : Days.NONE;
+    if (source.formatLevel() < FormatLevels.RELEASE_0_2 || current - months <= expiredBefore) {
+      return;
+    }
+    Coverage cut = source.pin(Timeouts.after(Timing.CLIENT_READ));
+    SortedMap<Integer, Long> held =
+        source
+            .ask(cut, new MonthsQuery(source.space()), Timeouts.after(Timing.CLIENT_READ))
+            .result();
+    int before = firstKeptMonth(held, current, months);
+    if (before <= expiredBefore) {
+      return;
+    }
+    int confirmed = 0;
+    for (int partition : cut.partitions()) {
+      PartitionReply reply =
+          partitions.expire(partition, Days.yearMonth(before), false, Timing.CLIENT_COMMIT);
+      confirmed += reply.kind() == PartitionReply.Kind.DONE ? 1 : 0;
+    }
+    if (confirmed == source.partitions().size()) {
+      log.info("The drops before {} have expired", Days.yearMonth(before));
+      expiredBefore = before;
+    }
+  }
+
+  /// [Days#NONE] if nothing is to expire.
+  static int firstKeptMonth(SortedMap<Integer, Long> dropsByMonth, int current, int months) {
+    SortedMap<Integer, Long> past = dropsByMonth.subMap(Days.NONE + 1, current + 1);
+    if (past.isEmpty() || past.lastKey() - months <= past.firstKey()) {
+      return Days.NONE;
+    }
+    int first = past.lastKey() - months;
+    if (sum(past.tailMap(first)) < MIN_KEPT_SHARE * sum(past)) {
+      log.warn(
+          "The drops before {} are over 99% of all, and so are kept. If the clocks and the dates are right, use 'depot expire'",
+          Days.yearMonth(first));
+      return Days.NONE;
+    }
+    return first;
+  }
+
+  private static long sum(Map<Integer, Long> dropsByMonth) {
+    return dropsByMonth.values().stream().mapToLong(count -> count).sum();
+  }
+}

@@ -1,0 +1,60 @@
+package depot.server.api;
+
+import depot.cluster.partition.PartitionHost;
+import depot.cluster.partition.PartitionReply;
+import depot.geometry.Days;
+import depot.runtime.Timing;
+import depot.server.http.HttpCall;
+import depot.server.http.HttpReply;
+import depot.server.http.ProblemException;
+import depot.server.http.Router;
+import java.time.InstantSource;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/// The expiry of old months, in one partition at a time.
+public record ExpiryRoutes(PartitionHost host, PartitionRoutes batches, InstantSource calendar) {
+  public void addTo(Router router) {
+    router
+        .get("/v1/partitions/{p}/expiry", this::latest)
+        .put("/v1/partitions/{p}/expiries/{month}", this::expire);
+  }
+
+  private HttpReply latest(HttpCall call) throws InterruptedException {
+    int partition = batches.partition(call);
+    PartitionReply latest = host.latestExpiry(partition, Timing.CLIENT_READ);
+    if (latest.kind() != PartitionReply.Kind.DONE) {
+      throw new ProblemException(
+          503, "partition %s is unavailable: %s".formatted(partition, latest.text()));
+    }
+    ObjectNode reply = JsonMapper.shared().createObjectNode().put("partition", partition);
+    if (latest.drops() != Days.NONE) {
+      reply.put("before", Days.yearMonth((int) latest.drops()).toString());
+    }
+    return HttpReply.json(200, reply).withHeader("Cache-Control", "no-store");
+  }
+
+  private HttpReply expire(HttpCall call) throws InterruptedException {
+    int partition = batches.partition(call);
+    boolean dryRun = RemovalRoutes.isDryRun(call, "dryRun");
+    YearMonth before;
+    try {
+      before = Days.parseMonth(call.path("month"));
+    } catch (IllegalArgumentException bad) {
+      throw new ProblemException(400, bad.getMessage() + "; nothing was changed");
+    }
+    YearMonth current = YearMonth.from(calendar.instant().atOffset(ZoneOffset.UTC));
+    if (before.isAfter(current)) {
+      throw new ProblemException(
+          400,
+          "only months that have ended can expire, so give %s or earlier, not %s; nothing was changed"
+              .formatted(current, before));
+    }
+    return RemovalRoutes.reply(
+        partition,
+        "the restored backup has another expiry before " + before,
+        host.expire(partition, before, dryRun, Timing.CLIENT_COMMIT));
+  }
+}
