@@ -1,6 +1,7 @@
 package depot.lab;
 
 import depot.lab.benchmark.ConcurrentPlansBenchmark;
+import depot.lab.benchmark.DatesBenchmark;
 import depot.lab.benchmark.FactorBenchmark;
 import depot.lab.benchmark.FailoverBenchmark;
 import depot.lab.benchmark.FirstPlanBenchmark;
@@ -54,6 +55,7 @@ import picocli.CommandLine.Command;
       FilesBench.class,
       CertificateBench.class,
       MainBenchmark.class,
+      DatesBenchmark.class,
       FactorBenchmark.class,
       RegionsBenchmark.class,
       FailoverBenchmark.class,

@@ -33,7 +33,8 @@ function depotOf(space, {id, name, columns, at}) {
 
 /** The drops that a plan was about. */
 function scopeOf({only, question}) {
-  return {only, within: question?.within, exclude: question?.exclude, allowPartial: question?.allowPartial};
+  const {within, exclude, since, until, months, undated, allowPartial} = question ?? {};
+  return {only, within, exclude, since, until, months, undated, allowPartial};
 }
 
 /** GeoJSON, which puts the longitude first. */

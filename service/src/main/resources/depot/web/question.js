@@ -30,13 +30,13 @@ function depotsIn({points, columns}, space) {
 
 const jsonIn = (file) => new Response(file).json().catch(() => Promise.reject(new Error(`${file.name} is not GeoJSON.`)));
 
-function rangeIn(text) {
+function rangeIn(text, kind) {
   const [first, last = first] = text.split('-').map(Number);
-  if (!/^\d+(-\d+)?$/.test(text) || last < first || last - first > 20_000) throw new Error(`“${text}” is not a range of partitions.`);
+  if (!/^\d+(-\d+)?$/.test(text) || last < first || last - first > 20_000) throw new Error(`“${text}” is not a range of ${kind}.`);
   return Array.from({length: last - first + 1}, (_, step) => first + step);
 }
 
-const partitionsIn = (text) => text.replace(/\s*[-–]\s*/g, '-').match(/[^,\s]+/g)?.flatMap(rangeIn);
+const rangesIn = (text, kind) => text.replace(/\s*[-–]\s*/g, '-').match(/[^,\s]+/g)?.flatMap((range) => rangeIn(range, kind));
 
 /**
  * @param pinned sites that stay, before any from a file
@@ -47,8 +47,10 @@ async function questionIn(form, space, pinned, corners) {
   const [depots, candidates] = await Promise.all([field.fixed, field.candidates].map(({files: [file]}) => file && tableIn(file, space)));
   const polygons = (input) => input.files[0] && jsonIn(input.files[0]);
   const scope = {
-    only: partitionsIn(field.only.value), within: await polygons(field.within), exclude: await polygons(field.exclude),
+    only: rangesIn(field.only.value, 'partitions'), within: await polygons(field.within), exclude: await polygons(field.exclude),
     ...(corners.length > 2 && {[field.drawn.value]: polygonOf(space, corners)}),
+    since: field.since.value || undefined, until: field.until.value || undefined, last: field.last.value.trim() || undefined,
+    months: rangesIn(field.months.value, 'months'), undated: field.undated.value || undefined,
     allowPartial: field.allowPartial.checked, name: field.name.value || undefined,
   };
   const kept = [...pinned.map((site) => depotOf(space, site)), ...(depots ? depotsIn(depots, space) : [])];

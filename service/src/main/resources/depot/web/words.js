@@ -82,7 +82,11 @@ function warnings(plan) {
       `with ${counted(unsaved, 'row')} not yet saved.`]);
   }
   if (plan.only) found.push(['', `ONLY partition${plan.only.length === 1 ? '' : 's'} ${plan.only.join(', ')}, as asked.`]);
-  if (plan.leftOut) found.push(['', `${counted(plan.leftOut, 'drop')} outside the area that was asked for ${plan.leftOut === 1 ? 'is' : 'are'} left out.`]);
+  const {since, until, months, undated} = plan.question ?? {};
+  const days = [since && `since ${since}`, until && `until ${until}`, months && `in the months ${months.join(', ')}`].filter(Boolean);
+  if (days.length) found.push(['', `ONLY the drops ${days.join(', ')}${undated === 'include' ? ', and those without a date' : ''}, as asked.`]);
+  const limit = days.length || undated === 'exclude' ? 'scope' : 'area';
+  if (plan.leftOut) found.push(['', `${counted(plan.leftOut, 'drop')} outside the ${limit} that was asked for ${plan.leftOut === 1 ? 'is' : 'are'} left out.`]);
   // Plans without a name are mostly what-ifs, which have nothing to do with each other.
   if (plan.superseded && plan.name) found.push(['', `SUPERSEDED: there is a newer plan named “${plan.name}”.`]);
   return found;

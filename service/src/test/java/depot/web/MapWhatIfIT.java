@@ -56,7 +56,7 @@ class MapWhatIfIT {
           assertThat(page.locator("#headline"))
               .containsText("No plan that keeps the 1 given depot with new depots only at drops");
           assertThat(page.locator("#archive tr").first()).containsText("New depots");
-          assertThat(page.locator("#archive tr").nth(1)).containsText("2 (an area)");
+          assertThat(page.locator("#archive tr").nth(1)).containsText("2 (some drops)");
           assertThat(page.locator("#warnings")).isEmpty();
         },
         kept,
@@ -143,6 +143,23 @@ class MapWhatIfIT {
           page.locator("#health-badge").click();
           assertThat(page.locator("#health-badge")).hasText("no answer");
           assertThat(page.locator("#health-detail")).isEmpty();
+        });
+  }
+
+  @Test
+  void theFormAsksForAWindow() throws IOException {
+    visit(
+        "",
+        page -> {
+          page.locator("summary:text-is('Dates')").click();
+          page.locator("[name=until]").fill("2026-12-31");
+          page.locator("[name=last]").fill("12mo");
+          page.locator("[name=months]").fill("11-12");
+          page.locator("[name=undated]").selectOption("include");
+          ask(page, 2, 0);
+          assertThat(page.locator("#warnings"))
+              .containsText(
+                  "since 2026-01-01, until 2026-12-31, in the months 11, 12, and those without a date");
         });
   }
 

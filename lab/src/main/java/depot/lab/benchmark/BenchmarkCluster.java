@@ -5,11 +5,14 @@ import depot.cli.local.LocalCluster;
 import depot.cli.local.LocalCredentials;
 import depot.cli.local.NodeProcesses;
 import depot.client.ApiRequest;
+import depot.client.BatchAcknowledgment;
+import depot.client.BatchUploader;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
 import depot.client.PlanClient;
 import depot.cluster.membership.ClusterStatus;
 import depot.formats.QuestionJson;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.lab.DepotProcess;
@@ -36,6 +39,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +49,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -61,6 +66,11 @@ final class BenchmarkCluster implements AutoCloseable {
 
   /// @param seconds from the request to the last byte of the answer
   record Timed(Plan plan, double seconds) {}
+
+  /// Makes a chunk of the workload, perhaps with dates or without some of its drops.
+  interface Chunks {
+    Drops get(int partition, int chunk);
+  }
 
   private final List<SavedBatch> days = new CopyOnWriteArrayList<>();
   private final List<ClusterConnection> senders = new ArrayList<>();
@@ -132,6 +142,39 @@ final class BenchmarkCluster implements AutoCloseable {
         ? List.of(
             "--ca-file=" + secrets.resolve("ca.crt"), "--token-file=" + secrets.resolve("secret"))
         : List.of();
+  }
+
+  /// The same from this process. Each partition's chunks are spread over the whole time.
+  double ingest(Chunks chunks) throws IOException {
+    var client = new PartitionClient(connection);
+    var saved = new LongAdder();
+    long startNanos = System.nanoTime();
+    try (var uploader =
+        new BatchUploader(
+            2 * Runtime.getRuntime().availableProcessors(), batch -> saved.add(batch.drops()))) {
+      for (int[] chunk :
+          chunkIds()
+              .sorted(Comparator.comparingDouble(id -> (double) id[1] / workload.chunkCount(id[0])))
+              .toList()) {
+        uploader.add(() -> {
+          Drops drops = chunks.get(chunk[0], chunk[1]);
+          return drops.size() == 0
+              ? new BatchAcknowledgment(chunk[0], 0, 0)
+              : client.save(chunk[0], "chunk-" + chunk[1], drops);
+        });
+      }
+      uploader.finish();
+    }
+    return saved.sum() / secondsSince(startNanos);
+  }
+
+  /// Each is a partition, and the number of a chunk in it.
+  private Stream<int[]> chunkIds() {
+    return IntStream.range(0, workload.partitions())
+        .boxed()
+        .flatMap(partition ->
+            IntStream.range(0, workload.chunkCount(partition))
+                .mapToObj(i -> new int[] {partition, i}));
   }
 
   /// Saves a three-hundredth more, as one batch for each partition, and opens new areas.
@@ -341,13 +384,15 @@ final class BenchmarkCluster implements AutoCloseable {
   ///
   /// @throws IllegalStateException if it is wrong in any way
   void verify(Plan plan, LiveTraffic traffic) throws IOException, InterruptedException {
+    verify(plan, traffic, (partition, chunk) -> Drops.of(workload.chunk(partition, chunk)));
+  }
+
+  /// @param held the workload's drops as the cluster had them
+  void verify(Plan plan, LiveTraffic traffic, Chunks held)
+      throws IOException, InterruptedException {
     var verifier = new Verifier(plan);
-    IntStream.range(0, workload.partitions())
-        .boxed()
-        .flatMap(p -> IntStream.range(0, workload.chunkCount(p)).mapToObj(i -> new int[] {p, i}))
-        .toList()
-        .parallelStream()
-        .forEach(chunk -> verifier.accept(chunk[0], workload.chunk(chunk[0], chunk[1])));
+    chunkIds().toList().parallelStream()
+        .forEach(chunk -> verifier.accept(chunk[0], held.get(chunk[0], chunk[1])));
     var versions = new HashMap<Integer, Long>();
     plan.coverage().entries().forEach(entry -> versions.put(entry.partition(), entry.version()));
     traffic.finish().parallelStream()

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -12,7 +13,9 @@ import tools.jackson.databind.node.ObjectNode;
 /// refuse some of the very mistakes that must be reported.
 record ObservedPlan(JsonNode json) {
   private static final List<String> SUBJECT =
-      List.of("radius", "score", "fixed", "only", "within", "exclude");
+      List.of(
+          "radius", "score", "fixed", "only", "within", "exclude", "since", "until", "months",
+          "undated");
 
   record Entry(int partition, long version, long drops, long leftOut) {}
 
@@ -90,8 +93,8 @@ record ObservedPlan(JsonNode json) {
     return json.path("question");
   }
 
-  private boolean hasPolygons() {
-    return question().has("within") || question().has("exclude");
+  private boolean filters() {
+    return Stream.of("within", "exclude", "since", "until", "months").anyMatch(question()::has);
   }
 
   List<Integer> missing() {
@@ -106,7 +109,7 @@ record ObservedPlan(JsonNode json) {
                 entry.required("partition").asInt(),
                 entry.required("version").asLong(),
                 entry.required("drops").asLong(),
-                hasPolygons() ? entry.required("leftOut").asLong() : 0))
+                filters() ? entry.required("leftOut").asLong() : 0))
         .toList();
   }
 

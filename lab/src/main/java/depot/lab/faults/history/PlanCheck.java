@@ -8,7 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import depot.formats.BadInputException;
 import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
-import depot.geometry.Points;
+import depot.geometry.Drops;
 import depot.lab.faults.history.PlanOrderCheck.Sighting;
 import depot.lab.faults.history.SavedBatches.Batch;
 import depot.plan.Plan;
@@ -94,7 +94,7 @@ final class PlanCheck {
       List<String> ofSuspects =
           Verifier.checkSuspects(read, PlanJson.suspects(json).orElse(List.of()));
       for (ObservedPlan.Entry entry : plan.entries()) {
-        for (Points drops : saved.dropsAt(entry.partition(), entry.version())) {
+        for (Drops drops : saved.dropsAt(entry.partition(), entry.version())) {
           verifier.accept(entry.partition(), drops);
         }
       }

@@ -5,8 +5,14 @@ import static depot.lab.faults.history.Promise.SAVED_ONCE;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import depot.geometry.Days;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.geometry.Weights;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -35,10 +41,11 @@ final class SavedBatches {
   /// @param first the first attempt to send it
   /// @param acknowledgment the earliest to arrive
   record Batch(
-      long version, Points drops, HttpExchangeRecord first, HttpExchangeRecord acknowledgment) {}
+      long version, Drops drops, HttpExchangeRecord first, HttpExchangeRecord acknowledgment) {}
 
   private static final String RETRACT = "/retract";
   private static final String ERASURES = "/erasures/";
+  private static final String EXPIRIES = "/expiries/";
 
   private final List<NavigableMap<Long, Batch>> byPartition = new ArrayList<>();
   private final Space space;
@@ -71,25 +78,29 @@ final class SavedBatches {
 
   /// The drops of each batch up to a version, without those that removals up to it took. Unlike a
   /// partition, it knows which batch each drop came from.
-  List<Points> dropsAt(int partition, long version) {
+  List<Drops> dropsAt(int partition, long version) {
     var retracted = new HashSet<String>();
     var erasedLater = new HashSet<List<Double>>();
-    var left = new ArrayList<Points>();
+    var left = new ArrayList<Drops>();
+    long firstDay = 0;
     for (Batch batch : byPartition.get(partition).headMap(version, true).descendingMap().values()) {
-      String target = batch.first.target();
+      String target = batch.first.target().split("\\?", 2)[0];
       if (target.endsWith(RETRACT)) {
         retracted.add(target);
       } else if (target.contains(ERASURES)) {
         erasedLater.add(box(batch.first));
+      } else if (target.contains(EXPIRIES)) {
+        YearMonth kept = YearMonth.parse(target.substring(target.lastIndexOf('/') + 1));
+        firstDay = Math.max(firstDay, kept.atDay(1).toEpochDay());
       } else if (!retracted.contains(target + RETRACT)) {
-        left.add(outside(erasedLater, batch.drops));
+        left.add(remaining(batch.drops, erasedLater, firstDay));
       }
     }
     return left;
   }
 
   long countAt(int partition, long version) {
-    return dropsAt(partition, version).stream().mapToLong(Points::size).sum();
+    return dropsAt(partition, version).stream().mapToLong(Drops::size).sum();
   }
 
   Collection<Batch> after(int partition, long version) {
@@ -99,8 +110,8 @@ final class SavedBatches {
   /// @param attempts all under one id, in the order sent. Other content follows an acknowledgment.
   private void add(List<HttpExchangeRecord> attempts) {
     HttpExchangeRecord first = attempts.getFirst();
-    Optional<Points> drops =
-        isRemoval(first) ? Optional.of(Points.of(space)) : parse(first.request());
+    Optional<Drops> drops =
+        isRemoval(first) ? Optional.of(Drops.of(Points.of(space))) : parse(first.request());
     HttpExchangeRecord earliest = null;
     for (HttpExchangeRecord attempt : attempts) {
       int due = drops.isEmpty() ? 400 : attempt.request().equals(first.request()) ? 200 : 409;
@@ -177,7 +188,9 @@ final class SavedBatches {
   }
 
   private static boolean isRemoval(HttpExchangeRecord exchange) {
-    return exchange.target().endsWith(RETRACT) || exchange.target().contains(ERASURES);
+    return exchange.target().endsWith(RETRACT)
+        || exchange.target().contains(ERASURES)
+        || exchange.target().contains(EXPIRIES);
   }
 
   /// The clients erase only boxes: the least x and y, then the greatest.
@@ -186,38 +199,48 @@ final class SavedBatches {
     return Stream.of("/0/0", "/0/1", "/2/0", "/2/1").map(at -> ring.at(at).asDouble()).toList();
   }
 
-  private Points outside(Set<List<Double>> boxes, Points drops) {
-    int xAxis = space == Space.GEO ? 1 : 0;
-    Points left = drops;
-    for (List<Double> box : boxes) {
-      Points all = left;
-      left =
-          all.select(
-              IntStream.range(0, all.size())
-                  .filter(drop ->
-                      all.coordinate(drop, xAxis) < box.get(0)
-                          || all.coordinate(drop, 1 - xAxis) < box.get(1)
-                          || all.coordinate(drop, xAxis) > box.get(2)
-                          || all.coordinate(drop, 1 - xAxis) > box.get(3))
-                  .toArray());
+  /// @param firstDay the first that has not expired
+  private Drops remaining(Drops drops, Set<List<Double>> boxes, long firstDay) {
+    if (boxes.isEmpty() && !drops.isDated()) {
+      return drops;
     }
-    return left;
+    int xAxis = space == Space.GEO ? 1 : 0;
+    var left = new Drops.Builder(space, drops.size());
+    for (int drop = 0; drop < drops.size(); drop++) {
+      double x = drops.places().coordinate(drop, xAxis);
+      double y = drops.places().coordinate(drop, 1 - xAxis);
+      boolean gone = drops.day(drop) != Days.NONE && drops.day(drop) < firstDay;
+      for (List<Double> box : boxes) {
+        gone |= x >= box.get(0) && y >= box.get(1) && x <= box.get(2) && y <= box.get(3);
+      }
+      if (!gone) {
+        left.add(drops, drop, drop + 1);
+      }
+    }
+    return left.build();
   }
 
   private static JsonNode answer(HttpExchangeRecord exchange) {
     return JsonMapper.shared().readTree(exchange.response());
   }
 
-  /// Reads the clients' own CSV, whose columns are the axes in order. Empty if a row is bad.
-  private Optional<Points> parse(String csv) {
-    double[] coordinates =
-        csv.lines()
-            .skip(1)
-            .flatMap(row -> Arrays.stream(row.split(",", -1)))
-            .mapToDouble(Double::parseDouble)
-            .toArray();
-    return Arrays.stream(coordinates).allMatch(Double::isFinite)
-        ? Optional.of(new Points(space, coordinates))
-        : Optional.empty();
+  /// Reads the clients' own CSV, whose columns are the axes in order, and then perhaps a weight and
+  /// a date. Empty if a row is bad.
+  private Optional<Drops> parse(String csv) {
+    var drops = new Drops.Builder(space, 16);
+    int axes = space.axes();
+    for (String row : csv.lines().skip(1).toList()) {
+      String[] fields = row.split(",", -1);
+      double[] place = Arrays.stream(fields, 0, axes).mapToDouble(Double::parseDouble).toArray();
+      if (!Arrays.stream(place).allMatch(Double::isFinite)) {
+        return Optional.empty();
+      } else if (fields.length == axes) {
+        drops.add(place, 0, 1, Weights.UNIT);
+      } else {
+        long weight = new BigDecimal(fields[axes]).movePointRight(3).longValueExact();
+        drops.add(place, 0, 1, weight, (int) LocalDate.parse(fields[axes + 1]).toEpochDay());
+      }
+    }
+    return Optional.of(drops.build());
   }
 }

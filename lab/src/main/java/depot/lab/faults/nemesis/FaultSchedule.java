@@ -65,7 +65,8 @@ public enum FaultSchedule {
   HIGHER_TERM_NEWCOMER(StuckMoveSchedules::higherTermNewcomer),
   REPLACED_REPLICA_WITH_HIGHER_TERM(StuckMoveSchedules::replacedReplicaWithHigherTerm),
   UNREACHABLE_NEWCOMER(StuckMoveSchedules::unreachableNewcomer),
-  STALE_MAP(StuckMoveSchedules::staleMap);
+  STALE_MAP(StuckMoveSchedules::staleMap),
+  DATES(RemovalSchedules::dates);
 
   interface Script {
     void play(FaultContext context) throws IOException, InterruptedException;

@@ -4,8 +4,8 @@ import depot.lab.faults.rig.FaultyMachine;
 import java.io.IOException;
 import java.util.List;
 
-/// The schedule that starts retractions and erasures. They go on through all the later rounds of
-/// the trial.
+/// The schedules that start retractions and erasures, or dates and expiries. Those go on through
+/// all the later rounds of the trial.
 final class RemovalSchedules {
   private static final int CRASHES = 2;
 
@@ -17,6 +17,17 @@ final class RemovalSchedules {
   static void removals(FaultContext context) throws IOException, InterruptedException {
     context.faultLog().inject("removals", "from now on");
     context.traffic().startRemovals();
+    planThroughCrashes(context);
+  }
+
+  static void dates(FaultContext context) throws IOException, InterruptedException {
+    context.faultLog().inject("dates", "from now on");
+    context.traffic().startDates();
+    planThroughCrashes(context);
+  }
+
+  private static void planThroughCrashes(FaultContext context)
+      throws IOException, InterruptedException {
     for (int crash = 0; crash < CRASHES; crash++) {
       var _ = context.traffic().plan(SEARCH_SECONDS);
       var _ = context.traffic().plan(SEARCH_SECONDS);

@@ -97,6 +97,27 @@ public enum PlantedBug {
       FaultSchedule.REMOVALS,
       Set.of(Promise.EXACT),
       new BytecodeEdit.Call("depot.store.Remover", "retractSaved", "notErasedAfter", "allDrops")),
+  /// The cache of a month's parts leaves their days out of its key, and serves another window's.
+  CACHE_IGNORES_WINDOW(
+      FaultSchedule.DATES,
+      Set.of(Promise.EXACT),
+      new BytecodeEdit.Call("depot.index.SegmentMonth", "remembered", "valueOf", "oneKey"),
+      new BytecodeEdit.Call("depot.index.SegmentMonth", "remember", "valueOf", "oneKey")),
+
+  /// A plan keeps the certificate of the window before, without looking its rows up.
+  SLIDE_KEEPS_OLD_ROWS(
+      FaultSchedule.DATES,
+      Set.of(Promise.EXACT),
+      new BytecodeEdit.Call("depot.planner.Planner", "usablePart", "hasSameDrops", "always")),
+
+  /// Receipts expire with their drops, so a batch that is sent again brings those back.
+  RESEND_REVIVES_EXPIRED(
+      FaultSchedule.DATES,
+      Set.of(Promise.SAVED_ONCE, Promise.EXACT),
+      new BytecodeEdit.Call("depot.store.PartitionContents", "save", "find", "unexpiredReceipt"),
+      new BytecodeEdit.Call(
+          "depot.store.PartitionContents", "requireUnexpired", "anyMatch", "never")),
+
   /// Now and then a merge keeps a child's coverage and forgets its summary. The planner's own check
   /// of the counts would refuse such a plan, so it is silenced here and below.
   DROPPED_SUMMARY(

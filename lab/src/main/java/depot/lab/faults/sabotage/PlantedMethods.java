@@ -12,8 +12,10 @@ import depot.raft.RaftReply;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus.Phase;
 import depot.raft.StateMachine;
+import depot.store.BatchKey;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
@@ -24,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /// What a node with a planted bug calls in place of its own methods. This class is copied into the
@@ -47,6 +50,41 @@ public final class PlantedMethods {
 
   public static Segment allDrops(Object table, long version, Segment drops) {
     return drops;
+  }
+
+  public static Integer oneKey(int key) {
+    return 0;
+  }
+
+  /// The receipt of a batch, unless an expiry has come since.
+  public static Optional<?> unexpiredReceipt(Object contents, Object id)
+      throws ReflectiveOperationException {
+    Class<?> expiries = Class.forName("depot.store.Expiry");
+    Field month = contents.getClass().getDeclaredField("expiredBefore");
+    month.setAccessible(true);
+    var key = (BatchKey) call(expiries, expiries, "key", month.get(contents));
+    var expiry = (Optional<?>) call(contents.getClass(), contents, "find", key.id());
+    var receipt = (Optional<?>) call(contents.getClass(), contents, "find", id);
+    return receipt.isPresent()
+            && expiry.isPresent()
+            && versionOf(receipt.get()) < versionOf(expiry.get())
+        ? Optional.empty()
+        : receipt;
+  }
+
+  private static long versionOf(Object receipt) throws ReflectiveOperationException {
+    return (long) call(receipt.getClass(), receipt, "version");
+  }
+
+  private static Object call(Class<?> type, Object receiver, String name, Object... arguments)
+      throws ReflectiveOperationException {
+    Method method =
+        Stream.of(type.getDeclaredMethods())
+            .filter(it -> it.getName().equals(name))
+            .findAny()
+            .orElseThrow();
+    method.setAccessible(true);
+    return method.invoke(receiver, arguments);
   }
 
   public static Thread startIdle(Thread.Builder builder, Runnable task) {

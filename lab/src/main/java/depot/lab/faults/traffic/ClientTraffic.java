@@ -31,6 +31,7 @@ public final class ClientTraffic implements AutoCloseable {
   private static final int REPEATS_AT_ONCE = 32;
   private static final double REMOVAL_SEQUENCES_PER_SECOND = 1.5;
   private static final int MAX_REMOVAL_SEQUENCES_AT_ONCE = 6;
+  private static final double NIGHTS_PER_SECOND = 3;
 
   private interface ClientAction {
     void run(long number, SplittableRandom random) throws InterruptedException;
@@ -51,6 +52,7 @@ public final class ClientTraffic implements AutoCloseable {
   private final Semaphore smallPlans = new Semaphore(MAX_PLANS_AT_ONCE);
   private final SplittableRandom seeds;
   private final AtomicBoolean removing = new AtomicBoolean();
+  private final AtomicBoolean dating = new AtomicBoolean();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
   public ClientTraffic(
@@ -90,6 +92,14 @@ public final class ClientTraffic implements AutoCloseable {
     if (!removing.getAndSet(true)) {
       var removals = new RemovalTraffic(clients, writers, workload);
       repeat(REMOVAL_SEQUENCES_PER_SECOND, MAX_REMOVAL_SEQUENCES_AT_ONCE, removals::addAndRemove);
+    }
+  }
+
+  /// From now on, some drops have dates and weights, some plans have windows, and months expire.
+  public void startDates() {
+    if (!dating.getAndSet(true)) {
+      var dated = new DatedTraffic(clients, writers, whatIfPlanners, workload);
+      repeat(NIGHTS_PER_SECOND, 1, (_, random) -> dated.nextNight(random));
     }
   }
 

@@ -85,7 +85,7 @@ final class PlanTraffic {
         .map(file -> Request.get(PLANS + "/" + id + "/" + file));
   }
 
-  private static ObjectNode question(int k, double seconds) {
+  static ObjectNode question(int k, double seconds) {
     return JsonMapper.shared()
         .createObjectNode()
         .put("k", k)

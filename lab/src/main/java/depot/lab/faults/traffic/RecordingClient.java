@@ -2,6 +2,7 @@ package depot.lab.faults.traffic;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import depot.formats.DropBinary;
 import depot.geometry.Space;
 import depot.lab.faults.history.ClockDrift;
 import depot.lab.faults.history.History;
@@ -170,8 +171,8 @@ public final class RecordingClient implements AutoCloseable {
     var builder = HttpRequest.newBuilder(node.resolve(request.target));
     secret.ifPresent(token -> builder.header("Authorization", "Bearer " + token));
     if (!request.body.isEmpty()) {
-      builder.header(
-          "Content-Type", request.body.startsWith("{") ? "application/json" : "text/csv");
+      String csv = request.target.contains("Column=") ? DropBinary.MEDIA_TYPE + "+csv" : "text/csv";
+      builder.header("Content-Type", request.body.startsWith("{") ? "application/json" : csv);
     }
     return builder.method(request.method, BodyPublishers.ofString(request.body)).build();
   }
