@@ -66,6 +66,7 @@ class LayersTest {
           "raft",
           "store",
           "runtime",
+          "osm",
           "files",
           "client",
           "formats",
@@ -81,6 +82,7 @@ class LayersTest {
           "index",
           "load",
           "plan",
+          "roads",
           "workload",
           "spatial",
           "geometry");
@@ -111,7 +113,7 @@ class LayersTest {
 
   @Test
   void theLayersWithinALayerDependOneWay() {
-    oneWay("cli", "plans", "drops", "nodes", "local", "common");
+    oneWay("cli", "plans", "roads", "drops", "nodes", "local", "common");
     oneWay("server", "api", "http");
     oneWay(
         "cluster",
@@ -138,6 +140,7 @@ class LayersTest {
             "cut",
             "query",
             "plan",
+            "roads",
             "solver",
             "bound",
             "search",
@@ -212,7 +215,7 @@ class LayersTest {
   void theSearchesComputeTheSameOnEveryMachine() {
     noClasses()
         .that()
-        .resideInAnyPackage(layers(List.of("solver", "bound", "search", "planner", "cut")))
+        .resideInAnyPackage(layers(List.of("solver", "bound", "search", "planner", "cut", "roads")))
         .should()
         .callMethodWhere(
             target(owner(equivalentTo(Math.class)))
@@ -266,6 +269,11 @@ class LayersTest {
         .dependOnClassesThat()
         .resideInAPackage("org.apache.ratis..")
         .check(SHIPPED);
+  }
+
+  @Test
+  void onlyTheImporterUsesGraphHopper() {
+    forbid(LAYERS.stream().filter(layer -> !layer.equals("osm")).toList(), "com.graphhopper..");
   }
 
   @Test
