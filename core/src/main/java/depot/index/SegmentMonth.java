@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /// The drops of one month of a segment with dates, or its undated drops: a tree of their own, and
 /// their [DayColumn]. All the views of a segment share one instance.
 final class SegmentMonth {
-  /// Both ends of a window, or one end each of two.
-  private static final int MAX_SELECTIONS = 2;
+  /// For as many windows as are likely to be planned at once.
+ private static final int MAX_SELECTIONS = 8;
 
   /// See [Days#monthOf].
   final int number;
@@ -26,7 +26,7 @@ final class SegmentMonth {
   final MemorySegment column;
 
   private final SequencedMap<Integer, SoftReference<Segment>> selections =
-      new LinkedHashMap<>(4, 0.75f, true);
+      new LinkedHashMap<>(MAX_SELECTIONS, 0.75f, true);
 
   SegmentMonth(int number, int dayMask, long drops, MemorySegment tree, MemorySegment column) {
     this.number = number;
