@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /// their [DayColumn]. All the views of a segment share one instance.
 final class SegmentMonth {
   /// For as many windows as are likely to be planned at once.
- private static final int MAX_SELECTIONS = 8;
+  private static final int MAX_SELECTIONS = 8;
 
   /// See [Days#monthOf].
   final int number;

@@ -123,6 +123,9 @@ class ApiIT {
     }
     call(200, "PUT", erasure, triangle.formatted(1));
     call(409, "PUT", erasure, triangle.formatted(2));
+    call(400, "PUT", "/v1/partitions/0/expiries/2020", "");
+    call(200, "PUT", "/v1/partitions/0/expiries/2020-01", "");
+    assertThat(get(200, "/v1/partitions/0/expiry").body()).contains("2020-01");
     String point = call(200, "POST", "/v1/admin/partitions/1/purge", "").body();
     String purge =
         "{\"round\": \"r\", \"points\": [%s], \"deleteForeign\": false}".formatted(point);

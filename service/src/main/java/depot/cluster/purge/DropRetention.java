@@ -27,7 +27,8 @@ public final class DropRetention {
   /// A few mistyped years could agree with a wrong clock.
   private static final double MIN_KEPT_SHARE = 0.01;
 
-  /// Each look pins every partition, so within a month they grow rarer, down to one in so many calls.
+  /// Each look pins every partition, so within a month they grow rarer, down to one in so many
+  /// calls.
   private static final int MAX_CALLS_PER_LOOK = 1_024;
 
   private final int months;
@@ -37,8 +38,8 @@ public final class DropRetention {
   /// The month before which every partition has confirmed an expiry.
   private int expiredBefore = Days.NONE;
 
- private int lastMonth = Days.NONE;
- private int callsInMonth;
+  private int lastMonth = Days.NONE;
+  private int callsInMonth;
 
   /// @param months how many are kept before the current one
   public DropRetention(int months, Supplier<DropSource> drops, PartitionHost partitions) {
@@ -54,11 +55,11 @@ public final class DropRetention {
       return;
     }
     callsInMonth = current == lastMonth ? callsInMonth + 1 : 1;
- lastMonth = current;
- if (Integer.bitCount(callsInMonth) > 1 && callsInMonth % MAX_CALLS_PER_LOOK != 0) {
- return;
- }
- Coverage cut = source.pin(Timeouts.after(Timing.CLIENT_READ));
+    lastMonth = current;
+    if (Integer.bitCount(callsInMonth) > 1 && callsInMonth % MAX_CALLS_PER_LOOK != 0) {
+      return;
+    }
+    Coverage cut = source.pin(Timeouts.after(Timing.CLIENT_READ));
     SortedMap<Integer, Long> held =
         source
             .ask(cut, new MonthsQuery(source.space()), Timeouts.after(Timing.CLIENT_READ))

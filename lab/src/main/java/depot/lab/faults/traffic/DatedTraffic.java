@@ -86,7 +86,8 @@ final class DatedTraffic {
   private static ObjectNode window(LocalDate since, String undated, SplittableRandom random) {
     return PlanTraffic.question(SITES, random.nextInt(8) == 0 ? 0.5 : 0)
         .put("since", since.toString())
-        .put("undated", undated).put("allowPartial", random.nextBoolean());
+        .put("undated", undated)
+        .put("allowPartial", random.nextBoolean());
   }
 
   private Request batch(int night, LocalDate today, SplittableRandom random) {
