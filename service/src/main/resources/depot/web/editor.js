@@ -33,8 +33,8 @@ function depotOf(space, {id, name, columns, at}) {
 
 /** The drops that a plan was about. */
 function scopeOf({only, question}) {
-  const {within, exclude, since, until, months, undated, allowPartial} = question ?? {};
-  return {only, within, exclude, since, until, months, undated, allowPartial};
+  const {within, exclude, since, until, months, undated, allowPartial, cover, leaveOut} = question ?? {};
+  return {only, within, exclude, since, until, months, undated, allowPartial, cover, leaveOut};
 }
 
 /** GeoJSON, which puts the longitude first. */

@@ -51,6 +51,7 @@ async function questionIn(form, space, pinned, corners) {
     ...(corners.length > 2 && {[field.drawn.value]: polygonOf(space, corners)}),
     since: field.since.value || undefined, until: field.until.value || undefined, last: field.last.value.trim() || undefined,
     months: rangesIn(field.months.value, 'months'), undated: field.undated.value || undefined,
+    cover: field.cover.value.trim() || undefined, leaveOut: field.leaveOut.value ? Number(field.leaveOut.value) : undefined,
     allowPartial: field.allowPartial.checked, name: field.name.value || undefined,
   };
   const kept = [...pinned.map((site) => depotOf(space, site)), ...(depots ? depotsIn(depots, space) : [])];

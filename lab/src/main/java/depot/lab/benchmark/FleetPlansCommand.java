@@ -1,5 +1,6 @@
 package depot.lab.benchmark;
 
+import depot.cli.common.ClusterOptions;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.client.ClusterException;
@@ -10,7 +11,6 @@ import depot.formats.PlanFiles;
 import depot.plan.Plan;
 import depot.workload.TrafficGenerator;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.LocalTime;
@@ -21,13 +21,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParentCommand;
@@ -55,8 +55,7 @@ final class FleetPlansCommand implements Callable<Integer> {
 
   @ParentCommand private FleetCommand fleet = new FleetCommand();
 
-  @Option(names = "--url", required = true, description = "The token is $DEPOT_TOKEN.")
-  private List<URI> urls = List.of();
+  @Mixin private ClusterOptions nodes = new ClusterOptions();
 
   @Option(names = "--traffic", description = "Drops a second.")
   private double dropsPerSecond = 463;
@@ -75,9 +74,9 @@ final class FleetPlansCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     long seed = new Random().nextLong();
-    Optional<String> token = Optional.ofNullable(System.getenv("DEPOT_TOKEN"));
-    try (var reader = new ClusterConnection(urls, token, ClusterConnection.DEFAULT_RETRY_TIMEOUT);
-        var writer = new ClusterConnection(urls, token, WRITE_TIMEOUT);
+
+    try (var reader = nodes.connect();
+        var writer = nodes.connect(WRITE_TIMEOUT);
         var traffic =
             new LiveTraffic(
                 List.of(new PartitionClient(writer)),

@@ -2,6 +2,7 @@ package depot.cluster.partition;
 
 import depot.plan.Coverage;
 import depot.query.CoveredResult;
+import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
 import java.time.Duration;
 import java.util.Optional;
@@ -41,6 +42,16 @@ public interface PartitionAccess {
   /// @param pinned a version that the replica must have. Without one, it must be the leader
   default Optional<CoveredResult<Marks>> compare(
       int partition, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
+    return Optional.empty();
+  }
+
+  /// Says that a plan is at work on this node, so that merges yield to it.
+  ///
+  /// @param asked whether it answers a question. Repairs yield only to those
+  default void notePlan(boolean asked) {}
+
+  /// A snapshot's answer, if this node keeps a summary that spares it most of the reading.
+  default <R> Optional<R> answerFromSummary(PartitionQuery<R> query, PartitionSnapshot snapshot) {
     return Optional.empty();
   }
 

@@ -221,8 +221,7 @@ sealed interface TreeOperation<R> {
       Function<PartitionSnapshot, Optional<CoveredResult<R>>> reader =
           snapshot -> {
             try {
-              return Optional.of(
-                  context.cache().run(query, encodedQuery, snapshot, context.yieldPoint()));
+              return Optional.of(runOn(snapshot, context));
             } catch (CancellationException _) {
               return Optional.empty();
             }
@@ -231,6 +230,16 @@ sealed interface TreeOperation<R> {
           .partitions()
           .read(entry.partition(), entry.version(), context.yieldPoint(), reader)
           .flatMap(found -> found);
+    }
+
+    private CoveredResult<R> runOn(PartitionSnapshot snapshot, Context context) {
+      Runnable yieldPoint = context.yieldPoint();
+      return Optional.of(snapshot)
+          .filter(_ -> query.returnsSummary())
+          .map(whole -> QueryResultCache.yielding(whole, yieldPoint))
+          .flatMap(view -> context.partitions().answerFromSummary(query, view))
+          .map(result -> new CoveredResult<>(Coverage.of(snapshot.entry()), result))
+          .orElseGet(() -> context.cache().run(query, encodedQuery, snapshot, yieldPoint));
     }
 
     @Override

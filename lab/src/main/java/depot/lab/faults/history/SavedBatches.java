@@ -84,7 +84,7 @@ final class SavedBatches {
     var left = new ArrayList<Drops>();
     long firstDay = 0;
     for (Batch batch : byPartition.get(partition).headMap(version, true).descendingMap().values()) {
-      String target = batch.first.target().split("\\?", 2)[0];
+      String target = pathOf(batch.first);
       if (target.endsWith(RETRACT)) {
         retracted.add(target);
       } else if (target.contains(ERASURES)) {
@@ -188,9 +188,13 @@ final class SavedBatches {
   }
 
   private static boolean isRemoval(HttpExchangeRecord exchange) {
-    return exchange.target().endsWith(RETRACT)
+    return pathOf(exchange).endsWith(RETRACT)
         || exchange.target().contains(ERASURES)
         || exchange.target().contains(EXPIRIES);
+  }
+
+  private static String pathOf(HttpExchangeRecord exchange) {
+    return exchange.target().split("\\?", 2)[0];
   }
 
   /// The clients erase only boxes: the least x and y, then the greatest.

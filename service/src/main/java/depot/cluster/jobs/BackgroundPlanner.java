@@ -1,0 +1,390 @@
+package depot.cluster.jobs;
+
+import depot.cluster.archive.PlanHeader;
+import depot.cluster.archive.PlanListing;
+import depot.cut.Cut;
+import depot.cut.NetCache;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.planner.DraftHandover;
+import depot.planner.PlanOutcome;
+import depot.planner.PlanPublisher;
+import depot.planner.Planner;
+import depot.query.DropSource;
+import depot.runtime.Timing;
+import depot.search.Deadline;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.DoubleFunction;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Keeps an idle planner ready for the next question. It *rehearses*: it plans for the real drops
+/// and publishes nothing, which fetches the summaries and compiles the code on every node. Later it
+/// only brings the summaries up to date, and runs the [BackgroundSearch]. See
+/// journal/decisions/no-cold-plans.md.
+///
+/// It rests while little changes, waits for the end of a backfill, and stops for any question.
+///
+/// One thread calls [#step] repeatedly.
+public final class BackgroundPlanner {
+  private static final Logger log = LoggerFactory.getLogger(BackgroundPlanner.class);
+
+  /// Drops that grow by this share each second are a backfill, which would outdate any summary.
+  private static final double BACKFILL_GROWTH_PER_SECOND = 0.002;
+
+  /// Half of the growth that a plan's own search tolerates in a fine net.
+  private static final double GROWTH_TO_REFRESH = 1.0005;
+
+  /// More drops may suit other summaries, and other methods.
+  private static final double GROWTH_TO_REHEARSE = 1.2;
+
+  /// Under heavy traffic, upkeep rests this many times as long as it has worked.
+  private static final int REST_TO_WORK_RATIO = 20;
+
+  private static final double MAX_REST_SECONDS = 900;
+
+  /// Those that were interrupted count by their time.
+  private static final int MAX_REHEARSALS = 6;
+
+  /// A rehearsal that fetched no more than this had the summaries that it wanted.
+  private static final long SETTLED_SUMMARY_BYTES = 2 << 20;
+
+  /// One that gains no more than this over the last ran on compiled code.
+  private static final double SETTLED_FACTOR_GAIN = 0.005;
+
+  /// A standby leaves the data nodes to the first planner for the length of this many rehearsals.
+  private static final int STANDBY_DELAY_REHEARSALS = 3;
+
+  private static final double BRIEF_REHEARSAL_SHARE = 0.1;
+  private static final int TYPICAL_SITES = 2_000;
+  private static final int MAX_THREADS = 8;
+  private static final double PIN_TIMEOUT_SECONDS = 2;
+  private static final double QUERY_TIMEOUT_SECONDS = 5;
+  private static final double REFRESH_TIMEOUT_SECONDS = 300;
+
+  /// @param minDrops with fewer, a plan fetches its summaries in a moment, and nothing is prepared
+  /// @param seconds of one rehearsal
+  record Sizes(long minDrops, double seconds, int cores, long heapBytes) {
+    static Sizes of(PlannerCapacity capacity) {
+      return new Sizes(
+          5_000_000, Question.DEFAULT_SECONDS, capacity.cores(), capacity.longSlotBytes());
+    }
+  }
+
+  /// What it needs of the cluster.
+  interface Cluster {
+    /// The version of every partition, with no pin; empty if some do not answer.
+    Optional<Coverage> survey();
+
+    /// Each turn prefers other replicas, so that those which would take over are ready too.
+    DropSource drops(int turn);
+
+    /// Whether questions go to another planner first.
+    boolean isStandby();
+
+    /// The plan that was published last, of any question.
+    Optional<PlanListing> newestPlan() throws IOException;
+
+    /// The published plan from which a question would start.
+    Optional<Plan> earlier(Question question) throws IOException;
+
+    /// Returns once a question that is open now has been seen.
+    Watch watch() throws InterruptedException;
+  }
+
+  /// Looks out for questions until it is closed.
+  interface Watch extends AutoCloseable {
+    /// Once true it stays so.
+    boolean sawQuestion();
+
+    @Override
+    default void close() {}
+  }
+
+  private interface Task {
+    void run(BooleanSupplier stop) throws IOException;
+  }
+
+  private final Cluster cluster;
+  private final PlannerMemory memory;
+  private final Sizes sizes;
+  private final LongSupplier nanoClock;
+  private final BackgroundSearch search;
+
+  private volatile Supplier<Optional<Question>> schedule = Optional::empty;
+  private volatile boolean closed;
+
+  private @Nullable Coverage surveyed;
+  private Deadline nextSurvey;
+
+  private Coverage refreshed = Coverage.NONE;
+  private Deadline rest;
+  private boolean dropsWereRemoved;
+  private long purgesSeen;
+
+  /// How many drops there were when the latest rehearsals began.
+  private long rehearsedDrops;
+
+  /// How many kinds of summary those left.
+  private int rehearsedKinds;
+
+  private double rehearsals;
+  private double rehearsedFactor;
+  private boolean settled = true;
+  private int turn;
+
+  private Optional<Question> expected = Optional.empty();
+  private long newestPlanId;
+
+  BackgroundPlanner(Cluster cluster, PlannerMemory memory, Sizes sizes, LongSupplier nanoClock) {
+    this.cluster = cluster;
+    this.memory = memory;
+    this.sizes = sizes;
+    this.nanoClock = nanoClock;
+    this.nextSurvey = Deadline.after(0, nanoClock);
+    this.rest = nextSurvey;
+    this.search = new BackgroundSearch(memory, sizes.seconds());
+  }
+
+  /// Prepares for a schedule's question from now on.
+  ///
+  /// @param next gives the question that it will ask next
+  public void expect(Supplier<Question> next) {
+    schedule = () -> Optional.of(next.get());
+  }
+
+  /// Ends the work that is under way.
+  public void close() {
+    closed = true;
+  }
+
+  /// Does one piece of work, if any is due.
+  public void step() throws InterruptedException {
+    if (!nextSurvey.passed()) {
+      return;
+    }
+    Coverage now = surveyIfCalm().orElse(null);
+    if (now == null) {
+      return;
+    }
+    Optional<Question> next = schedule.get();
+    if (!next.equals(expected)
+        || (now.drops() > GROWTH_TO_REHEARSE * rehearsedDrops && rest.passed())) {
+      expected = next;
+      next.ifPresent(question -> memory.keepAlso(question.scope()));
+      rehearseAgain(now);
+      if (cluster.isStandby()) {
+        nextSurvey = nextSurvey.endingAfter(STANDBY_DELAY_REHEARSALS * sizes.seconds());
+        return;
+      }
+    }
+    try {
+      Question warm = expected.filter(Question::startsWarm).orElse(null);
+      if (!settled) {
+        work(this::rehearse);
+      } else if (isRefreshDue(now)) {
+        work(this::refresh);
+      } else if (warm != null && isSearchDue(warm)) {
+        work(stop -> search(warm, stop));
+      }
+    } catch (IOException e) {
+      log.debug("Background work waits for the catalog: {}", e.getMessage());
+    }
+  }
+
+  private boolean isSearchDue(Question question) throws IOException {
+    long newest = cluster.newestPlan().map(PlanListing::id).orElse(0L);
+    if (newest != newestPlanId
+        && memory
+            .preparedFor(question, cluster.earlier(question).orElse(null))
+            .filter(draft -> draft.sites().isEmpty())
+            .isPresent()) {
+      search.wake();
+    }
+    newestPlanId = newest;
+    return !search.isResting();
+  }
+
+  private void search(Question question, BooleanSupplier stop) throws IOException {
+    long purges = memory.purges();
+    search.runRound(
+        question,
+        cluster.earlier(question).orElse(null),
+        purges,
+        stop,
+        (asked, earlier, drafts) -> plan(asked, earlier, drafts, cluster.drops(turn++), stop));
+  }
+
+  /// Empty while the drops are few, some are out of reach, or a backfill is under way.
+  private Optional<Coverage> surveyIfCalm() {
+    double seconds = nextSurvey.secondsElapsed();
+    Coverage before = surveyed;
+    Coverage now = cluster.survey().orElse(null);
+    if (now == null) {
+      // A backfill may have kept the answer from coming in time.
+      nextSurvey =
+          nextSurvey.endingAfter(
+              seconds + Math.min(seconds, Timing.Planning.IDLE_SURVEY_DELAY.toMillis() / 1e3));
+      return Optional.empty();
+    }
+    nextSurvey = after(Timing.Planning.IDLE_SURVEY_DELAY);
+    surveyed = now;
+    if (now.drops() < sizes.minDrops()) {
+      return Optional.empty();
+    }
+    dropsWereRemoved |= before != null && showsRemoval(now, before);
+    if (before == null
+        || now.drops() > before.drops() * (1 + BACKFILL_GROWTH_PER_SECOND * seconds)) {
+      nextSurvey = after(Timing.Planning.BUSY_SURVEY_DELAY);
+      return Optional.empty();
+    }
+    return Optional.of(now);
+  }
+
+  /// Each batch adds a version and at least one drop.
+  private static boolean showsRemoval(Coverage now, Coverage before) {
+    return now.entries().stream()
+        .anyMatch(entry ->
+            before
+                .entryOf(entry.partition())
+                .filter(old -> entry.drops() - old.drops() < entry.version() - old.version())
+                .isPresent());
+  }
+
+  private boolean isRefreshDue(Coverage now) {
+    if (dropsWereRemoved || memory.purges() != purgesSeen) {
+      return true;
+    }
+    boolean old = rest.secondsElapsed() >= Timing.Planning.MAX_SUMMARY_AGE.toMillis() / 1e3;
+    return rest.passed()
+        && (now.drops() > GROWTH_TO_REFRESH * refreshed.drops()
+            || (old && !now.entries().equals(refreshed.entries())));
+  }
+
+  private void rehearseAgain(Coverage now) {
+    rehearsedDrops = now.drops();
+    rehearsals = 0;
+    rehearsedFactor = Double.POSITIVE_INFINITY;
+    settled = false;
+    search.wake();
+  }
+
+  private void work(Task task) throws IOException, InterruptedException {
+    long purges = memory.purges();
+    try (Watch watch = cluster.watch()) {
+      if (!watch.sawQuestion()) {
+        Deadline begun = Deadline.after(0, nanoClock);
+        task.run(() -> closed || watch.sawQuestion() || memory.purges() != purges);
+        rest =
+            begun.fromNow(Math.min(MAX_REST_SECONDS, REST_TO_WORK_RATIO * begun.secondsElapsed()));
+      }
+    }
+    nextSurvey = nextSurvey.endingAfter(Timing.Planning.BUSY_SURVEY_DELAY.toMillis() / 1e3);
+  }
+
+  /// A plain one that needs the same summaries as the scheduled question, or else as the last plan.
+  private Question likelyQuestion() throws IOException {
+    Question next = expected.filter(it -> it.kind() == Question.Kind.PLAN).orElse(null);
+    if (next != null) {
+      return Question.sites(next.k())
+          .withScope(next.scope())
+          .withFixed(next.fixed())
+          .withSiting(next.siting());
+    }
+    return Question.sites(
+        cluster
+            .newestPlan()
+            .map(PlanListing::header)
+            .filter(header -> header.kind() == Question.Kind.PLAN)
+            .map(PlanHeader::k)
+            .orElse(TYPICAL_SITES));
+  }
+
+  private void rehearse(BooleanSupplier stop) throws IOException {
+    Question likely = likelyQuestion();
+    DropSource drops = cluster.drops(turn++);
+    Deadline full = Deadline.after(sizes.seconds(), nanoClock);
+    DoubleFunction<PlanOutcome> planFor =
+        share ->
+            plan(
+                likely.withSeconds(share * sizes.seconds()), null, DraftHandover.NONE, drops, stop);
+    PlanOutcome outcome;
+    try {
+      var _ = planFor.apply(0);
+      outcome = planFor.apply(1);
+      var _ = planFor.apply(BRIEF_REHEARSAL_SHARE);
+      var _ = planFor.apply(0);
+    } finally {
+      rehearsals += stop.getAsBoolean() ? full.fraction() : 1;
+      settled = rehearsals >= MAX_REHEARSALS;
+    }
+    if (outcome instanceof PlanOutcome.Issued(Plan plan) && !stop.getAsBoolean()) {
+      settled |=
+          rehearsedFactor - plan.factor() <= SETTLED_FACTOR_GAIN
+              && drops.summaryBytesMoved() <= SETTLED_SUMMARY_BYTES;
+      rehearsedFactor = plan.factor();
+    }
+    rehearsedKinds = memory.summaries().kinds();
+    if (settled) {
+      log.info("Ready for a plan of {} sites", likely.k());
+    }
+  }
+
+  private PlanOutcome plan(
+      Question question,
+      @Nullable Plan earlier,
+      DraftHandover drafts,
+      DropSource drops,
+      BooleanSupplier stop) {
+    var planner =
+        new Planner(
+            drops,
+            PlanPublisher.ALONE,
+            memory.summaries(),
+            sizes.heapBytes(),
+            InstantSource.system(),
+            turn);
+    PlanOutcome outcome =
+        planner.answer(
+            question.withThreads(Math.min(MAX_THREADS, sizes.cores())),
+            Deadline.after(question.seconds(), nanoClock).orWhen(stop),
+            earlier,
+            _ -> {},
+            drafts);
+    if (outcome instanceof PlanOutcome.Issued(Plan plan) && question.seconds() >= sizes.seconds()) {
+      log.info("A background plan of {} s reached factor {}", question.seconds(), plan.factor());
+      log.debug("Its steps were {}", plan.steps());
+    }
+    return outcome;
+  }
+
+  private void refresh(BooleanSupplier stop) {
+    long purges = memory.purges();
+    DropSource drops = cluster.drops(turn++);
+    Deadline limit = Deadline.after(REFRESH_TIMEOUT_SECONDS, nanoClock).orWhen(stop);
+    var cut =
+        new Cut(drops, drops.pin(limit.fromNow(PIN_TIMEOUT_SECONDS)), limit, QUERY_TIMEOUT_SECONDS);
+    NetCache summaries = memory.summaries();
+    if (cut.missing().isEmpty() && summaries.bringUpTo(cut, sizes.heapBytes())) {
+      refreshed = cut.coverage();
+      dropsWereRemoved = false;
+      purgesSeen = purges;
+      search.wake();
+      if (summaries.kinds() < rehearsedKinds) {
+        rehearseAgain(refreshed);
+      }
+    }
+  }
+
+  private Deadline after(Duration delay) {
+    return Deadline.after(delay.toMillis() / 1e3, nanoClock);
+  }
+}

@@ -1,0 +1,58 @@
+package depot.cluster.jobs;
+
+import depot.cluster.partition.PurgePoint;
+import depot.cut.NetCache;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.plan.Scope;
+import depot.planner.SearchDraft;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/// What a planner keeps from one question to the next. All of it shows drops.
+final class PlannerMemory {
+  private NetCache summaries = new NetCache();
+  private Optional<PreparedAnswer> prepared = Optional.empty();
+  private final AtomicLong purges = new AtomicLong();
+
+  synchronized NetCache summaries() {
+    return summaries;
+  }
+
+  synchronized void keepAlso(Scope scope) {
+    summaries.keepAlso(scope);
+  }
+
+  synchronized Optional<SearchDraft> preparedFor(Question question, @Nullable Plan earlier) {
+    return prepared.flatMap(answer -> answer.draftFor(question, earlier));
+  }
+
+  /// @param purgesBefore the [#purges] when its search began
+  synchronized void keep(PreparedAnswer answer, long purgesBefore) {
+    if (purges.get() == purgesBefore) {
+      prepared = Optional.of(answer);
+    }
+  }
+
+  /// How many steps of purges there have been. Work that began before one must keep nothing.
+  long purges() {
+    return purges.get();
+  }
+
+  /// Forgets whatever is older than a removal. Plans that are under way keep the former cache, so
+  /// what they add goes with them.
+  synchronized void purge(List<PurgePoint> points) {
+    purges.incrementAndGet();
+    prepared = Optional.empty();
+    summaries = summaries.retaining(cut -> points.stream().noneMatch(it -> precedes(cut, it)));
+  }
+
+  private static boolean precedes(Coverage cut, PurgePoint point) {
+    return cut.entryOf(point.partition())
+        .filter(entry -> entry.drops() > 0 && entry.version() < point.removal())
+        .isPresent();
+  }
+}
