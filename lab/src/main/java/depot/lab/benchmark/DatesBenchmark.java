@@ -118,6 +118,11 @@ public final class DatesBenchmark implements Callable<Integer> {
         fresh.seconds(),
         warm.plan().factor(),
         warm.seconds());
+    for (Plan plan : List.of(fresh.plan(), warm.plan())) {
+      print(
+          "    radius %.6g, bound %.6g, %d discs",
+          plan.radius(), plan.lowerBound(), plan.certificate().discs().centres().size());
+    }
     unverified.add(Map.entry(warm.plan(), held));
   }
 
