@@ -21,3 +21,28 @@ overflows with it, and solid discs get holes.
   together with 1.4 times the rows at each refinement, raised the bound from 25.5 to 28.2 km (100 million drops, k = 2,000, 99.9%).
 - Brute force found two faults of the new checks, both of which rejected true plans: the tolerance of the percentiles was a share of the radius, which may now be 0;
   and the search among candidates weighed the middle of a region, which is no candidate.
+- A first price of 0.2k over the stake gave a factor of 16 for a cover of 5%, since the price must exceed k over the weight to cover, and climbs slowly. With that start, and
+  cells split by weight, it is 1.25.
+- For a radius, runs with a fixed count, each correcting the last, spent the time on getting from 3,630 greedy sites to 1,424. Steering the count within one run gives 1,390 to 1,450 there,
+  and 191 to 196 for 219 on 100,000 drops. Steering it while freezing left the radius 4% too long.
+
+## Measurements
+
+`courier-junk`, k = 2,000, `--cover 99.9%`, in one process on three busy cores; single runs. Tuning used seed 1.
+
+| Drops | Seed | Seconds | Radius, km | Bound, km | Factor | Rows |
+|---|--:|--:|--:|--:|--:|--:|
+| 100 million | 2 | 45 | 31.59 | 28.92 | 1.093 | 577,000 |
+| 500 million | 3 | 45 | 31.96 | 28.19 | 1.134 | 668,000 |
+
+| One change, at 100 million | Result, km |
+|---|---|
+| Rows: 318,000 or 583,000 | Bound 28.25 or 28.73 |
+| 16 small steps for each sweep, and finer first sweeps | Bound 28.70 for 28.73 |
+| No headroom in a row's demand | Bound 28.18 for 28.21 |
+| Cells for each site: 35, 60 or 100 | Radius 32.22, 31.85 or 31.63 |
+| Sites jump to holes worth a quarter of their own, not a half | Radius 32.04 for 32.27 |
+| Temperatures, first costs, their growth, or the length of steps, by factors of two to three | Radius within 0.3% |
+
+Rows limit the bound, and the largest message limits the rows: 800,000 take 38 MB.
+With little to leave out the ordinary searches are better: on 100,000 clean drops, k = 50 and 3 s, they give 276.8 km and a factor of 1.047, and `--leave-out 5` the same radius and 1.086.

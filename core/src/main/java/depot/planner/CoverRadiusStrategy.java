@@ -1,5 +1,7 @@
 package depot.planner;
 
+import depot.query.DropLookupQuery;
+import depot.plan.Siting;
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
 import depot.cut.Cut;
@@ -162,13 +164,18 @@ final class CoverRadiusStrategy implements PlanStrategy {
             });
     context.timer().charge("solve");
     // Nothing changes until the last query has been answered, since an attempt may fail at any.
-    best = on.audited(guess.sites(), guess.radius());
+    best = on.audited(standOnDrops(given, cut) ? given : guess.sites(), guess.radius());
     bound = BoxWeights.none(context.space());
     again.forEach(this::offer);
     unchanged = cells == null && best.sites().equals(given);
     warm = given.size() > 0.9 * k && given.size() < 1.1 * k;
     cells = on;
     return on;
+  }
+
+  /// A search among drops knows only one drop of each cell, and would move such sites to those.
+  private boolean standOnDrops(Points sites, Cut cut) {
+    return context.question().siting() instanceof Siting.AtDrops && sites.size() == k && cut.ask(new DropLookupQuery(sites)).cardinality() == k;
   }
 
   private Points startingSites(Cut cut) {

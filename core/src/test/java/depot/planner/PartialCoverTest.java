@@ -152,6 +152,16 @@ class PartialCoverTest {
   }
 
   @Test
+  void givenSitesAtDropsStayOnTheirOwnDrops() {
+    var drops = new Points(PLANE, new SplittableRandom(4).doubles(60_000).toArray());
+    Points sites = drops.select(0, 1, 2, 3, 4, 5, 6, 7);
+
+    Plan plan = solve(Question.of(8, 0).withSiting(Siting.AT_DROPS).withFrom(sites).withCover(0.9), drops);
+
+    assertThat(plan.sites()).isEqualTo(sites);
+  }
+
+  @Test
   void lateDropsCountForTheRadiusAndForWhatMayBeLeftOut() {
     Points town = new Points(PLANE, new SplittableRandom(2).doubles(1_000, 50, 50.01).toArray());
     Points crowd = new Points(PLANE, new SplittableRandom(3).doubles(8_000, 0.25, 0.26).toArray());

@@ -52,6 +52,11 @@ final class CoverText {
     return lines;
   }
 
+  /// Counts those of any plan's drops that are within its radius.
+  static String within(Plan plan, long drops) {
+    return plan.details(PartialCover.Outcome.class).map(outcome -> PlanSummaryText.count(drops - outcome.beyond().drops(), "covered drop")).orElse(PlanSummaryText.count(drops, "drop"));
+  }
+
   private static String amount(Plan plan, long drops, BigDecimal weight) {
     return PlanSummaryText.count(drops, "drop")
         + (plan.weight().isPresent() ? " of weight " + PlanSummaryText.weight(weight) : "");
