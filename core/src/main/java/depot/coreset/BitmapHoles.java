@@ -67,29 +67,40 @@ public final class BitmapHoles {
     }
   }
 
-  /// Takes over the bounds that another map has computed, if every page of that one is a page of
-  /// this. They then rest on drops that this map has too. Call it before the map is shared.
+  /// Takes over the bounds that another map has computed for a page, if this map has that page and
+  /// all that the other has around it. They then rest on drops that this map has too. Call it
+  /// before the map is shared.
   public void inherit(BitmapHoles other) {
-    boolean contained =
-        other.pages.values().stream()
-            .allMatch(theirs -> {
-              PageHoles mine = pages.get(theirs.key);
-              return mine != null && mine.bits.equals(theirs.bits);
-            });
-    if (contained
-        && blockHeightUnits == other.blockHeightUnits
-        && blockWidthUnits == other.blockWidthUnits) {
-      // The arrays are not shared: what this map computes may rest on pages that the other lacks.
-      pages
-          .values()
-          .forEach(mine -> {
-            PageHoles theirs = other.pages.get(mine.key);
-            for (int block = 0; theirs != null && block < PAGE_BLOCKS; block++) {
-              mine.blocks.setPlain(block, theirs.blocks.get(block));
-              mine.worsts[block] = theirs.worsts[block];
-            }
-          });
+    if (blockHeightUnits != other.blockHeightUnits || blockWidthUnits != other.blockWidthUnits) {
+      return;
     }
+    for (PageHoles mine : pages.values()) {
+      PageHoles theirs = other.pages.get(mine.key);
+      if (theirs != null && hasAllAround(mine.key, other)) {
+        // The arrays are not shared: what this map computes may rest on pages that the other lacks.
+        for (int block = 0; block < PAGE_BLOCKS; block++) {
+          mine.blocks.setPlain(block, theirs.blocks.get(block));
+          mine.worsts[block] = theirs.worsts[block];
+        }
+      }
+    }
+  }
+
+  /// A block's bounds rest on the eight blocks around it, and no others.
+  private boolean hasAllAround(long key, BitmapHoles other) {
+    for (int up = -1; up <= 1; up++) {
+      long row = ((key >> Integer.SIZE) + up) << OccupancyBitmap.PAGE_SHIFT;
+      long firstColumn = (long) (int) key << OccupancyBitmap.PAGE_SHIFT;
+      // Each of its columns, and one to either side: the antimeridian may lie inside a page.
+      for (long column = firstColumn - 1; column <= firstColumn + 8; column++) {
+        PageHoles theirs = other.pageOf(row, wrap(column));
+        PageHoles mine = pageOf(row, wrap(column));
+        if (theirs != null && (mine == null || !mine.bits.equals(theirs.bits))) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /// A quick guess at [#bound]. It is [#TOO_WIDE] exactly when the bound is.

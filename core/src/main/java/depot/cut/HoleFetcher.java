@@ -147,8 +147,7 @@ public final class HoleFetcher implements HoleSource {
   }
 
   private HoleMap mapOf(int level, Map<Long, KnownPage> pages) {
-    var bits = new HashMap<Long, Page>();
-    pages.forEach((key, known) -> bits.put(key, known.page()));
+    Map<Long, Page> bits = OccupancyCache.bitsOf(pages);
     return new MapOfBitmap(cache.holesOf(cut.drops().space(), new OccupancyBitmap(level, bits)));
   }
 

@@ -96,7 +96,22 @@ final class OccupancyCache {
       Map<Long, KnownPage> pages = copyOf(level);
       retain(pages, wanted);
       other.keep(level, pages);
+      shareHolesIfOf(new OccupancyBitmap(level, bitsOf(pages)), other);
     }
+  }
+
+  /// @param other no other thread has it yet
+  private synchronized void shareHolesIfOf(OccupancyBitmap bitmap, OccupancyCache other) {
+    if (bitmap.equals(lastBitmap)) {
+      other.lastBitmap = lastBitmap;
+      other.lastHoles = lastHoles;
+    }
+  }
+
+  static Map<Long, Page> bitsOf(Map<Long, KnownPage> pages) {
+    var bits = new HashMap<Long, Page>();
+    pages.forEach((key, known) -> bits.put(key, known.page()));
+    return bits;
   }
 
   private static void retain(Map<Long, KnownPage> pages, Predicate<Coverage> wanted) {

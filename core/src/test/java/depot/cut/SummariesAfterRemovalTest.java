@@ -10,6 +10,7 @@ import depot.search.HoleMap;
 import depot.spatial.CellHulls;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,6 +55,23 @@ class SummariesAfterRemovalTest {
     assertThat(drops.summaryBytes.get() < 0.6 * wholeBytes).isEqualTo(!purged);
     assertThat(repaired.bound(middle, 0.02)).isGreaterThan(0.01);
     assertSameHoles(repaired, holes(new NetCache()));
+  }
+
+  /// The second strip's pages stay, but the holes at its edge were narrowed by the first strip.
+  @Test
+  void holesBesideARemovedStripAreComputedAgain() {
+    HoleMap before = holes(cache);
+    List<double[]> centres =
+        IntStream.range(1, 500).mapToObj(at -> new double[] {0.2503, at / 500.0}).toList();
+    List<Double> narrow = centres.stream().map(centre -> before.bound(centre, 1e-4)).toList();
+    drops.remove(0, drop -> drop[0] > 0.2);
+
+    HoleMap repaired = holes(cache);
+    HoleMap expected = holes(new NetCache());
+
+    assertThat(centres.stream().map(centre -> repaired.bound(centre, 1e-4)).toList())
+        .isEqualTo(centres.stream().map(centre -> expected.bound(centre, 1e-4)).toList())
+        .isNotEqualTo(narrow);
   }
 
   /// The pages that the first removal left must still be known to depend on partition 2.
