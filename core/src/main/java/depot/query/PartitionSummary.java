@@ -1,5 +1,6 @@
 package depot.query;
 
+import java.nio.ByteOrder;
 import depot.coreset.HullExtractor;
 import depot.coreset.Net;
 import depot.coreset.NetExtractor;
@@ -103,11 +104,7 @@ public record PartitionSummary(Coverage.Entry of, List<Part> parts) {
   private static <R> Optional<byte[]> wholeResult(
       PartitionQuery<R> query, PartitionSnapshot snapshot) {
     R result = query.answer(snapshot);
-    boolean overflows =
-        (result instanceof CellHulls hulls && hulls.overflows())
-            || (result instanceof Net net
-                && query instanceof NetQuery asked
-                && net.level() < asked.level());
+    boolean overflows = result instanceof CellHulls hulls && hulls.overflows();
     return overflows ? Optional.empty() : Optional.of(query.encodeResult(result));
   }
 
@@ -117,9 +114,9 @@ public record PartitionSummary(Coverage.Entry of, List<Part> parts) {
   }
 
   /// The snapshot's answer to a query that this summary's kind [serves][Kind#serves]. Empty if the
-  /// summary has no parts, or does not [hold][#holdsFor].
+  /// summary has no parts, is too coarse, or does not [hold][#holdsFor].
   public <R> Optional<R> answer(PartitionQuery<R> query, PartitionSnapshot snapshot) {
-    if (parts.isEmpty() || !holdsFor(snapshot)) {
+    if (parts.isEmpty() || isTooCoarseFor(query) || !holdsFor(snapshot)) {
       return Optional.empty();
     }
     List<PartitionSnapshot.Layer> newer =
@@ -137,6 +134,12 @@ public record PartitionSummary(Coverage.Entry of, List<Part> parts) {
               default -> throw new IllegalArgumentException("no summary answers " + query.type());
             };
     return Optional.of(query.combine(kept, query.answer(snapshot.withLayers(newer))));
+  }
+
+  /// A net with too many cells is kept at the finest level that fits, which its result begins with.
+  private boolean isTooCoarseFor(PartitionQuery<?> query) {
+    return query instanceof NetQuery net
+        && parts.getFirst().result().duplicate().order(ByteOrder.LITTLE_ENDIAN).getInt() < net.level();
   }
 
   /// The result of a [NetQuery] holds a segment, of which a slice can be read by itself.

@@ -48,6 +48,18 @@ class PartitionSummaryTest {
   }
 
   @Test
+  void aNetWithTooManyCellsStillServesCoarserLevels() {
+    drops.save(0, ChangingDrops.strip(300_000, 0, 8));
+    var tooFine = new NetQuery(PLANE, NET_LEVEL + 20, 1 << 20);
+    var coarser = new NetQuery(PLANE, NET_LEVEL, 1 << 16);
+
+    PartitionSummary kept = summaryFor(tooFine);
+
+    assertThat(kept.answer(tooFine, drops.latest(0))).isEmpty();
+    assertThat(kept.answer(coarser, drops.latest(0))).contains(coarser.answer(drops.latest(0)));
+  }
+
+  @Test
   void theSlicesOfACoarserNetAddUpToIt() {
     PartitionSummary kept = summaryFor(new NetQuery(PLANE, NET_LEVEL, 1));
     var whole = new NetQuery(PLANE, NET_LEVEL - 3, 1 << 16);
