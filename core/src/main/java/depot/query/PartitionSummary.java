@@ -1,6 +1,5 @@
 package depot.query;
 
-import java.nio.ByteOrder;
 import depot.coreset.HullExtractor;
 import depot.coreset.Net;
 import depot.coreset.NetExtractor;
@@ -12,6 +11,7 @@ import depot.spatial.CellHulls;
 import depot.spatial.NestedGrid;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -139,7 +139,8 @@ public record PartitionSummary(Coverage.Entry of, List<Part> parts) {
   /// A net with too many cells is kept at the finest level that fits, which its result begins with.
   private boolean isTooCoarseFor(PartitionQuery<?> query) {
     return query instanceof NetQuery net
-        && parts.getFirst().result().duplicate().order(ByteOrder.LITTLE_ENDIAN).getInt() < net.level();
+        && parts.getFirst().result().duplicate().order(ByteOrder.LITTLE_ENDIAN).getInt()
+            < net.level();
   }
 
   /// The result of a [NetQuery] holds a segment, of which a slice can be read by itself.
