@@ -33,10 +33,8 @@ function depotOf(space, {id, name, columns, at}) {
 
 /** The drops that a plan was about. */
 function scopeOf({only, question}) {
-  return {
-    only, within: question?.within, exclude: question?.exclude, allowPartial: question?.allowPartial,
-    cover: question?.cover, leaveOut: question?.leaveOut,
-  };
+  const {within, exclude, since, until, months, undated, allowPartial, cover, leaveOut} = question ?? {};
+  return {only, within, exclude, since, until, months, undated, allowPartial, cover, leaveOut};
 }
 
 /** GeoJSON, which puts the longitude first. */

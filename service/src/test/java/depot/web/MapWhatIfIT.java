@@ -146,6 +146,23 @@ class MapWhatIfIT {
         });
   }
 
+  @Test
+  void theFormAsksForAWindow() throws IOException {
+    visit(
+        "",
+        page -> {
+          page.locator("summary:text-is('Dates')").click();
+          page.locator("[name=until]").fill("2026-12-31");
+          page.locator("[name=last]").fill("12mo");
+          page.locator("[name=months]").fill("11-12");
+          page.locator("[name=undated]").selectOption("include");
+          ask(page, 2, 0);
+          assertThat(page.locator("#warnings"))
+              .containsText(
+                  "since 2026-01-01, until 2026-12-31, in the months 11, 12, and those without a date");
+        });
+  }
+
   private static String score(String sites) {
     return "{\"score\": [%s]}".formatted(sites);
   }
