@@ -13,6 +13,7 @@ import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
 import depot.query.CoveredResult;
+import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
 import depot.query.QueryWarmUp;
 import depot.raft.Replica;
@@ -75,7 +76,13 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   private final LoadRoom loadRoom;
   private final CompactionThrottle throttle =
       new CompactionThrottle(System::nanoTime, LockSupport::parkNanos);
+
+  /// Merges yield to rehearsals and exports too.
+  private final CompactionThrottle mergeThrottle =
+      new CompactionThrottle(System::nanoTime, LockSupport::parkNanos);
+
   private final PartitionMaintenance maintenance;
+  private volatile Optional<SummaryUpkeep> upkeep = Optional.empty();
 
   /// Starts with no replica.
   ///
@@ -94,7 +101,12 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     this.forwarder = new LeaderForwarder(topology, peers, this::find);
     this.quorumPins = new QuorumPins(topology, peers, this::find);
     this.loadRoom = new LoadRoom(topology, peers, this::hasRoomForLoads);
-    this.maintenance = new PartitionMaintenance(hosted.values(), throttle);
+    this.maintenance = new PartitionMaintenance(hosted.values(), mergeThrottle);
+  }
+
+  /// From now on it keeps summaries of its large replicas, in a directory of their own.
+  public void keepSummariesIn(Path directory) {
+    upkeep = Optional.of(new SummaryUpkeep(topology, hosted, mergeThrottle, directory));
   }
 
   /// Starts a replica.
@@ -309,6 +321,23 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   /// Takes the next step of a purge in this node's own replica, if it has one, and says what still
   /// holds removed drops.
   public Optional<String> purge(PurgePoint point) throws IOException {
+    Optional<String> left = purgeReplica(point);
+    // Afterwards: once the replica is done, no summary can be made from a removed drop.
+    if (upkeep.isPresent()) {
+      upkeep
+          .orElseThrow()
+          .summaries()
+          .purge(
+              point.partition(),
+              kept ->
+                  kept.version() >= point.removal()
+                      && digestAt(kept.partition(), kept.version())
+                          .equals(OptionalLong.of(kept.digest())));
+    }
+    return left;
+  }
+
+  private Optional<String> purgeReplica(PurgePoint point) throws IOException {
     HostedPartition here = hosted.get(point.partition());
     if (here != null) {
       return here.purge(point);
@@ -453,7 +482,6 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
 
   @Override
   public Optional<Coverage> pin(int partition, Duration timeout) {
-    throttle.noteQuery();
     Deadline deadline = Timeouts.after(timeout);
     try {
       PartitionReply answer = pinEitherWay(partition, deadline);
@@ -535,20 +563,34 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
 
   @Override
   public <R> Optional<R> read(int partition, long version, Function<PartitionSnapshot, R> reader) {
+    mergeThrottle.noteQuery();
     return read(partition, version, () -> {}, reader);
   }
 
   @Override
   public <R> Optional<R> read(
       int partition, long version, Runnable yieldPoint, Function<PartitionSnapshot, R> reader) {
-    throttle.noteQuery();
     return find(partition).flatMap(here -> here.read(version, yieldPoint, reader));
+  }
+
+  @Override
+  public void notePlan(boolean asked) {
+    mergeThrottle.noteQuery();
+    if (asked) {
+      throttle.noteQuery();
+    }
+  }
+
+  @Override
+  public <R> Optional<R> answerFromSummary(PartitionQuery<R> query, PartitionSnapshot snapshot) {
+    return upkeep.flatMap(kept -> kept.summaries().answer(query, snapshot));
   }
 
   /// Stops the background work. The working files are deleted at the next start.
   @Override
   public void close() {
     maintenance.close();
+    upkeep.ifPresent(SummaryUpkeep::close);
   }
 
   /// From this node's own replica; empty if it cannot serve the version.

@@ -18,6 +18,7 @@ import depot.query.PartitionQuery;
 import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -58,7 +59,15 @@ public final class AggregationTree {
     NORMAL(1),
     /// The nightly plan's: about half, even beside all the what-ifs that two planners admit.
     @JsonProperty("scheduled")
-    SCHEDULED(64);
+    SCHEDULED(64),
+    /// For work that no question waits for. It needs format level 5.
+    @JsonProperty("background")
+    BACKGROUND(1),
+    /// These two are for a plan's final audit, and need format level 5.
+    @JsonProperty("final")
+    FINAL(8),
+    @JsonProperty("scheduled-final")
+    SCHEDULED_FINAL(512);
 
     private final int weight;
 
@@ -131,6 +140,14 @@ public final class AggregationTree {
   /// and its queries have one share of each node's cores, with another for its bulk queries.
   public DropSource drops(Priority priority) {
     return new Root(priority, cutOffDetector::noteStall);
+  }
+
+  /// The same for background work. Each turn asks other replicas first, among those that are
+  /// equally near.
+  public DropSource backgroundDrops(int turn) {
+    var root = new Root(Priority.BACKGROUND, _ -> {});
+    root.rotation = turn;
+    return root;
   }
 
   public DropSource drops() {
@@ -263,13 +280,41 @@ public final class AggregationTree {
     /// Bulk queries queue apart. An audit would otherwise wait for every slice of a large summary.
     private final QueryOwner bulkOwner;
 
+    /// So do the queries of the last step, which would wait for those that the search has
+    /// abandoned.
+    private final long finalOwnerId;
+
+    private volatile Coverage finalCut = Coverage.NONE;
     private final IntConsumer onStall;
+
+    private volatile int rotation;
 
     Root(Priority priority, IntConsumer onStall) {
       this.onStall = onStall;
       long node = topology.self().id().hashCode();
       owner = new QueryOwner((node << 32) + rootsCreated.incrementAndGet(), priority);
       bulkOwner = new QueryOwner((node << 32) + rootsCreated.incrementAndGet(), priority);
+      finalOwnerId = (node << 32) + rootsCreated.incrementAndGet();
+    }
+
+    @Override
+    public void expectFinalAudit(Coverage cut) {
+      finalCut = cut;
+    }
+
+    private QueryOwner ownerOf(TreeOperation<?> operation, List<PartitionTask> tasks) {
+      if (!(operation instanceof TreeOperation.Query<?> asked)) {
+        return owner;
+      } else if (asked.query().isBulk()) {
+        return bulkOwner;
+      } else if (!Set.copyOf(finalCut.entries())
+          .containsAll(tasks.stream().map(PartitionTask::entry).toList())) {
+        return owner;
+      }
+      Priority raised =
+          owner.priority() == Priority.SCHEDULED ? Priority.SCHEDULED_FINAL : Priority.FINAL;
+      return new QueryOwner(
+          finalOwnerId, formatLevel() < FormatLevels.RELEASE_0_2 ? owner.priority() : raised);
     }
 
     @Override
@@ -374,8 +419,8 @@ public final class AggregationTree {
           operation instanceof TreeOperation.Pin
               ? nodesOf(tasks, caller.peers().detector()::isSuspected)
               : List.of();
-      boolean bulk = operation instanceof TreeOperation.Query<R> asked && asked.query().isBulk();
-      var request = new TreeRequest<>(operation, bulk ? bulkOwner : owner, tasks, 0, suspects);
+
+      var request = new TreeRequest<>(operation, ownerOf(operation, tasks), tasks, 0, suspects);
       long startNanos = nanoClock.getAsLong();
       TreeResponse<R> response =
           new ScatterGather<>(caller, fanIn, request, retryUntil, deadline, onStall).run();
@@ -412,8 +457,10 @@ public final class AggregationTree {
       var tasks = new ArrayList<PartitionTask>();
       for (Coverage.Entry entry : entries) {
         Set<String> slow = passedOver.getOrDefault(entry.partition(), Set.of());
+        var replicas = new ArrayList<>(topology.map().replicas(entry.partition()));
+        Collections.rotate(replicas, nearFirst ? -rotation : 0);
         List<String> nodes =
-            topology.map().replicas(entry.partition()).stream()
+            replicas.stream()
                 .map(Member::id)
                 .sorted(
                     Comparator.<String, Boolean>comparing(slow::contains)
