@@ -85,6 +85,11 @@ final class BestCertificate {
     }
   }
 
+  /// Whether the best certificate is more than k + 1 witnesses.
+  boolean isWeighted() {
+    return best.rows().size() + best.discs().count() > problem.k() + 1;
+  }
+
   FixedDepotFilter filter() {
     return filter;
   }

@@ -47,7 +47,7 @@ public final class BoundSearch {
   /// Where drops fill areas, it reaches about this multiple.
   private static final double USUAL_PACKING_GAIN = 1.2;
 
-  /// A quick stage with discs reaches about this share of a full one's bound.
+  /// A short stage with discs reaches about this share of a full one's bound.
   private static final double QUICK_AIM = 0.96;
 
   /// The first radius, as a multiple of the bound that is known. Weights beat a greedy packing by
@@ -128,7 +128,7 @@ public final class BoundSearch {
       return;
     }
     Points net = nets.current();
-    double rough = roughBoundWithDiscs(best, problem.k());
+    double rough = roughBoundWithDiscs(best);
     if (!scheduler.compute(loop -> BoundMethod.fillAreas(problem, net, rough, loop))) {
       weighDrops.accept(scheduler);
       return;
@@ -137,21 +137,24 @@ public final class BoundSearch {
     Optional<HoleMap> remembered = workingSet.holes().remembered(net, diagonal);
     AsyncCall<Optional<HoleMap>> fetched =
         scheduler.start(() -> workingSet.holes().fetch(net, diagonal, scheduler::isOver));
-    // A packing gives an early bound and a better guess, but would take a fifth of a quick stage.
-    boolean weighted = isWeighted(best.best(), problem.k());
-    boolean hurried = !weighted && remembered.isPresent() && !schedule.hasTimeForFullStage();
+    if (remembered.isPresent()) {
+      RasterSummaries.requestNet(nets, problem.k(), rough, schedule);
+    }
+    // A packing gives an early bound and a better guess, but takes as long as a round.
+    boolean weighted = best.isWeighted();
+    boolean hurried = !weighted && remembered.isPresent();
     if (!weighted && !hurried) {
       double chord = problem.space().toChord(best.minRadius());
       scheduler.runAbortably(loop -> pack(problem, PricingPool.of(net, chord), best, loop));
     }
-    double guess = hurried ? QUICK_AIM * rough : firstBoundWithDiscs(best, problem.k());
+    double guess = hurried ? QUICK_AIM * rough : firstBoundWithDiscs(best);
     Predicate<HoleMap> suits = map -> BoundMethod.holdDiscs(map, net, guess, schedule);
     Optional<HoleMap> map =
         remembered.isPresent()
             ? remembered.filter(suits)
             : weighDropsUntil(fetched, suits, weighDrops, schedule);
     if (map.isPresent() && !scheduler.isOver()) {
-      double bound = hurried ? guess : firstBoundWithDiscs(best, problem.k());
+      double bound = hurried ? guess : firstBoundWithDiscs(best);
       var summaries =
           new RasterSummaries(problem.k(), workingSet, nets, map.get(), fetched, schedule);
       schedule
@@ -193,7 +196,7 @@ public final class BoundSearch {
     if (!nets.refine(scheduler)) {
       return false;
     }
-    boolean warm = isWeighted(best.best(), problem.k());
+    boolean warm = best.isWeighted();
     if (!warm) {
       scheduler.runAbortably(
           loop -> pack(problem, PricingPool.of(nets.current(), best.minRadius()), best, loop));
@@ -212,19 +215,14 @@ public final class BoundSearch {
     return best.minRadius() > before;
   }
 
-  /// Whether it is more than k + 1 witnesses.
-  private static boolean isWeighted(Certificate certificate, int k) {
-    return certificate.rows().size() + certificate.discs().count() > k + 1;
-  }
-
   /// The same as [#firstBoundWithDiscs], before a greedy packing has been found.
-  private static double roughBoundWithDiscs(BestCertificate best, int k) {
-    double gain = isWeighted(best.best(), k) ? 1 : USUAL_PACKING_GAIN;
-    return Math.min(best.maxRadius(), gain * firstBoundWithDiscs(best, k));
+  private static double roughBoundWithDiscs(BestCertificate best) {
+    double gain = best.isWeighted() ? 1 : USUAL_PACKING_GAIN;
+    return Math.min(best.maxRadius(), gain * firstBoundWithDiscs(best));
   }
 
-  private static double firstBoundWithDiscs(BestCertificate best, int k) {
-    double gain = isWeighted(best.best(), k) ? DISC_GAIN_OVER_WEIGHTS : DISC_GAIN_OVER_PACKING;
+  private static double firstBoundWithDiscs(BestCertificate best) {
+    double gain = best.isWeighted() ? DISC_GAIN_OVER_WEIGHTS : DISC_GAIN_OVER_PACKING;
     return Math.min(
         best.maxRadius(), best.minRadius() * (best.best().discs().isEmpty() ? gain : 1));
   }
@@ -332,7 +330,7 @@ public final class BoundSearch {
       ParallelLoop loop) {
     Space space = problem.space();
     int k = problem.k();
-    boolean warm = isWeighted(best.best(), k);
+    boolean warm = best.isWeighted();
     if (!warm) {
       pack(problem, nets.current(), best, loop);
     }

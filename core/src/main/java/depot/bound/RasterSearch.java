@@ -15,10 +15,18 @@ final class RasterSearch {
   /// A stage with this much work that ends early has had all the rounds that it can use.
   private static final double MIN_WORK_TO_END_EARLY = 100;
 
-  /// The limits on how far one round advances its phase.
-  private static final double MAX_STRIDE = 0.5;
+  /// A round fits if no more than this share of it does not.
+  private static final double ROUND_TOLERANCE = 0.2;
 
+  /// A round of generation is begun if this share of it fits. The rest is taken from convergence.
+  private static final double MIN_GENERATION_ROUNDS_LEFT = 0.7;
+
+  /// Convergence in a single round loses this many times the usual weight.
+  private static final double ONE_ROUND_LOSS_FACTOR = 1.5;
+
+  /// One round advances its phase by at least this much.
   private static final double MIN_GENERATION_STRIDE = 1.0 / 400;
+
   private static final double MIN_CONVERGENCE_STRIDE = 1.0 / 80;
 
   /// A later stage resumes generation at this progress.
@@ -27,17 +35,17 @@ final class RasterSearch {
   /// The total weight falls as the inverse square of the bound, so 0.5 would correct it at once.
   private static final double STEERING_EXPONENT = 0.33;
 
-  /// A quick stage has too few rounds to correct it in parts, and a large error would take too
-  /// many.
+  /// A stage's first and last rounds correct it at once, and so does any after a large error.
   private static final double FULL_STEERING_EXPONENT = 0.55;
 
   private static final double LARGE_ERROR = 0.04;
+  private static final int FULLY_STEERED_ROUNDS = 4;
 
   /// Smaller steps follow a change of the bound poorly, so it then rises only for a larger error.
   /// It still falls, since a proof that is light by any amount is worth nothing.
-  private static final double MIN_STEP_TO_STEER = 0.05;
+  private static final double MIN_STEP_TO_STEER = 0.07;
 
-  private static final double MAX_SETTLED_ERROR = 0.01;
+  private static final double MAX_SETTLED_ERROR = 0.008;
 
   /// After a failed proof the bound falls by this much more than the missing weight asks for.
   private static final double RETREAT_SHARE = 0.001;
@@ -87,7 +95,7 @@ final class RasterSearch {
     while (!endedEarly
         && !best.isGapClosed()
         && (work == 0 || schedule.hasTimeForStageAfter(work))) {
-      work = schedule.beginStage(work, !best.best().discs().isEmpty());
+      work = schedule.beginStage(work, !best.best().discs().isEmpty(), best.isWeighted());
       var effort = Effort.of(work);
       generate(lp, effort);
       if (lp.isAtLimit()) {
@@ -106,32 +114,28 @@ final class RasterSearch {
     for (int round = 0; !lp.isAtLimit(); round++) {
       summaries.supply(lp, round);
       var next = Round.generating(effort, start + (1 - start) * progress);
-      play(lp, next);
-      if (progress == 1) {
+      play(lp, next, 1);
+      double roundsLeft = schedule.generationRoundsLeft();
+      // A first round of pricing gains more than a second one of convergence.
+      if (progress == 1 || roundsLeft < (lp.rounds() == 1 ? 0 : MIN_GENERATION_ROUNDS_LEFT)) {
         return;
       }
-      if (effort.isQuick() && schedule.generationRoundsLeft() < 1) {
-        return;
-      }
-      progress = advance(progress, schedule.generationRoundsLeft(), MIN_GENERATION_STRIDE, effort);
+      progress = advance(progress, roundsLeft, MIN_GENERATION_STRIDE);
     }
   }
 
   private void converge(RasterLp lp, Effort effort) {
     for (double progress = 0; progress < 1; ) {
-      progress =
-          advance(progress, schedule.convergenceRoundsLeft(), MIN_CONVERGENCE_STRIDE, effort);
-      play(lp, Round.converging(effort, progress));
+      double next = advance(progress, schedule.convergenceRoundsLeft(), MIN_CONVERGENCE_STRIDE);
+      play(lp, Round.converging(effort, next), next - progress == 1 ? ONE_ROUND_LOSS_FACTOR : 1);
+      progress = next;
     }
   }
 
   /// Divides what is left of a phase among the rounds that fit.
-  private static double advance(
-      double progress, double roundsLeft, double minStride, Effort effort) {
-    double maxStride = effort.isQuick() ? 1 : MAX_STRIDE;
-    double rounds = Math.floor(roundsLeft);
-    return Math.min(
-        1, progress + Math.clamp(rounds > 1 ? (1 - progress) / rounds : 1, minStride, maxStride));
+  private static double advance(double progress, double roundsLeft, double minStride) {
+    double rounds = Math.floor(roundsLeft + ROUND_TOLERANCE);
+    return rounds > 1 ? Math.min(1, progress + Math.max((1 - progress) / rounds, minStride)) : 1;
   }
 
   /// If the proof leaves too little weight, lowers the bound and converges again.
@@ -154,23 +158,24 @@ final class RasterSearch {
     }
   }
 
-  private void play(RasterLp lp, Round round) {
-    double next = Math.min(steered(lp, round), best.maxRadius());
-    schedule.timeRound(() -> lp.run(round, next), round.effort().proofLines());
+  /// @param lossFactor multiplies the weight that the stage is expected to lose
+  private void play(RasterLp lp, Round round, double lossFactor) {
+    double next = Math.min(steered(lp, round, lossFactor), best.maxRadius());
+    schedule.timeRound(() -> lp.run(round, next), round.effort().proofLines(), lp.rounds() == 0);
   }
 
   /// The bound at which the weight that a proof leaves should be just above k.
-  private double steered(RasterLp lp, Round round) {
+  private double steered(RasterLp lp, Round round, double lossFactor) {
     int k = problem.k();
-    double ratio = lp.totalWeight() / (k * (1 + lp.expectedLoss(round)));
+    double ratio = lp.totalWeight() / (k * (1 + lossFactor * lp.expectedLoss(round)));
     double error = Math.abs(ratio - 1);
-    boolean quick = round.effort().isQuick();
-    boolean settled =
-        !quick && round.step() <= MIN_STEP_TO_STEER && ratio > 1 && error < MAX_SETTLED_ERROR;
-    if (lp.rounds() < (quick ? 1 : 2) || settled) {
+    boolean ending = round.step() <= MIN_STEP_TO_STEER;
+    if (lp.rounds() == 0 || (ending && ratio > 1 && error < MAX_SETTLED_ERROR)) {
       return lp.bound();
     }
-    double exponent = quick || error > LARGE_ERROR ? FULL_STEERING_EXPONENT : STEERING_EXPONENT;
+    boolean atOnce =
+        (ending && ratio < 1) || lp.rounds() <= FULLY_STEERED_ROUNDS || error > LARGE_ERROR;
+    double exponent = atOnce ? FULL_STEERING_EXPONENT : STEERING_EXPONENT;
     // A larger bound also gives more of the weight to the fixed depots.
     return lp.bound() * StrictMath.pow(ratio, exponent * k / (k + problem.fixed().size() / 2.0));
   }

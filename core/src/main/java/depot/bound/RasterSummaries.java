@@ -97,10 +97,16 @@ final class RasterSummaries {
     return isFiner;
   }
 
+  /// Requests the net whose drops become rows. A short search takes only what is cached, which
+  /// gains it about 1% of the bound over the coarse net.
+  static void requestNet(NetRefiner<Points> nets, int k, double bound, RasterLpSchedule schedule) {
+    int cells = NetSizes.forRaster(k, schedule.workLeft(), nets.cachedCells());
+    nets.request(
+        schedule.hasTimeForFullStage() ? cells : Math.min(cells, nets.cachedCells()), bound);
+  }
+
   private void requestFiner(double bound) {
-    if (schedule.hasTimeForFullStage()) {
-      nets.request(NetSizes.forRaster(k, schedule.workLeft(), nets.cachedCells()), bound);
-    }
+    requestNet(nets, k, bound, schedule);
     if (nextHoles == null && !nets.isWaiting() && !nets.canRefine()) {
       schedule.waitForFinestSummaries().ifPresent(wait -> requestFinest(bound, wait));
     }

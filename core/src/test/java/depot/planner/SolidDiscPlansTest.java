@@ -184,6 +184,35 @@ class SolidDiscPlansTest {
     assertThat(quick.lowerBound()).isGreaterThan(0.9 * full);
   }
 
+  /// Counted work is not divided among threads, so these run at a quarter of the expected speed.
+  @ParameterizedTest
+  @CsvSource({"0.012", "0.016", "0.02"})
+  void theFirstProofIsFinishedOnASlowMachineAndIsLittleLate(double seconds) {
+    Plan full = withDiscs(plan(QUESTION, null));
+    Certificate witnesses = plan(QUESTION.withSeconds(0), null).certificate();
+    var clock = new WorkClock();
+    var drops = new Cluster(clock);
+    Deadline minute = Deadline.after(60, clock);
+    var cut = new Cut(drops, drops.pin(minute), minute, 60);
+    var nets = new NetFetcher(cut, cache, NetQuery.MAX_CELLS);
+    var better = new ArrayList<>(List.of(witnesses));
+
+    BoundSearch.improve(
+        new Problem(PLANE, QUESTION.k(), Siting.ANYWHERE),
+        witnesses,
+        full::radius,
+        new WorkingSet(PLANE, nets, new HoleFetcher(cut, cache, 1L << 30)),
+        new Scheduler(4, minute.fromNow(seconds), 1),
+        better::add);
+
+    assertThat(better.getLast().discs().count()).isPositive();
+    assertThat(better.getLast().lowerBound()).isGreaterThan(0.88 * full.lowerBound());
+    assertThat(minute.secondsElapsed()).as("counted work").isLessThan(seconds + 0.1);
+    var check = new CertificateCheck(better.getLast(), QUESTION.k(), Siting.ANYWHERE, null);
+    check.accept(SQUARE);
+    assertThat(check.objections(2)).isEmpty();
+  }
+
   @Test
   void aLongSearchGoesOnToAFinerBitmapThatIsNotRemembered() {
     Plan first = withDiscs(plan(QUESTION, null));

@@ -63,6 +63,11 @@ class HullMethodTest {
   /// @param summarised the drops that the nets and the hulls know of
   /// @param unknown more drops, which only audits find
   private static Result search(Points summarised, Points unknown, Points fixed, int k) {
+    return search(summarised, unknown, fixed, k, WORK_SECONDS);
+  }
+
+  private static Result search(
+      Points summarised, Points unknown, Points fixed, int k, double seconds) {
     NetSource nets = new NetFetcher(cutOf(summarised));
     Auditor auditor = cutOf(summarised.concat(unknown)).withFixed(fixed);
     var problem = new Problem(summarised.space(), k, Siting.ANYWHERE, fixed);
@@ -78,7 +83,7 @@ class HullMethodTest {
                 false,
                 new WorkingSet(problem.space(), nets),
                 auditor,
-                new Scheduler(1, Deadline.after(WORK_SECONDS, new WorkClock()), 1),
+                new Scheduler(1, Deadline.after(seconds, new WorkClock()), 1),
                 best::add)
             .orElseThrow();
     assertThat(best.getLast().sites().size()).isLessThanOrEqualTo(k);
@@ -110,6 +115,13 @@ class HullMethodTest {
   void coversTheSameSquareOnTheSphere(double latitude, double longitude) {
     Points none = Points.of(Space.GEO);
     assertAnnealed(search(onSphere(latitude, longitude), none, none, SITES));
+  }
+
+  /// The time is over during the first round. Greedy sites reach 1.3 times the ideal radius.
+  @Test
+  void aSearchThatRunsOutOfTimeStillGivesItsFirstSites() {
+    assertThat(search(SQUARE, NONE, NONE, SITES, 0.029).solution().radius())
+        .isLessThan(1.22 * IDEAL_RADIUS);
   }
 
   @Test

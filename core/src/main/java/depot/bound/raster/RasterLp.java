@@ -43,9 +43,9 @@ public final class RasterLp extends TiledLp {
   /// A smaller ball holds fewer rows, so weights follow a change of the bound to about this power.
   private static final double WEIGHT_SCALING_EXPONENT = 1.7;
 
-  private static final int FIRST_SWEEPS = 10;
+  private static final int FIRST_SWEEPS = 4;
   private static final int SWEEPS_BEFORE_SCAN = 2;
-  private static final int SWEEPS_AFTER_SCAN = 8;
+  private static final int SWEEPS_AFTER_SCAN = 6;
 
   /// Balls that are neither full nor in the cover are visited in one sweep of this many.
   private static final int IDLE_BALL_PERIOD = 3;
@@ -83,11 +83,7 @@ public final class RasterLp extends TiledLp {
   /// @param work that of the whole search: see [Round.Effort#of]
   public RasterLp(
       Problem problem, double firstBound, HoleMap holes, double work, ParallelLoop loop) {
-    this(
-        problem,
-        new LpScale(problem.space(), firstBound, Round.Effort.proofNodes(work)),
-        holes,
-        loop);
+    this(problem, LpScale.of(problem.space(), firstBound, work), holes, loop);
     bound = firstBound;
   }
 
@@ -292,18 +288,15 @@ public final class RasterLp extends TiledLp {
     var drops = new Points.Builder(space);
     var weights = LongStream.builder();
     var discs = new ArrayList<Integer>();
-    for (Tile tile : tiles.all()) {
-      // A drop may have been seeded twice, and always in the same tile.
-      var merged = new TreeMap<double[], Long>(Arrays::compare);
+    List<Tile> all = tiles.all();
+    loop.forEach(all.size(), tile -> mergeRepeatedDrops(all.get(tile), units));
+    for (Tile tile : all) {
       for (int row = tile.firstRow; row < tile.firstDisc; row++) {
         if (units[row] > 0) {
-          merged.merge(rows.rows[row].coordinates, units[row], Long::sum);
+          drops.add(rows.rows[row].coordinates, 0);
+          weights.add(units[row]);
         }
       }
-      merged.forEach((drop, weight) -> {
-        drops.add(drop, 0);
-        weights.add(weight);
-      });
       IntStream.range(tile.firstDisc, tile.endRow)
           .filter(row -> units[row] > 0)
           .forEach(discs::add);
@@ -318,6 +311,19 @@ public final class RasterLp extends TiledLp {
             discs.stream().mapToLong(row -> units[row]).toArray());
     return new Certificate(
         drops.build(), weights.build().toArray(), bound, solid, Certificate.Centres.ANYWHERE);
+  }
+
+  /// A drop may have been seeded twice, and always in the same tile.
+  private void mergeRepeatedDrops(Tile tile, long[] units) {
+    var firstRows = new TreeMap<double[], Integer>(Arrays::compare);
+    for (int row = tile.firstRow; row < tile.firstDisc; row++) {
+      Integer first =
+          units[row] > 0 ? firstRows.putIfAbsent(rows.rows[row].coordinates, row) : null;
+      if (first != null) {
+        units[first] += units[row];
+        units[row] = 0;
+      }
+    }
   }
 
   /// The radius within which a disc claims that drops fill the area.

@@ -1,7 +1,5 @@
 package depot.bound.raster;
 
-import depot.search.schedule.RasterLpSchedule;
-
 /// The settings of one round of the [RasterLp]. A stage first generates rows, and then converges on
 /// those that it has, with ever smaller steps and an ever finer raster.
 ///
@@ -21,6 +19,14 @@ public record Round(
     int nodes,
     int newBalls) {
 
+  /// The terms of [#expectedLoss]. They were fitted to leave a little weight to spare.
+  private static final double MIN_LOSS = 0.0006;
+
+  private static final double LOSS_LINES = 0.5;
+  private static final double LOSS_PER_OVERLOAD = 0.85;
+  private static final double HALF_LOST_OVERLOAD = 0.16;
+  private static final double MIN_LOST_SHARE = 0.4;
+
   /// What a stage can afford.
   ///
   /// @param proofLines along a tile's side, of the raster that proves the bound
@@ -31,31 +37,25 @@ public record Round(
     /// The finest raster gains 0.06% of the bound, and its proof takes four times as long.
     private static final double MIN_FINEST_WORK = 20;
 
-    private static final int MIN_FULL_LINES = 256;
+    /// With less work, a stage has the coarsest raster.
+    private static final double MIN_USUAL_WORK = 0.15;
 
     /// @param work as a multiple of the least that a full stage needs
     public static Effort of(double work) {
-      if (work < RasterLpSchedule.MIN_FULL_WORK) {
-        return work < RasterLpSchedule.MIN_FULL_WORK / 2
-            ? new Effort(64, 0.15, 0.0007, 2)
-            : new Effort(128, 0.3, 0.0007, 3);
-      }
-      int lines = work < 3 ? MIN_FULL_LINES : work < MIN_FINEST_WORK ? 512 : Raster.MAX_LINES;
-      return new Effort(lines, work < 1.5 ? 0.35 : 1, 0.0007 * Math.clamp(20 / work, 0.4, 1), 4);
+      int lines =
+          work < MIN_USUAL_WORK
+              ? 128
+              : work < 3 ? 256 : work < MIN_FINEST_WORK ? 512 : Raster.MAX_LINES;
+      return new Effort(lines, work < 1.5 ? 0.25 : 1, 0.0007 * Math.clamp(20 / work, 0.4, 1), 4);
     }
 
     /// Along a tile's side, at which a proof sums the discs' kernels. Every row pays a margin for
     /// the gaps between them, so all stages of a search have the same.
     static int proofNodes(double searchWork) {
-      if (searchWork < RasterLpSchedule.MIN_FULL_WORK) {
+      if (searchWork < MIN_USUAL_WORK) {
         return 16;
       }
       return searchWork < MIN_FINEST_WORK ? 32 : Raster.MAX_NODES;
-    }
-
-    /// Whether it is that of a quick stage.
-    public boolean isQuick() {
-      return proofLines < MIN_FULL_LINES;
     }
 
     /// Balls are widened by half of a raster cell's diagonal, in sides of a tile. So a ball centred
@@ -69,11 +69,10 @@ public record Round(
   /// The share of the weight that the rest of a stage and its proof are expected to remove. Early
   /// in generation, new rows make up for most of that.
   public double expectedLoss(double meanOverload) {
-    if (effort.isQuick()) {
-      // Its one round of convergence removes nearly all of the overload.
-      return (generating ? 0.3 : 1) * (0.004 + 0.5 / effort.proofLines + 0.95 * meanOverload);
-    }
-    return progress * (0.0004 + 0.75 / effort.proofLines + 0.5 * meanOverload);
+    return Math.max(MIN_LOST_SHARE, progress)
+        * (MIN_LOSS
+            + LOSS_LINES / effort.proofLines
+            + LOSS_PER_OVERLOAD * meanOverload / (1 + meanOverload / HALF_LOST_OVERLOAD));
   }
 
   public static Round generating(Effort effort, double progress) {
@@ -98,11 +97,11 @@ public record Round(
         effort,
         false,
         1,
-        between(0.6, 0.02, progress),
+        effort.proofLines < 512 ? between(1, 0.06, progress) : between(0.6, 0.02, progress),
         between(0.002, 0.0002, progress),
         lines,
         Math.clamp(effort.proofLines / 32, 8, 32),
-        24);
+        32);
   }
 
   /// Geometric interpolation.

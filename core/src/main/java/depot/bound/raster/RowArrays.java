@@ -3,7 +3,7 @@ package depot.bound.raster;
 /// The rows of one round, by number.
 final class RowArrays {
   /// Moving the anchor farther than to the weights speeds convergence. At 1.8 it diverges.
-  private static final float ANCHOR_RELAXATION = 1.3f;
+  private static final float ANCHOR_RELAXATION = 1.1f;
 
   final Row[] rows;
   final double[] vectors;

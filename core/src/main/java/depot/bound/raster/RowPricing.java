@@ -2,6 +2,7 @@ package depot.bound.raster;
 
 import depot.geometry.Points;
 import depot.search.HoleMap;
+import depot.spatial.Vec;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,17 @@ final class RowPricing {
   private static final float MIN_DISC_WEIGHT = 0.002f;
   private static final float MAX_DISC_PRICE = 0.997f;
 
+  /// Convergence removes the rows with less than this share of the weight that generation keeps.
+  private static final double PRUNED_WEIGHT_SHARE = 0.5;
+
+  /// The first weights of discs. That of a middle one is for each square bound of its tile.
+  private static final double MIDDLE_DISC_WEIGHT = 0.3;
+
+  private static final float CORNER_DISC_WEIGHT = 0.02f;
+
+  private static final int SEED_TRIES = 40;
   private static final int EXTREME_TRIES = 64;
-  private static final int NET_TRIES = 600;
+  private static final int NET_TRIES = 300;
   private static final int DISC_TRIES = 20;
   private static final int DISC_PROBES_PER_SIDE = 3;
 
@@ -54,25 +64,67 @@ final class RowPricing {
     }
   }
 
-  /// Starts a tile with the largest disc that fits at its middle, some drops and four balls.
+  /// Starts a tile with a disc at its middle and four balls. Near a rim it also gets a disc in each
+  /// corner, and some drops.
   void seed(Tile tile) {
-    for (int size = tile.largestDisc; size > Row.DROP && tile.rows.isEmpty(); size--) {
-      Row disc = discAt(tile, 0, 0, size);
-      if (findHole(disc, true)) {
-        disc.weight = 0.3f;
-        tile.rows.add(disc);
-        tile.deepInSolid = size == KernelTables.SIZES - 1 && lp.worth(disc) == 1;
-      }
-    }
+    double area = Vec.square(lp.side / lp.bound());
+    seedDisc(tile, 0, 0, (float) (MIDDLE_DISC_WEIGHT * area));
+    tile.deepInSolid =
+        tile.rows.stream()
+            .anyMatch(disc -> disc.size == KernelTables.SIZES - 1 && lp.worth(disc) == 1);
     if (tile.rows.isEmpty()) {
-      seedDrops(tile, lp.tiles.net, tile.net, Math.min(4, tile.net.length));
+      seedOutermostDrops(tile);
     }
     if (!tile.deepInSolid) {
+      for (int corner = 0; corner < 4; corner++) {
+        seedDisc(
+            tile,
+            (corner % 2 == 0 ? -1 : 1) / 3.0,
+            (corner < 2 ? -1 : 1) / 3.0,
+            CORNER_DISC_WEIGHT);
+      }
       seedDrops(tile, lp.tiles.extremes, tile.extremes, Math.min(16, tile.extremes.length));
     }
     for (int ball = 0; ball < 4; ball++) {
       tile.balls.add(ball % 2 == 0 ? -0.25f : 0.25f, ball < 2 ? -0.25f : 0.25f, 0.06f);
     }
+  }
+
+  /// Adds the largest disc that fits at a point, if any does.
+  private void seedDisc(Tile tile, double x, double y, float weight) {
+    for (int size = tile.largestDisc; size > Row.DROP; size--) {
+      Row disc = discAt(tile, x, y, size);
+      if (findHole(disc, true)) {
+        disc.weight = weight;
+        tile.rows.add(disc);
+        return;
+      }
+    }
+  }
+
+  /// Of some drops of a tile, adds the outermost in each of eight directions.
+  private void seedOutermostDrops(Tile tile) {
+    var outermost = new int[9];
+    var farthest = new double[outermost.length];
+    Arrays.fill(farthest, Double.NEGATIVE_INFINITY);
+    for (int n = 0; n < tile.net.length; n += 1 + tile.net.length / SEED_TRIES) {
+      see(tile, lp.tiles.net, tile.net[n]);
+      for (int way = 0; way < outermost.length; way++) {
+        double along = (way % 3 - 1) * seen[0] + (Math.floorDiv(way, 3) - 1) * seen[1];
+        if (along > farthest[way]) {
+          farthest[way] = along;
+          outermost[way] = tile.net[n];
+        }
+      }
+    }
+    int[] distinct = Arrays.stream(outermost).distinct().toArray();
+    seedDrops(tile, lp.tiles.net, distinct, Math.min(distinct.length, tile.net.length));
+  }
+
+  /// Writes where a drop lies in a tile's chart.
+  private void see(Tile tile, Points drops, int drop) {
+    lp.space.embed(drops.coordinates(), drops.offset(drop), vector, 0);
+    tile.chart.project(vector[0], vector[1], vector[2], seen);
   }
 
   private void seedDrops(Tile tile, Points drops, int[] indices, int count) {
@@ -89,6 +141,9 @@ final class RowPricing {
   void renew(Tile tile) {
     tile.rows.removeIf(row -> !isSolid(row) || lp.worth(row) == 0);
     Round round = lp.round();
+    if (!round.generating() && lp.rounds() > 1) {
+      tile.rows.removeIf(row -> row.weight < PRUNED_WEIGHT_SHARE * round.effort().minDropWeight());
+    }
     if (round.generating() && !tile.dropTargets.isEmpty()) {
       double minDropWeight = round.effort().minDropWeight();
       tile.rows.forEach(row -> row.age++);
@@ -199,8 +254,7 @@ final class RowPricing {
       int first = worker.random.nextInt(indices.length + 1);
       for (int n = 0; n < Math.min(indices.length, tries); n++) {
         int drop = indices[(int) ((first + n * TRY_STRIDE) % indices.length)];
-        lp.space.embed(drops.coordinates(), drops.offset(drop), vector, 0);
-        tile.chart.project(vector[0], vector[1], vector[2], seen);
+        see(tile, drops, drop);
         int square = squareOf(seen[0]) + squares * squareOf(seen[1]);
         float price = price((float) seen[0], (float) seen[1]);
         if (price < prices[square]) {

@@ -26,7 +26,7 @@ public final class ShardTask implements WorkerTask {
       return requireNonNull(shard).resume(message, checkpoint);
     }
     Space space = message.get() != 0 ? Space.GEO : Space.EUCLIDEAN_2;
-    var scale = new LpScale(space, message.getDouble(), message.getInt());
+    var scale = new LpScale(space, message.getDouble(), message.getDouble(), message.getInt());
     if (shard == null || !shard.scale.equals(scale)) {
       shard = new Shard(scale, scale.newTables());
     }
@@ -36,7 +36,7 @@ public final class ShardTask implements WorkerTask {
   /// The start of a first message.
   static void writeSettings(TiledLp lp, boolean proving, long seed, ByteBuffer message) {
     message.put(flag(lp.space == Space.GEO));
-    message.putDouble(lp.scale.firstBound()).putInt(lp.scale.proofNodes());
+    message.putDouble(lp.scale.firstBound()).putDouble(lp.side).putInt(lp.scale.proofNodes());
     message.put(flag(proving)).putLong(seed).putDouble(lp.bound);
     Round round = lp.round;
     Round.Effort effort = round.effort();

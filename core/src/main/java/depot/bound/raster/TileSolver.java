@@ -17,6 +17,11 @@ final class TileSolver {
   /// A scan offers the heaviest ball in each of this many boxes along a side.
   private static final int SCAN_BOXES = 8;
 
+  /// A ball is removed after this many rounds outside the cover, unless it is nearly full.
+  private static final int IDLE_ROUNDS_IN_GENERATION = 2;
+
+  private static final int IDLE_ROUNDS_IN_CONVERGENCE = 2;
+
   /// The sum and number of the excesses of the balls that scans have added.
   double overloadSum;
 
@@ -46,7 +51,8 @@ final class TileSolver {
     tile.nearDiscs.finish();
     Round round = lp.round();
     float nearlyFull = 1 - round.tolerance() * (round.generating() ? 2 : 5);
-    tile.balls.removeIdle(nearlyFull, round.generating() ? 2 : 4);
+    tile.balls.removeIdle(
+        nearlyFull, round.generating() ? IDLE_ROUNDS_IN_GENERATION : IDLE_ROUNDS_IN_CONVERGENCE);
     if (tile.balls.count > 0) {
       gather(tile);
       for (int ball = 0; ball < tile.balls.count; ball++) {

@@ -1,7 +1,5 @@
 package depot.search.schedule;
 
-import depot.search.Deadline;
-
 /// The timing of one search for a bound. It runs in stages, each several times as long as the last.
 /// A stage has a generation phase, a convergence phase, and a proof.
 public final class BoundSchedule {
@@ -24,8 +22,7 @@ public final class BoundSchedule {
   private static final double MIN_STAGE_SHARE_FOR_OVERTIME = 1.0 / 8;
 
   private final Scheduler scheduler;
-  private final Deadline latest;
-  private volatile boolean overtimeGranted;
+  private final Overtime overtime;
   private Scheduler stage;
   private Scheduler convergence;
   private double stageSeconds;
@@ -34,13 +31,8 @@ public final class BoundSchedule {
   private double proofsAfterGeneration;
 
   public BoundSchedule(Scheduler scheduler) {
-    this(scheduler, 0);
-  }
-
-  BoundSchedule(Scheduler scheduler, double minOvertimeSeconds) {
-    double overtime = Math.max(minOvertimeSeconds, MAX_OVERTIME_SHARE * scheduler.secondsLeft());
     this.scheduler = scheduler;
-    this.latest = scheduler.deadline().extendedBy(overtime);
+    this.overtime = new Overtime(scheduler, MAX_OVERTIME_SHARE * scheduler.secondsLeft());
     this.stage = scheduler;
     this.convergence = scheduler;
   }
@@ -52,7 +44,7 @@ public final class BoundSchedule {
 
   /// The same span, except that it lasts a little longer while a stage is concluding.
   public Scheduler withOvertime() {
-    return scheduler.with(latest.orWhen(() -> !overtimeGranted && scheduler.isOver()));
+    return overtime.span();
   }
 
   /// Begins the first of as many stages as fit, the last of which ends at the deadline.
@@ -77,8 +69,8 @@ public final class BoundSchedule {
 
   /// Ends generation. From here to [#endStage], the stage may run into overtime.
   public void beginConvergence() {
-    overtimeGranted =
-        stage.secondsElapsed() > MIN_STAGE_SHARE_FOR_OVERTIME * scheduler.secondsElapsed();
+    overtime.grant(
+        stage.secondsElapsed() > MIN_STAGE_SHARE_FOR_OVERTIME * scheduler.secondsElapsed());
     convergence = stage.share(1);
   }
 
@@ -95,12 +87,8 @@ public final class BoundSchedule {
 
   /// Returns whether the whole stage took less time than was planned for its generation.
   public boolean endStage() {
-    overtimeGranted = false;
+    overtime.grant(false);
     return stage.progress() < GENERATION_SHARE;
-  }
-
-  void grantOvertime(boolean granted) {
-    overtimeGranted = granted;
   }
 
   double stageSeconds() {

@@ -8,16 +8,19 @@ public final class RasterLpSchedule {
   /// About the processor time for each site that such a stage takes.
   private static final double MIN_STAGE_SECONDS_PER_SITE = 0.005;
 
-  /// The work of a *quick stage*, which has few rows and a coarse raster, and ends about 3% lower.
-  private static final double QUICK_WORK = 0.2;
+  /// With this much, a stage has two rounds on large tiles, and ends about a tenth lower.
+  private static final double MIN_WORK = 0.02;
 
-  /// With this much, such a stage has only two rounds, and ends about 6% lower.
-  private static final double MIN_WORK = 0.12;
+  /// A stage that follows another needs this much to beat it.
+  private static final double MIN_LATER_WORK = 0.4;
+
+  /// The work of a first stage that is only a safeguard.
+  private static final double SAFEGUARD_WORK = 0.7;
 
   /// A map of holes that has just been fetched has computed nothing yet, and the code may be cold.
   private static final double MIN_WORK_TO_SWITCH = 0.9;
 
-  /// A stage with less work is a quick one, and has no use for a fine net.
+  /// A search with less work cannot wait for a fine net to be fetched.
   public static final double MIN_FULL_WORK = 0.95;
 
   /// With this much work and time left, the finest summaries are worth fetching. They are abandoned
@@ -27,7 +30,7 @@ public final class RasterLpSchedule {
   private static final double MIN_SECONDS_FOR_FINEST = 25;
   private static final double FINEST_WAIT_SHARE = 0.5;
 
-  /// With this much work in all, the first stage, which is a safeguard, need not be a quick one.
+  /// With this much work in all, a safeguard costs the last stage next to nothing.
   private static final double MIN_WORK_FOR_TWO_STAGES = 3.5;
 
   /// With this much, the raster matches the sweep on drops alone, even on cores half as fast.
@@ -40,26 +43,33 @@ public final class RasterLpSchedule {
   private static final double HOLE_WAIT_SHARE = 0.02;
 
   /// A proof on a raster with this many lines takes as long as a round of generation, and with more
-  /// lines it grows to this power. On a coarser raster it is assumed to be no quicker.
-  private static final double PROOF_LINES_PER_ROUND = 420;
+  /// lines it grows to this power. On no raster does it take less than the given share of a round.
+  private static final double PROOF_LINES_PER_ROUND = 560;
 
   private static final double PROOF_TIME_EXPONENT = 1.6;
+  private static final double MIN_PROOF_ROUNDS = 0.35;
 
-  /// Rounds grow so fast at first that a quick stage keeps this many for its one of convergence.
-  private static final double QUICK_CONVERGENCE_ROUNDS = 1.5;
+  /// The first round prices no rows, and the second takes this many times as long.
+  private static final double SECOND_ROUND_GROWTH = 1.5;
 
-  /// In a quick stage it takes this share of a round.
-  private static final double QUICK_PROOF_ROUNDS = 0.4;
+  /// Generation leaves the time of this many of its rounds, for two of convergence.
+  private static final double MIN_CONVERGENCE_ROUNDS = 1.25;
 
   /// Convergence gets this share of a stage, or the time of this many proofs if that is more.
   private static final double CONVERGENCE_SHARE = 0.24;
 
   private static final double MIN_CONVERGENCE_PROOFS = 3;
 
-  /// The time that is kept for the proof, which is worth nothing if it is late.
-  private static final double RESERVED_PROOFS = 2;
+  /// The time that is kept for the proof.
+  private static final double RESERVED_PROOFS = 1.3;
 
-  /// A short search has little or nothing to fall back on, and a plan may be twice this late.
+  /// Without its first proof a plan has a factor of 1.3 to 2. So the first stage may overrun the
+  /// span by this long, or by this share of it if that is more. It concludes as soon as it is late.
+  private static final double FIRST_PROOF_OVERTIME_SECONDS = 1;
+
+  private static final double FIRST_PROOF_OVERTIME_SHARE = 0.2;
+
+  /// Any other proof may be at least this late.
   private static final double MIN_OVERTIME_SECONDS = 0.1;
 
   /// Workers cannot take this share of a stage's work: pricing, and their messages.
@@ -68,17 +78,26 @@ public final class RasterLpSchedule {
   /// A smaller shard would spend most of a round on messages.
   private static final int MIN_SITES_PER_SHARD = 25;
 
-  private final BoundSchedule stages;
+  private final Scheduler scheduler;
+  private final Overtime overtime;
+  private final double laterOvertimeSeconds;
   private final double minStageSeconds;
   private Scheduler stage;
-  private boolean quick;
+  private boolean safeguarded;
   private boolean converging;
   private double stageSeconds;
   private double roundSeconds;
   private double proofSeconds;
 
   public RasterLpSchedule(Scheduler scheduler, int k) {
-    this.stages = new BoundSchedule(scheduler, MIN_OVERTIME_SECONDS);
+    double seconds = scheduler.secondsLeft();
+    this.scheduler = scheduler;
+    this.overtime =
+        new Overtime(
+            scheduler,
+            Math.max(FIRST_PROOF_OVERTIME_SECONDS, FIRST_PROOF_OVERTIME_SHARE * seconds));
+    this.laterOvertimeSeconds =
+        Math.max(MIN_OVERTIME_SECONDS, BoundSchedule.MAX_OVERTIME_SHARE * seconds);
     this.stage = scheduler;
     this.minStageSeconds =
         MIN_STAGE_SECONDS_PER_SITE
@@ -94,12 +113,12 @@ public final class RasterLpSchedule {
 
   /// The whole span.
   public Scheduler scheduler() {
-    return stages.scheduler();
+    return scheduler;
   }
 
   /// See [BoundSchedule#withOvertime].
   public Scheduler withOvertime() {
-    return stages.withOvertime();
+    return overtime.span();
   }
 
   public double workLeft() {
@@ -112,7 +131,7 @@ public final class RasterLpSchedule {
 
   /// With less work left, another stage could not match the one before.
   public boolean hasTimeForStageAfter(double previousWork) {
-    return workLeft() > Math.max(previousWork / 2, 2 * QUICK_WORK);
+    return workLeft() > Math.max(previousWork / 2, MIN_LATER_WORK);
   }
 
   public boolean hasTimeToSwitch() {
@@ -146,51 +165,55 @@ public final class RasterLpSchedule {
   /// Begins a stage, and returns its work.
   ///
   /// @param previousWork that of the stage before, or 0
-  /// @param safeguarded whether a certificate with discs is at hand, so that none is needed early
-  public double beginStage(double previousWork, boolean safeguarded) {
-    double left = workLeft();
-    double work = STAGE_RATIO * Math.max(previousWork, safeguarded ? 1 : 0);
-    if (work == 0 && left > 3 * QUICK_WORK) {
-      work = left < MIN_WORK_FOR_TWO_STAGES ? QUICK_WORK : 1;
+  /// @param hasDiscs whether a certificate with discs is at hand, so that none is needed early
+  /// @param weighted whether any weighted certificate is, so that the plan can do without this one
+  public double beginStage(double previousWork, boolean hasDiscs, boolean weighted) {
+    double left = Math.max(MIN_WORK, workLeft());
+    double work = STAGE_RATIO * Math.max(previousWork, hasDiscs ? 1 : 0);
+    if (work == 0 && left >= MIN_WORK_FOR_TWO_STAGES) {
+      work = SAFEGUARD_WORK;
     } else if (work == 0 || left < STAGE_RATIO * work / 2) {
       work = left;
     }
     converging = false;
-    quick = work < MIN_FULL_WORK;
-    stageSeconds = work * minStageSeconds;
-    stage = scheduler().forSeconds(stageSeconds);
-    stages.grantOvertime(false);
+    safeguarded = weighted;
+    stageSeconds = Math.min(work * minStageSeconds, scheduler.secondsLeft());
+    stage = scheduler.forSeconds(stageSeconds);
+    overtime.grant(!safeguarded);
     return work;
   }
 
   /// Runs a round, and estimates from its time how long the next and a proof would take.
-  public void timeRound(Runnable round, int proofLines) {
-    roundSeconds = Math.max(1e-9, stage.time(round));
-    double rounds =
-        Math.max(1, StrictMath.pow(proofLines / PROOF_LINES_PER_ROUND, PROOF_TIME_EXPONENT));
-    if (quick) {
-      proofSeconds = QUICK_PROOF_ROUNDS * roundSeconds;
-    } else {
-      proofSeconds = converging ? Math.max(proofSeconds, roundSeconds) : rounds * roundSeconds;
+  ///
+  /// @param first whether it is the programme's first
+  public void timeRound(Runnable round, int proofLines, boolean first) {
+    roundSeconds = Math.max(1e-9, stage.time(round)) * (first ? SECOND_ROUND_GROWTH : 1);
+    if (!converging) {
+      double rounds = StrictMath.pow(proofLines / PROOF_LINES_PER_ROUND, PROOF_TIME_EXPONENT);
+      proofSeconds = Math.max(MIN_PROOF_ROUNDS, rounds) * roundSeconds;
     }
   }
 
   /// How many more rounds of generation fit.
   public double generationRoundsLeft() {
     double convergence =
-        quick
-            ? QUICK_CONVERGENCE_ROUNDS * roundSeconds
-            : Math.max(CONVERGENCE_SHARE * stageSeconds, MIN_CONVERGENCE_PROOFS * proofSeconds);
+        Math.max(
+            Math.max(CONVERGENCE_SHARE * stageSeconds, MIN_CONVERGENCE_ROUNDS * roundSeconds),
+            MIN_CONVERGENCE_PROOFS * proofSeconds);
     return (stage.secondsLeft() - convergence - RESERVED_PROOFS * proofSeconds) / roundSeconds;
   }
 
-  /// From here on, the stage may run into overtime.
+  /// From here on, any stage may run into overtime.
   public void beginConvergence() {
     converging = true;
-    stages.grantOvertime(true);
+    roundSeconds *= MIN_CONVERGENCE_ROUNDS / 2;
+    if (safeguarded) {
+      overtime.grantUpTo(laterOvertimeSeconds);
+    }
   }
 
-  /// How many more rounds of convergence fit. They slow down to about the time of a proof.
+  /// How many more rounds of convergence fit. They price no rows, but on a fine raster they slow
+  /// down to about the time of a proof.
   public double convergenceRoundsLeft() {
     return (stage.secondsLeft() - RESERVED_PROOFS * proofSeconds)
         / Math.max(roundSeconds, (roundSeconds + proofSeconds) / 2);
