@@ -117,10 +117,10 @@ class HullMethodTest {
     assertAnnealed(search(onSphere(latitude, longitude), none, none, SITES));
   }
 
-  /// The time is over during the first round. Greedy sites reach 1.3 times the ideal radius.
+  /// The time is over before the only stage has ended. Greedy sites reach 1.25 times the ideal radius.
   @Test
   void aSearchThatRunsOutOfTimeStillGivesItsFirstSites() {
-    assertThat(search(SQUARE, NONE, NONE, SITES, 0.029).solution().radius())
+    assertThat(search(SQUARE, NONE, NONE, SITES, 0.021).solution().radius())
         .isLessThan(1.22 * IDEAL_RADIUS);
   }
 

@@ -45,7 +45,6 @@ public final class RasterLp extends TiledLp {
 
   private static final int FIRST_SWEEPS = 4;
   private static final int SWEEPS_BEFORE_SCAN = 2;
-  private static final int SWEEPS_AFTER_SCAN = 6;
 
   /// Balls that are neither full nor in the cover are visited in one sweep of this many.
   private static final int IDLE_BALL_PERIOD = 3;
@@ -246,10 +245,10 @@ public final class RasterLp extends TiledLp {
     }
   }
 
-  private static List<Sweep> sweeps(boolean first) {
+  private List<Sweep> sweeps(boolean first) {
     var sweeps = new ArrayList<>(plainSweeps(first ? FIRST_SWEEPS : SWEEPS_BEFORE_SCAN));
     sweeps.add(Sweep.SCAN);
-    sweeps.addAll(plainSweeps(SWEEPS_AFTER_SCAN));
+    sweeps.addAll(plainSweeps(round.effort().sweepsAfterScan()));
     return sweeps;
   }
 

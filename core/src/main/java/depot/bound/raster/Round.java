@@ -58,6 +58,11 @@ public record Round(
       return searchWork < MIN_FINEST_WORK ? 32 : Raster.MAX_NODES;
     }
 
+    /// A stage with little pricing has few rounds, and gains more from another than from sweeps.
+    int sweepsAfterScan() {
+      return pricingShare < 1 ? 5 : 8;
+    }
+
     /// Balls are widened by half of a raster cell's diagonal, in sides of a tile. So a ball centred
     /// anywhere lies inside one that is centred on the raster. The constant covers floats'
     /// rounding.
