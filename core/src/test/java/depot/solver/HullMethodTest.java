@@ -117,7 +117,8 @@ class HullMethodTest {
     assertAnnealed(search(onSphere(latitude, longitude), none, none, SITES));
   }
 
-  /// The time is over before the only stage has ended. Greedy sites reach 1.25 times the ideal radius.
+  /// The time is over before the only stage has ended. Greedy sites reach 1.25 times the ideal
+  /// radius.
   @Test
   void aSearchThatRunsOutOfTimeStillGivesItsFirstSites() {
     assertThat(search(SQUARE, NONE, NONE, SITES, 0.021).solution().radius())
