@@ -72,7 +72,7 @@ class FourMembersTest {
 
   private static long matchIndex(Node leader, Node follower) {
     LogSender sender = Stalls.running(leader).adapter().senders().get(follower.id());
-    return sender == null ? 0 : sender.getFollower().getMatchIndex();
+    return sender == null ? 0 : sender.acknowledgedIndex();
   }
 
   /// No two of these fit in one append.

@@ -133,7 +133,7 @@ class StaleCommitIndexTest {
 
   static long acknowledged(RunningReplica leader, Node follower) {
     LogSender sender = leader.adapter().senders().get(follower.id());
-    return sender == null ? -1 : sender.getFollower().getMatchIndex();
+    return sender == null ? -1 : sender.acknowledgedIndex();
   }
 
   private static boolean holdsCommand(Node node) {

@@ -31,7 +31,10 @@ public interface PartitionLifecycle {
   /// A hash of the area in which this node takes drops, which all nodes should share.
   String allowedAreaDigest();
 
-  /// How much room is left for replicas.
+  /// For one copy to run every few milliseconds. It blocks for most of the time while a plan is made.
+Runnable yieldPoint();
+
+/// How much room is left for replicas.
   DiskLevel diskLevel();
 
   /// Which of its plans this node may lack, or which partitions it cannot plan for. It uses no

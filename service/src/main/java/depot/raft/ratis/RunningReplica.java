@@ -185,17 +185,19 @@ public final class RunningReplica {
     return reply;
   }
 
-  /// The reply carries the members' starts until the leader's first entry is known to be committed.
   public AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
     AppendEntriesReplyProto reply = appendHandler.append(request);
-    return ratisServer.twoMachines.addMachineTo(
-        adapter.getLastAppliedTermIndex().getTerm() == request.getLeaderTerm()
-            ? reply
-            : AppendedStarts.addTo(reply, membersAndSelf(), ratisServer.peerClient.starts()));
+    adapter.threeDisks().follow(request, reply);
+    return ratisServer.twoMachines.addMachineTo(AppendedStarts.addTo(reply, membersAndSelf(), ratisServer.peerClient.starts()));
   }
 
-  private List<RaftMember> membersAndSelf() {
-    var listed = new ArrayList<>(members().everyone());
+  /// Everyone whose reply may be counted together with this replica's.
+  private List<RaftMember> membersAndSelf() throws IOException {
+    GroupMembers latest = members();
+    var listed = new ArrayList<>(latest.everyone());
+    if (latest.index() > log().getLastCommittedIndex()) {
+      listed.addAll(FormerList.of(log()));
+    }
     listed.add(ratisServer.self);
     return listed;
   }
@@ -242,7 +244,7 @@ public final class RunningReplica {
       changes.add(latest);
     }
     long term = division.getInfo().getCurrentTerm();
-    return PeerState.holding(term, last, last, committed, changes, lastCommand, true);
+    return PeerState.holding(term, last, last, committed, changes, lastCommand, true, adapter.threeDisks().isOn());
   }
 
   private LogEntryHeader[] headersFrom(long first) {
@@ -279,7 +281,7 @@ public final class RunningReplica {
     for (RaftMember member : members) {
       LogSender sender = adapter.senders().get(member.id());
       if (leading && sender != null) {
-        long lag = log().getFlushIndex() - sender.getFollower().getMatchIndex();
+        long lag = log().getFlushIndex() - sender.acknowledgedIndex();
         followers.add(
             new ReplicaStatus.Follower(
                 member, Math.max(0, lag), sender.timeSinceContact(), sender.isFollowerSlow()));

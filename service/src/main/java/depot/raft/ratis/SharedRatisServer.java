@@ -1,5 +1,7 @@
 package depot.raft.ratis;
 
+import depot.raft.ProcessStart;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import depot.raft.RaftMember;
@@ -47,7 +49,13 @@ public final class SharedRatisServer implements AutoCloseable {
   public final TransferLimit transfers = new TransferLimit();
   final AtomicLong commandBytesLeft = new AtomicLong(Runtime.getRuntime().maxMemory() / 8);
   public final AtomicInteger hostedGroups = new AtomicInteger();
-  public volatile Predicate<String> nearPeers = _ -> false;
+  public volatile Predicate<String> switchIsDue = _ -> false;
+public volatile Supplier<Runnable> yieldPoints = () -> () -> {};
+
+/// By group: the start under which a replica of it last ran here, even one that was discarded.
+public final Map<String, ProcessStart> ranAs = new ConcurrentHashMap<>();
+
+public volatile Predicate<String> nearPeers = _ -> false;
   public volatile BiPredicate<String, String> ignoredPeers = (_, _) -> false;
 
   private final Map<RaftGroupId, RatisStateMachineAdapter> adapters = new ConcurrentHashMap<>();

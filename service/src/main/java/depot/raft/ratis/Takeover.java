@@ -206,7 +206,7 @@ public final class Takeover {
             .members()
             .majority(member -> {
               LogSender sender = replica.adapter().senders().get(member.id());
-              return sender != null && sender.getFollower().getMatchIndex() > synced;
+              return sender != null && sender.acknowledgedIndex() > synced;
             });
     unsynced = followersAhead ? Optional.of(new Unsynced(synced + 1, now)) : Optional.empty();
     return false;
@@ -219,7 +219,7 @@ public final class Takeover {
     if (division.getInfo().isLeaderReady() && now - nextHandoverNanos >= 0) {
       replica.adapter().senders().values().stream()
           .filter(sender -> sender.isFollowerFitToLead() && !replica.ignores(sender.peer()))
-          .max(Comparator.comparingLong(sender -> sender.getFollower().getMatchIndex()))
+          .max(Comparator.comparingLong(sender -> sender.acknowledgedIndex()))
           .ifPresent(successor -> handOver(successor.peer(), now));
     }
   }

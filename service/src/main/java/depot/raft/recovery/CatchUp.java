@@ -62,16 +62,17 @@ public final class CatchUp {
   private final StateMachine machine;
   private final String source;
   private final String group;
-  private final Runnable onProgress;
+  private final Runnable onProgress;private final Runnable yieldPoint;
 
   /// @param onProgress is run whenever entries or a manifest have arrived
+/// @param yieldPoint is run before each piece of a checkpoint, and may block
   public CatchUp(
       ReplicationClient peerClient,
       TransferLimit transfers,
       StoredReplica stored,
       StateMachine machine,
       String source,
-      Runnable onProgress) {
+      Runnable onProgress, Runnable yieldPoint) { this.yieldPoint = yieldPoint;
     this.onProgress = onProgress;
     this.peerClient = peerClient;
     this.transfers = transfers;
@@ -247,7 +248,8 @@ public final class CatchUp {
     try (var out =
         FileChannel.open(partial, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
       while (out.size() < item.bytes()) {
-        appendPiece(new ReplicationMethod.FileRange(group, item.digest(), out.size()), out);
+        yieldPoint.run();
+appendPiece(new ReplicationMethod.FileRange(group, item.digest(), out.size()), out);
       }
       Files.move(partial, syncing, StandardCopyOption.ATOMIC_MOVE);
       out.force(true);

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /// the target's term before Ratis runs it.
 ///
 /// It needs every other member, not a majority: the one that is silent may be a leader or a
-/// candidate that is still counting on the forgotten reply. The one exception is a fence. And it
+/// candidate that is still counting on the forgotten reply. The exceptions are a fence, and quorums of [three disks][#mayMissOne]. And it
 /// takes the [voters][PeerState#holding] from the most advanced log, since its own may list former
 /// ones.
 ///
@@ -34,14 +34,9 @@ import org.jspecify.annotations.Nullable;
 /// @param record from the registry, after the replica last ran and before the answers were asked
 ///   for
 /// @param standIns by lost peer, the members that must answer in its place
-public record RestartGate(
-    String self,
-    List<RaftMember> knownMembers,
-    PeerState own,
-    Map<String, PeerState> answers,
-    Predicate<String> lost,
-    Optional<FenceRecord> record,
-    Map<String, List<RaftMember>> standIns) {
+/// @param firstRun whether the replica has yet to run under this start of its process. Only then can
+///   its peers tell the replies that it may have forgotten from those that it will give
+public record RestartGate(String self, List<RaftMember> knownMembers, PeerState own, Map<String, PeerState> answers, Predicate<String> lost, Optional<FenceRecord> record, Map<String, List<RaftMember>> standIns, boolean firstRun) {
 
   /// For a group whose lost members, if any, have not been replaced.
   public RestartGate(
@@ -51,7 +46,7 @@ public record RestartGate(
       Map<String, PeerState> answers,
       Predicate<String> lost,
       Optional<FenceRecord> record) {
-    this(self, knownMembers, own, answers, lost, record, Map.of());
+    this(self, knownMembers, own, answers, lost, record, Map.of(), true);
   }
 
   /// Whether this is a new group, and not an emptied disk: all its members say they have nothing. A
@@ -93,12 +88,33 @@ public record RestartGate(
     if (!ids(voters).contains(self) && members().majority(peer -> answeredOrLost(peer.id()))) {
       return List.of();
     }
-    return fenceEndsWait(voters)
-        ? List.of()
+    return fenceEndsWait(voters) || mayMissOne() ? List.of()
         : others(voters).filter(id -> !answeredOrLost(id)).toList();
   }
 
-  private boolean runs(String id) {
+  /// Whether every quorum that this member may have been in has another party that has answered. If
+  /// that party replied first, its answer has the entry or the term. If it replies later, it names
+  /// this start, and the forgotten reply is not counted.
+  private boolean mayMissOne() {
+    List<RaftMember> voters = voters();
+    boolean threeDisks = allStates()
+            .filter(it -> it.last().equals(target().entry()) && it.voters().equals(voters))
+            .flatMap(it -> it.switched().stream())
+            .anyMatch(it -> it.shortestList() >= PeerState.MIN_LIST_FOR_THREE_DISKS);
+    return firstRun && threeDisks && ids(voters).contains(self) && others(voters).filter(id -> !vouches(id)).count() <= 1;
+  }
+
+  private boolean vouches(String id) {
+    PeerState answer = answers.get(id);
+    return answer != null && answer.vouches();
+  }
+
+  /// Whether anyone knows that the group has switched to quorums of three disks.
+  public boolean hasSwitched() {
+    return allStates().anyMatch(it -> it.switched().isPresent());
+  }
+
+private boolean runs(String id) {
     PeerState answer = answers.get(id);
     return answer != null && answer.running();
   }
@@ -136,7 +152,7 @@ public record RestartGate(
             && voters.size() >= 4
             && others(knownMembers).count() >= 4
             && silent.size() == 1;
-    return groupRuns() || oneOfMany
+    return groupRuns() || oneOfMany || mayMissOne()
         ? List.of()
         : silent.stream().filter(id -> !voters.contains(self) || !voters.contains(id)).toList();
   }

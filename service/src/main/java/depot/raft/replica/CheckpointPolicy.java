@@ -69,7 +69,7 @@ final class CheckpointPolicy {
     return adapter.senders().values().stream()
         .filter(sender ->
             sender.timeSinceRaftReply().toNanos() < Timing.Checkpoints.TRIM_DELAY.toNanos())
-        .anyMatch(sender -> sender.getFollower().getMatchIndex() < checkpoint.position().index());
+        .anyMatch(sender -> sender.acknowledgedIndex() < checkpoint.position().index());
   }
 
   /// The checkpoint's own entry stays, as the predecessor that followers compare.

@@ -1,5 +1,6 @@
 package depot.raft.replica;
 
+import depot.raft.ratis.ThreeDiskSwitch;
 import depot.raft.FailureStreak;
 import depot.raft.FenceCommand;
 import depot.raft.FenceRecord;
@@ -255,7 +256,7 @@ public final class ReplicaLifecycle implements Replica {
               promise,
               startRecord)
           .attempt(inviter())) {
-        case ReplicaRecovery.Ready(RecoveryTarget target, boolean peerRuns) -> {
+        case ReplicaRecovery.Ready(RecoveryTarget target, boolean peerRuns, boolean switched) -> {
           boolean missedPeer = attempt < MAX_ATTEMPTS_TO_COPY && target.entry().precedes(toCopy);
           if (handle.reportedDamage().isEmpty() && !missedPeer && starts.isOwn(start)) {
             if (startRecord.latest().isPresent()) {
@@ -263,8 +264,8 @@ public final class ReplicaLifecycle implements Replica {
             }
             promise.repairMarker();
             rebuildRequested = false;
-            RatisStateMachineAdapter adapter = restore(stored, target.term());
-            admittedAs = start;
+            RatisStateMachineAdapter adapter = restore(stored, target.term(), switched);
+            admittedAs = start; ratisServer.ranAs.put(replicaDir.group(), start);
             if (peerRuns) {
               adapter.deferCampaign();
             }
@@ -367,9 +368,8 @@ public final class ReplicaLifecycle implements Replica {
     });
   }
 
-  private RatisStateMachineAdapter restore(StoredReplica stored, long targetTerm)
-      throws IOException {
-    stored.prepareForRatis(targetTerm, ratisServer.self.id());
+  private RatisStateMachineAdapter restore(StoredReplica stored, long targetTerm, boolean switched) throws IOException { stored.prepareForRatis(targetTerm, ratisServer.self.id());
+if (switched) { new RepairMarkers(replicaDir).markSwitched(); }
     remembered = Optional.of(new RecoveryTarget(targetTerm, stored.log().last()));
     Checkpoint checkpoint = stored.checkpoint().orElseThrow();
     try {
@@ -415,7 +415,7 @@ public final class ReplicaLifecycle implements Replica {
       RatisWatchdog watchdog = running.newWatchdog();
       var checkpointPolicy = new CheckpointPolicy(adapter, running.log(), handle.catchUpSource());
       while (running.alive() && adapter.failure().isEmpty() && !mustRestart(running)) {
-        watchdog.check();
+        watchdog.check();switchIfDue(running);
         peerCheck.startIfDue();
         founding.startIfDue();
         fenceKeeper.ifPresent(FenceKeeper::startChecks);
@@ -447,7 +447,15 @@ public final class ReplicaLifecycle implements Replica {
     }
   }
 
-  private boolean mustRestart(RunningReplica running) {
+  private void switchIfDue(RunningReplica running) throws IOException {
+    ThreeDiskSwitch threeDisks = running.adapter().threeDisks();
+    if (!threeDisks.isOn() && running.requests().leading() && ratisServer.switchIsDue.test(replicaDir.group())) {
+      threeDisks.turnOn();
+      announceCommits();
+    }
+  }
+
+private boolean mustRestart(RunningReplica running) {
     boolean outside = !running.members().includes(ratisServer.self.id()) && inviter().isEmpty();
     return restartRequested
         || outvoted

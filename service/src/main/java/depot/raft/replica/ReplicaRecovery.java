@@ -39,7 +39,8 @@ final class ReplicaRecovery {
   sealed interface Outcome {}
 
   /// @param peerRuns whether another member has been running meanwhile
-  record Ready(RecoveryTarget target, boolean peerRuns) implements Outcome {}
+  /// @param switched whether the group has switched to quorums of three disks
+record Ready(RecoveryTarget target, boolean peerRuns, boolean switched) implements Outcome {}
 
   record Blocked(ReplicaStatus.Phase phase, String detail) implements Outcome {}
 
@@ -123,7 +124,7 @@ final class ReplicaRecovery {
       }
       stored.foundGroup(knownMembers);
       long term = firstTerm(LogPosition.GENESIS.term(), gate.skipsLostMember());
-      return new Ready(new RecoveryTarget(term, LogPosition.GENESIS), false);
+      return new Ready(new RecoveryTarget(term, LogPosition.GENESIS), false, false);
     }
     if (gate.members().current().isEmpty()) {
       List<String> ids = ids(knownMembers);
@@ -248,13 +249,14 @@ final class ReplicaRecovery {
     if (promise.isBeforeRebuild(own.last())) {
       known.addAll(promise.rebuild().orElseThrow().members());
     }
-    Function<Map<String, PeerState>, Round> roundOf =
+    boolean firstRun = !ratisServer.peerClient.starts().own().equals(ratisServer.ranAs.get(stored.replicaDir().group()));
+Function<Map<String, PeerState>, Round> roundOf =
         answers -> {
           DeclaredLosses.Covering losses = losses();
           Map<String, List<RaftMember>> standIns = losses.standIns();
           Predicate<String> lost =
               id -> standIns.containsKey(id) || (startRecord.isUnfounded() && !id.equals(self));
-          var gate = new RestartGate(self, knownMembers, own, answers, lost, record, standIns);
+          var gate = new RestartGate(self, knownMembers, own, answers, lost, record, standIns, firstRun);
           // A group moves only once it is founded.
           return new Round(
               gate, startRecord.isUnfounded() ? List.of() : gate.awaitedAmong(losses.unlisted()));
@@ -341,7 +343,7 @@ final class ReplicaRecovery {
                   stored,
                   machine,
                   source,
-                  () -> handle.show(copying))
+                  () -> handle.show(copying), yieldPoint(gate))
               .reach(theirs);
         } catch (CatchUp.SourceException e) {
           refusals.add(e.getMessage());
@@ -359,7 +361,7 @@ final class ReplicaRecovery {
         return waiting("new answers, since the members have changed during its copy");
       }
       stored.replicaDir().deleteTombstone();
-      return new Ready(target, gate.answers().values().stream().anyMatch(PeerState::running));
+      return new Ready(target, gate.answers().values().stream().anyMatch(PeerState::running), gate.hasSwitched());
     }
     if (ownFailure.isPresent()) {
       throw ownFailure.get();
@@ -371,7 +373,13 @@ final class ReplicaRecovery {
         "a peer with a good copy up to entry " + target.entry().index() + " " + refusals);
   }
 
-  private Blocked waitingForSuccessors(RestartGate gate) {
+  /// Only a newcomer gives way to other work, and only while two replicas run.
+  private Runnable yieldPoint(RestartGate gate) {
+    long running = gate.holders().stream().filter(it -> it.getValue().running()).count();
+    return running < 2 || gate.members().includes(self) ? () -> {} : ratisServer.yieldPoints.get();
+  }
+
+private Blocked waitingForSuccessors(RestartGate gate) {
     List<String> silent =
         ids(successors()).stream().filter(id -> !gate.answers().containsKey(id)).toList();
     return waiting(

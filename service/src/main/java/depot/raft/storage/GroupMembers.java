@@ -57,7 +57,9 @@ public record GroupMembers(long index, List<RaftMember> current, List<RaftMember
     return find(id).isPresent();
   }
 
-  public boolean consistsOf(String id) {
+  int shortestList() { return previous.isEmpty() ? current.size() : Math.min(current.size(), previous.size()); }
+
+public boolean consistsOf(String id) {
     return includes(id) && everyone().size() == 1;
   }
 

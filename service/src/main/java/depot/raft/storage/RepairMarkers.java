@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
 /// UUID/version-TERM-INDEX-VERSION-DIGEST
 ///                         the state machine had this version once that entry was applied
 /// UUID/outvoted           a majority has committed another entry: the files are to be set aside
+/// UUID/three-disks        the group has switched to quorums of three disks
 /// promised                it has promised to ignore a peer: a start must ask the catalog which
 /// ```
 public record RepairMarkers(ReplicaDirectory replicaDir) {
@@ -143,7 +144,13 @@ public record RepairMarkers(ReplicaDirectory replicaDir) {
     return replicaDir.ratis().resolve("outvoted");
   }
 
-  /// True also if the directory can't be read.
+  public boolean switched() { return Files.exists(switchedMarker()); }
+
+public void markSwitched() throws IOException { Files.write(switchedMarker(), new byte[0]); DurableFiles.sync(replicaDir.ratis()); }
+
+private Path switchedMarker() { return replicaDir.ratis().resolve("three-disks"); }
+
+/// True also if the directory can't be read.
   public boolean promised() {
     return !Files.notExists(promisedMarker());
   }

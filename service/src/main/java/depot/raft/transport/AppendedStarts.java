@@ -20,9 +20,9 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 /// newcomer that is not listed yet. Under a new list, that one could make a majority with the
 /// earlier process.
 ///
-/// They also go with each vote. The newcomer may hold one from the earlier process, and learns of
-/// the later from any other member whose vote it gets afterwards. The same goes for each
-/// acknowledgment of a leader's first entry.
+/// They also go with each vote and each acknowledgment. A candidate or leader that a start has not
+/// asked may hold a reply from the earlier process. It learns of the later one from any member
+/// that was asked, and whose reply it gets afterwards.
 public final class AppendedStarts {
   /// A number that Ratis does not use, so that earlier releases pass over the field.
   private static final int FIELD = 1000;

@@ -1,71 +1,107 @@
 package depot.raft.transport;
 
-import java.io.IOException;
-import java.time.Duration;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.Objects;
+import java.util.Optional;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
-import org.apache.ratis.thirdparty.io.grpc.Status;
-import org.apache.ratis.thirdparty.io.grpc.StatusException;
-import org.apache.ratis.thirdparty.io.grpc.stub.BlockingClientCall;
-import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
+import java.util.concurrent.BlockingQueue;
+import org.apache.ratis.thirdparty.io.grpc.ClientCall;
+import java.io.IOException;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
+import java.time.Duration;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
 
 /// One thread's repeated calls to one peer, over a stream that stays open. Setting up a call costs
-/// more than a heartbeat does. Any failure ends the stream, so a late reply is never taken for the
-/// reply to a later request.
+/// more than a heartbeat does. The peer answers in order. Any failure ends the stream, so a late
+/// reply is never taken for the reply to a later request.
 public final class ReplicationStream<Q, R> implements AutoCloseable {
-  private record Open<Q, R>(
-      ReplicationClient.Connection connection, String challenge, BlockingClientCall<Q, R> stream) {}
-
   private final ReplicationClient peerClient;
   private final String id;
-  private final ReplicationMethod<Q, R> call;
-  private @Nullable Open<Q, R> open;
+  private final ReplicationMethod<Q, R> method;
+  private final Runnable onArrival;
+  private @Nullable Open open;
 
-  public ReplicationStream(ReplicationClient peerClient, String id, ReplicationMethod<Q, R> call) {
+  private final class Open extends ClientCall.Listener<R> {
+    final ReplicationClient.Connection connection = peerClient.connection(id);
+    final String challenge = connection.proofs.challenge();
+    final ClientCall<Q, R> call =
+        connection.channel.newCall(method.method(), CallOptions.DEFAULT.withExecutor(Runnable::run));
+    final Queue<Q> unanswered = new ArrayDeque<>();
+
+    /// An empty element is the end of the stream.
+    final BlockingQueue<Optional<R>> arrived = new LinkedBlockingQueue<>();
+
+    volatile Status ending = Status.UNAVAILABLE.withDescription("the stream ended");
+
+    Open() throws IOException {}
+
+    @Override
+    public void onMessage(R reply) {
+      connection.noteReply();
+      arrived.add(Optional.of(reply));
+      onArrival.run();
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      if (!status.isOk()) {
+        ending = status;
+      }
+      arrived.add(Optional.empty());
+      onArrival.run();
+    }
+  }
+
+  /// @param onArrival is run on the network's thread once [#hasArrival] holds, and must not block
+  public ReplicationStream(
+      ReplicationClient peerClient, String id, ReplicationMethod<Q, R> method, Runnable onArrival) {
     this.peerClient = peerClient;
     this.id = id;
-    this.call = call;
+    this.method = method;
+    this.onArrival = onArrival;
   }
 
-  /// @throws PeerRefusedException if the peer answered "not now"
-  public R ask(Q request, Duration timeout) throws IOException, InterruptedException {
-    return ask(request, System.nanoTime() + timeout.toNanos(), true);
-  }
-
-  private R ask(Q request, long deadline, boolean mayRepeat)
-      throws IOException, InterruptedException {
+  /// Never blocks, so the caller must limit the requests that are unanswered.
+  public void send(Q request) throws IOException {
     if (open == null) {
-      ReplicationClient.Connection connection = peerClient.connection(id);
-      open =
-          new Open<>(
-              connection,
-              connection.proofs.challenge(),
-              ClientCalls.blockingBidiStreamingCall(
-                  connection.channel, call.method(), CallOptions.DEFAULT));
+      open = new Open();
+      open.call.start(open, new Metadata());
+      open.call.request(Integer.MAX_VALUE);
     }
-    Open<Q, R> current = open;
-    Status failure;
-    try {
-      // If the stream has ended, the write does nothing and the read says why.
-      current.stream.write(request, deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
-      R reply = current.stream.read(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
-      if (reply != null) {
-        current.connection.noteReply();
-        return reply;
-      }
-      failure = Status.UNAVAILABLE.withDescription("the stream ended");
-    } catch (StatusException e) {
-      failure = e.getStatus();
-    } catch (IllegalStateException e) {
-      failure = Status.UNAVAILABLE.withCause(e);
-    } catch (TimeoutException e) {
-      failure = Status.DEADLINE_EXCEEDED;
+    open.unanswered.add(request);
+    open.call.sendMessage(request);
+  }
+
+  /// Whether [#receive] would end at once.
+  public boolean hasArrival() {
+    return open != null && !open.arrived.isEmpty();
+  }
+
+  /// The reply to the oldest request that is unanswered.
+  ///
+  /// @throws PeerRefusedException if the peer answered "not now"
+  public R receive(Duration timeout) throws IOException, InterruptedException {
+    return receive(System.nanoTime() + timeout.toNanos(), true);
+  }
+
+  private R receive(long deadline, boolean mayRepeat) throws IOException, InterruptedException {
+    Open current = Objects.requireNonNull(open);
+    Optional<R> reply = current.arrived.poll(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+    if (reply != null && reply.isPresent()) {
+      current.unanswered.remove();
+      return reply.get();
     }
+    Status failure = reply == null ? Status.DEADLINE_EXCEEDED : current.ending;
     close();
     if (mayRepeat && current.connection.proofs.shouldRepeat(failure, current.challenge)) {
-      return ask(request, deadline, false);
+      for (Q request : current.unanswered) {
+        send(request);
+      }
+      return receive(deadline, false);
     }
     throw peerClient.failure(id, current.connection, failure);
   }
@@ -73,21 +109,8 @@ public final class ReplicationStream<Q, R> implements AutoCloseable {
   @Override
   public void close() {
     if (open != null) {
-      BlockingClientCall<Q, R> stream = open.stream;
+      open.call.cancel("ended by the caller", null);
       open = null;
-      stream.cancel("ended by the caller", null);
-      Thread.startVirtualThread(() -> drain(stream));
-    }
-  }
-
-  /// A reply that had already arrived holds a pooled buffer until it is read.
-  private static void drain(BlockingClientCall<?, ?> stream) {
-    try {
-      while (stream.hasNext()) {
-        stream.read();
-      }
-    } catch (StatusException | InterruptedException expected) {
-      // The cancellation itself comes last.
     }
   }
 }

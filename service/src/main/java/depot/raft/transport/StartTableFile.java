@@ -1,5 +1,6 @@
 package depot.raft.transport;
 
+import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.raft.ProcessStart;
 import depot.raft.storage.CheckpointManifest;
@@ -52,7 +53,9 @@ public final class StartTableFile implements AutoCloseable {
   /// The write that has not begun, and so will include every change until now.
   private Optional<CompletableFuture<?>> queued = Optional.empty();
 
-  /// Only the writer uses it.
+  private volatile Map<String, ProcessStart> synced = Map.of();
+
+/// Only the writer uses it.
   private boolean failing;
 
   public StartTableFile(Path directory, String address, UUID cluster, StartTable table) {
@@ -99,7 +102,18 @@ public final class StartTableFile implements AutoCloseable {
     return HexFormat.of().formatHex(CheckpointManifest.digestOf(json));
   }
 
-  private synchronized CompletableFuture<?> saveSoon() {
+  /// Waits briefly until every start that is known now is on the disk, and returns whether it is.
+  public boolean awaitSynced() {
+    Map<String, ProcessStart> known = table.all();
+    table.saved().join();
+    Map<String, ProcessStart> onDisk = synced;
+    return known.entrySet().stream().allMatch(start -> {
+      ProcessStart saved = onDisk.get(start.getKey());
+      return saved != null && saved.number() >= start.getValue().number();
+    });
+  }
+
+private synchronized CompletableFuture<?> saveSoon() {
     if (queued.isEmpty()) {
       try {
         queued =
@@ -127,7 +141,7 @@ public final class StartTableFile implements AutoCloseable {
       var saved = new Saved(starts, digest(starts), place());
       DurableFiles.replace(file, ReplicationJson.encode(saved));
       DurableFiles.sync(directory);
-      failing = false;
+      synced = starts; failing = false;
     } catch (IOException | RuntimeException e) {
       if (!failing) {
         LOG.warn("{} cannot be written, and will be tried again: {}", file, e.toString());

@@ -78,9 +78,9 @@ class CallProofsTest {
   void theFirstCallAndTheFirstMessageOfAStreamAreAnswered() throws Exception {
     try (var _ = serve("b", SECRET);
         var _ = serve("c", SECRET);
-        var stream = new ReplicationStream<>(client, "c", ReplicationMethod.HEARTBEATS)) {
+        var stream = new ReplicationStream<>(client, "c", ReplicationMethod.HEARTBEATS, () -> {})) {
       assertThat(invite("b")).isTrue();
-      assertThat(stream.ask(new byte[] {7}, TIMEOUT)).containsExactly(7);
+      assertThat(ask(stream, new byte[] {7}, TIMEOUT)).containsExactly(7);
     }
   }
 
@@ -126,9 +126,9 @@ class CallProofsTest {
             .build()
             .start();
     client.locate(new RaftMember("b", HOST + ":" + stranger.getPort()));
-    try (var stream = new ReplicationStream<>(client, "b", ReplicationMethod.HEARTBEATS)) {
+    try (var stream = new ReplicationStream<>(client, "b", ReplicationMethod.HEARTBEATS, () -> {})) {
       assertThatIOException().isThrownBy(() -> invite("b"));
-      assertThatIOException().isThrownBy(() -> stream.ask(new byte[1], TIMEOUT));
+      assertThatIOException().isThrownBy(() -> ask(stream, new byte[1], TIMEOUT));
       assertThat(overheard)
           .hasSize(2)
           .noneMatch(it -> it.containsKey(ReplicationMethod.CREDENTIAL));
@@ -154,9 +154,9 @@ class CallProofsTest {
             .build()
             .start();
     client.locate(new RaftMember("b", HOST + ":" + stranger.getPort()));
-    try (var stream = new ReplicationStream<>(client, "b", ReplicationMethod.HEARTBEATS)) {
+    try (var stream = new ReplicationStream<>(client, "b", ReplicationMethod.HEARTBEATS, () -> {})) {
       assertThatIOException().isThrownBy(() -> invite("b"));
-      assertThatIOException().isThrownBy(() -> stream.ask(new byte[1], TIMEOUT));
+      assertThatIOException().isThrownBy(() -> ask(stream, new byte[1], TIMEOUT));
 
       assertThat(client.starts().of("b")).isEmpty();
       assertThat(client.starts().isOwn(own)).isTrue();
@@ -179,14 +179,14 @@ class CallProofsTest {
   void aPeersRefusalDisplacesAReplacedProcess(boolean onAnOpenStream) throws Exception {
     var startsAtB = new StartTable("b");
     try (var _ = serve("b", SECRET, startsAtB);
-        var stream = new ReplicationStream<>(client, "b", ReplicationMethod.HEARTBEATS)) {
+        var stream = new ReplicationStream<>(client, "b", ReplicationMethod.HEARTBEATS, () -> {})) {
       if (onAnOpenStream) {
-        assertThat(stream.ask(new byte[] {7}, TIMEOUT)).containsExactly(7);
+        assertThat(ask(stream, new byte[] {7}, TIMEOUT)).containsExactly(7);
       }
       startsAtB.learn("a", successorOf(client.starts().own()));
 
       assertThatIOException()
-          .isThrownBy(() -> stream.ask(new byte[1], TIMEOUT))
+          .isThrownBy(() -> ask(stream, new byte[1], TIMEOUT))
           .withMessageContaining(StartCheck.REFUSAL);
       assertThat(client.starts().displaced()).isDone();
     }
@@ -276,8 +276,8 @@ class CallProofsTest {
       for (int call = 0; call < 1500; call++) {
         byte[] message = new byte[call % 100 == 0 ? 1 << 20 : 100];
         calls.add(() -> {
-          try (var stream = new ReplicationStream<>(client, "b", ReplicationMethod.HEARTBEATS)) {
-            return stream.ask(message, TIMEOUT);
+          try (var stream = new ReplicationStream<>(client, "b", ReplicationMethod.HEARTBEATS, () -> {})) {
+            return ask(stream, message, TIMEOUT);
           }
         });
       }
@@ -377,5 +377,12 @@ class CallProofsTest {
         Path.of(""),
         secret,
         Optional.empty());
+  }
+
+
+  private static byte[] ask(ReplicationStream<byte[], byte[]> stream, byte[] request, Duration timeout)
+      throws IOException, InterruptedException {
+    stream.send(request);
+    return stream.receive(timeout);
   }
 }
