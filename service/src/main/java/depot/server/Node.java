@@ -125,7 +125,7 @@ public final class Node implements AutoCloseable {
                 settings.policy()));
 
     MembershipTasks membership =
-        open(new MembershipTasks(parts, services, settings.directory(), settings.repairDelay()));
+        open(new MembershipTasks(parts, services, settings.directory(), settings.repairDelay(), settings.zoneRepairDelay()));
     var _ = membership.displaced().thenAccept(displaced::complete);
     new ClusterRoutes(parts.cache(), membership).addTo(router);
 

@@ -19,6 +19,7 @@ import java.util.Optional;
 /// @param bindHost the address to listen on
 /// @param config the configuration with which to found a cluster, or to expect of an existing one
 /// @param repairDelay how long a node may be silent before it is replaced
+/// @param zoneRepairDelay the same, if its whole zone is silent
 /// @param schedule run only by a planner
 /// @param maxSeconds the longest time limit that a client's question may ask for
 public record NodeSettings(
@@ -31,7 +32,7 @@ public record NodeSettings(
     Credentials credentials,
     AllowedHosts allowedHosts,
     Optional<TlsFiles> tls,
-    Duration repairDelay,
+    Duration repairDelay,Duration zoneRepairDelay,
     Optional<NightlySchedule> schedule,
     int maxSeconds,
     DataPolicy policy,

@@ -1,5 +1,7 @@
 package depot.raft;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static depot.raft.TestGroup.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,17 +19,16 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/// Why a start in a group of four must hear from all three others.
+/// Why a start in a group of four must hear from all three others, or have its replies discounted.
 class FourMembersTest {
   /// `c` has begun to remove `d`, and only `a` has that entry and two commands after it. `a`
   /// forgets them. Once `d` has the first, the list of three takes effect, in which `c` and the
   /// forgotten acknowledgment are a majority for the rest.
-  @Test
-  void aForgottenAcknowledgmentIsNotLostUnderTheNextList(@TempDir Path root) throws Exception {
+  @ParameterizedTest @ValueSource(booleans = {false, true}) void aForgottenAcknowledgmentIsNotLostUnderTheNextList(boolean switched, @TempDir Path root) throws Exception {
     try (var group = new TestGroup(root, 4, 4);
         var traffic = Executors.newSingleThreadScheduledExecutor()) {
       Node a = group.node("a"), b = group.node("b"), c = group.node("c"), d = group.node("d");
-      group.makeLeader(c);
+      if (switched) { group.switchToThreeDisks(); }group.makeLeader(c);
       group.assertNothingLost();
       Callable<Path> oldDisk = a.backUp();
       ignore(b, c);

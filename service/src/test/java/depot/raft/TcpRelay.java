@@ -1,5 +1,10 @@
 package depot.raft;
 
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.io.ByteArrayInputStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -22,6 +27,9 @@ public final class TcpRelay implements AutoCloseable {
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final AtomicReference<@Nullable String> toDamage = new AtomicReference<>();
   private volatile boolean cut;
+
+/// Each way.
+volatile Duration latency = Duration.ZERO;
 
   public TcpRelay(Supplier<InetSocketAddress> destination) throws IOException {
     Thread.startVirtualThread(() -> {
@@ -60,11 +68,12 @@ public final class TcpRelay implements AutoCloseable {
   private void pump(Socket from, Socket to) throws IOException {
     to.setTcpNoDelay(true);
     Thread.startVirtualThread(() -> {
-      try {
-        var buffer = new byte[16 << 10];
+      try (var late = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory())) { var buffer = new byte[16 << 10];
         for (int length; (length = from.getInputStream().read(buffer)) >= 0; ) {
           damage(buffer, length);
-          to.getOutputStream().write(buffer, 0, length);
+          if (latency.isZero()) { to.getOutputStream().write(buffer, 0, length); } else {
+ var bytes = new ByteArrayInputStream(Arrays.copyOf(buffer, length));
+ var _ = late.schedule(() -> bytes.transferTo(to.getOutputStream()), latency.toNanos(), TimeUnit.NANOSECONDS); }
         }
       } catch (IOException e) {
         closeSocket(from);

@@ -1,5 +1,6 @@
 package depot.raft;
 
+import depot.raft.storage.RepairMarkers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /// a [TcpRelay] in each direction.
 public final class TestGroup implements AutoCloseable {
   public static final String GROUP = "diary";
-  static final Duration TIMEOUT = Duration.ofSeconds(90);
+  public static final Duration TIMEOUT = Duration.ofSeconds(90);
 
   /// Long enough for several elections, had they been possible.
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(3);
@@ -48,7 +49,7 @@ public final class TestGroup implements AutoCloseable {
   private final List<String> acknowledged = Collections.synchronizedList(new ArrayList<>());
   private final Map<Thread, List<String>> byWriter = new ConcurrentHashMap<>();
   private final Optional<FenceRegistry> fences;
-  private final AtomicInteger serial = new AtomicInteger();
+  private final AtomicInteger serial = new AtomicInteger();private volatile boolean switchIsDue;
 
   public final class Node {
     final RaftMember peer;
@@ -83,7 +84,7 @@ public final class TestGroup implements AutoCloseable {
           assertThat(attempt).as("%s", portTaken).isLessThan(3);
         }
       }
-      for (Node other : nodes.values()) {
+      replication().switchToThreeDisks(_ -> switchIsDue);for (Node other : nodes.values()) {
         replication().locate(new RaftMember(other.id(), link(this, other).address()));
       }
     }
@@ -243,7 +244,13 @@ public final class TestGroup implements AutoCloseable {
     });
   }
 
-  public List<Node> followers() {
+  /// Returns once every replica that runs knows of the switch.
+void switchToThreeDisks() {
+ switchIsDue = true;
+ eventually(() -> nodes().stream().filter(node -> node.phase().running()).allMatch(node -> new RepairMarkers(node.replicaDir()).switched()));
+}
+
+public List<Node> followers() {
     Node leader = leader();
     return nodes().stream().filter(n -> !n.equals(leader) && n.phase().running()).toList();
   }

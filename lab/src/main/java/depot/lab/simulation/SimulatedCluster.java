@@ -123,7 +123,7 @@ final class SimulatedCluster {
         new Credentials(Optional.empty(), Map.of()),
         AllowedHosts.LOCAL,
         Optional.empty(),
-        shape.repairDelay,
+        shape.repairDelay, shape.repairDelay,
         Optional.empty(),
         Question.MAX_SECONDS,
         DataPolicy.NONE,

@@ -24,8 +24,9 @@ final class ReplicaMovePlanner {
   static final int MAX_REBALANCES_PER_NODE = 2;
 
   /// In the whole cluster, of moves that change a partition's spread over zones. The loss of a zone
-  /// and its return would otherwise each copy a third of all the data at once.
-  static final int MAX_SPREAD_CHANGES = 32;
+  /// and its return would otherwise each copy a third of all the data at once. A larger cluster may have one
+/// for every two machines that take replicas.
+static final int MIN_SPREAD_LIMIT = 32;
 
   /// With five members the catalog survives the loss of any two machines, so partial plans can
   /// still be published.
@@ -37,7 +38,7 @@ final class ReplicaMovePlanner {
 
   private final CatalogMap map;
   private final Set<String> stuckNewcomers;
-  private final Set<String> flapping;
+  private final Set<String> flapping;private final Set<String> awaited; private final long spreadLimit;
   private final ReplicaCounts counts;
   private final Map<String, Integer> leastHeldByZone;
   private final ZoneSpread dataZones;
@@ -46,7 +47,7 @@ final class ReplicaMovePlanner {
   private int spreadChanges;
 
   ReplicaMovePlanner(
-      CatalogMap map, Set<String> silent, Set<String> stuckNewcomers, Set<String> flapping) {
+      CatalogMap map, Set<String> silent, Set<String> stuckNewcomers, Set<String> flapping, Set<String> awaited) { this.awaited = awaited;
     this.map = map;
     this.stuckNewcomers = stuckNewcomers;
     this.flapping = flapping;
@@ -54,7 +55,7 @@ final class ReplicaMovePlanner {
     avoided.addAll(stuckNewcomers);
     this.counts = new ReplicaCounts(map, avoided);
     this.leastHeldByZone = counts.leastHeldByZone();
-    this.dataZones = new ZoneSpread(counts.candidates(0));
+    this.dataZones = new ZoneSpread(counts.candidates(0));this.spreadLimit = Math.max(MIN_SPREAD_LIMIT, counts.candidates(0).stream().map(Member::machine).distinct().count() / 2);
   }
 
   List<Step> plan() {
@@ -99,7 +100,7 @@ final class ReplicaMovePlanner {
   }
 
   private boolean withinSpreadLimit(GroupAssignment group, List<String> target) {
-    return spreadChanges < MAX_SPREAD_CHANGES
+    return spreadChanges < spreadLimit
         || group.group() == GroupAssignment.CATALOG
         || addedCrowding(group.replicas(), target) == 0;
   }
@@ -152,11 +153,10 @@ final class ReplicaMovePlanner {
     return stuck || premature ? Optional.of(group.replicas()) : Optional.empty();
   }
 
-  /// Cancels a move to a worse zone once the node that it replaces is back.
+  /// Cancels a move to a worse zone once the node that it replaces is back. A rebuild goes on.
   private Optional<List<String>> cancelNeedlessMove(GroupAssignment group) {
     boolean needless =
-        !group.leaving().isEmpty()
-            && addedCrowding(group.replicas(), group.target()) > 0
+        group.leaving().size() == 1 && addedCrowding(group.replicas(), group.target()) > 0
             && unusableReplica(group).isEmpty()
             && group.leaving().stream()
                 .allMatch(node -> map.requireNode(node).disk() == DiskLevel.AMPLE);
@@ -188,8 +188,7 @@ final class ReplicaMovePlanner {
   }
 
   private Optional<List<String>> repair(GroupAssignment group) {
-    return unusableReplica(group)
-        .flatMap(leaving ->
+    return unusableReplica(group).filter(leaving -> group.group() == GroupAssignment.CATALOG || !awaited.contains(leaving)).flatMap(leaving ->
             chooseReplacement(group, leaving, MAX_REPAIRS_PER_NODE)
                 .map(joining -> replace(group, leaving, joining)));
   }
@@ -276,7 +275,7 @@ final class ReplicaMovePlanner {
     List<Member> holders = map.requireMembers(group.replicas());
     boolean catalog = group.group() == GroupAssignment.CATALOG;
     ZoneSpread zones = catalog ? new ZoneSpread(counts.candidates(group.group())) : dataZones;
-    if (!zones.canImprove(holders) || (!catalog && spreadChanges >= MAX_SPREAD_CHANGES)) {
+    if (!zones.canImprove(holders) || (!catalog && spreadChanges >= spreadLimit)) {
       return Optional.empty();
     }
     String leaving = mostCrowded(group);

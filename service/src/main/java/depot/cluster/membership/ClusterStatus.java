@@ -36,6 +36,8 @@ import tools.jackson.databind.json.JsonMapper;
 ///
 /// @param state `forming`, `healthy`, `degraded` or, if any group has no leader, `unavailable`
 /// @param problems the first few reasons why it is not `healthy`
+/// @param safeToRestart whether every copy is in place, so that any one node may be restarted. A
+///   node that is away and has been replaced does not count against that. Release 0.1.0 omits it
 /// @param missing the partitions that plans leave out although they answer; absent if there are
 ///   none
 /// @param identity drawn at random when the cluster was founded
@@ -45,8 +47,7 @@ import tools.jackson.databind.json.JsonMapper;
 @JsonInclude(JsonInclude.Include.NON_ABSENT)
 public record ClusterStatus(
     String state,
-    List<String> problems,
-    Optional<List<MissingPartitions>> missing,
+    List<String> problems, Optional<Boolean> safeToRestart, Optional<List<MissingPartitions>> missing,
     String identity,
     int formatLevel,
     long epoch,
@@ -213,8 +214,7 @@ public record ClusterStatus(
             .toList();
     return new ClusterStatus(
         state(map, groups, problems),
-        problems,
-        Optional.of(records.missing()).filter(causes -> !causes.isEmpty()),
+        problems, Optional.of(map.formed() && isSafeToRestart(nodes, groups, plans)), Optional.of(records.missing()).filter(causes -> !causes.isEmpty()),
         map.identity(),
         map.formatLevel(),
         map.epoch(),
@@ -232,7 +232,13 @@ public record ClusterStatus(
         plans);
   }
 
-  /// Whether a batch is refused would then depend on the node that it is sent to.
+  private static boolean isSafeToRestart(List<Node> nodes, List<Group> groups, Optional<PlanCopies> plans) {
+    return nodes.stream().allMatch(it -> it.state().equals("ready") || it.state().equals("away"))
+        && groups.stream().allMatch(it -> it.state().equals(HEALTHY))
+        && missingCopies(groups, plans).findAny().isEmpty();
+  }
+
+/// Whether a batch is refused would then depend on the node that it is sent to.
   private static Stream<String> differingAreas(List<Node> nodes, ReplicaCopies copies) {
     var firstWithArea = new LinkedHashMap<String, String>();
     for (Node node : nodes) {

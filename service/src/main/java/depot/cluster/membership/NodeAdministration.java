@@ -30,20 +30,20 @@ public final class NodeAdministration {
     this.lostNodes = lostNodes;
   }
 
-  /// What declaring a node lost puts at risk, and in which groups.
-  public static String riskOfLosing(String node, ClusterStatus status) {
-    List<Group> held = status.groupsOf(node);
+  /// What declaring these nodes lost puts at risk, and in which groups.
+public static String riskOfLosing(List<String> nodes, ClusterStatus status) {
+List<Group> held = nodes.stream().flatMap(node -> status.groupsOf(node).stream()).distinct().toList();
     List<Group> atRisk =
         held.stream()
             .filter(group ->
-                group.replicas().stream().anyMatch(it -> !it.node().equals(node) && !it.caughtUp()))
+                group.replicas().stream().filter(it -> nodes.contains(it.node()) || !it.caughtUp()).count() > 1)
             .toList();
     return ("Replicas that restarted are waiting to hear from %1$s what they must hold, and will stop"
             + " waiting. A batch or plan that only %1$s and one other node held is lost without notice"
             + " if that other node's disk has since been emptied, damaged or restored from a copy. If"
             + " the other disks are intact, nothing is lost. If %1$s can be started again, do that"
             + " instead. It holds: %2$s. At risk, because another replica is waiting or down: %3$s.")
-        .formatted(node, names(held), names(atRisk));
+        .formatted(String.join(" or ", nodes), names(held), names(atRisk));
   }
 
   private static String names(List<Group> groups) {
@@ -68,16 +68,30 @@ public final class NodeAdministration {
         .map(missing -> "%s is kept until no copy is missing: %s".formatted(node, missing));
   }
 
+  /// Tells the waiting replicas of all the losses before it records any, since the catalog may be
+  /// waiting for several of them.
+  public Outcome declareLost(List<Member> nodes) {
+    Optional<String> answering = reports.of(nodes).keySet().stream().sorted().findFirst();
+    if (answering.isPresent()) {
+      return new Outcome.Refused(answering.get() + " is answering, so it is not lost: drain it instead");
+    }
+    BoundedFanOut.map(nodes, node -> { lostNodes.announce(node.id()); return true; });
+    Outcome outcome = record(nodes.getFirst(), NodeState.LOST);
+    for (int i = 1; i < nodes.size() && outcome instanceof Outcome.Accepted; i++) {
+      outcome = record(nodes.get(i), NodeState.LOST);
+    }
+    return outcome;
+  }
+
+  /// @param state any but [NodeState#LOST]
   public Outcome setState(Member node, NodeState state) {
-    if (state == NodeState.LOST) {
-      if (reports.of(node).isPresent()) {
-        return new Outcome.Refused(
-            node.id() + " is answering, so it is not lost: drain it instead");
-      }
-      lostNodes.announce(node.id());
-    } else if (state == NodeState.ACTIVE) {
+    if (state == NodeState.ACTIVE) {
       lostNodes.announceActivation(node.id());
     }
+    return record(node, state);
+  }
+
+  private Outcome record(Member node, NodeState state) {
     // A refusal brings the map up to date. If the record was newer there, the command is made anew.
     for (int attempt = 1; ; attempt++) {
       var change = MapChange.SetNodeState.on(cache.map(), node.id(), state);

@@ -1,5 +1,6 @@
 package depot.cluster.membership;
 
+import java.util.HashSet;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.FenceClient;
@@ -31,6 +32,9 @@ record PartitionFences(
 
   /// With fewer, the faults that fencing is for would stop the catalog as well.
   private static final int MIN_MACHINES = 5;
+
+/// A last copy waits only this part of the repair delay.
+private static final int LAST_COPY_DELAY_DIVISOR = 10;
 
   @Override
   public boolean mayFence() {
@@ -67,48 +71,63 @@ record PartitionFences(
             instanceof CatalogClient.Outcome.Accepted;
   }
 
-  /// Each call takes one step: it reports the silent nodes, which no leader is left to do, or it
-  /// assigns their replacements, or it returns those.
+  /// Each call takes one step: it assigns the replacements, or it returns them. It also reports the
+  /// silent nodes, which no leader is left to do, but no sooner than a leader would.
   @Override
   public Optional<List<RaftMember>> membersToRebuildWith(List<String> silent, Duration silence) {
+    List<NodeRecord> records = silent.stream().map(cache.map()::requireNode).toList();
+    boolean removed = records.stream().noneMatch(record -> record.standing().member());
+    if (!removed && silence.compareTo(repairDelay.dividedBy(LAST_COPY_DELAY_DIVISOR)) < 0) {
+      return Optional.empty();
+    }
+    if (removed || silence.compareTo(repairDelay) >= 0) {
+      records.stream().filter(record -> !record.away()).forEach(this::reportSilent);
+    }
     CatalogMap map = cache.map();
-    List<NodeRecord> records = silent.stream().map(map::requireNode).toList();
-    if (silence.compareTo(repairDelay) < 0
-        && records.stream().anyMatch(record -> record.standing().member())) {
-      return Optional.empty();
-    }
-    Optional<NodeRecord> unreported = records.stream().filter(record -> !record.away()).findFirst();
-    if (unreported.isPresent()) {
-      String node = unreported.get().member().id();
-      log.warn("{} stays silent: asking for its replacement", node);
-      change(new MapChange.MarkAway(node, unreported.get().epoch()));
-      return Optional.empty();
-    }
     GroupAssignment group = map.assignment(partition).orElseThrow();
-    Optional<List<String>> target = PlacementPolicy.aroundSurvivor(map, group, cache.self().id());
+    Optional<List<String>> target = answeringTarget(map, group, silent);
     if (target.isPresent() && !target.get().equals(group.target())) {
-      log.warn(
-          "only this node still holds partition {}: rebuilding it on {}", partition, target.get());
+      log.warn("only this node still holds partition {}: rebuilding it on {}", partition, target.get());
       var step = new MapChange.PlaceGroups.Step(partition, group.epoch(), target.get());
       change(new MapChange.PlaceGroups(List.of(step)));
       return Optional.empty();
     }
-    return target.filter(nodes -> allHaveMap(map, nodes)).map(it -> LocalReplicas.peers(map, it));
+    return target.map(it -> LocalReplicas.peers(map, it));
   }
 
-  /// No leader reports a replacement that has died, so this does. It joins again if it is alive.
-  private boolean allHaveMap(CatalogMap map, List<String> nodes) {
-    for (String node : nodes) {
-      NodeRecord record = map.requireNode(node);
-      if (!node.equals(cache.self().id()) && !cache.exchange(record.member().endpoint())) {
-        change(new MapChange.MarkAway(node, record.epoch()));
-        return false;
+  /// A target whose nodes all have the map. A node that does not answer is passed over, and so at
+  /// first is the rest of its zone, which may be lost as a whole. No leader may be there to report
+  /// such a node, so this does. It joins again if it is alive.
+  private Optional<List<String>> answeringTarget(CatalogMap map, GroupAssignment group, List<String> silentMembers) {
+    String self = cache.self().id();
+    var silent = new HashSet<>(silentMembers);
+    var doubted = new HashSet<>(silentMembers);
+    while (true) {
+      Optional<List<String>> target = PlacementPolicy.aroundSurvivor(map, group, self, doubted)
+              .or(() -> PlacementPolicy.aroundSurvivor(map, group, self, silent));
+      List<Member> absent =
+          BoundedFanOut.map(map.requireMembers(target.orElse(List.of())),
+                  node -> Optional.of(node).filter(it -> !it.id().equals(self) && !cache.exchange(it.endpoint())))
+              .stream().flatMap(Optional::stream).toList();
+      if (absent.isEmpty()) {
+        return target;
+      }
+      for (Member node : absent) {
+        silent.add(node.id());
+        map.members().stream().filter(it -> it.zone().equals(node.zone())).forEach(it -> doubted.add(it.id()));
+        if (!reportSilent(map.requireNode(node.id()))) {
+          return Optional.empty();
+        }
       }
     }
-    return true;
   }
 
-  private void change(MapChange change) {
-    catalog.change(change, Timing.Membership.BACKGROUND_COMMIT);
+  /// Returns whether the catalog has answered. If not, it may be this node that is cut off.
+  private boolean reportSilent(NodeRecord record) {
+    log.warn("{} stays silent: asking for its replacement", record.member().id());
+    return change(new MapChange.MarkAway(record.member().id(), record.epoch()));
+  }
+
+  private boolean change(MapChange change) { return catalog.change(change, Timing.Membership.BACKGROUND_COMMIT) instanceof CatalogClient.Outcome.Accepted;
   }
 }

@@ -31,8 +31,7 @@ public interface PartitionLifecycle {
   /// A hash of the area in which this node takes drops, which all nodes should share.
   String allowedAreaDigest();
 
-  /// For one copy to run every few milliseconds. It blocks for most of the time while a plan is made.
-Runnable yieldPoint();
+  
 
 /// How much room is left for replicas.
   DiskLevel diskLevel();

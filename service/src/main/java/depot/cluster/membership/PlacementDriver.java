@@ -1,5 +1,8 @@
 package depot.cluster.membership;
 
+import java.util.Optional;
+import depot.raft.RaftMember;
+import depot.raft.ReplicaStatus;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.FormatLevels;
@@ -41,9 +44,9 @@ final class PlacementDriver {
   private final ReplacementTimer replacementTimer;
   private final LongSupplier nanoClock;
   private final StuckNewcomers stuckNewcomers;
-  private final FlappingNodes flappingNodes;
+  private final FlappingNodes flappingNodes;private final ZoneOutages zoneOutages;
   private long settledEpoch;
-  private Set<String> settledStuck = Set.of();
+  private Set<String> settledStuck = Set.of();private Set<String> settledAwaited = Set.of();
 
   /// The nodes that did not answer when they were last asked, and since when.
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
@@ -54,8 +57,7 @@ final class PlacementDriver {
       LocalReplicas replicas,
       NodeReporter reports,
       StuckNewcomers stuckNewcomers,
-      Duration repairDelay,
-      LongSupplier nanoClock) {
+      Duration repairDelay, Duration zoneRepairDelay, LongSupplier nanoClock) {
     this.cache = cache;
     this.catalog = catalog;
     this.replicas = replicas;
@@ -63,18 +65,26 @@ final class PlacementDriver {
     this.stuckNewcomers = stuckNewcomers;
     this.replacementTimer = new ReplacementTimer(repairDelay, nanoClock);
     this.flappingNodes = new FlappingNodes(repairDelay, nanoClock);
-    this.nanoClock = nanoClock;
+    this.zoneOutages = new ZoneOutages(reports::silent, repairDelay, zoneRepairDelay, nanoClock);this.nanoClock = nanoClock;
   }
 
   void place() {
     CatalogMap map = cache.map();
-    boolean leading =
-        replicas
-            .get(GroupAssignment.CATALOG)
-            .filter(it -> it.status().phase() == Phase.LEADING)
-            .isPresent();
+    Optional<ReplicaStatus> leading = replicas.get(GroupAssignment.CATALOG).map(it -> it.status()).filter(it -> it.phase() == Phase.LEADING);
+    if (leading.isEmpty()) {
+      silentSinceNanos.clear();
+      zoneOutages.forget();
+      return;
+    }
     Set<String> stuck = stuckNewcomers.nodes();
-    if (!leading || (map.epoch() == settledEpoch && stuck.equals(settledStuck))) {
+    List<String> members = leading.get().members().stream().map(RaftMember::id).toList();
+    Optional<Step> substitution = new CatalogSubstitution(map, members, reports::silent).next(stuck);
+    if (substitution.isPresent()) {
+      commit(map, List.of(substitution.get()));
+      return;
+    }
+    Set<String> awaited = zoneOutages.awaitedNodes(map);
+    if (map.epoch() == settledEpoch && stuck.equals(settledStuck) && awaited.equals(settledAwaited)) {
       silentSinceNanos.clear();
       return;
     }
@@ -88,22 +98,28 @@ final class PlacementDriver {
         return;
       }
     }
-    List<Step> steps = PlacementPolicy.next(map, Set.of(), stuck, flappingNodes.current());
+    List<Step> steps = PlacementPolicy.next(map, Set.of(), stuck, flappingNodes.current(), awaited);
+    if (zoneOutages.discover(map, steps)) {
+      awaited = zoneOutages.awaitedNodes(map);
+      steps = PlacementPolicy.next(map, Set.of(), stuck, flappingNodes.current(), awaited);
+    }
     if (steps.isEmpty()) {
       settledEpoch = map.epoch();
-      settledStuck = stuck;
+      settledStuck = stuck; settledAwaited = awaited;
       return;
     }
     if (!map.formed() && !allNodesAnsweredOrAway(map)) {
       return;
     }
     if (map.formed() && new ZoneSpread(map.members()).zones().size() > 1) {
-      steps = avoidingSilentZones(map, steps, stuck);
+      steps = avoidingSilentZones(map, steps, stuck, awaited);
       if (steps.isEmpty()) {
         return;
       }
     }
-    log.info("placing {} groups, among them {}", steps.size(), steps.getFirst());
+    commit(map, steps); }
+
+private void commit(CatalogMap map, List<Step> steps) {log.info("placing {} groups, among them {}", steps.size(), steps.getFirst());
     for (int from = 0; from < steps.size(); from += MAX_STEPS_PER_COMMAND) {
       int to = Math.min(from + MAX_STEPS_PER_COMMAND, steps.size());
       catalog.change(
@@ -130,7 +146,7 @@ final class PlacementDriver {
   /// When a zone is lost, no leader reports its nodes that hold no replica. Yet they look like the
   /// best place for every repair, and would be tried one after another, each for a whole repair
   /// delay. So if a chosen node is silent, its whole zone is asked.
-  private List<Step> avoidingSilentZones(CatalogMap map, List<Step> steps, Set<String> stuck) {
+  private List<Step> avoidingSilentZones(CatalogMap map, List<Step> steps, Set<String> stuck, Set<String> awaited) {
     List<String> joining =
         steps.stream()
             .flatMap(step ->
@@ -148,7 +164,7 @@ final class PlacementDriver {
     Set<String> silent = findSilent(map, neighbours);
     return silent.isEmpty()
         ? steps
-        : PlacementPolicy.next(map, silent, stuck, flappingNodes.current());
+        : PlacementPolicy.next(map, silent, stuck, flappingNodes.current(), awaited);
   }
 
   /// Asks these nodes, and marks away those that have been silent for the repair delay.

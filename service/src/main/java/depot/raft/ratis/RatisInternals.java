@@ -1,5 +1,6 @@
 package depot.raft.ratis;
 
+import org.apache.ratis.util.AwaitToRun;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
@@ -161,7 +162,18 @@ public final class RatisInternals {
         });
   }
 
-  /// Makes a follower know of no leader, as at its start. Call it with the group's lock held.
+  /// As it closes a log, Ratis holds the log's lock and waits for the thread that evicts its cache,
+  /// which may be waiting for that lock. This ends the thread without the wait.
+  static void closeWithoutAwaitingEviction(RaftLog log) {
+    var eviction = (AwaitToRun) read(log, "cacheEviction");
+    write(log, "cacheEviction", new AwaitToRun(eviction, () -> {}) {
+          @Override public void signal() { eviction.signal(); }
+
+          @Override public void close() { Thread.startVirtualThread(eviction::close); }
+        });
+  }
+
+/// Makes a follower know of no leader, as at its start. Call it with the group's lock held.
   static void forgetLeader(RaftServer.Division division) {
     ((AtomicReference<?>) read(read(division, "state"), "leaderId")).set(null);
   }

@@ -80,7 +80,7 @@ public final class RunningReplica {
     this.adapter = adapter;
     this.division = ratisServer.start(adapter);
     RatisInternals.wakeOnlyForCommits(division);
-    RatisInternals.keepBufferOfStalledWriter(division.getRaftLog());
+    RatisInternals.keepBufferOfStalledWriter(division.getRaftLog());RatisInternals.closeWithoutAwaitingEviction(division.getRaftLog());
     this.storage =
         RatisInternals.guardFiles(division.getRaftLog(), adapter.replicaDir().termFile());
     this.appendHandler =

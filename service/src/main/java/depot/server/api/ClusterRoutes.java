@@ -1,5 +1,7 @@
 package depot.server.api;
 
+import java.util.stream.Stream;
+import java.util.List;
 import depot.cluster.catalog.CatalogClient.Outcome;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeState;
@@ -31,27 +33,34 @@ public final class ClusterRoutes {
         .post("/v1/admin/nodes/{id}/drain", call -> setState(call, NodeState.DRAINING))
         .post("/v1/admin/nodes/{id}/activate", call -> setState(call, NodeState.ACTIVE))
         .post("/v1/admin/nodes/{id}/remove", call -> setState(call, NodeState.REMOVED))
-        .post("/v1/admin/nodes/{id}/lost", call -> setState(call, NodeState.LOST));
+        .post("/v1/admin/nodes/{id}/lost", this::declareLost);
+  }
+
+  private Member member(String id) {
+    return topology.map().member(id).orElseThrow(() -> new ProblemException(404, "there is no node '%s'".formatted(id)));
+  }
+
+  private HttpReply declareLost(HttpCall call) {
+    call.requireOnlyParameters("acceptRisk");
+    List<String> ids = Stream.of(call.path("id").split(",", -1)).distinct().toList();
+    List<Member> nodes = ids.stream().map(this::member).toList();
+    // acceptRisk gains the recovery of groups that wait for this node; there is no figure for that.
+    // Off, because it gives up what only that node had. Turn it on after reading the refusal. See
+    // journal/decisions/declared-losses.md.
+    if ( !call.query("acceptRisk").equals(Optional.of("true"))) {
+      throw new ProblemException(
+          400,
+          NodeAdministration.riskOfLosing(ids, membership.reports().cluster())
+              + " To go on, add ?acceptRisk=true.");
+    }
+    return reply(call.path("id"), NodeState.LOST, membership.administration().declareLost(nodes));
   }
 
   private HttpReply setState(HttpCall call, NodeState standing) {
     call.requireOnlyParameters("acceptRisk");
     String id = call.path("id");
-    Member node =
-        topology
-            .map()
-            .member(id)
-            .orElseThrow(() -> new ProblemException(404, "there is no node '%s'".formatted(id)));
-    // acceptRisk gains the recovery of groups that wait for this node; there is no figure for that.
-    // Off, because it gives up what only that node had. Turn it on after reading the refusal. See
-    // journal/decisions/declared-losses.md.
-    if (standing == NodeState.LOST && !call.query("acceptRisk").equals(Optional.of("true"))) {
-      throw new ProblemException(
-          400,
-          NodeAdministration.riskOfLosing(id, membership.reports().cluster())
-              + " To go on, add ?acceptRisk=true.");
-    }
-    if (standing == NodeState.REMOVED) {
+    Member node = member(id);
+if (standing == NodeState.REMOVED) {
       ClusterStatus status = membership.reports().cluster();
       Optional<String> obstacle = NodeAdministration.obstacleToRemoving(id, status);
       if (obstacle.isPresent()) {
@@ -60,7 +69,9 @@ public final class ClusterRoutes {
             obstacle.get() + ": drain it first, and wait for that to end");
       }
     }
-    return switch (membership.administration().setState(node, standing)) {
+    return reply(id, standing, membership.administration().setState(node, standing)); }
+
+private static HttpReply reply(String id, NodeState standing, Outcome outcome) { return switch (outcome) {
       case Outcome.Accepted _ -> HttpReply.json(200, new NodeStateReply(id, standing.toString()));
       case Outcome.Refused refused -> throw new ProblemException(409, refused.reason());
       case Outcome.Unknown _ ->

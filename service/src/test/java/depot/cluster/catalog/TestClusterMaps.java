@@ -37,7 +37,12 @@ public final class TestClusterMaps {
     return new MapChange.Founded(IntStream.range(0, partitions).boxed().toList()).applyTo(map);
   }
 
-  static CatalogMap away(CatalogMap map, String node) {
+  /// Node `i` is in zone `i % 3`.
+public static CatalogMap settledInThreeZones(int nodes, int partitions) {
+ return settled(formed(IntStream.range(0, nodes).mapToObj(i -> node(i, i).inZone("z" + i % 3)).toList(), partitions));
+}
+
+public static CatalogMap away(CatalogMap map, String node) {
     return new MapChange.MarkAway(node, map.requireNode(node).epoch()).applyTo(map);
   }
 

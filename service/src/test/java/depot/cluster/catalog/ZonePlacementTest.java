@@ -98,16 +98,15 @@ class ZonePlacementTest {
   }
 
   @Test
-  void threeThousandNodesAreSpreadAndLosingAThousandMovesLittleAtOnce() {
+  void threeThousandNodesAreSpreadAndLosingAThousandMovesOnePartitionForTwoMachines() {
     List<Member> nodes = zones("1000 1000 1000");
-    CatalogMap map = settled(formed(nodes, 1000));
+    CatalogMap map = settled(formed(nodes, 1200));
     assertThat(shapes(map)).containsExactly("1 1 1");
     assertEvenWithinZones(map);
 
     assertThat(PlacementPolicy.next(withoutZone(map, "z1")))
         .filteredOn(step -> step.group() != CATALOG)
-        .hasSizeBetween(
-            ReplicaMovePlanner.MAX_SPREAD_CHANGES - 1, ReplicaMovePlanner.MAX_SPREAD_CHANGES);
+        .hasSizeBetween(999, 1000);
   }
 
   @Test

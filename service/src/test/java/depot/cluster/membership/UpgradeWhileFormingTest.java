@@ -63,7 +63,7 @@ class UpgradeWhileFormingTest {
     var stuck = new StuckNewcomers(node.cache, node.replicas, node.reports, DELAY, () -> 0);
     var driver =
         new PlacementDriver(
-            node.cache, node.catalog, node.replicas, node.reports, stuck, DELAY, () -> 0);
+            node.cache, node.catalog, node.replicas, node.reports, stuck, DELAY, DELAY, () -> 0);
     var fences =
         new PartitionFences(0, new FenceClient(node.catalog), node.cache, node.catalog, DELAY);
     var step = new MapChange.PlaceGroups.Step(0, 0, List.of("n0", "n1", "n2"));

@@ -1,5 +1,14 @@
 package depot.raft.ratis;
 
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.concurrent.TimeUnit;
+import java.util.Set;
+import java.lang.reflect.Field;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.apache.ratis.server.raftlog.RaftLogBase;
 import static depot.raft.Stalls.raiseTermWithoutLock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -525,5 +534,72 @@ class AppendEntriesHandlerTest {
             .setCandidateTerm(1)
             .setCandidateLastEntry(LogPosition.GENESIS.toRatis().toProto());
     assertThat(replica.vote(preVote.build()).getServerReply().getSuccess()).isTrue();
+  }
+
+
+  /// RATIS-2719: closing a log waits, under its lock, for a thread that needs the lock.
+  @Test
+  void theLogClosesThoughItsCacheIsAboutToBeEvicted() throws Exception {
+    diskMayWrite.complete(true);
+    accept(LogPosition.GENESIS, entry(2, 1, THREE));
+    accept(new LogPosition(2, 1), entry(3, 2, THREE));
+    var log = (RaftLogBase) replica.log();
+    Field field = RaftLogBase.class.getDeclaredField("lock");
+    field.setAccessible(true);
+    var lock = (ReentrantReadWriteLock) field.get(log);
+    var closing = new FutureTask<>(() -> {
+          try (var _ = log.writeLock()) {
+            TestGroup.eventually(() -> {
+              Stalls.signalEviction(replica);
+              return Thread.getAllStackTraces().keySet().stream()
+                  .anyMatch(it -> it.getName().contains("cacheEviction") && lock.hasQueuedThread(it));
+            });
+            log.close();
+          }
+          return log.isOpened();
+        });
+    Thread.ofPlatform().start(closing);
+
+    try {
+      assertThat(closing.get(TestGroup.TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isFalse();
+    } finally {
+      closing.cancel(true);
+    }
+  }
+
+  /// RATIS-2906: after a start or a truncation, Ratis may compare a write with an outdated index,
+  /// and call it complete before its sync.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFirstEntryAfterAStartOrATruncationWaitsForItsSync(boolean truncates) throws Exception {
+    diskMayWrite.complete(true);
+    if (truncates) {
+      accept(LogPosition.GENESIS, entry(2, 1, THREE));
+      accept(new LogPosition(2, 1), entry(2, 2, THREE));
+    }
+    var sync = new CompletableFuture<Void>();
+    Stalls.holdSyncs(replica, sync);
+    var acknowledged = new FutureTask<>(() -> takes(append(LogPosition.GENESIS, entry(3, 1, THREE))));
+    Thread.startVirtualThread(acknowledged);
+    try {
+      TestGroup.eventually(() -> sync.getNumberOfDependents() > 0);
+      await().during(Duration.ofMillis(200)).until(() -> !acknowledged.isDone());
+    } finally {
+      sync.complete(null);
+    }
+    assertThat(acknowledged.get()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyTheLeaderThatBeganAChangeShowsThatTheOldListIsDone(boolean sameLeader) throws Exception {
+    diskMayWrite.complete(true);
+    List<RaftMember> five = Stream.concat(FOUR.stream(), Stream.of(peer("newcomer"))).toList();
+    accept(LogPosition.GENESIS, new GroupMembers(1, five, FOUR).toEntry().toBuilder().setTerm(2).build());
+    accept(new LogPosition(2, 1), entry(sameLeader ? 2 : 3, 2, five));
+
+    Set<String> threeOfFive = Set.of(SELF.id(), "x", "newcomer");
+    assertThat(FormerList.hasMajority(replica.log(), it -> threeOfFive.contains(it.id()))).isEqualTo(sameLeader);
+    assertThat(FormerList.hasMajority(replica.log(), THREE::contains)).isTrue();
   }
 }

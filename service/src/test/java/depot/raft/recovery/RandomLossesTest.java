@@ -532,8 +532,7 @@ class RandomLossesTest {
               own,
               answers,
               standIns::containsKey,
-              Optional.empty(),
-              standIns);
+              Optional.empty(), standIns, true);
       boolean invited = random.nextBoolean() && !answers.isEmpty();
       if (!gate.awaitedInPlaceOfLost().isEmpty()
           || gate.members().current().isEmpty()

@@ -65,7 +65,7 @@ public enum FaultSchedule {
   HIGHER_TERM_NEWCOMER(StuckMoveSchedules::higherTermNewcomer),
   REPLACED_REPLICA_WITH_HIGHER_TERM(StuckMoveSchedules::replacedReplicaWithHigherTerm),
   UNREACHABLE_NEWCOMER(StuckMoveSchedules::unreachableNewcomer),
-  STALE_MAP(StuckMoveSchedules::staleMap);
+  STALE_MAP(StuckMoveSchedules::staleMap), ZONE_THEN_RESTART(ZoneSchedules::lostThenRestart);
 
   interface Script {
     void play(FaultContext context) throws IOException, InterruptedException;
@@ -105,11 +105,11 @@ public enum FaultSchedule {
 
   /// Whether its cluster must have three zones. The trial's other rounds then have them too.
   public boolean needsZones() {
-    return this == ZONE_LOST || this == ZONE_CUT_OFF;
+    return this == ZONE_LOST || this == ZONE_CUT_OFF || this == ZONE_THEN_RESTART;
   }
 
   /// With fewer nodes it still runs, but misses what it is for.
-  public int minNodes() {
+  public int minNodes() {if (this == ZONE_THEN_RESTART) { return ZoneSchedules.TWO_MACHINES_IN_EACH; }
     if (EnumSet.range(NEWCOMER_DIES, STALE_MAP).contains(this)) {
       return StuckMoveSchedules.MIN_MACHINES;
     }

@@ -1,0 +1,42 @@
+package depot.cluster.membership;
+
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import java.util.Optional;
+import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.TestClusterMaps;
+import depot.cluster.catalog.CatalogMap;
+import java.util.Set;
+import depot.cluster.catalog.GroupAssignment;
+import static org.assertj.core.api.Assertions.assertThat;
+import depot.cluster.catalog.MapChange.PlaceGroups.Step;
+
+class CatalogSubstitutionTest {
+  private CatalogMap map = TestClusterMaps.settledInThreeZones(9, 3);
+  private final List<String> five = map.assignment(GroupAssignment.CATALOG).orElseThrow().replicas();
+
+  @Test
+  void eachDroppedMemberIsReplacedSoThatAnyZoneMayThenFail() {
+    assertThat(next("nobody", false)).isEmpty();
+    for (String dropped : five) {
+      List<String> target = next(dropped, false).orElseThrow().target();
+      assertThat(target).hasSize(5).doesNotContain(dropped);
+      assertThat(map.majoritySpansZones(target)).isTrue();
+    }
+  }
+
+  @Test
+  void aSilentNodeIsNeitherChosenNorWaitedFor() {
+    assertThat(next(five.getFirst(), true)).isEmpty();
+
+    map = new MapChange.PlaceGroups(List.of(next(five.getFirst(), false).orElseThrow())).applyTo(map);
+
+    assertThat(next(five.getFirst(), false)).isEmpty();
+    assertThat(next(five.getFirst(), true).orElseThrow().target()).isEqualTo(five);
+  }
+
+  private Optional<Step> next(String dropped, boolean othersAreSilent) {
+    List<String> members = five.stream().filter(it -> !it.equals(dropped)).toList();
+    return new CatalogSubstitution(map, members, asked -> othersAreSilent ? asked : List.of()).next(Set.of());
+  }
+}

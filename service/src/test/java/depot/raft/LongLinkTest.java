@@ -1,0 +1,45 @@
+package depot.raft;
+
+import org.junit.jupiter.api.Test;
+import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.time.Duration;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.Collection;
+import static org.assertj.core.api.Assertions.assertThat;
+import depot.raft.TestGroup.Node;
+
+class LongLinkTest {
+  @Test
+  void severalAppendsAreInFlightAndABrokenLinkLosesNone(@TempDir Path root) throws Exception {
+    var writing = new AtomicBoolean(true);
+    try (var group = new TestGroup(root, 3, 3)) {
+      for (Node from : group.nodes()) {
+        group.nodes().forEach(to -> group.link(from, to).latency = Duration.ofMillis(20));
+      }
+      try (var writers = Executors.newVirtualThreadPerTaskExecutor()) {
+        for (int i = 0; i < 8; i++) {
+          writers.execute(() -> { while (writing.get()) { group.write(1); } });
+        }
+        try {
+          for (Node node : group.nodes()) {
+            group.nodes().forEach(it -> group.isolate(it, true));
+            group.nodes().forEach(it -> group.isolate(it, false));
+            group.makeLeader(node);
+            TestGroup.eventually(() -> group.nodes().stream().anyMatch(it -> mostInFlight(it) > 1));
+          }
+        } finally {
+          writing.set(false);
+        }
+      }
+      group.assertNothingLost();
+    }
+  }
+
+  private static int mostInFlight(Node node) {
+    return Stalls.running(node).adapter().senders().values().stream()
+        .mapToInt(it -> ((Collection<?>) Stalls.read(Stalls.read(it, "window"), "inFlight")).size())
+        .max().orElse(0);
+  }
+}
