@@ -65,6 +65,7 @@ class LayersTest {
           "raft",
           "store",
           "runtime",
+          "osm",
           "files",
           "client",
           "formats",
@@ -80,6 +81,7 @@ class LayersTest {
           "index",
           "load",
           "plan",
+          "roads",
           "workload",
           "spatial",
           "geometry");
@@ -110,7 +112,7 @@ class LayersTest {
 
   @Test
   void theLayersWithinALayerDependOneWay() {
-    oneWay("cli", "plans", "drops", "nodes", "local", "common");
+    oneWay("cli", "plans", "roads", "drops", "nodes", "local", "common");
     oneWay("server", "api", "http");
     oneWay(
         "cluster",
@@ -137,6 +139,7 @@ class LayersTest {
             "cut",
             "query",
             "plan",
+            "roads",
             "solver",
             "bound",
             "search",
@@ -211,7 +214,7 @@ class LayersTest {
   void theSearchesComputeTheSameOnEveryMachine() {
     noClasses()
         .that()
-        .resideInAnyPackage(layers(List.of("solver", "bound", "search", "planner", "cut")))
+        .resideInAnyPackage(layers(List.of("solver", "bound", "search", "planner", "cut", "roads")))
         .should()
         .callMethodWhere(
             target(owner(equivalentTo(Math.class)))
@@ -265,6 +268,11 @@ class LayersTest {
         .dependOnClassesThat()
         .resideInAPackage("org.apache.ratis..")
         .check(SHIPPED);
+  }
+
+  @Test
+  void onlyTheImporterUsesGraphHopper() {
+    forbid(LAYERS.stream().filter(layer -> !layer.equals("osm")).toList(), "com.graphhopper..");
   }
 
   @Test

@@ -22,6 +22,7 @@ import depot.cli.plans.AssignCommand;
 import depot.cli.plans.PlanCommand;
 import depot.cli.plans.ScoreCommand;
 import depot.cli.plans.VerifyCommand;
+import depot.cli.roads.RoadsCommand;
 import depot.formats.DraftFile;
 import depot.planner.JitFault;
 import depot.runtime.Release;
@@ -44,6 +45,7 @@ import picocli.CommandLine.Command;
       ScoreCommand.class,
       VerifyCommand.class,
       AssignCommand.class,
+      RoadsCommand.class,
       GenerateCommand.class,
       IngestCommand.class,
       LoadsCommand.class,
