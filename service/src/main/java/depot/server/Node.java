@@ -125,7 +125,13 @@ public final class Node implements AutoCloseable {
                 settings.policy()));
 
     MembershipTasks membership =
-        open(new MembershipTasks(parts, services, settings.directory(), settings.repairDelay(), settings.zoneRepairDelay()));
+        open(
+            new MembershipTasks(
+                parts,
+                services,
+                settings.directory(),
+                settings.repairDelay(),
+                settings.zoneRepairDelay()));
     var _ = membership.displaced().thenAccept(displaced::complete);
     new ClusterRoutes(parts.cache(), membership).addTo(router);
 

@@ -1,7 +1,5 @@
 package depot.raft;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static depot.raft.TestGroup.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,19 +14,26 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Why a start in a group of four must hear from all three others, or have its replies discounted.
 class FourMembersTest {
   /// `c` has begun to remove `d`, and only `a` has that entry and two commands after it. `a`
   /// forgets them. Once `d` has the first, the list of three takes effect, in which `c` and the
   /// forgotten acknowledgment are a majority for the rest.
-  @ParameterizedTest @ValueSource(booleans = {false, true}) void aForgottenAcknowledgmentIsNotLostUnderTheNextList(boolean switched, @TempDir Path root) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForgottenAcknowledgmentIsNotLostUnderTheNextList(boolean switched, @TempDir Path root)
+      throws Exception {
     try (var group = new TestGroup(root, 4, 4);
         var traffic = Executors.newSingleThreadScheduledExecutor()) {
       Node a = group.node("a"), b = group.node("b"), c = group.node("c"), d = group.node("d");
-      if (switched) { group.switchToThreeDisks(); }group.makeLeader(c);
+      if (switched) {
+        group.switchToThreeDisks();
+      }
+      group.makeLeader(c);
       group.assertNothingLost();
       Callable<Path> oldDisk = a.backUp();
       ignore(b, c);

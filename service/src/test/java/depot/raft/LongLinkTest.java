@@ -1,14 +1,13 @@
 package depot.raft;
 
-import org.junit.jupiter.api.Test;
+import depot.raft.TestGroup.Node;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import java.util.Collection;
-import static org.assertj.core.api.Assertions.assertThat;
-import depot.raft.TestGroup.Node;
 
 class LongLinkTest {
   @Test
@@ -20,7 +19,11 @@ class LongLinkTest {
       }
       try (var writers = Executors.newVirtualThreadPerTaskExecutor()) {
         for (int i = 0; i < 8; i++) {
-          writers.execute(() -> { while (writing.get()) { group.write(1); } });
+          writers.execute(() -> {
+            while (writing.get()) {
+              group.write(1);
+            }
+          });
         }
         try {
           for (Node node : group.nodes()) {
@@ -40,6 +43,7 @@ class LongLinkTest {
   private static int mostInFlight(Node node) {
     return Stalls.running(node).adapter().senders().values().stream()
         .mapToInt(it -> ((Collection<?>) Stalls.read(Stalls.read(it, "window"), "inFlight")).size())
-        .max().orElse(0);
+        .max()
+        .orElse(0);
   }
 }

@@ -1,21 +1,21 @@
 package depot.raft;
 
-import java.time.Duration;
-import java.util.Arrays;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.io.ByteArrayInputStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +28,8 @@ public final class TcpRelay implements AutoCloseable {
   private final AtomicReference<@Nullable String> toDamage = new AtomicReference<>();
   private volatile boolean cut;
 
-/// Each way.
-volatile Duration latency = Duration.ZERO;
+  /// Each way.
+  volatile Duration latency = Duration.ZERO;
 
   public TcpRelay(Supplier<InetSocketAddress> destination) throws IOException {
     Thread.startVirtualThread(() -> {
@@ -68,12 +68,20 @@ volatile Duration latency = Duration.ZERO;
   private void pump(Socket from, Socket to) throws IOException {
     to.setTcpNoDelay(true);
     Thread.startVirtualThread(() -> {
-      try (var late = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory())) { var buffer = new byte[16 << 10];
+      try (var late = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory())) {
+        var buffer = new byte[16 << 10];
         for (int length; (length = from.getInputStream().read(buffer)) >= 0; ) {
           damage(buffer, length);
-          if (latency.isZero()) { to.getOutputStream().write(buffer, 0, length); } else {
- var bytes = new ByteArrayInputStream(Arrays.copyOf(buffer, length));
- var _ = late.schedule(() -> bytes.transferTo(to.getOutputStream()), latency.toNanos(), TimeUnit.NANOSECONDS); }
+          if (latency.isZero()) {
+            to.getOutputStream().write(buffer, 0, length);
+          } else {
+            var bytes = new ByteArrayInputStream(Arrays.copyOf(buffer, length));
+            var _ =
+                late.schedule(
+                    () -> bytes.transferTo(to.getOutputStream()),
+                    latency.toNanos(),
+                    TimeUnit.NANOSECONDS);
+          }
         }
       } catch (IOException e) {
         closeSocket(from);

@@ -1,12 +1,12 @@
 package depot.raft;
 
-import depot.raft.storage.RepairMarkers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import depot.raft.replica.RatisReplication;
+import depot.raft.storage.RepairMarkers;
 import depot.raft.storage.ReplicaDirectory;
 import depot.store.DurableFiles;
 import java.io.IOException;
@@ -49,7 +49,8 @@ public final class TestGroup implements AutoCloseable {
   private final List<String> acknowledged = Collections.synchronizedList(new ArrayList<>());
   private final Map<Thread, List<String>> byWriter = new ConcurrentHashMap<>();
   private final Optional<FenceRegistry> fences;
-  private final AtomicInteger serial = new AtomicInteger();private volatile boolean switchIsDue;
+  private final AtomicInteger serial = new AtomicInteger();
+  private volatile boolean switchIsDue;
 
   public final class Node {
     final RaftMember peer;
@@ -84,7 +85,8 @@ public final class TestGroup implements AutoCloseable {
           assertThat(attempt).as("%s", portTaken).isLessThan(3);
         }
       }
-      replication().switchToThreeDisks(_ -> switchIsDue);for (Node other : nodes.values()) {
+      replication().switchToThreeDisks(_ -> switchIsDue);
+      for (Node other : nodes.values()) {
         replication().locate(new RaftMember(other.id(), link(this, other).address()));
       }
     }
@@ -245,12 +247,15 @@ public final class TestGroup implements AutoCloseable {
   }
 
   /// Returns once every replica that runs knows of the switch.
-void switchToThreeDisks() {
- switchIsDue = true;
- eventually(() -> nodes().stream().filter(node -> node.phase().running()).allMatch(node -> new RepairMarkers(node.replicaDir()).switched()));
-}
+  void switchToThreeDisks() {
+    switchIsDue = true;
+    eventually(() ->
+        nodes().stream()
+            .filter(node -> node.phase().running())
+            .allMatch(node -> new RepairMarkers(node.replicaDir()).switched()));
+  }
 
-public List<Node> followers() {
+  public List<Node> followers() {
     Node leader = leader();
     return nodes().stream().filter(n -> !n.equals(leader) && n.phase().running()).toList();
   }

@@ -1,21 +1,21 @@
 package depot.raft;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import depot.raft.ratis.RunningReplica;
-import java.util.concurrent.Callable;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.CompletableFuture;
-import static org.assertj.core.api.Assertions.assertThat;
 import static depot.raft.TestGroup.eventually;
 import static depot.raft.TestGroup.holdsThroughout;
+
 import depot.raft.TestGroup.Node;
+import depot.raft.ratis.RunningReplica;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// Groups of four or five with no registry, like the catalog.
 @Execution(ExecutionMode.CONCURRENT)

@@ -52,7 +52,15 @@ record FaultTrial(
     Path home = Files.createDirectories(directory).toRealPath();
     int zones = rounds.stream().anyMatch(FaultSchedule::needsZones) ? 3 : 1;
     DepotProcess.up(
-        home, nodes, zones, partitions, space, "--repair-after", "" + Nemesis.REPAIR_AFTER_SECONDS, "--zone-repair-after", "" + Nemesis.REPAIR_AFTER_SECONDS);
+        home,
+        nodes,
+        zones,
+        partitions,
+        space,
+        "--repair-after",
+        "" + Nemesis.REPAIR_AFTER_SECONDS,
+        "--zone-repair-after",
+        "" + Nemesis.REPAIR_AFTER_SECONDS);
     if (rounds.stream().anyMatch(FaultSchedule::needsFormerCluster)) {
       fillAndFoundAgain(home);
     }

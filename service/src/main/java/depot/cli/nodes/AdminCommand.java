@@ -56,15 +56,19 @@ public final class AdminCommand implements Callable<Integer> {
       arity = "0..1",
       paramLabel = "NODE",
       description = {
-        "Its id, as 'depot status' shows it.","For lost, one or several, such as node-01,node-04.",
+        "Its id, as 'depot status' shows it.",
+        "For lost, one or several, such as node-01,node-04.",
         "For accept-loss, optionally the only partitions to accept instead, such as 3,10-19."
       })
   private String subject = "";
 
-  @Option(names = "--zone", paramLabel = "ZONE", description = "For lost: every node of this zone, in place of NODE.")
-private String zone = "";
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "For lost: every node of this zone, in place of NODE.")
+  private String zone = "";
 
-@Mixin private ClusterOptions cluster;
+  @Mixin private ClusterOptions cluster;
 
   // Gains the recovery of groups that wait for a node which will never return; there is no figure
   // for that. Off, because batches that only that node still had are given up. Turn it on after
@@ -77,8 +81,11 @@ private String zone = "";
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (!zone.isEmpty() && !(action.equals("lost") && subject.isEmpty())) {
- throw new IllegalArgumentException("--zone goes only with 'lost', in place of the nodes' ids");
- } else if (zone.isEmpty() && subject.isEmpty() && List.of("drain", "remove", "activate", "lost").contains(action)) {
+      throw new IllegalArgumentException(
+          "--zone goes only with 'lost', in place of the nodes' ids");
+    } else if (zone.isEmpty()
+        && subject.isEmpty()
+        && List.of("drain", "remove", "activate", "lost").contains(action)) {
       throw new IllegalArgumentException(
           "'%s' needs a node's id, as 'depot status' shows it".formatted(action));
     } else if (!subject.isEmpty() && action.equals("abandon-restore")) {
@@ -96,8 +103,13 @@ private String zone = "";
         }
         case "activate" -> post(connection, "activate");
         case "lost" -> {
-          if (!zone.isEmpty()) { subject = nodesOfZone(ClusterStatus.fetch(connection)); }
-if (!acceptRisk) { return onlyWarn( NodeAdministration.riskOfLosing(List.of(subject.split(",", -1)), ClusterStatus.fetch(connection)));
+          if (!zone.isEmpty()) {
+            subject = nodesOfZone(ClusterStatus.fetch(connection));
+          }
+          if (!acceptRisk) {
+            return onlyWarn(
+                NodeAdministration.riskOfLosing(
+                    List.of(subject.split(",", -1)), ClusterStatus.fetch(connection)));
           }
           post(connection, "lost?acceptRisk=true");
         }
@@ -117,14 +129,19 @@ if (!acceptRisk) { return onlyWarn( NodeAdministration.riskOfLosing(List.of(subj
   }
 
   private String nodesOfZone(ClusterStatus status) {
-    List<String> ids = status.nodes().stream().filter(it -> it.zone().equals(zone)).map(ClusterStatus.Node::id).toList();
+    List<String> ids =
+        status.nodes().stream()
+            .filter(it -> it.zone().equals(zone))
+            .map(ClusterStatus.Node::id)
+            .toList();
     if (ids.isEmpty()) {
-      throw new IllegalArgumentException("no member is in zone '%s': see 'depot status'".formatted(zone));
+      throw new IllegalArgumentException(
+          "no member is in zone '%s': see 'depot status'".formatted(zone));
     }
     return String.join(",", ids);
   }
 
-private int acceptLoss(ClusterConnection connection) throws IOException {
+  private int acceptLoss(ClusterConnection connection) throws IOException {
     ClusterStatus status = ClusterStatus.fetch(connection);
     var lost = new ArrayList<>(status.missingFor(MissingPartitions.Cause.LOSS));
     if (!subject.isEmpty()) {

@@ -165,8 +165,12 @@ public final class NodeCommand implements Callable<Integer> {
           "How long a node may be silent before it is replaced (default: ${DEFAULT-VALUE}).")
   private int repairSeconds = 30;
 
-@Option(names = "--zone-repair-after", paramLabel = "SECONDS", description = "How long a whole zone may be silent before its partitions are rebuilt in the others (default: ${DEFAULT-VALUE}).")
-private int zoneRepairSeconds = 600;
+  @Option(
+      names = "--zone-repair-after",
+      paramLabel = "SECONDS",
+      description =
+          "How long a whole zone may be silent before its partitions are rebuilt in the others (default: ${DEFAULT-VALUE}).")
+  private int zoneRepairSeconds = 600;
 
   @Mixin private NodeSecretOptions credentials;
   @Mixin private TlsOptions tls;
@@ -224,8 +228,11 @@ private int zoneRepairSeconds = 600;
     if (repairSeconds < 1) {
       throw new IllegalArgumentException("--repair-after must be positive, not " + repairSeconds);
     }
-    if (zoneRepairSeconds < 1) { throw new IllegalArgumentException("--zone-repair-after must be positive, not " + zoneRepairSeconds); }
-String bindHost = Objects.requireNonNullElse(bind, host);
+    if (zoneRepairSeconds < 1) {
+      throw new IllegalArgumentException(
+          "--zone-repair-after must be positive, not " + zoneRepairSeconds);
+    }
+    String bindHost = Objects.requireNonNullElse(bind, host);
     List<RpcEndpoint> seedEndpoints = seeds.stream().map(NodeCommand::seed).distinct().toList();
     List<String> clusterHosts =
         Stream.concat(Stream.of(bindHost, host), seedEndpoints.stream().map(RpcEndpoint::host))
@@ -248,7 +255,8 @@ String bindHost = Objects.requireNonNullElse(bind, host);
             Stream.concat(clusterHosts.stream(), allowedHosts.stream()).collect(Collectors.toSet()),
             !hasSecret || !allowedHosts.isEmpty()),
         tls.read(hasSecret ? clusterHosts : List.of()),
-        Duration.ofSeconds(repairSeconds),Duration.ofSeconds(zoneRepairSeconds),
+        Duration.ofSeconds(repairSeconds),
+        Duration.ofSeconds(zoneRepairSeconds),
         nightly.read(Space.named(space)),
         maxSeconds,
         policy.read(Space.named(space)),

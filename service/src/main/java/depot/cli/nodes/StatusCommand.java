@@ -76,7 +76,10 @@ public final class StatusCommand implements Callable<Integer> {
           "the drops of the other %s are not counted while they have no leader%n", uncounted);
     }
     out.printf("cluster %s, format level %s%n", status.identity(), status.formatLevel());
-    status.problems().forEach(problem -> out.println("  " + problem));if (!status.problems().isEmpty() && status.safeToRestart().orElse(false)) { out.println("every copy is in place, so it is safe to restart one node"); }
+    status.problems().forEach(problem -> out.println("  " + problem));
+    if (!status.problems().isEmpty() && status.safeToRestart().orElse(false)) {
+      out.println("every copy is in place, so it is safe to restart one node");
+    }
     status
         .plans()
         .ifPresent(plans ->

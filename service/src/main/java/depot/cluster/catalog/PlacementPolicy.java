@@ -30,10 +30,19 @@ public final class PlacementPolicy {
   /// @param stuck the same, and the moves to them that have begun are called off
   /// @param flapping nodes whose return does not call off the repairs that replace them
   public static List<Step> next(
-      CatalogMap map, Set<String> silent, Set<String> stuck, Set<String> flapping) { return next(map, silent, stuck, flapping, Set.of()); }
+      CatalogMap map, Set<String> silent, Set<String> stuck, Set<String> flapping) {
+    return next(map, silent, stuck, flapping, Set.of());
+  }
 
-/// @param awaited nodes that are away, and keep their partitions all the same
-public static List<Step> next(CatalogMap map, Set<String> silent, Set<String> stuck, Set<String> flapping, Set<String> awaited) { if (map.formed()) { return new ReplicaMovePlanner(map, silent, stuck, flapping, awaited).plan();
+  /// @param awaited nodes that are away, and keep their partitions all the same
+  public static List<Step> next(
+      CatalogMap map,
+      Set<String> silent,
+      Set<String> stuck,
+      Set<String> flapping,
+      Set<String> awaited) {
+    if (map.formed()) {
+      return new ReplicaMovePlanner(map, silent, stuck, flapping, awaited).plan();
     }
     List<Member> nodes = map.membersWith(NodeRole.DATA);
     // A node that has joined and died counts, or the cluster would wait for it for ever.
@@ -45,22 +54,30 @@ public static List<Step> next(CatalogMap map, Set<String> silent, Set<String> st
   }
 
   /// The node to take the place of a member that the catalog has dropped, if any can without harm
-/// to its spread over the zones.
-public static Optional<String> catalogSubstitute(CatalogMap map, String dropped, Set<String> avoided) {
+  /// to its spread over the zones.
+  public static Optional<String> catalogSubstitute(
+      CatalogMap map, String dropped, Set<String> avoided) {
     List<String> members = map.assignment(GroupAssignment.CATALOG).orElseThrow().replicas();
     List<String> staying = members.stream().filter(node -> !node.equals(dropped)).toList();
     Member leaving = map.requireNode(dropped).member();
     List<Member> beside = map.requireMembers(staying);
     return new ReplicaCounts(map, avoided)
-        .choose(GroupAssignment.CATALOG, staying, node -> !map.requireNode(node).member().machine().equals(leaving.machine()))
-        .filter(node -> ZoneSpread.countIn(map.requireNode(node).member().zone(), beside) <= ZoneSpread.countIn(leaving.zone(), beside));
-}
+        .choose(
+            GroupAssignment.CATALOG,
+            staying,
+            node -> !map.requireNode(node).member().machine().equals(leaving.machine()))
+        .filter(node ->
+            ZoneSpread.countIn(map.requireNode(node).member().zone(), beside)
+                <= ZoneSpread.countIn(leaving.zone(), beside));
+  }
 
-/// The nodes on which to rebuild a partition that only `survivor` still holds, that one first.
+  /// The nodes on which to rebuild a partition that only `survivor` still holds, that one first.
   /// Usable nodes that are already meant to hold it stay. Empty if there are too few machines.
   ///
-/// @param silent nodes that are left out, though they are not marked away
-public static Optional<List<String>> aroundSurvivor(CatalogMap map, GroupAssignment group, String survivor, Set<String> silent) { return filledUp(map, group, List.of(survivor), silent);
+  /// @param silent nodes that are left out, though they are not marked away
+  public static Optional<List<String>> aroundSurvivor(
+      CatalogMap map, GroupAssignment group, String survivor, Set<String> silent) {
+    return filledUp(map, group, List.of(survivor), silent);
   }
 
   /// The nearest target to the members that a group has in Raft. It keeps those that the catalog
@@ -78,7 +95,8 @@ public static Optional<List<String>> aroundSurvivor(CatalogMap map, GroupAssignm
   }
 
   private static Optional<List<String>> filledUp(
-      CatalogMap map, GroupAssignment group, List<String> kept, Set<String> silent) { var counts = new ReplicaCounts(map, silent);
+      CatalogMap map, GroupAssignment group, List<String> kept, Set<String> silent) {
+    var counts = new ReplicaCounts(map, silent);
     var nodes = new ArrayList<>(kept);
     while (nodes.size() < group.replicas().size()) {
       Optional<String> next =

@@ -24,9 +24,9 @@ final class ReplicaMovePlanner {
   static final int MAX_REBALANCES_PER_NODE = 2;
 
   /// In the whole cluster, of moves that change a partition's spread over zones. The loss of a zone
-  /// and its return would otherwise each copy a third of all the data at once. A larger cluster may have one
-/// for every two machines that take replicas.
-static final int MIN_SPREAD_LIMIT = 32;
+  /// and its return would otherwise each copy a third of all the data at once. A larger cluster may
+  /// have one for every two machines that take replicas.
+  static final int MIN_SPREAD_LIMIT = 32;
 
   /// With five members the catalog survives the loss of any two machines, so partial plans can
   /// still be published.
@@ -38,7 +38,9 @@ static final int MIN_SPREAD_LIMIT = 32;
 
   private final CatalogMap map;
   private final Set<String> stuckNewcomers;
-  private final Set<String> flapping;private final Set<String> awaited; private final long spreadLimit;
+  private final Set<String> flapping;
+  private final Set<String> awaited;
+  private final long spreadLimit;
   private final ReplicaCounts counts;
   private final Map<String, Integer> leastHeldByZone;
   private final ZoneSpread dataZones;
@@ -47,7 +49,12 @@ static final int MIN_SPREAD_LIMIT = 32;
   private int spreadChanges;
 
   ReplicaMovePlanner(
-      CatalogMap map, Set<String> silent, Set<String> stuckNewcomers, Set<String> flapping, Set<String> awaited) { this.awaited = awaited;
+      CatalogMap map,
+      Set<String> silent,
+      Set<String> stuckNewcomers,
+      Set<String> flapping,
+      Set<String> awaited) {
+    this.awaited = awaited;
     this.map = map;
     this.stuckNewcomers = stuckNewcomers;
     this.flapping = flapping;
@@ -55,7 +62,11 @@ static final int MIN_SPREAD_LIMIT = 32;
     avoided.addAll(stuckNewcomers);
     this.counts = new ReplicaCounts(map, avoided);
     this.leastHeldByZone = counts.leastHeldByZone();
-    this.dataZones = new ZoneSpread(counts.candidates(0));this.spreadLimit = Math.max(MIN_SPREAD_LIMIT, counts.candidates(0).stream().map(Member::machine).distinct().count() / 2);
+    this.dataZones = new ZoneSpread(counts.candidates(0));
+    this.spreadLimit =
+        Math.max(
+            MIN_SPREAD_LIMIT,
+            counts.candidates(0).stream().map(Member::machine).distinct().count() / 2);
   }
 
   List<Step> plan() {
@@ -156,7 +167,8 @@ static final int MIN_SPREAD_LIMIT = 32;
   /// Cancels a move to a worse zone once the node that it replaces is back. A rebuild goes on.
   private Optional<List<String>> cancelNeedlessMove(GroupAssignment group) {
     boolean needless =
-        group.leaving().size() == 1 && addedCrowding(group.replicas(), group.target()) > 0
+        group.leaving().size() == 1
+            && addedCrowding(group.replicas(), group.target()) > 0
             && unusableReplica(group).isEmpty()
             && group.leaving().stream()
                 .allMatch(node -> map.requireNode(node).disk() == DiskLevel.AMPLE);
@@ -188,7 +200,9 @@ static final int MIN_SPREAD_LIMIT = 32;
   }
 
   private Optional<List<String>> repair(GroupAssignment group) {
-    return unusableReplica(group).filter(leaving -> group.group() == GroupAssignment.CATALOG || !awaited.contains(leaving)).flatMap(leaving ->
+    return unusableReplica(group)
+        .filter(leaving -> group.group() == GroupAssignment.CATALOG || !awaited.contains(leaving))
+        .flatMap(leaving ->
             chooseReplacement(group, leaving, MAX_REPAIRS_PER_NODE)
                 .map(joining -> replace(group, leaving, joining)));
   }

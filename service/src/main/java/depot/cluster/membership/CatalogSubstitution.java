@@ -1,45 +1,54 @@
 package depot.cluster.membership;
 
-import java.util.Set;
 import depot.cluster.catalog.CatalogMap;
-import java.util.Optional;
-import java.util.function.UnaryOperator;
+import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.Member;
 import depot.cluster.catalog.PlacementPolicy;
 import java.util.ArrayList;
 import java.util.HashSet;
-import depot.cluster.catalog.MapChange;
 import java.util.List;
-import depot.cluster.catalog.Member;
-import depot.cluster.catalog.GroupAssignment;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
 /// On the catalog's leader: replaces a member that has been [dropped][CatalogMembers], without
 /// waiting until it is marked away. The catalog is small, and with one of five gone it would not
 /// outlive a zone that holds two more.
 ///
 /// @param members the catalog's Raft configuration
 /// @param silentAmong asks the nodes, and returns those that do not answer
-record CatalogSubstitution(CatalogMap map, List<String> members, UnaryOperator<List<Member>> silentAmong) {
+record CatalogSubstitution(
+    CatalogMap map, List<String> members, UnaryOperator<List<Member>> silentAmong) {
   private static final int MAX_CANDIDATES = 3;
 
   /// @param stuck nodes to which no move can finish
   Optional<MapChange.PlaceGroups.Step> next(Set<String> stuck) {
     GroupAssignment catalog = map.assignment(GroupAssignment.CATALOG).orElseThrow();
-    List<String> dropped = catalog.replicas().stream().filter(node -> !members.contains(node)).toList();
-    if (dropped.isEmpty() || members.isEmpty() || !catalog.replicas().stream().allMatch(node -> map.requireNode(node).usable())) {
+    List<String> dropped =
+        catalog.replicas().stream().filter(node -> !members.contains(node)).toList();
+    if (dropped.isEmpty()
+        || members.isEmpty()
+        || !catalog.replicas().stream().allMatch(node -> map.requireNode(node).usable())) {
       return Optional.empty();
     }
-    return (catalog.moving() ? callOffIfSilent(catalog) : substitute(catalog, dropped.getFirst(), stuck))
+    return (catalog.moving()
+            ? callOffIfSilent(catalog)
+            : substitute(catalog, dropped.getFirst(), stuck))
         .map(target -> new MapChange.PlaceGroups.Step(catalog.group(), catalog.epoch(), target));
   }
 
   /// A move to a silent node would keep the dropped member from returning.
   private Optional<List<String>> callOffIfSilent(GroupAssignment catalog) {
-    List<String> awaited = catalog.joining().stream().filter(node -> !members.contains(node)).toList();
+    List<String> awaited =
+        catalog.joining().stream().filter(node -> !members.contains(node)).toList();
     return catalog.leaving().isEmpty() || silentAmong.apply(map.requireMembers(awaited)).isEmpty()
         ? Optional.empty()
         : Optional.of(catalog.replicas());
   }
 
-  private Optional<List<String>> substitute(GroupAssignment catalog, String dropped, Set<String> stuck) {
+  private Optional<List<String>> substitute(
+      GroupAssignment catalog, String dropped, Set<String> stuck) {
     var avoided = new HashSet<>(stuck);
     var candidates = new ArrayList<String>();
     for (int i = 0; i < MAX_CANDIDATES; i++) {
@@ -47,7 +56,11 @@ record CatalogSubstitution(CatalogMap map, List<String> members, UnaryOperator<L
       avoided.addAll(candidates);
     }
     silentAmong.apply(map.requireMembers(candidates)).forEach(node -> candidates.remove(node.id()));
-    return candidates.stream().findFirst().map(joining ->
-        catalog.replicas().stream().map(node -> node.equals(dropped) ? joining : node).toList());
+    return candidates.stream()
+        .findFirst()
+        .map(joining ->
+            catalog.replicas().stream()
+                .map(node -> node.equals(dropped) ? joining : node)
+                .toList());
   }
 }

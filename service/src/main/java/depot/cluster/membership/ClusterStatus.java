@@ -47,7 +47,9 @@ import tools.jackson.databind.json.JsonMapper;
 @JsonInclude(JsonInclude.Include.NON_ABSENT)
 public record ClusterStatus(
     String state,
-    List<String> problems, Optional<Boolean> safeToRestart, Optional<List<MissingPartitions>> missing,
+    List<String> problems,
+    Optional<Boolean> safeToRestart,
+    Optional<List<MissingPartitions>> missing,
     String identity,
     int formatLevel,
     long epoch,
@@ -214,7 +216,9 @@ public record ClusterStatus(
             .toList();
     return new ClusterStatus(
         state(map, groups, problems),
-        problems, Optional.of(map.formed() && isSafeToRestart(nodes, groups, plans)), Optional.of(records.missing()).filter(causes -> !causes.isEmpty()),
+        problems,
+        Optional.of(map.formed() && isSafeToRestart(nodes, groups, plans)),
+        Optional.of(records.missing()).filter(causes -> !causes.isEmpty()),
         map.identity(),
         map.formatLevel(),
         map.epoch(),
@@ -232,13 +236,14 @@ public record ClusterStatus(
         plans);
   }
 
-  private static boolean isSafeToRestart(List<Node> nodes, List<Group> groups, Optional<PlanCopies> plans) {
+  private static boolean isSafeToRestart(
+      List<Node> nodes, List<Group> groups, Optional<PlanCopies> plans) {
     return nodes.stream().allMatch(it -> it.state().equals("ready") || it.state().equals("away"))
         && groups.stream().allMatch(it -> it.state().equals(HEALTHY))
         && missingCopies(groups, plans).findAny().isEmpty();
   }
 
-/// Whether a batch is refused would then depend on the node that it is sent to.
+  /// Whether a batch is refused would then depend on the node that it is sent to.
   private static Stream<String> differingAreas(List<Node> nodes, ReplicaCopies copies) {
     var firstWithArea = new LinkedHashMap<String, String>();
     for (Node node : nodes) {

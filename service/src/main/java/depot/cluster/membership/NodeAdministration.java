@@ -31,12 +31,16 @@ public final class NodeAdministration {
   }
 
   /// What declaring these nodes lost puts at risk, and in which groups.
-public static String riskOfLosing(List<String> nodes, ClusterStatus status) {
-List<Group> held = nodes.stream().flatMap(node -> status.groupsOf(node).stream()).distinct().toList();
+  public static String riskOfLosing(List<String> nodes, ClusterStatus status) {
+    List<Group> held =
+        nodes.stream().flatMap(node -> status.groupsOf(node).stream()).distinct().toList();
     List<Group> atRisk =
         held.stream()
             .filter(group ->
-                group.replicas().stream().filter(it -> nodes.contains(it.node()) || !it.caughtUp()).count() > 1)
+                group.replicas().stream()
+                        .filter(it -> nodes.contains(it.node()) || !it.caughtUp())
+                        .count()
+                    > 1)
             .toList();
     return ("Replicas that restarted are waiting to hear from %1$s what they must hold, and will stop"
             + " waiting. A batch or plan that only %1$s and one other node held is lost without notice"
@@ -73,9 +77,15 @@ List<Group> held = nodes.stream().flatMap(node -> status.groupsOf(node).stream()
   public Outcome declareLost(List<Member> nodes) {
     Optional<String> answering = reports.of(nodes).keySet().stream().sorted().findFirst();
     if (answering.isPresent()) {
-      return new Outcome.Refused(answering.get() + " is answering, so it is not lost: drain it instead");
+      return new Outcome.Refused(
+          answering.get() + " is answering, so it is not lost: drain it instead");
     }
-    BoundedFanOut.map(nodes, node -> { lostNodes.announce(node.id()); return true; });
+    BoundedFanOut.map(
+        nodes,
+        node -> {
+          lostNodes.announce(node.id());
+          return true;
+        });
     Outcome outcome = record(nodes.getFirst(), NodeState.LOST);
     for (int i = 1; i < nodes.size() && outcome instanceof Outcome.Accepted; i++) {
       outcome = record(nodes.get(i), NodeState.LOST);

@@ -1,6 +1,5 @@
 package depot.cluster.membership;
 
-import java.util.HashSet;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.FenceClient;
@@ -17,6 +16,7 @@ import depot.raft.FenceRegistry;
 import depot.raft.RaftMember;
 import depot.runtime.Timing;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -33,8 +33,8 @@ record PartitionFences(
   /// With fewer, the faults that fencing is for would stop the catalog as well.
   private static final int MIN_MACHINES = 5;
 
-/// A last copy waits only this part of the repair delay.
-private static final int LAST_COPY_DELAY_DIVISOR = 10;
+  /// A last copy waits only this part of the repair delay.
+  private static final int LAST_COPY_DELAY_DIVISOR = 10;
 
   @Override
   public boolean mayFence() {
@@ -87,7 +87,8 @@ private static final int LAST_COPY_DELAY_DIVISOR = 10;
     GroupAssignment group = map.assignment(partition).orElseThrow();
     Optional<List<String>> target = answeringTarget(map, group, silent);
     if (target.isPresent() && !target.get().equals(group.target())) {
-      log.warn("only this node still holds partition {}: rebuilding it on {}", partition, target.get());
+      log.warn(
+          "only this node still holds partition {}: rebuilding it on {}", partition, target.get());
       var step = new MapChange.PlaceGroups.Step(partition, group.epoch(), target.get());
       change(new MapChange.PlaceGroups(List.of(step)));
       return Optional.empty();
@@ -98,23 +99,32 @@ private static final int LAST_COPY_DELAY_DIVISOR = 10;
   /// A target whose nodes all have the map. A node that does not answer is passed over, and so at
   /// first is the rest of its zone, which may be lost as a whole. No leader may be there to report
   /// such a node, so this does. It joins again if it is alive.
-  private Optional<List<String>> answeringTarget(CatalogMap map, GroupAssignment group, List<String> silentMembers) {
+  private Optional<List<String>> answeringTarget(
+      CatalogMap map, GroupAssignment group, List<String> silentMembers) {
     String self = cache.self().id();
     var silent = new HashSet<>(silentMembers);
     var doubted = new HashSet<>(silentMembers);
     while (true) {
-      Optional<List<String>> target = PlacementPolicy.aroundSurvivor(map, group, self, doubted)
+      Optional<List<String>> target =
+          PlacementPolicy.aroundSurvivor(map, group, self, doubted)
               .or(() -> PlacementPolicy.aroundSurvivor(map, group, self, silent));
       List<Member> absent =
-          BoundedFanOut.map(map.requireMembers(target.orElse(List.of())),
-                  node -> Optional.of(node).filter(it -> !it.id().equals(self) && !cache.exchange(it.endpoint())))
-              .stream().flatMap(Optional::stream).toList();
+          BoundedFanOut.map(
+                  map.requireMembers(target.orElse(List.of())),
+                  node ->
+                      Optional.of(node)
+                          .filter(it -> !it.id().equals(self) && !cache.exchange(it.endpoint())))
+              .stream()
+              .flatMap(Optional::stream)
+              .toList();
       if (absent.isEmpty()) {
         return target;
       }
       for (Member node : absent) {
         silent.add(node.id());
-        map.members().stream().filter(it -> it.zone().equals(node.zone())).forEach(it -> doubted.add(it.id()));
+        map.members().stream()
+            .filter(it -> it.zone().equals(node.zone()))
+            .forEach(it -> doubted.add(it.id()));
         if (!reportSilent(map.requireNode(node.id()))) {
           return Optional.empty();
         }
@@ -128,6 +138,8 @@ private static final int LAST_COPY_DELAY_DIVISOR = 10;
     return change(new MapChange.MarkAway(record.member().id(), record.epoch()));
   }
 
-  private boolean change(MapChange change) { return catalog.change(change, Timing.Membership.BACKGROUND_COMMIT) instanceof CatalogClient.Outcome.Accepted;
+  private boolean change(MapChange change) {
+    return catalog.change(change, Timing.Membership.BACKGROUND_COMMIT)
+        instanceof CatalogClient.Outcome.Accepted;
   }
 }

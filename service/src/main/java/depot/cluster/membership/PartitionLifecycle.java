@@ -31,9 +31,7 @@ public interface PartitionLifecycle {
   /// A hash of the area in which this node takes drops, which all nodes should share.
   String allowedAreaDigest();
 
-  
-
-/// How much room is left for replicas.
+  /// How much room is left for replicas.
   DiskLevel diskLevel();
 
   /// Which of its plans this node may lack, or which partitions it cannot plan for. It uses no

@@ -1,8 +1,5 @@
 package depot.cluster.membership;
 
-import java.util.Optional;
-import depot.raft.RaftMember;
-import depot.raft.ReplicaStatus;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.FormatLevels;
@@ -16,12 +13,15 @@ import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.PlacementPolicy;
 import depot.cluster.catalog.ZoneSpread;
 import depot.cluster.rpc.RpcEndpoint;
+import depot.raft.RaftMember;
+import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Phase;
 import depot.runtime.Timing;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -44,9 +44,11 @@ final class PlacementDriver {
   private final ReplacementTimer replacementTimer;
   private final LongSupplier nanoClock;
   private final StuckNewcomers stuckNewcomers;
-  private final FlappingNodes flappingNodes;private final ZoneOutages zoneOutages;
+  private final FlappingNodes flappingNodes;
+  private final ZoneOutages zoneOutages;
   private long settledEpoch;
-  private Set<String> settledStuck = Set.of();private Set<String> settledAwaited = Set.of();
+  private Set<String> settledStuck = Set.of();
+  private Set<String> settledAwaited = Set.of();
 
   /// The nodes that did not answer when they were last asked, and since when.
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
@@ -57,7 +59,9 @@ final class PlacementDriver {
       LocalReplicas replicas,
       NodeReporter reports,
       StuckNewcomers stuckNewcomers,
-      Duration repairDelay, Duration zoneRepairDelay, LongSupplier nanoClock) {
+      Duration repairDelay,
+      Duration zoneRepairDelay,
+      LongSupplier nanoClock) {
     this.cache = cache;
     this.catalog = catalog;
     this.replicas = replicas;
@@ -65,12 +69,17 @@ final class PlacementDriver {
     this.stuckNewcomers = stuckNewcomers;
     this.replacementTimer = new ReplacementTimer(repairDelay, nanoClock);
     this.flappingNodes = new FlappingNodes(repairDelay, nanoClock);
-    this.zoneOutages = new ZoneOutages(reports::silent, repairDelay, zoneRepairDelay, nanoClock);this.nanoClock = nanoClock;
+    this.zoneOutages = new ZoneOutages(reports::silent, repairDelay, zoneRepairDelay, nanoClock);
+    this.nanoClock = nanoClock;
   }
 
   void place() {
     CatalogMap map = cache.map();
-    Optional<ReplicaStatus> leading = replicas.get(GroupAssignment.CATALOG).map(it -> it.status()).filter(it -> it.phase() == Phase.LEADING);
+    Optional<ReplicaStatus> leading =
+        replicas
+            .get(GroupAssignment.CATALOG)
+            .map(it -> it.status())
+            .filter(it -> it.phase() == Phase.LEADING);
     if (leading.isEmpty()) {
       silentSinceNanos.clear();
       zoneOutages.forget();
@@ -78,13 +87,16 @@ final class PlacementDriver {
     }
     Set<String> stuck = stuckNewcomers.nodes();
     List<String> members = leading.get().members().stream().map(RaftMember::id).toList();
-    Optional<Step> substitution = new CatalogSubstitution(map, members, reports::silent).next(stuck);
+    Optional<Step> substitution =
+        new CatalogSubstitution(map, members, reports::silent).next(stuck);
     if (substitution.isPresent()) {
       commit(map, List.of(substitution.get()));
       return;
     }
     Set<String> awaited = zoneOutages.awaitedNodes(map);
-    if (map.epoch() == settledEpoch && stuck.equals(settledStuck) && awaited.equals(settledAwaited)) {
+    if (map.epoch() == settledEpoch
+        && stuck.equals(settledStuck)
+        && awaited.equals(settledAwaited)) {
       silentSinceNanos.clear();
       return;
     }
@@ -105,7 +117,8 @@ final class PlacementDriver {
     }
     if (steps.isEmpty()) {
       settledEpoch = map.epoch();
-      settledStuck = stuck; settledAwaited = awaited;
+      settledStuck = stuck;
+      settledAwaited = awaited;
       return;
     }
     if (!map.formed() && !allNodesAnsweredOrAway(map)) {
@@ -117,9 +130,11 @@ final class PlacementDriver {
         return;
       }
     }
-    commit(map, steps); }
+    commit(map, steps);
+  }
 
-private void commit(CatalogMap map, List<Step> steps) {log.info("placing {} groups, among them {}", steps.size(), steps.getFirst());
+  private void commit(CatalogMap map, List<Step> steps) {
+    log.info("placing {} groups, among them {}", steps.size(), steps.getFirst());
     for (int from = 0; from < steps.size(); from += MAX_STEPS_PER_COMMAND) {
       int to = Math.min(from + MAX_STEPS_PER_COMMAND, steps.size());
       catalog.change(
@@ -146,7 +161,8 @@ private void commit(CatalogMap map, List<Step> steps) {log.info("placing {} grou
   /// When a zone is lost, no leader reports its nodes that hold no replica. Yet they look like the
   /// best place for every repair, and would be tried one after another, each for a whole repair
   /// delay. So if a chosen node is silent, its whole zone is asked.
-  private List<Step> avoidingSilentZones(CatalogMap map, List<Step> steps, Set<String> stuck, Set<String> awaited) {
+  private List<Step> avoidingSilentZones(
+      CatalogMap map, List<Step> steps, Set<String> stuck, Set<String> awaited) {
     List<String> joining =
         steps.stream()
             .flatMap(step ->

@@ -1,21 +1,22 @@
 package depot.cluster.membership;
 
 import depot.cluster.catalog.CatalogMap;
-import java.util.HashMap;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.util.function.UnaryOperator;
-import java.util.function.LongSupplier;
-import depot.cluster.catalog.NodeState;
-import depot.cluster.catalog.Member;
-import org.slf4j.Logger;
-import java.util.Map;
-import java.util.List;
-import java.util.Set;
-import org.slf4j.LoggerFactory;
-import java.util.stream.Stream;
-import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.NodeRecord;
+import depot.cluster.catalog.NodeState;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /// On the catalog's leader: the zones in which no node answers. A zone usually returns with its
 /// disks, and to rebuild it copies a third of all the data. So its repairs wait for longer than
 /// those of one machine. A new leader counts that time afresh.
@@ -34,7 +35,11 @@ final class ZoneOutages {
   private final Map<String, Outage> byZone = new HashMap<>();
 
   /// @param silentAmong asks the nodes, and returns those that do not answer
-  ZoneOutages(UnaryOperator<List<Member>> silentAmong, Duration repairDelay, Duration zoneRepairDelay, LongSupplier nanoClock) {
+  ZoneOutages(
+      UnaryOperator<List<Member>> silentAmong,
+      Duration repairDelay,
+      Duration zoneRepairDelay,
+      LongSupplier nanoClock) {
     this.silentAmong = silentAmong;
     this.repairDelay = repairDelay;
     this.zoneRepairDelay = zoneRepairDelay;
@@ -46,9 +51,10 @@ final class ZoneOutages {
   boolean discover(CatalogMap map, List<MapChange.PlaceGroups.Step> steps) {
     List<String> found =
         steps.stream()
-            .flatMap(step -> map.assignment(step.group()).stream()
-                .flatMap(group -> group.replicas().stream())
-                .filter(node -> !step.target().contains(node)))
+            .flatMap(step ->
+                map.assignment(step.group()).stream()
+                    .flatMap(group -> group.replicas().stream())
+                    .filter(node -> !step.target().contains(node)))
             .map(map::requireNode)
             .filter(NodeRecord::away)
             .map(record -> record.member().zone())
@@ -57,7 +63,10 @@ final class ZoneOutages {
             .toList();
     long now = nanoClock.getAsLong();
     for (String zone : found) {
-      log.warn("no node of zone {} answers: its partitions are rebuilt once it has been away for {} s", zone, zoneRepairDelay.toSeconds());
+      log.warn(
+          "no node of zone {} answers: its partitions are rebuilt once it has been away for {} s",
+          zone,
+          zoneRepairDelay.toSeconds());
       byZone.put(zone, new Outage(now - repairDelay.toNanos(), now));
     }
     return !found.isEmpty();
@@ -67,7 +76,8 @@ final class ZoneOutages {
   /// get the usual delay to join again.
   Set<String> awaitedNodes(CatalogMap map) {
     long now = nanoClock.getAsLong();
-    byZone.replaceAll((zone, outage) -> isOut(map, zone) ? new Outage(outage.sinceNanos, now) : outage);
+    byZone.replaceAll(
+        (zone, outage) -> isOut(map, zone) ? new Outage(outage.sinceNanos, now) : outage);
     byZone.values().removeIf(outage -> now - outage.lastSeenNanos > repairDelay.toNanos());
     return byZone.entrySet().stream()
         .filter(outage -> now - outage.getValue().sinceNanos < zoneRepairDelay.toNanos())
@@ -83,7 +93,8 @@ final class ZoneOutages {
 
   /// The silence of a zone's only machine says nothing about the zone.
   private boolean isOut(CatalogMap map, String zone) {
-    List<Member> usable = activeIn(map, zone).filter(NodeRecord::usable).map(NodeRecord::member).toList();
+    List<Member> usable =
+        activeIn(map, zone).filter(NodeRecord::usable).map(NodeRecord::member).toList();
     return activeIn(map, zone).map(it -> it.member().machine()).distinct().count() > 1
         && allSilent(usable.stream().limit(SAMPLE_NODES).toList())
         && allSilent(usable.stream().skip(SAMPLE_NODES).toList());

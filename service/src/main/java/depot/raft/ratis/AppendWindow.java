@@ -1,11 +1,12 @@
 package depot.raft.ratis;
 
-import java.util.OptionalLong;
-import java.util.Optional;
+import java.time.Duration;
 import java.util.Deque;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import java.time.Duration;
+
 /// The appends that a [LogSender] has in flight, and when it may add another.
 ///
 /// With one in flight, a new entry waits for that reply and then for its own. But the follower

@@ -1,15 +1,16 @@
 package depot.raft.ratis;
 
-import java.util.function.Predicate;
-import java.util.HashSet;
-import org.apache.ratis.server.RaftServer;
-import java.util.Map;
 import depot.raft.RaftMember;
+import depot.raft.storage.GroupMembers;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import depot.raft.storage.GroupMembers;
-import java.util.List;
+import java.util.function.Predicate;
+import org.apache.ratis.server.RaftServer;
+
 /// Decides how far the leader of one term may commit.
 ///
 /// Ratis never takes back an acknowledgment, though the follower may have restarted and forgotten
@@ -72,8 +73,7 @@ final class CommitQuorum {
     var holders = new HashSet<>(Set.of(self));
     boolean twoMachines = false;
     for (Acknowledgment each : standing) {
-      if (each.index >= index
-          && each.listIndex == members.index()) {
+      if (each.index >= index && each.listIndex == members.index()) {
         holders.add(each.sender.peer());
         twoMachines |= each.elsewhere && members.includes(each.sender.peer());
       }
@@ -81,6 +81,7 @@ final class CommitQuorum {
     Predicate<RaftMember> holds = member -> holders.contains(member.id());
     return members.majority(holds)
         && (twoMachines || members.consistsOf(self))
-        && (division.getInfo().isLeaderReady() || FormerList.hasMajority(division.getRaftLog(), holds));
+        && (division.getInfo().isLeaderReady()
+            || FormerList.hasMajority(division.getRaftLog(), holds));
   }
 }

@@ -1,14 +1,15 @@
 package depot.raft.ratis;
 
-import org.apache.ratis.server.raftlog.LogEntryHeader;
-import java.util.function.Predicate;
-import java.io.IOException;
 import depot.raft.RaftMember;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.raftlog.RaftLog;
-import depot.raft.storage.PeerState;
 import depot.raft.storage.GroupMembers;
+import depot.raft.storage.PeerState;
+import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.LogEntryHeader;
+import org.apache.ratis.server.raftlog.RaftLog;
+
 /// A leader that is elected during a change of members drops the old list at once. But until the
 /// change is committed, a start may take that list for the present one, and go on without one of
 /// its members. So elections and commits need a majority of it too.

@@ -1,6 +1,5 @@
 package depot.raft.ratis;
 
-import org.apache.ratis.util.AwaitToRun;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
@@ -26,6 +25,7 @@ import org.apache.ratis.server.raftlog.RaftLogIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.ForwardingExecutorService;
 import org.apache.ratis.util.AwaitForSignal;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.JvmPauseMonitor;
 
 /// The private parts of Ratis that we touch.
@@ -166,14 +166,23 @@ public final class RatisInternals {
   /// which may be waiting for that lock. This ends the thread without the wait.
   static void closeWithoutAwaitingEviction(RaftLog log) {
     var eviction = (AwaitToRun) read(log, "cacheEviction");
-    write(log, "cacheEviction", new AwaitToRun(eviction, () -> {}) {
-          @Override public void signal() { eviction.signal(); }
+    write(
+        log,
+        "cacheEviction",
+        new AwaitToRun(eviction, () -> {}) {
+          @Override
+          public void signal() {
+            eviction.signal();
+          }
 
-          @Override public void close() { Thread.startVirtualThread(eviction::close); }
+          @Override
+          public void close() {
+            Thread.startVirtualThread(eviction::close);
+          }
         });
   }
 
-/// Makes a follower know of no leader, as at its start. Call it with the group's lock held.
+  /// Makes a follower know of no leader, as at its start. Call it with the group's lock held.
   static void forgetLeader(RaftServer.Division division) {
     ((AtomicReference<?>) read(read(division, "state"), "leaderId")).set(null);
   }

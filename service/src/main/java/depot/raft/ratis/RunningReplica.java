@@ -80,7 +80,8 @@ public final class RunningReplica {
     this.adapter = adapter;
     this.division = ratisServer.start(adapter);
     RatisInternals.wakeOnlyForCommits(division);
-    RatisInternals.keepBufferOfStalledWriter(division.getRaftLog());RatisInternals.closeWithoutAwaitingEviction(division.getRaftLog());
+    RatisInternals.keepBufferOfStalledWriter(division.getRaftLog());
+    RatisInternals.closeWithoutAwaitingEviction(division.getRaftLog());
     this.storage =
         RatisInternals.guardFiles(division.getRaftLog(), adapter.replicaDir().termFile());
     this.appendHandler =
@@ -188,7 +189,8 @@ public final class RunningReplica {
   public AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
     AppendEntriesReplyProto reply = appendHandler.append(request);
     adapter.threeDisks().follow(request, reply);
-    return ratisServer.twoMachines.addMachineTo(AppendedStarts.addTo(reply, membersAndSelf(), ratisServer.peerClient.starts()));
+    return ratisServer.twoMachines.addMachineTo(
+        AppendedStarts.addTo(reply, membersAndSelf(), ratisServer.peerClient.starts()));
   }
 
   /// Everyone whose reply may be counted together with this replica's.
@@ -244,7 +246,8 @@ public final class RunningReplica {
       changes.add(latest);
     }
     long term = division.getInfo().getCurrentTerm();
-    return PeerState.holding(term, last, last, committed, changes, lastCommand, true, adapter.threeDisks().isOn());
+    return PeerState.holding(
+        term, last, last, committed, changes, lastCommand, true, adapter.threeDisks().isOn());
   }
 
   private LogEntryHeader[] headersFrom(long first) {

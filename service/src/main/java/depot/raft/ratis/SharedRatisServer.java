@@ -1,9 +1,8 @@
 package depot.raft.ratis;
 
-import depot.raft.ProcessStart;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
+import depot.raft.ProcessStart;
 import depot.raft.RaftMember;
 import depot.raft.Replication;
 import depot.raft.recovery.DeclaredLosses;
@@ -22,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.GroupManagementRequest;
 import org.apache.ratis.protocol.RaftGroup;
@@ -50,12 +50,12 @@ public final class SharedRatisServer implements AutoCloseable {
   final AtomicLong commandBytesLeft = new AtomicLong(Runtime.getRuntime().maxMemory() / 8);
   public final AtomicInteger hostedGroups = new AtomicInteger();
   public volatile Predicate<String> switchIsDue = _ -> false;
-public volatile Supplier<Runnable> yieldPoints = () -> () -> {};
+  public volatile Supplier<Runnable> yieldPoints = () -> () -> {};
 
-/// By group: the start under which a replica of it last ran here, even one that was discarded.
-public final Map<String, ProcessStart> ranAs = new ConcurrentHashMap<>();
+  /// By group: the start under which a replica of it last ran here, even one that was discarded.
+  public final Map<String, ProcessStart> ranAs = new ConcurrentHashMap<>();
 
-public volatile Predicate<String> nearPeers = _ -> false;
+  public volatile Predicate<String> nearPeers = _ -> false;
   public volatile BiPredicate<String, String> ignoredPeers = (_, _) -> false;
 
   private final Map<RaftGroupId, RatisStateMachineAdapter> adapters = new ConcurrentHashMap<>();

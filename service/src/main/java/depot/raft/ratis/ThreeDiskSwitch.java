@@ -1,10 +1,11 @@
 package depot.raft.ratis;
 
-import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
+import depot.raft.storage.RepairMarkers;
 import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import depot.raft.storage.RepairMarkers;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
+
 /// Whether a running replica knows that its group has switched to quorums of three disks. From then
 /// on, a start may go on without one member: see "Three disks" in docs/guarantees.md.
 ///

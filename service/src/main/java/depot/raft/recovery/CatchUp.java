@@ -62,17 +62,20 @@ public final class CatchUp {
   private final StateMachine machine;
   private final String source;
   private final String group;
-  private final Runnable onProgress;private final Runnable yieldPoint;
+  private final Runnable onProgress;
+  private final Runnable yieldPoint;
 
   /// @param onProgress is run whenever entries or a manifest have arrived
-/// @param yieldPoint is run before each piece of a checkpoint, and may block
+  /// @param yieldPoint is run before each piece of a checkpoint, and may block
   public CatchUp(
       ReplicationClient peerClient,
       TransferLimit transfers,
       StoredReplica stored,
       StateMachine machine,
       String source,
-      Runnable onProgress, Runnable yieldPoint) { this.yieldPoint = yieldPoint;
+      Runnable onProgress,
+      Runnable yieldPoint) {
+    this.yieldPoint = yieldPoint;
     this.onProgress = onProgress;
     this.peerClient = peerClient;
     this.transfers = transfers;
@@ -249,7 +252,7 @@ public final class CatchUp {
         FileChannel.open(partial, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
       while (out.size() < item.bytes()) {
         yieldPoint.run();
-appendPiece(new ReplicationMethod.FileRange(group, item.digest(), out.size()), out);
+        appendPiece(new ReplicationMethod.FileRange(group, item.digest(), out.size()), out);
       }
       Files.move(partial, syncing, StandardCopyOption.ATOMIC_MOVE);
       out.force(true);

@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 /// the target's term before Ratis runs it.
 ///
 /// It needs every other member, not a majority: the one that is silent may be a leader or a
-/// candidate that is still counting on the forgotten reply. The exceptions are a fence, and quorums of [three disks][#mayMissOne]. And it
-/// takes the [voters][PeerState#holding] from the most advanced log, since its own may list former
-/// ones.
+/// candidate that is still counting on the forgotten reply. The exceptions are a fence, and quorums
+/// of [three disks][#mayMissOne]. And it takes the [voters][PeerState#holding] from the most
+/// advanced log, since its own may list former ones.
 ///
 /// @param knownMembers the members that the node was told of
 /// @param answers one round of answers, by peer id
@@ -34,9 +34,17 @@ import org.jspecify.annotations.Nullable;
 /// @param record from the registry, after the replica last ran and before the answers were asked
 ///   for
 /// @param standIns by lost peer, the members that must answer in its place
-/// @param firstRun whether the replica has yet to run under this start of its process. Only then can
-///   its peers tell the replies that it may have forgotten from those that it will give
-public record RestartGate(String self, List<RaftMember> knownMembers, PeerState own, Map<String, PeerState> answers, Predicate<String> lost, Optional<FenceRecord> record, Map<String, List<RaftMember>> standIns, boolean firstRun) {
+/// @param firstRun whether the replica has yet to run under this start of its process. Only then
+///   can its peers tell the replies that it may have forgotten from those that it will give
+public record RestartGate(
+    String self,
+    List<RaftMember> knownMembers,
+    PeerState own,
+    Map<String, PeerState> answers,
+    Predicate<String> lost,
+    Optional<FenceRecord> record,
+    Map<String, List<RaftMember>> standIns,
+    boolean firstRun) {
 
   /// For a group whose lost members, if any, have not been replaced.
   public RestartGate(
@@ -88,7 +96,8 @@ public record RestartGate(String self, List<RaftMember> knownMembers, PeerState 
     if (!ids(voters).contains(self) && members().majority(peer -> answeredOrLost(peer.id()))) {
       return List.of();
     }
-    return fenceEndsWait(voters) || mayMissOne() ? List.of()
+    return fenceEndsWait(voters) || mayMissOne()
+        ? List.of()
         : others(voters).filter(id -> !answeredOrLost(id)).toList();
   }
 
@@ -97,11 +106,15 @@ public record RestartGate(String self, List<RaftMember> knownMembers, PeerState 
   /// this start, and the forgotten reply is not counted.
   private boolean mayMissOne() {
     List<RaftMember> voters = voters();
-    boolean threeDisks = allStates()
+    boolean threeDisks =
+        allStates()
             .filter(it -> it.last().equals(target().entry()) && it.voters().equals(voters))
             .flatMap(it -> it.switched().stream())
             .anyMatch(it -> it.shortestList() >= PeerState.MIN_LIST_FOR_THREE_DISKS);
-    return firstRun && threeDisks && ids(voters).contains(self) && others(voters).filter(id -> !vouches(id)).count() <= 1;
+    return firstRun
+        && threeDisks
+        && ids(voters).contains(self)
+        && others(voters).filter(id -> !vouches(id)).count() <= 1;
   }
 
   private boolean vouches(String id) {
@@ -114,7 +127,7 @@ public record RestartGate(String self, List<RaftMember> knownMembers, PeerState 
     return allStates().anyMatch(it -> it.switched().isPresent());
   }
 
-private boolean runs(String id) {
+  private boolean runs(String id) {
     PeerState answer = answers.get(id);
     return answer != null && answer.running();
   }

@@ -1,6 +1,5 @@
 package depot.raft.replica;
 
-import depot.raft.ratis.ThreeDiskSwitch;
 import depot.raft.FailureStreak;
 import depot.raft.FenceCommand;
 import depot.raft.FenceRecord;
@@ -17,6 +16,7 @@ import depot.raft.ratis.RatisStateMachineAdapter;
 import depot.raft.ratis.RatisWatchdog;
 import depot.raft.ratis.RunningReplica;
 import depot.raft.ratis.SharedRatisServer;
+import depot.raft.ratis.ThreeDiskSwitch;
 import depot.raft.recovery.FencePromise;
 import depot.raft.recovery.RecoveryTarget;
 import depot.raft.recovery.StartRecord;
@@ -265,7 +265,8 @@ public final class ReplicaLifecycle implements Replica {
             promise.repairMarker();
             rebuildRequested = false;
             RatisStateMachineAdapter adapter = restore(stored, target.term(), switched);
-            admittedAs = start; ratisServer.ranAs.put(replicaDir.group(), start);
+            admittedAs = start;
+            ratisServer.ranAs.put(replicaDir.group(), start);
             if (peerRuns) {
               adapter.deferCampaign();
             }
@@ -368,8 +369,12 @@ public final class ReplicaLifecycle implements Replica {
     });
   }
 
-  private RatisStateMachineAdapter restore(StoredReplica stored, long targetTerm, boolean switched) throws IOException { stored.prepareForRatis(targetTerm, ratisServer.self.id());
-if (switched) { new RepairMarkers(replicaDir).markSwitched(); }
+  private RatisStateMachineAdapter restore(StoredReplica stored, long targetTerm, boolean switched)
+      throws IOException {
+    stored.prepareForRatis(targetTerm, ratisServer.self.id());
+    if (switched) {
+      new RepairMarkers(replicaDir).markSwitched();
+    }
     remembered = Optional.of(new RecoveryTarget(targetTerm, stored.log().last()));
     Checkpoint checkpoint = stored.checkpoint().orElseThrow();
     try {
@@ -415,7 +420,8 @@ if (switched) { new RepairMarkers(replicaDir).markSwitched(); }
       RatisWatchdog watchdog = running.newWatchdog();
       var checkpointPolicy = new CheckpointPolicy(adapter, running.log(), handle.catchUpSource());
       while (running.alive() && adapter.failure().isEmpty() && !mustRestart(running)) {
-        watchdog.check();switchIfDue(running);
+        watchdog.check();
+        switchIfDue(running);
         peerCheck.startIfDue();
         founding.startIfDue();
         fenceKeeper.ifPresent(FenceKeeper::startChecks);
@@ -449,13 +455,15 @@ if (switched) { new RepairMarkers(replicaDir).markSwitched(); }
 
   private void switchIfDue(RunningReplica running) throws IOException {
     ThreeDiskSwitch threeDisks = running.adapter().threeDisks();
-    if (!threeDisks.isOn() && running.requests().leading() && ratisServer.switchIsDue.test(replicaDir.group())) {
+    if (!threeDisks.isOn()
+        && running.requests().leading()
+        && ratisServer.switchIsDue.test(replicaDir.group())) {
       threeDisks.turnOn();
       announceCommits();
     }
   }
 
-private boolean mustRestart(RunningReplica running) {
+  private boolean mustRestart(RunningReplica running) {
     boolean outside = !running.members().includes(ratisServer.self.id()) && inviter().isEmpty();
     return restartRequested
         || outvoted

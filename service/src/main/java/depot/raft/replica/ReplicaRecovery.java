@@ -40,7 +40,7 @@ final class ReplicaRecovery {
 
   /// @param peerRuns whether another member has been running meanwhile
   /// @param switched whether the group has switched to quorums of three disks
-record Ready(RecoveryTarget target, boolean peerRuns, boolean switched) implements Outcome {}
+  record Ready(RecoveryTarget target, boolean peerRuns, boolean switched) implements Outcome {}
 
   record Blocked(ReplicaStatus.Phase phase, String detail) implements Outcome {}
 
@@ -249,14 +249,20 @@ record Ready(RecoveryTarget target, boolean peerRuns, boolean switched) implemen
     if (promise.isBeforeRebuild(own.last())) {
       known.addAll(promise.rebuild().orElseThrow().members());
     }
-    boolean firstRun = !ratisServer.peerClient.starts().own().equals(ratisServer.ranAs.get(stored.replicaDir().group()));
-Function<Map<String, PeerState>, Round> roundOf =
+    boolean firstRun =
+        !ratisServer
+            .peerClient
+            .starts()
+            .own()
+            .equals(ratisServer.ranAs.get(stored.replicaDir().group()));
+    Function<Map<String, PeerState>, Round> roundOf =
         answers -> {
           DeclaredLosses.Covering losses = losses();
           Map<String, List<RaftMember>> standIns = losses.standIns();
           Predicate<String> lost =
               id -> standIns.containsKey(id) || (startRecord.isUnfounded() && !id.equals(self));
-          var gate = new RestartGate(self, knownMembers, own, answers, lost, record, standIns, firstRun);
+          var gate =
+              new RestartGate(self, knownMembers, own, answers, lost, record, standIns, firstRun);
           // A group moves only once it is founded.
           return new Round(
               gate, startRecord.isUnfounded() ? List.of() : gate.awaitedAmong(losses.unlisted()));
@@ -343,7 +349,8 @@ Function<Map<String, PeerState>, Round> roundOf =
                   stored,
                   machine,
                   source,
-                  () -> handle.show(copying), yieldPoint(gate))
+                  () -> handle.show(copying),
+                  yieldPoint(gate))
               .reach(theirs);
         } catch (CatchUp.SourceException e) {
           refusals.add(e.getMessage());
@@ -361,7 +368,10 @@ Function<Map<String, PeerState>, Round> roundOf =
         return waiting("new answers, since the members have changed during its copy");
       }
       stored.replicaDir().deleteTombstone();
-      return new Ready(target, gate.answers().values().stream().anyMatch(PeerState::running), gate.hasSwitched());
+      return new Ready(
+          target,
+          gate.answers().values().stream().anyMatch(PeerState::running),
+          gate.hasSwitched());
     }
     if (ownFailure.isPresent()) {
       throw ownFailure.get();
@@ -379,7 +389,7 @@ Function<Map<String, PeerState>, Round> roundOf =
     return running < 2 || gate.members().includes(self) ? () -> {} : ratisServer.yieldPoints.get();
   }
 
-private Blocked waitingForSuccessors(RestartGate gate) {
+  private Blocked waitingForSuccessors(RestartGate gate) {
     List<String> silent =
         ids(successors()).stream().filter(id -> !gate.answers().containsKey(id)).toList();
     return waiting(

@@ -57,9 +57,11 @@ public record GroupMembers(long index, List<RaftMember> current, List<RaftMember
     return find(id).isPresent();
   }
 
-  int shortestList() { return previous.isEmpty() ? current.size() : Math.min(current.size(), previous.size()); }
+  int shortestList() {
+    return previous.isEmpty() ? current.size() : Math.min(current.size(), previous.size());
+  }
 
-public boolean consistsOf(String id) {
+  public boolean consistsOf(String id) {
     return includes(id) && everyone().size() == 1;
   }
 

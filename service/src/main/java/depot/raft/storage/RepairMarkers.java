@@ -144,13 +144,20 @@ public record RepairMarkers(ReplicaDirectory replicaDir) {
     return replicaDir.ratis().resolve("outvoted");
   }
 
-  public boolean switched() { return Files.exists(switchedMarker()); }
+  public boolean switched() {
+    return Files.exists(switchedMarker());
+  }
 
-public void markSwitched() throws IOException { Files.write(switchedMarker(), new byte[0]); DurableFiles.sync(replicaDir.ratis()); }
+  public void markSwitched() throws IOException {
+    Files.write(switchedMarker(), new byte[0]);
+    DurableFiles.sync(replicaDir.ratis());
+  }
 
-private Path switchedMarker() { return replicaDir.ratis().resolve("three-disks"); }
+  private Path switchedMarker() {
+    return replicaDir.ratis().resolve("three-disks");
+  }
 
-/// True also if the directory can't be read.
+  /// True also if the directory can't be read.
   public boolean promised() {
     return !Files.notExists(promisedMarker());
   }

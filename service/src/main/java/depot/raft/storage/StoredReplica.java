@@ -233,7 +233,9 @@ public final class StoredReplica {
         reached,
         manifest.map(CheckpointManifest::members).orElse(GroupMembers.UNKNOWN),
         manifest.isPresent() ? log.members() : List.of(),
-        log.lastCommand(), false, term.isPresent() && markers.switched());
+        log.lastCommand(),
+        false,
+        term.isPresent() && markers.switched());
   }
 
   /// The first change to the disk, once the peers have shown that `target` holds every committed

@@ -21,8 +21,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 /// earlier process.
 ///
 /// They also go with each vote and each acknowledgment. A candidate or leader that a start has not
-/// asked may hold a reply from the earlier process. It learns of the later one from any member
-/// that was asked, and whose reply it gets afterwards.
+/// asked may hold a reply from the earlier process. It learns of the later one from any member that
+/// was asked, and whose reply it gets afterwards.
 public final class AppendedStarts {
   /// A number that Ratis does not use, so that earlier releases pass over the field.
   private static final int FIELD = 1000;

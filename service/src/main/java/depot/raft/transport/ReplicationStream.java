@@ -1,19 +1,19 @@
 package depot.raft.transport;
 
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.Queue;
-import java.util.concurrent.TimeUnit;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Optional;
-import org.apache.ratis.thirdparty.io.grpc.CallOptions;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ClientCall;
-import java.io.IOException;
-import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
-import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.jspecify.annotations.Nullable;
 
 /// One thread's repeated calls to one peer, over a stream that stays open. Setting up a call costs
 /// more than a heartbeat does. The peer answers in order. Any failure ends the stream, so a late
@@ -29,7 +29,8 @@ public final class ReplicationStream<Q, R> implements AutoCloseable {
     final ReplicationClient.Connection connection = peerClient.connection(id);
     final String challenge = connection.proofs.challenge();
     final ClientCall<Q, R> call =
-        connection.channel.newCall(method.method(), CallOptions.DEFAULT.withExecutor(Runnable::run));
+        connection.channel.newCall(
+            method.method(), CallOptions.DEFAULT.withExecutor(Runnable::run));
     final Queue<Q> unanswered = new ArrayDeque<>();
 
     /// An empty element is the end of the stream.

@@ -1,6 +1,5 @@
 package depot.raft.transport;
 
-import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.raft.ProcessStart;
 import depot.raft.storage.CheckpointManifest;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.UUID;
@@ -55,7 +55,7 @@ public final class StartTableFile implements AutoCloseable {
 
   private volatile Map<String, ProcessStart> synced = Map.of();
 
-/// Only the writer uses it.
+  /// Only the writer uses it.
   private boolean failing;
 
   public StartTableFile(Path directory, String address, UUID cluster, StartTable table) {
@@ -107,13 +107,14 @@ public final class StartTableFile implements AutoCloseable {
     Map<String, ProcessStart> known = table.all();
     table.saved().join();
     Map<String, ProcessStart> onDisk = synced;
-    return known.entrySet().stream().allMatch(start -> {
-      ProcessStart saved = onDisk.get(start.getKey());
-      return saved != null && saved.number() >= start.getValue().number();
-    });
+    return known.entrySet().stream()
+        .allMatch(start -> {
+          ProcessStart saved = onDisk.get(start.getKey());
+          return saved != null && saved.number() >= start.getValue().number();
+        });
   }
 
-private synchronized CompletableFuture<?> saveSoon() {
+  private synchronized CompletableFuture<?> saveSoon() {
     if (queued.isEmpty()) {
       try {
         queued =
@@ -141,7 +142,8 @@ private synchronized CompletableFuture<?> saveSoon() {
       var saved = new Saved(starts, digest(starts), place());
       DurableFiles.replace(file, ReplicationJson.encode(saved));
       DurableFiles.sync(directory);
-      synced = starts; failing = false;
+      synced = starts;
+      failing = false;
     } catch (IOException | RuntimeException e) {
       if (!failing) {
         LOG.warn("{} cannot be written, and will be tried again: {}", file, e.toString());

@@ -1,7 +1,5 @@
 package depot.server.api;
 
-import java.util.stream.Stream;
-import java.util.List;
 import depot.cluster.catalog.CatalogClient.Outcome;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeState;
@@ -13,7 +11,9 @@ import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
 import depot.server.http.Router;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /// The cluster's status, and its administration.
 public final class ClusterRoutes {
@@ -37,7 +37,10 @@ public final class ClusterRoutes {
   }
 
   private Member member(String id) {
-    return topology.map().member(id).orElseThrow(() -> new ProblemException(404, "there is no node '%s'".formatted(id)));
+    return topology
+        .map()
+        .member(id)
+        .orElseThrow(() -> new ProblemException(404, "there is no node '%s'".formatted(id)));
   }
 
   private HttpReply declareLost(HttpCall call) {
@@ -47,7 +50,7 @@ public final class ClusterRoutes {
     // acceptRisk gains the recovery of groups that wait for this node; there is no figure for that.
     // Off, because it gives up what only that node had. Turn it on after reading the refusal. See
     // journal/decisions/declared-losses.md.
-    if ( !call.query("acceptRisk").equals(Optional.of("true"))) {
+    if (!call.query("acceptRisk").equals(Optional.of("true"))) {
       throw new ProblemException(
           400,
           NodeAdministration.riskOfLosing(ids, membership.reports().cluster())
@@ -60,7 +63,7 @@ public final class ClusterRoutes {
     call.requireOnlyParameters("acceptRisk");
     String id = call.path("id");
     Member node = member(id);
-if (standing == NodeState.REMOVED) {
+    if (standing == NodeState.REMOVED) {
       ClusterStatus status = membership.reports().cluster();
       Optional<String> obstacle = NodeAdministration.obstacleToRemoving(id, status);
       if (obstacle.isPresent()) {
@@ -69,9 +72,11 @@ if (standing == NodeState.REMOVED) {
             obstacle.get() + ": drain it first, and wait for that to end");
       }
     }
-    return reply(id, standing, membership.administration().setState(node, standing)); }
+    return reply(id, standing, membership.administration().setState(node, standing));
+  }
 
-private static HttpReply reply(String id, NodeState standing, Outcome outcome) { return switch (outcome) {
+  private static HttpReply reply(String id, NodeState standing, Outcome outcome) {
+    return switch (outcome) {
       case Outcome.Accepted _ -> HttpReply.json(200, new NodeStateReply(id, standing.toString()));
       case Outcome.Refused refused -> throw new ProblemException(409, refused.reason());
       case Outcome.Unknown _ ->

@@ -38,11 +38,14 @@ public final class TestClusterMaps {
   }
 
   /// Node `i` is in zone `i % 3`.
-public static CatalogMap settledInThreeZones(int nodes, int partitions) {
- return settled(formed(IntStream.range(0, nodes).mapToObj(i -> node(i, i).inZone("z" + i % 3)).toList(), partitions));
-}
+  public static CatalogMap settledInThreeZones(int nodes, int partitions) {
+    return settled(
+        formed(
+            IntStream.range(0, nodes).mapToObj(i -> node(i, i).inZone("z" + i % 3)).toList(),
+            partitions));
+  }
 
-public static CatalogMap away(CatalogMap map, String node) {
+  public static CatalogMap away(CatalogMap map, String node) {
     return new MapChange.MarkAway(node, map.requireNode(node).epoch()).applyTo(map);
   }
 

@@ -1,19 +1,21 @@
 package depot.cluster.membership;
 
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.MapChange.PlaceGroups.Step;
+import depot.cluster.catalog.TestClusterMaps;
 import java.util.List;
 import java.util.Optional;
-import depot.cluster.catalog.MapChange;
-import depot.cluster.catalog.TestClusterMaps;
-import depot.cluster.catalog.CatalogMap;
 import java.util.Set;
-import depot.cluster.catalog.GroupAssignment;
-import static org.assertj.core.api.Assertions.assertThat;
-import depot.cluster.catalog.MapChange.PlaceGroups.Step;
+import org.junit.jupiter.api.Test;
 
 class CatalogSubstitutionTest {
   private CatalogMap map = TestClusterMaps.settledInThreeZones(9, 3);
-  private final List<String> five = map.assignment(GroupAssignment.CATALOG).orElseThrow().replicas();
+  private final List<String> five =
+      map.assignment(GroupAssignment.CATALOG).orElseThrow().replicas();
 
   @Test
   void eachDroppedMemberIsReplacedSoThatAnyZoneMayThenFail() {
@@ -29,7 +31,8 @@ class CatalogSubstitutionTest {
   void aSilentNodeIsNeitherChosenNorWaitedFor() {
     assertThat(next(five.getFirst(), true)).isEmpty();
 
-    map = new MapChange.PlaceGroups(List.of(next(five.getFirst(), false).orElseThrow())).applyTo(map);
+    map =
+        new MapChange.PlaceGroups(List.of(next(five.getFirst(), false).orElseThrow())).applyTo(map);
 
     assertThat(next(five.getFirst(), false)).isEmpty();
     assertThat(next(five.getFirst(), true).orElseThrow().target()).isEqualTo(five);
@@ -37,6 +40,7 @@ class CatalogSubstitutionTest {
 
   private Optional<Step> next(String dropped, boolean othersAreSilent) {
     List<String> members = five.stream().filter(it -> !it.equals(dropped)).toList();
-    return new CatalogSubstitution(map, members, asked -> othersAreSilent ? asked : List.of()).next(Set.of());
+    return new CatalogSubstitution(map, members, asked -> othersAreSilent ? asked : List.of())
+        .next(Set.of());
   }
 }

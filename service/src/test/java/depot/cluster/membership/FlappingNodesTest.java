@@ -60,7 +60,14 @@ class FlappingNodesTest {
     var stuck = new StuckNewcomers(n0.cache, n0.replicas, n0.reports, REPAIR_DELAY, nanos::get);
     driver =
         new PlacementDriver(
-            n0.cache, n0.catalog, n0.replicas, n0.reports, stuck, REPAIR_DELAY, REPAIR_DELAY, nanos::get);
+            n0.cache,
+            n0.catalog,
+            n0.replicas,
+            n0.reports,
+            stuck,
+            REPAIR_DELAY,
+            REPAIR_DELAY,
+            nanos::get);
     commitAndPlace(new MapChange.Join(network.members().getLast()));
     commitAndPlace(new MapChange.Founded(List.of(0, 1, 2, 3)));
   }

@@ -74,7 +74,14 @@ class StuckNewcomersTest {
     stuck = new StuckNewcomers(n0.cache, n0.replicas, n0.reports, REPAIR_DELAY, nanos::get);
     driver =
         new PlacementDriver(
-            n0.cache, n0.catalog, n0.replicas, n0.reports, stuck, REPAIR_DELAY, REPAIR_DELAY, nanos::get);
+            n0.cache,
+            n0.catalog,
+            n0.replicas,
+            n0.reports,
+            stuck,
+            REPAIR_DELAY,
+            REPAIR_DELAY,
+            nanos::get);
     driver.place();
     n0.catalog.change(new MapChange.Founded(List.of(0, 1, 2, 3)), TIMEOUT);
     n0.catalog.change(new MapChange.Join(added), TIMEOUT);

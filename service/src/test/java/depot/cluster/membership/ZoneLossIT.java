@@ -43,13 +43,19 @@ class ZoneLossIT {
       HttpResponse<String> plan =
           cluster.send("node-01", "POST", "/v1/plans", "{\"k\":2,\"seconds\":1}");
       assertThat(plan.statusCode()).as(plan.body()).isBetween(200, 201);
-      assertThat(cluster.send("node-02", "GET", "/v1/plans/1", "").statusCode()).isEqualTo(200); batches.saveRound(); batches.assertNothingIsLost();
+      assertThat(cluster.send("node-02", "GET", "/v1/plans/1", "").statusCode()).isEqualTo(200);
+      batches.saveRound();
+      batches.assertNothingIsLost();
 
       String url = cluster.url().toString();
       String zone = cluster.node("node-00").zone();
       assertThat(cluster.status().safeToRestart()).contains(false);
-      assertThat(TestCluster.depot("admin", "lost", "node-00,node-01", "--accept-risk", "--url", url).err()).contains("node-01 is answering");
-      assertThat(TestCluster.depot("admin", "lost", "--zone", zone, "--url", url).err()).contains("node-00 or node-03", "Nothing was done");
+      assertThat(
+              TestCluster.depot("admin", "lost", "node-00,node-01", "--accept-risk", "--url", url)
+                  .err())
+          .contains("node-01 is answering");
+      assertThat(TestCluster.depot("admin", "lost", "--zone", zone, "--url", url).err())
+          .contains("node-00 or node-03", "Nothing was done");
       assertThat(cluster.status().removed()).isEmpty();
       TestCluster.succeed("admin", "lost", "--zone", zone, "--accept-risk", "--url", url);
       cluster.awaitStatus(status -> {

@@ -1,25 +1,29 @@
 package depot.cluster.membership;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.MapChange.PlaceGroups.Step;
+import depot.cluster.catalog.PlacementPolicy;
 import depot.cluster.catalog.TestClusterMaps;
 import java.time.Duration;
-import depot.cluster.catalog.CatalogMap;
-import java.util.Set;
-import depot.cluster.catalog.PlacementPolicy;
-import depot.cluster.catalog.GroupAssignment;
 import java.util.HashSet;
-import static org.assertj.core.api.Assertions.assertThat;
-import depot.cluster.catalog.MapChange.PlaceGroups.Step;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 
 /// Nine nodes, of which `n0`, `n3` and `n6` are one zone.
 class ZoneOutagesTest {
   private final Set<String> silent = new HashSet<>();
   private long seconds = 30;
-  private final ZoneOutages outages = new ZoneOutages(
-      nodes -> nodes.stream().filter(it -> silent.contains(it.id())).toList(),
-      Duration.ofSeconds(30), Duration.ofSeconds(600), () -> Duration.ofSeconds(seconds).toNanos());
+  private final ZoneOutages outages =
+      new ZoneOutages(
+          nodes -> nodes.stream().filter(it -> silent.contains(it.id())).toList(),
+          Duration.ofSeconds(30),
+          Duration.ofSeconds(600),
+          () -> Duration.ofSeconds(seconds).toNanos());
   private CatalogMap map = TestClusterMaps.settledInThreeZones(9, 12);
 
   @Test
@@ -63,7 +67,9 @@ class ZoneOutagesTest {
   }
 
   private long copies() {
-    return new MapChange.PlaceGroups(steps()).applyTo(map).assignments().stream()
-        .filter(it -> it.group() != GroupAssignment.CATALOG && it.moving()).count();
+    return new MapChange.PlaceGroups(steps())
+        .applyTo(map).assignments().stream()
+            .filter(it -> it.group() != GroupAssignment.CATALOG && it.moving())
+            .count();
   }
 }

@@ -1,14 +1,5 @@
 package depot.raft.ratis;
 
-import java.time.Duration;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.TimeUnit;
-import java.util.Set;
-import java.lang.reflect.Field;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import org.apache.ratis.server.raftlog.RaftLogBase;
 import static depot.raft.Stalls.raiseTermWithoutLock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -30,19 +21,25 @@ import depot.raft.transport.PeerRefusedException;
 import depot.raft.transport.ReplicationClient;
 import depot.runtime.Timing;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -52,6 +49,7 @@ import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.CodeInjectionForTesting;
@@ -60,6 +58,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Appends that come twice, late or in conflict, put to one follower by hand.
 class AppendEntriesHandlerTest {
@@ -536,7 +536,6 @@ class AppendEntriesHandlerTest {
     assertThat(replica.vote(preVote.build()).getServerReply().getSuccess()).isTrue();
   }
 
-
   /// RATIS-2719: closing a log waits, under its lock, for a thread that needs the lock.
   @Test
   void theLogClosesThoughItsCacheIsAboutToBeEvicted() throws Exception {
@@ -547,12 +546,14 @@ class AppendEntriesHandlerTest {
     Field field = RaftLogBase.class.getDeclaredField("lock");
     field.setAccessible(true);
     var lock = (ReentrantReadWriteLock) field.get(log);
-    var closing = new FutureTask<>(() -> {
+    var closing =
+        new FutureTask<>(() -> {
           try (var _ = log.writeLock()) {
             TestGroup.eventually(() -> {
               Stalls.signalEviction(replica);
               return Thread.getAllStackTraces().keySet().stream()
-                  .anyMatch(it -> it.getName().contains("cacheEviction") && lock.hasQueuedThread(it));
+                  .anyMatch(
+                      it -> it.getName().contains("cacheEviction") && lock.hasQueuedThread(it));
             });
             log.close();
           }
@@ -579,7 +580,8 @@ class AppendEntriesHandlerTest {
     }
     var sync = new CompletableFuture<Void>();
     Stalls.holdSyncs(replica, sync);
-    var acknowledged = new FutureTask<>(() -> takes(append(LogPosition.GENESIS, entry(3, 1, THREE))));
+    var acknowledged =
+        new FutureTask<>(() -> takes(append(LogPosition.GENESIS, entry(3, 1, THREE))));
     Thread.startVirtualThread(acknowledged);
     try {
       TestGroup.eventually(() -> sync.getNumberOfDependents() > 0);
@@ -595,11 +597,14 @@ class AppendEntriesHandlerTest {
   void onlyTheLeaderThatBeganAChangeShowsThatTheOldListIsDone(boolean sameLeader) throws Exception {
     diskMayWrite.complete(true);
     List<RaftMember> five = Stream.concat(FOUR.stream(), Stream.of(peer("newcomer"))).toList();
-    accept(LogPosition.GENESIS, new GroupMembers(1, five, FOUR).toEntry().toBuilder().setTerm(2).build());
+    accept(
+        LogPosition.GENESIS,
+        new GroupMembers(1, five, FOUR).toEntry().toBuilder().setTerm(2).build());
     accept(new LogPosition(2, 1), entry(sameLeader ? 2 : 3, 2, five));
 
     Set<String> threeOfFive = Set.of(SELF.id(), "x", "newcomer");
-    assertThat(FormerList.hasMajority(replica.log(), it -> threeOfFive.contains(it.id()))).isEqualTo(sameLeader);
+    assertThat(FormerList.hasMajority(replica.log(), it -> threeOfFive.contains(it.id())))
+        .isEqualTo(sameLeader);
     assertThat(FormerList.hasMajority(replica.log(), THREE::contains)).isTrue();
   }
 }

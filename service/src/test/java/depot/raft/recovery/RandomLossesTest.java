@@ -532,7 +532,9 @@ class RandomLossesTest {
               own,
               answers,
               standIns::containsKey,
-              Optional.empty(), standIns, true);
+              Optional.empty(),
+              standIns,
+              true);
       boolean invited = random.nextBoolean() && !answers.isEmpty();
       if (!gate.awaitedInPlaceOfLost().isEmpty()
           || gate.members().current().isEmpty()

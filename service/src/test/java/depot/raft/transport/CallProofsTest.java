@@ -126,7 +126,8 @@ class CallProofsTest {
             .build()
             .start();
     client.locate(new RaftMember("b", HOST + ":" + stranger.getPort()));
-    try (var stream = new ReplicationStream<>(client, "b", ReplicationMethod.HEARTBEATS, () -> {})) {
+    try (var stream =
+        new ReplicationStream<>(client, "b", ReplicationMethod.HEARTBEATS, () -> {})) {
       assertThatIOException().isThrownBy(() -> invite("b"));
       assertThatIOException().isThrownBy(() -> ask(stream, new byte[1], TIMEOUT));
       assertThat(overheard)
@@ -154,7 +155,8 @@ class CallProofsTest {
             .build()
             .start();
     client.locate(new RaftMember("b", HOST + ":" + stranger.getPort()));
-    try (var stream = new ReplicationStream<>(client, "b", ReplicationMethod.HEARTBEATS, () -> {})) {
+    try (var stream =
+        new ReplicationStream<>(client, "b", ReplicationMethod.HEARTBEATS, () -> {})) {
       assertThatIOException().isThrownBy(() -> invite("b"));
       assertThatIOException().isThrownBy(() -> ask(stream, new byte[1], TIMEOUT));
 
@@ -276,7 +278,8 @@ class CallProofsTest {
       for (int call = 0; call < 1500; call++) {
         byte[] message = new byte[call % 100 == 0 ? 1 << 20 : 100];
         calls.add(() -> {
-          try (var stream = new ReplicationStream<>(client, "b", ReplicationMethod.HEARTBEATS, () -> {})) {
+          try (var stream =
+              new ReplicationStream<>(client, "b", ReplicationMethod.HEARTBEATS, () -> {})) {
             return ask(stream, message, TIMEOUT);
           }
         });
@@ -379,8 +382,8 @@ class CallProofsTest {
         Optional.empty());
   }
 
-
-  private static byte[] ask(ReplicationStream<byte[], byte[]> stream, byte[] request, Duration timeout)
+  private static byte[] ask(
+      ReplicationStream<byte[], byte[]> stream, byte[] request, Duration timeout)
       throws IOException, InterruptedException {
     stream.send(request);
     return stream.receive(timeout);

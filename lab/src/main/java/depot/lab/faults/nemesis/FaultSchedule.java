@@ -65,7 +65,8 @@ public enum FaultSchedule {
   HIGHER_TERM_NEWCOMER(StuckMoveSchedules::higherTermNewcomer),
   REPLACED_REPLICA_WITH_HIGHER_TERM(StuckMoveSchedules::replacedReplicaWithHigherTerm),
   UNREACHABLE_NEWCOMER(StuckMoveSchedules::unreachableNewcomer),
-  STALE_MAP(StuckMoveSchedules::staleMap), ZONE_THEN_RESTART(ZoneSchedules::lostThenRestart);
+  STALE_MAP(StuckMoveSchedules::staleMap),
+  ZONE_THEN_RESTART(ZoneSchedules::lostThenRestart);
 
   interface Script {
     void play(FaultContext context) throws IOException, InterruptedException;
@@ -109,7 +110,10 @@ public enum FaultSchedule {
   }
 
   /// With fewer nodes it still runs, but misses what it is for.
-  public int minNodes() {if (this == ZONE_THEN_RESTART) { return ZoneSchedules.TWO_MACHINES_IN_EACH; }
+  public int minNodes() {
+    if (this == ZONE_THEN_RESTART) {
+      return ZoneSchedules.TWO_MACHINES_IN_EACH;
+    }
     if (EnumSet.range(NEWCOMER_DIES, STALE_MAP).contains(this)) {
       return StuckMoveSchedules.MIN_MACHINES;
     }

@@ -1,7 +1,5 @@
 package depot.lab.faults.nemesis;
 
-import java.util.Comparator;
-import java.util.Collections;
 import static depot.lab.faults.history.Promise.RECOVERS;
 
 import depot.lab.faults.history.HttpExchangeRecord;
@@ -10,13 +8,15 @@ import depot.lab.faults.rig.FaultyMachine;
 import depot.lab.faults.rig.FaultyNetwork.Ports;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /// Schedules in which one of three zones fails as a whole. The other two must refuse no plan.
 final class ZoneSchedules {
   static final int TWO_MACHINES_IN_EACH = 6;
-private static final int RETURN_SECONDS = 30;
-private static final int TOO_MANY_REQUESTS = 429;
+  private static final int RETURN_SECONDS = 30;
+  private static final int TOO_MANY_REQUESTS = 429;
 
   private ZoneSchedules() {}
 
@@ -38,22 +38,31 @@ private static final int TOO_MANY_REQUESTS = 429;
   /// A zone with two members of the catalog is lost, and a third member loses power ten seconds
   /// later. Plans must come back while the zone stays away.
   static void lostThenRestart(FaultContext context) throws IOException, InterruptedException {
-    List<FaultyMachine> catalog = context.status().catalog().replicas().stream().map(it -> context.rig().machine(it.node())).toList();
+    List<FaultyMachine> catalog =
+        context.status().catalog().replicas().stream()
+            .map(it -> context.rig().machine(it.node()))
+            .toList();
     List<String> zones = catalog.stream().map(FaultyMachine::zone).toList();
-    String name = Collections.max(zones, Comparator.comparingInt(it -> Collections.frequency(zones, it)));
-    List<FaultyMachine> zone = context.rig().machines().stream().filter(it -> it.zone().equals(name)).toList();
-    FaultyMachine restarted = context.any(catalog.stream().filter(it -> !zone.contains(it)).toList());
+    String name =
+        Collections.max(zones, Comparator.comparingInt(it -> Collections.frequency(zones, it)));
+    List<FaultyMachine> zone =
+        context.rig().machines().stream().filter(it -> it.zone().equals(name)).toList();
+    FaultyMachine restarted =
+        context.any(catalog.stream().filter(it -> !zone.contains(it)).toList());
     context.faultLog().inject("zone-then-restart", zone);
     context.cutPower(zone);
     Thread.sleep(Duration.ofSeconds(10));
     context.cutPower(List.of(restarted));
     restarted.start();
     if (!context.await(RETURN_SECONDS, () -> context.traffic().plan(0).succeeded())) {
-      throw new BrokenPromiseException(RECOVERS.broken("without %s, no plan came within %d s of the restart of %s", zone, RETURN_SECONDS, restarted));
+      throw new BrokenPromiseException(
+          RECOVERS.broken(
+              "without %s, no plan came within %d s of the restart of %s",
+              zone, RETURN_SECONDS, restarted));
     }
   }
 
-private static List<FaultyMachine> anyZone(FaultContext context, String fault) {
+  private static List<FaultyMachine> anyZone(FaultContext context, String fault) {
     String name = context.any(context.rig().machines()).zone();
     List<FaultyMachine> zone =
         context.rig().machines().stream().filter(it -> it.zone().equals(name)).toList();
