@@ -130,6 +130,11 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   }
 
   @Override
+  public Runnable yieldToPlans() {
+    return partitions.yieldToPlans();
+  }
+
+  @Override
   public DiskLevel diskLevel() {
     return partitions.diskLevel();
   }

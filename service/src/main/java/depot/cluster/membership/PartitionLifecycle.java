@@ -31,6 +31,9 @@ public interface PartitionLifecycle {
   /// A hash of the area in which this node takes drops, which all nodes should share.
   String allowedAreaDigest();
 
+  /// For one copy to run between its pieces. While a plan is made, it blocks for most of the time.
+  Runnable yieldToPlans();
+
   /// How much room is left for replicas.
   DiskLevel diskLevel();
 

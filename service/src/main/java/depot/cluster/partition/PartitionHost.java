@@ -169,6 +169,11 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
         .sum();
   }
 
+  /// See [CompactionThrottle#yieldPoint].
+  public Runnable yieldToPlans() {
+    return throttle.yieldPoint();
+  }
+
   public DiskLevel diskLevel() {
     return disk.level(
         hosted.keySet().stream()
