@@ -50,7 +50,7 @@ class PlansIT {
 
   @BeforeAll
   void start(@TempDir Path directory) throws IOException {
-    cluster = TestCluster.up(directory, 5, PARTITIONS, "--space", "geo");
+    cluster = TestCluster.up(directory, 5, PARTITIONS, "--space", "geo", "--", "--repair-after", "3600");
     connection = cluster.connect();
   }
 
