@@ -2,6 +2,7 @@ package depot.verify;
 
 import depot.geometry.Points;
 import depot.plan.NearestSite;
+import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.ServiceRule;
 import depot.plan.ShorterTrips;
@@ -35,6 +36,7 @@ interface RuleCheck {
   static RuleCheck of(ServiceRule rule, Plan plan) {
     return switch (rule) {
       case NearestSite _ -> new NearestSiteCheck(plan);
+      case PartialCover cover -> new PartialCoverCheck(cover, plan);
       case ShorterTrips _ -> new NoClaim();
     };
   }
@@ -50,6 +52,11 @@ interface RuleCheck {
 
   /// Called after the last drop. Details that the plan should have, and lacks, are an error too.
   void report(VerificationErrors errors);
+
+  /// Whether it checks the plan's certificate, in place of [CertificateCheck].
+  default boolean ownsCertificate() {
+    return false;
+  }
 
   /// The radius that it measured, if its rule defines one; otherwise 0.
   default double radius() {

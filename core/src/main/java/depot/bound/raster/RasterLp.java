@@ -7,6 +7,9 @@ import depot.plan.SolidDiscs;
 import depot.search.HoleMap;
 import depot.search.Problem;
 import depot.search.schedule.ParallelLoop;
+import depot.search.schedule.RasterLpSchedule;
+import depot.search.schedule.SharedJob;
+import depot.search.schedule.WorkerGroup;
 import depot.spatial.KdTree;
 import depot.spatial.Slack;
 import depot.spatial.Vectors;
@@ -54,11 +57,17 @@ public final class RasterLp extends TiledLp {
   private static final float DISC_STEP_FLOOR = 0.05f;
   private static final float DISC_STEP_FACTOR = 2;
 
+  /// A proof removes up to this much more of the weight at the borders between shards.
+  private static final double BORDER_LOSS_SHARE = 0.0007;
+
   private static final double CERTIFICATE_UNITS_PER_WEIGHT = 0x1p24;
 
   final TileSet tiles;
   HoleMap holes;
+  int maxShards;
 
+  private final ParallelLoop loop;
+  private final WorkerGroup group;
   private final int k;
   private final Vectors depots;
   private final KdTree depotTree;
@@ -66,6 +75,7 @@ public final class RasterLp extends TiledLp {
   private final double maxBound;
   private final List<RowPricing> pricings = new ArrayList<>();
   private int rounds;
+  private boolean wasSharded;
 
   /// The rows of [#startFrom], until the first candidates give them their tiles.
   private List<Row> inherited = List.of();
@@ -84,7 +94,10 @@ public final class RasterLp extends TiledLp {
   private RasterLp(Problem problem, LpScale scale, HoleMap holes, ParallelLoop loop) {
     super(scale, scale.newTables());
     this.holes = holes;
+    this.loop = loop;
+    group = new WorkerGroup(loop, () -> new ShardTask(this));
     k = problem.k();
+    maxShards = RasterLpSchedule.maxShards(k);
     depots = Vectors.of(problem.fixed());
     depotTree = new KdTree(depots);
     minBound = scale.minBound();
@@ -219,8 +232,19 @@ public final class RasterLp extends TiledLp {
     tiles.forEach(workers, (worker, tile) -> pricing(worker).renew(tile));
     round = next;
     numberRows();
+    List<Sweep> sweeps = sweeps(first);
+    sharded().ifPresentOrElse(shards -> shards.solve(sweeps), () -> solve(sweeps));
+  }
+
+  private Optional<ShardedRound> sharded() {
+    Optional<SharedJob> job = group.begin(maxShards);
+    wasSharded = job.isPresent();
+    return job.map(parts -> new ShardedRound(this, tiles.all(), parts, loop));
+  }
+
+  private void solve(List<Sweep> sweeps) {
     build();
-    for (Sweep sweep : sweeps(first)) {
+    for (Sweep sweep : sweeps) {
       sweep(sweep);
       rows.moveAnchors();
     }
@@ -241,14 +265,18 @@ public final class RasterLp extends TiledLp {
 
   /// By how much the balls that the last round added were too heavy, on average.
   public double meanOverload() {
-    return workers.stream().mapToDouble(worker -> worker.solver.overloadSum).sum()
-        / (1 + workers.stream().mapToInt(worker -> worker.solver.overloadCount).sum());
+    return overloadSum / (1 + overloadCount);
+  }
+
+  /// See [Round#expectedLoss].
+  public double expectedLoss(Round next) {
+    return next.expectedLoss(meanOverload()) + (wasSharded ? BORDER_LOSS_SHARE : 0);
   }
 
   /// Makes the weights of the last round feasible. Returns their certificate, if they still add up
   /// to more than k.
   public Optional<Certificate> prove() {
-    makeFeasible();
+    sharded().ifPresentOrElse(ShardedRound::makeFeasible, this::makeFeasible);
     var units = new long[rows.anchors.length];
     double total = 0;
     for (int row = 0; row < units.length; row++) {
