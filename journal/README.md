@@ -10,6 +10,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | Entry | In short |
 |---|---|
 | [An AOT cache](decisions/aot-cache.md) | Trained with each build, and named by a digest because the JDK does not notice a changed jar |
+| [Several appends in flight](decisions/appends-in-flight.md) | On a link of 40 ms, up to six evenly spaced appends take a busy partition's write from 76 ms to 46 |
 | [Reading the code as an attacker](decisions/attack-reviews.md) | What independent readings found, what they suspect, and what held |
 | [The baseline](decisions/baseline.md) | The commit and the figures that later work is measured against |
 | [A batch counts once, for ever](decisions/batch-ids.md) | Receipts in the same file as the drops |
@@ -74,6 +75,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Reading Parquet, gzip and dirty files](decisions/reading-other-formats.md) | One reader interface, and our own checks for damage that libraries miss |
 | [Declared reference systems are converted by Proj4J, where it is right](decisions/reference-systems.md) | A list of the EPSG codes on which Proj4J agrees with PROJ; all others are refused by name |
 | [Taking drops back](decisions/removals.md) | Record a removal at once, rewrite before any read, and let one test of ancestry guard every cache |
+| [What is repaired when](decisions/repair-policy.md) | A silent zone waits ten minutes; the catalog and a last copy do not wait |
 | [Repair without loss](decisions/repair-without-loss.md) | Keep the log under a new checkpoint, verify before certifying, and wait when a majority is damaged |
 | [The restart gate](decisions/restart-gate.md) | A replica hears from all its peers before Ratis runs it |
 | [One round or several](decisions/rounds.md) | A coarse net and audits; one round cannot keep ε = 0.1 even on a square |
@@ -94,7 +96,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The bound in a solid volume](decisions/solid-volumes.md) | Rows on a rotated lattice, weights fitted to soft balls, and one proof |
 | [A standby for each planner](decisions/standby-planner.md) | It holds the latest draft in memory, and resumes on the lost planner's cut |
 | [Which summary](decisions/summaries.md) | A grid net, whose error is the same in any tree, over farthest-point and a pruned r-net |
-| [An acknowledgment rests on three disks](decisions/three-disks.md) | Designed and modelled, not built: every replica that is not fenced acknowledges, so a start needs one peer and one survivor can go on |
+| [An acknowledgment rests on three disks](decisions/three-disks.md) | Built for the catalog, and only designed for partitions: every replica that is not fenced acknowledges, so a start needs one peer and one survivor can go on |
 | [TLS](decisions/tls.md) | The JDK alone, a handshake with itself to test a node's files, and reloading without a restart |
 | [A tree against a flat merge](decisions/tree-against-flat-merge.md) | A fan-in of 16, because of the size of the request going down |
 | [Typed calls between nodes](decisions/typed-calls.md) | Calls carry their deadline; one failure detector and one replica selector |

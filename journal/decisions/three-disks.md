@@ -1,6 +1,6 @@
 # An acknowledgment rests on three disks
 
-> Designed and modelled, not built: every replica that is not fenced acknowledges, so a start needs one peer and one survivor can go on
+> Built for the catalog, and only designed for partitions: every replica that is not fenced acknowledges, so a start needs one peer and one survivor can go on
 
 **Problem.** A batch is acknowledged by two of three replicas, and any restarted disk may be old. So a start must hear from all three, unless a [fence](fencing.md) was set beforehand.
 After a power cut with one of seven machines gone, there was no plan until `admin lost --accept-risk`. The same followed a lost zone and then a restart in the catalog.

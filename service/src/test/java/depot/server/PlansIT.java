@@ -50,7 +50,8 @@ class PlansIT {
 
   @BeforeAll
   void start(@TempDir Path directory) throws IOException {
-    cluster = TestCluster.up(directory, 5, PARTITIONS, "--space", "geo", "--", "--repair-after", "3600");
+    cluster =
+        TestCluster.up(directory, 5, PARTITIONS, "--space", "geo", "--", "--repair-after", "3600");
     connection = cluster.connect();
   }
 

@@ -47,6 +47,11 @@ final class PlacementDriver {
   private final FlappingNodes flappingNodes;
   private final ZoneOutages zoneOutages;
   private long settledEpoch;
+  private final Duration repairDelay;
+
+  /// On starved machines members are dropped all the time, and moves would add to the load.
+  private long nextSubstitutionNanos;
+
   private Set<String> settledStuck = Set.of();
   private Set<String> settledAwaited = Set.of();
 
@@ -71,6 +76,8 @@ final class PlacementDriver {
     this.flappingNodes = new FlappingNodes(repairDelay, nanoClock);
     this.zoneOutages = new ZoneOutages(reports::silent, repairDelay, zoneRepairDelay, nanoClock);
     this.nanoClock = nanoClock;
+    this.repairDelay = repairDelay;
+    this.nextSubstitutionNanos = nanoClock.getAsLong();
   }
 
   void place() {
@@ -86,11 +93,7 @@ final class PlacementDriver {
       return;
     }
     Set<String> stuck = stuckNewcomers.nodes();
-    List<String> members = leading.get().members().stream().map(RaftMember::id).toList();
-    Optional<Step> substitution =
-        new CatalogSubstitution(map, members, reports::silent).next(stuck);
-    if (substitution.isPresent()) {
-      commit(map, List.of(substitution.get()));
+    if (substituteInCatalog(map, leading.get(), stuck)) {
       return;
     }
     Set<String> awaited = zoneOutages.awaitedNodes(map);
@@ -131,6 +134,21 @@ final class PlacementDriver {
       }
     }
     commit(map, steps);
+  }
+
+  /// Returns whether it has taken a step.
+  private boolean substituteInCatalog(CatalogMap map, ReplicaStatus leader, Set<String> stuck) {
+    boolean moving = map.assignment(GroupAssignment.CATALOG).orElseThrow().moving();
+    if (!moving && nanoClock.getAsLong() - nextSubstitutionNanos < 0) {
+      return false;
+    }
+    List<String> members = leader.members().stream().map(RaftMember::id).toList();
+    Optional<Step> step = new CatalogSubstitution(map, members, reports::silent).next(stuck);
+    if (step.isPresent()) {
+      nextSubstitutionNanos = nanoClock.getAsLong() + repairDelay.toNanos();
+      commit(map, List.of(step.get()));
+    }
+    return step.isPresent();
   }
 
   private void commit(CatalogMap map, List<Step> steps) {
