@@ -76,6 +76,8 @@ enum FileKind {
   /// An empty file that exists while a peer is fenced. The rounds with an old copy of a holder lose
   /// it.
   PROMISE_MARKER("GROUP/promised", ""),
+  /// An empty file, which a start takes over from its peers. Every emptied disk loses it.
+  SWITCH_MARKER("GROUP/UUID/three-disks", ""),
   /// Kept for an operator, and never read.
   SET_ASIDE("GROUP/(.*/)?replaced-.*|GROUP(\\.UUID)?\\.differs/.*|foreign/.*", ""),
   /// What is left of a replica that has moved to another node.
@@ -173,7 +175,8 @@ enum FileKind {
       case PLAN_BODY -> newest(disk, disk.root().resolve("plans"));
       case CACHED_MAP, NODE_LOCK, IDENTITY -> newest(disk, disk.root());
       case STARTS -> newest(disk, disk.root().resolve("groups"));
-      case DRAFT, BATCH_PART, REPAIR_MARKER, PROMISE_MARKER, SET_ASIDE, RETIRED -> Optional.empty();
+      case DRAFT, BATCH_PART, REPAIR_MARKER, PROMISE_MARKER, SWITCH_MARKER, SET_ASIDE, RETIRED ->
+          Optional.empty();
     };
   }
 
