@@ -119,15 +119,19 @@ public final class FaultsCommand implements Callable<Integer> {
     return started > 0 && (one || enough) ? List.of() : trialsOf(seed + started++);
   }
 
-  /// The mixed trial, and then the standalone schedule whose turn it is.
+  /// The mixed trial, and then the standalone and the unattended schedule whose turn it is.
   List<FaultTrial> trialsOf(long own) {
     if (rounds != null) {
       return List.of(trial(own, rounds));
     }
-    List<FaultSchedule> standalone = FaultSchedule.standalone();
     return List.of(
         trial(own, null),
-        trial(own, List.of(standalone.get(Math.floorMod(own, standalone.size())))));
+        inTurn(own, FaultSchedule.standalone()),
+        inTurn(own, FaultSchedule.unattended()));
+  }
+
+  private FaultTrial inTurn(long own, List<FaultSchedule> schedules) {
+    return trial(own, List.of(schedules.get(Math.floorMod(own, schedules.size()))));
   }
 
   /// Three nodes leave no spare for repair, four have a catalog of three, and five or more have a

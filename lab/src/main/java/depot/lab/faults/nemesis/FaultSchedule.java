@@ -87,7 +87,12 @@ public enum FaultSchedule {
   /// room for a move. A new schedule belongs here: one more among the [#faults] would change the
   /// mixed trial of every seed.
   public static List<FaultSchedule> standalone() {
-    return List.copyOf(EnumSet.complementOf(EnumSet.range(STORM, BACKUP_AND_RESTORE)));
+    return List.copyOf(EnumSet.range(STALLED_LINKS, STALE_MAP));
+  }
+
+  /// Likewise, the outages that must end with no operator while machines stay away.
+  public static List<FaultSchedule> unattended() {
+    return List.copyOf(EnumSet.complementOf(EnumSet.range(STORM, STALE_MAP)));
   }
 
   /// The operator's procedures, and the two faults for which the procedure is to start the nodes
