@@ -31,6 +31,7 @@ public enum QueryType {
   SPLIT_BOXES(20, FormatLevel.RELEASE_0_2, SplitBoxesQuery::decode),
   SHRINK_BOXES(21, FormatLevel.RELEASE_0_2, ShrinkBoxesQuery::decode),
   BAND(22, FormatLevel.RELEASE_0_2, BandQuery::decode),
+  MONTHS(23, FormatLevel.RELEASE_0_2, (_, space) -> new MonthsQuery(space)),
   DAYS(24, FormatLevel.RELEASE_0_2, DayFilter::decode);
 
   /// The types of [FilteredQuery], from the innermost to the outermost.

@@ -39,21 +39,27 @@ public final class BoxBoundSearch {
   private static final double REPORTED_EXCESS_PER_STEP = 0.05;
 
   /// The drops that are left out typically take about this share of k from the total weight.
-  private static final double FIRST_PRICE = 0.2;
+  private static final double LEFT_OUT_WEIGHT_PER_SITE = 0.2;
+
+  /// At the price of the dearest drops, those that must be covered would weigh over k.
+  private static final double NEEDED_WEIGHT_PER_SITE = 1.5;
 
   /// A row's box holds this many times the demand that its weight needs, so that it can grow.
   private static final double DEMAND_HEADROOM = 1.5;
 
   private static final int REFINEMENTS = 3;
-  private static final double PROGRESS_PER_REFINEMENT = 0.15;
+  private static final double PROGRESS_PER_REFINEMENT = 0.08;
 
   private static final int MIN_ROUNDS_PER_REFINEMENT = 4;
   private static final double MAX_PROGRESS_TO_REFINE = 0.7;
-  private static final double ROW_GROWTH_PER_REFINEMENT = 1.4;
+  private static final double ROW_GROWTH_PER_REFINEMENT = 1.5;
 
   /// A row loses its own reach from the bound, and about this share of its cell's, as it stands for
   /// all of that.
   private static final double CELL_REACH_SHARE = 0.3;
+
+  /// The loss of n parts falls with √n, so parts should go with this power of the loss.
+  private static final double PARTS_EXPONENT = 0.67;
 
   /// With fewer cells, none is forgotten, and sweeps can afford to be finer.
   private static final int FEW_CELLS = 2_000;
@@ -61,7 +67,7 @@ public final class BoxBoundSearch {
   private static final double LAST_RESOLUTION_FOR_FEW_CELLS = 4e-5;
 
   /// A refinement forgets a cell whose row is below this share of both its cap and the mean weight.
-  private static final double NEGLIGIBLE_SHARE = 0.1;
+  private static final double NEGLIGIBLE_SHARE = 0.3;
 
   /// The radius that k sites need falls with about this power of k.
   private static final double RADIUS_EXPONENT = 0.5;
@@ -75,6 +81,7 @@ public final class BoxBoundSearch {
   private final Allowance allowance;
   private final CellRefiner refiner;
   private final CellBalls cells;
+  private final int maxRows;
   private final Consumer<BoxWeights> found;
 
   /// @param problem where the number of sites is sought, its k is a guess at that
@@ -84,7 +91,9 @@ public final class BoxBoundSearch {
       Allowance allowance,
       CellRefiner refiner,
       CellBalls cells,
+      int maxRows,
       Consumer<BoxWeights> found) {
+    this.maxRows = maxRows;
     this.problem = problem;
     this.space = problem.space();
     this.allowance = allowance;
@@ -188,7 +197,10 @@ public final class BoxBoundSearch {
       ParallelLoop loop) {
     double radius = start;
     CellBalls parents = cells;
-    double price = FIRST_PRICE * problem.k() / allowance.stake();
+    double price =
+        problem.k()
+            * (LEFT_OUT_WEIGHT_PER_SITE / (allowance.uncovered() + 1)
+                + NEEDED_WEIGHT_PER_SITE / allowance.needed());
     double[] even = evenWeights(radius, price, loop);
     var programme =
         new BoxProgramme(
@@ -292,12 +304,8 @@ public final class BoxBoundSearch {
         new CellBalls(
             refiner.split(
                 kept,
-                cell ->
-                    old[before[cell]]
-                        * programme.coveredShare(before[cell])
-                        * (CELL_REACH_SHARE * parents.reach(before[cell])
-                            + programme.rows().reach(before[cell])),
-                (int) (ROW_GROWTH_PER_REFINEMENT * parents.size())));
+                cell -> splitPriority(before[cell], parents, programme),
+                Math.min(maxRows, (int) (ROW_GROWTH_PER_REFINEMENT * parents.size()))));
     var weights = new double[parts.size()];
     Arrays.setAll(
         weights,
@@ -307,6 +315,14 @@ public final class BoxBoundSearch {
         });
     programme.replaceRows(rowsFor(parts, weights, programme.price()), weights);
     return parts;
+  }
+
+  /// A row costs the bound about its weight times its reach, where the balls that touch it are
+  /// tight.
+  private static double splitPriority(int cell, CellBalls parents, BoxProgramme programme) {
+    double reach = CELL_REACH_SHARE * parents.reach(cell) + programme.rows().reach(cell);
+    return StrictMath.pow(
+        programme.weights()[cell] * programme.coveredShare(cell) * reach, PARTS_EXPONENT);
   }
 
   private boolean hasFewCells() {

@@ -58,6 +58,8 @@ public enum FaultSchedule {
   MACHINE_REPLACEMENT(Procedures::machineReplacement),
   DRAIN_AND_ACTIVATE(Procedures::drainAndActivate),
   BACKUP_AND_RESTORE(Procedures::backupAndRestore),
+  // It changes the traffic of later rounds, and so has a trial of its own, with storms.
+  DATES(RemovalSchedules::dates),
   // From here on, each has a cluster of its own.
   STALLED_LINKS(StalledLinkSchedules::recoverInTurn),
   NEWCOMER_DIES(StuckMoveSchedules::newcomerDies),
