@@ -119,8 +119,8 @@ public final class FaultsCommand implements Callable<Integer> {
     return started > 0 && (one || enough) ? List.of() : trialsOf(seed + started++);
   }
 
-  /// The mixed trial, and then the standalone schedule whose turn it is. After the last of those
-  /// come storms over dated drops.
+  /// The mixed trial, and then the standalone and the unattended schedule whose turn it is. After
+  /// the last standalone one come storms over dated drops.
   List<FaultTrial> trialsOf(long own) {
     if (rounds != null) {
       return List.of(trial(own, rounds));
@@ -133,6 +133,8 @@ public final class FaultsCommand implements Callable<Integer> {
       trials.add(
           trial(own, List.of(FaultSchedule.DATES, FaultSchedule.STORM, FaultSchedule.STORM)));
     }
+    List<FaultSchedule> unattended = FaultSchedule.unattended();
+    trials.add(trial(own, List.of(unattended.get(Math.floorMod(own, unattended.size())))));
     return trials;
   }
 
