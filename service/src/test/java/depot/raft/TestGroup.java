@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import depot.raft.replica.RatisReplication;
+import depot.raft.storage.RepairMarkers;
 import depot.raft.storage.ReplicaDirectory;
 import depot.store.DurableFiles;
 import java.io.IOException;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /// a [TcpRelay] in each direction.
 public final class TestGroup implements AutoCloseable {
   public static final String GROUP = "diary";
-  static final Duration TIMEOUT = Duration.ofSeconds(90);
+  public static final Duration TIMEOUT = Duration.ofSeconds(90);
 
   /// Long enough for several elections, had they been possible.
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(3);
@@ -49,6 +50,7 @@ public final class TestGroup implements AutoCloseable {
   private final Map<Thread, List<String>> byWriter = new ConcurrentHashMap<>();
   private final Optional<FenceRegistry> fences;
   private final AtomicInteger serial = new AtomicInteger();
+  private volatile boolean switchIsDue;
 
   public final class Node {
     final RaftMember peer;
@@ -83,6 +85,7 @@ public final class TestGroup implements AutoCloseable {
           assertThat(attempt).as("%s", portTaken).isLessThan(3);
         }
       }
+      replication().switchToThreeDisks(_ -> switchIsDue);
       for (Node other : nodes.values()) {
         replication().locate(new RaftMember(other.id(), link(this, other).address()));
       }
@@ -241,6 +244,15 @@ public final class TestGroup implements AutoCloseable {
       leader().replica().transferLeadership(node.id(), Duration.ofSeconds(2)).join();
       return leader().equals(node);
     });
+  }
+
+  /// Returns once every replica that runs knows of the switch.
+  void switchToThreeDisks() {
+    switchIsDue = true;
+    eventually(() ->
+        nodes().stream()
+            .filter(node -> node.phase().running())
+            .allMatch(node -> new RepairMarkers(node.replicaDir()).switched()));
   }
 
   public List<Node> followers() {

@@ -25,6 +25,7 @@ import org.apache.ratis.server.raftlog.RaftLogIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.ForwardingExecutorService;
 import org.apache.ratis.util.AwaitForSignal;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.JvmPauseMonitor;
 
 /// The private parts of Ratis that we touch.
@@ -157,6 +158,26 @@ public final class RatisInternals {
                 write(worker, "writeBuffer", ByteBuffer.allocateDirect(0));
               }
             }
+          }
+        });
+  }
+
+  /// As it closes a log, Ratis holds the log's lock and waits for the thread that evicts its cache,
+  /// which may be waiting for that lock. This ends the thread without the wait.
+  static void closeWithoutAwaitingEviction(RaftLog log) {
+    var eviction = (AwaitToRun) read(log, "cacheEviction");
+    write(
+        log,
+        "cacheEviction",
+        new AwaitToRun(eviction, () -> {}) {
+          @Override
+          public void signal() {
+            eviction.signal();
+          }
+
+          @Override
+          public void close() {
+            Thread.startVirtualThread(eviction::close);
           }
         });
   }
