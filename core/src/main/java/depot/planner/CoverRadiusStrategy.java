@@ -1,7 +1,5 @@
 package depot.planner;
 
-import depot.query.DropLookupQuery;
-import depot.plan.Siting;
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
 import depot.cut.Cut;
@@ -12,6 +10,8 @@ import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
+import depot.plan.Siting;
+import depot.query.DropLookupQuery;
 import depot.search.Solution;
 import depot.search.schedule.GrowingRuns;
 import depot.search.schedule.Scheduler;
@@ -175,7 +175,9 @@ final class CoverRadiusStrategy implements PlanStrategy {
 
   /// A search among drops knows only one drop of each cell, and would move such sites to those.
   private boolean standOnDrops(Points sites, Cut cut) {
-    return context.question().siting() instanceof Siting.AtDrops && sites.size() == k && cut.ask(new DropLookupQuery(sites)).cardinality() == k;
+    return context.question().siting() instanceof Siting.AtDrops
+        && sites.size() == k
+        && cut.ask(new DropLookupQuery(sites)).cardinality() == k;
   }
 
   private Points startingSites(Cut cut) {

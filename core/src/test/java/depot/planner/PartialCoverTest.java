@@ -156,7 +156,8 @@ class PartialCoverTest {
     var drops = new Points(PLANE, new SplittableRandom(4).doubles(60_000).toArray());
     Points sites = drops.select(0, 1, 2, 3, 4, 5, 6, 7);
 
-    Plan plan = solve(Question.of(8, 0).withSiting(Siting.AT_DROPS).withFrom(sites).withCover(0.9), drops);
+    Plan plan =
+        solve(Question.of(8, 0).withSiting(Siting.AT_DROPS).withFrom(sites).withCover(0.9), drops);
 
     assertThat(plan.sites()).isEqualTo(sites);
   }

@@ -10,6 +10,7 @@ import depot.plan.Question;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /// What the commands print of a plan under [PartialCover].
 final class CoverText {
@@ -52,9 +53,11 @@ final class CoverText {
     return lines;
   }
 
-  /// Counts those of any plan's drops that are within its radius.
-  static String within(Plan plan, long drops) {
-    return plan.details(PartialCover.Outcome.class).map(outcome -> PlanSummaryText.count(drops - outcome.beyond().drops(), "covered drop")).orElse(PlanSummaryText.count(drops, "drop"));
+  /// Which of any plan's drops are within its radius, in words that "of" can follow.
+  static String within(Plan plan) {
+    long beyond =
+        plan.details(PartialCover.Outcome.class).map(it -> it.beyond().drops()).orElse(0L);
+    return beyond == 0 ? "each" : String.format(Locale.ROOT, "except for %,d, each", beyond);
   }
 
   private static String amount(Plan plan, long drops, BigDecimal weight) {

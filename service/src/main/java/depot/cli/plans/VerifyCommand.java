@@ -131,7 +131,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     for (Plan one : plan.forEachK()) {
       terminal.result(
-          "Verified: each of %s is within %s of a site%s"
+          ("Verified: " + CoverText.within(one) + " of %s is within %s of a site%s")
               .formatted(
                   PlanSummaryText.count(verdict.drops(), "drop"),
                   PlanSummaryText.radius(one.space(), one.radius()),

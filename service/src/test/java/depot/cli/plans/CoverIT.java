@@ -34,7 +34,8 @@ class CoverIT {
           .contains("99% of the weight", "beyond it", "nearest to site")
           .doesNotContain("to the drop at");
       assertThat(PlanFiles.read(out).radius()).isLessThan(100_000);
-      assertThat(depot("verify", out, "--cover=0.99", url).exits(0).out()).containsPattern("each of 9\\d\\d covered drops");
+      assertThat(depot("verify", out, "--cover=0.99", url).exits(0).out())
+          .contains("Verified: except for ");
       depot("verify", out, "--cover=98%", url).exits(1);
       assertThat(cluster.send(cluster.nodes().getFirst(), "GET", "/v1/plans/latest", "").body())
           .contains("\"radius\"")
