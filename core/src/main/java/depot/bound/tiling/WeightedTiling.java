@@ -29,10 +29,17 @@ public record WeightedTiling(Tiling tiling, double[] weights) {
   }
 
   /// Takes over the weights that one thread has lowered, unless another has lowered them more.
-  public synchronized void lowerTo(Neighbours near) {
+  public void lowerTo(Neighbours near) {
     for (int i = 0; i < near.size; i++) {
-      weights[near.slots[i]] = Math.min(weights[near.slots[i]], near.weights[i]);
+      // Weights only fall, so an outdated value can only make this test pass.
+      if (near.weights[i] < weights[near.slots[i]]) {
+        lower(near.slots[i], near.weights[i]);
+      }
     }
+  }
+
+  private synchronized void lower(int slot, double weight) {
+    weights[slot] = Math.min(weights[slot], weight);
   }
 
   public int size() {

@@ -24,6 +24,10 @@ public final class CalibratedProof {
   private static final double FIRST_MARGIN_IN_3D = 0.025;
   private static final double FIRST_MARGIN_IN_4D = 0.06;
   private static final double MIN_MARGIN = 0.004;
+
+  /// A proof with a wider margin would gain too little over a packing, so it is late instead.
+  private static final double MAX_MARGIN = 0.14;
+
   private static final double MIN_MARGIN_STEP = 0.7;
   private static final double MAX_MARGIN_STEP = 2;
 
@@ -33,7 +37,7 @@ public final class CalibratedProof {
   private static final double LOSS_EXPONENT = 5;
 
   /// Beyond this loss, the surplus costs more radius than a smaller margin gains.
-  private static final double MAX_LOSS_SHARE = 0.015;
+  private static final double MAX_LOSS_SHARE = 0.025;
 
   /// The surplus for overloads that the samples missed, as a share of k.
   private static final double MIN_SURPLUS_SHARE = 0.003;
@@ -68,7 +72,7 @@ public final class CalibratedProof {
       double factor = (1 + MIN_SURPLUS_SHARE + lossShare) * k / total;
       radius /= StrictMath.pow(factor, 1.0 / axes);
       IncrementalProof.ProvedWeights proved =
-          new IncrementalProof(oracle, k, scheduler)
+          new IncrementalProof(oracle, k, scheduler, MAX_MARGIN)
               .makeFeasible(scaled(rows, 1 + MIN_SURPLUS_SHARE + lossShare), radius, margin);
       rows = proved.feasible().rows();
       total = rows.total();
@@ -115,7 +119,7 @@ public final class CalibratedProof {
               sample < SAMPLES / 2 ? 1 : 0.5);
       lossShare = sample == 0 ? sampledLoss : (lossShare + sampledLoss) / 2;
       lossShare = Math.min(2 * MAX_LOSS_SHARE, lossShare / StrictMath.pow(step, LOSS_EXPONENT));
-      margin = Math.max(MIN_MARGIN, margin * step);
+      margin = Math.clamp(margin * step, MIN_MARGIN, MAX_MARGIN);
     }
   }
 

@@ -16,7 +16,7 @@ import java.util.List;
 /// slightly smaller radius is far cheaper in both time and weight. So after each part the *margin*,
 /// by which the programme's balls are wider than the proved ones, grows to what the rest can
 /// afford.
-record IncrementalProof(BranchAndBoundOracle oracle, int k, Scheduler scheduler) {
+record IncrementalProof(BranchAndBoundOracle oracle, int k, Scheduler scheduler, double maxMargin) {
   private static final int PARTS = 16;
 
   /// The loss of a part is averaged over about this many.
@@ -30,6 +30,10 @@ record IncrementalProof(BranchAndBoundOracle oracle, int k, Scheduler scheduler)
 
   /// Weights that overload no closed ball of the programme's radius over 1 + `margin`.
   record ProvedWeights(FeasibleWeights feasible, double margin) {}
+
+  IncrementalProof(BranchAndBoundOracle oracle, int k, Scheduler scheduler) {
+    this(oracle, k, scheduler, Double.POSITIVE_INFINITY);
+  }
 
   /// The side of a box of centres that is treated as one ball.
   static double minSide(double radius, double margin) {
@@ -62,6 +66,7 @@ record IncrementalProof(BranchAndBoundOracle oracle, int k, Scheduler scheduler)
       double overrun = Math.max(schedule.timeRatio(), lossRatio);
       if (overrun > 1) {
         double growth = Math.min(MAX_MARGIN_GROWTH, StrictMath.pow(overrun, 1 / COST_EXPONENT));
+        growth = Math.min(growth, maxMargin / margin);
         double saving = StrictMath.pow(growth, COST_EXPONENT);
         margin *= growth;
         partLoss /= saving;

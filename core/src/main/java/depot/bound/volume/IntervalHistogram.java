@@ -1,7 +1,6 @@
 package depot.bound.volume;
 
 import depot.bound.tiling.WeightedTiling;
-import depot.spatial.Vec;
 import java.util.Arrays;
 import java.util.function.DoubleConsumer;
 
@@ -11,14 +10,16 @@ import java.util.function.DoubleConsumer;
 /// and again.
 final class IntervalHistogram {
   private static final int MAX_BINS = 256;
+  private static final long FULL_UNITS = (long) (1 / WeightedTiling.WEIGHT_UNIT);
 
-  private final double[] steps = new double[MAX_BINS + 1];
+  /// In a shorter tube, nearly every row touches an overloaded bin.
+  private static final float MIN_RADII_TO_DISMISS = 1.5f;
+
+  /// No tube is this many radii along its region.
+  private static final float FAR_AWAY = 1_000;
+
+  private final long[] steps = new long[MAX_BINS + 1];
   private final int[] overloadedBefore = new int[MAX_BINS + 1];
-
-  /// For each interval, its first bin and the one after its last.
-  private int[] starts = new int[0];
-
-  private int[] ends = new int[0];
   private double low;
   private double binLength;
   private int bins;
@@ -34,32 +35,27 @@ final class IntervalHistogram {
     return binLength;
   }
 
-  /// Takes an interval for each of the rows listed at `[from, to)`, around its position.
+  int bins() {
+    return bins;
+  }
+
+  /// Takes the spans of the topmost rows, which are listed at `[from, to)`.
   ///
-  /// @param squares of each interval's half length, by place in the list
-  void add(int[] listed, double[] squares, int from, int to, double[] positions, double[] weights) {
-    if (to - from > starts.length) {
-      starts = new int[2 * (to - from)];
-      ends = new int[starts.length];
-    }
+  /// @param units the weight at each of [TubeRows#places]
+  void add(TubeRows rows, int from, int to, int[] units) {
     Arrays.fill(steps, 0, bins + 1, 0);
-    double scale = 1 / binLength;
+    int[] places = rows.places;
     for (int i = 0; i < to - from; i++) {
-      int row = listed[from + i];
-      double middle = positions[row] - low;
-      double reach = Math.sqrt(squares[from + i]);
-      // A cast rounds towards zero, which is down for all that is not clamped.
-      int start = Math.max(0, Math.min(bins, (int) ((middle - reach) * scale)));
-      int end = Math.max(0, Math.min(bins, (int) ((middle + reach) * scale + 1)));
-      starts[i] = start;
-      ends[i] = end;
-      steps[start] += weights[row];
-      steps[end] -= weights[row];
+      int weight = units[places[from + i]];
+      steps[rows.firstBin(i)] += weight;
+      steps[rows.endBin(i)] -= weight;
     }
-    double total = 0;
+    long total = 0;
+    int overloaded = 0;
     for (int bin = 0; bin < bins; bin++) {
       total += steps[bin];
-      overloadedBefore[bin + 1] = overloadedBefore[bin] + Vec.below(1, total);
+      overloaded += (int) ((FULL_UNITS - total) >>> 63);
+      overloadedBefore[bin + 1] = overloaded;
     }
   }
 
@@ -83,37 +79,31 @@ final class IntervalHistogram {
     return low + end * binLength;
   }
 
-  /// Removes from the list the rows that touch no overloaded bin, and returns its new end.
-  int keepInOverloads(int[] listed, double[] squares, int from, int to) {
-    if (2 * overloadedBefore[bins] > bins) {
-      return to;
+  /// Moves the rows that touch no overloaded bin out of the reach of narrower tubes.
+  void dismissHarmless(TubeRows rows, int from, int to) {
+    if (2 * overloadedBefore[bins] * binLength > overloadsEnd() - overloadsStart()
+        || bins < MIN_RADII_TO_DISMISS * rows.binsPerRadius) {
+      return;
     }
-    int kept = 0;
     for (int i = 0; i < to - from; i++) {
-      int start = starts[i];
-      int end = ends[i];
-      listed[from + kept] = listed[from + i];
-      squares[from + kept] = squares[from + i];
-      starts[kept] = start;
-      ends[kept] = end;
-      kept += (overloadedBefore[start] - overloadedBefore[end]) >>> 31;
+      int touched = overloadedBefore[rows.endBin(i)] - overloadedBefore[rows.firstBin(i)];
+      rows.along[from + i] += FAR_AWAY * ((touched - 1) >>> 31);
     }
-    return from + kept;
   }
 
   /// Scales the rows of each overloaded bin in turn to a total of at most 1, and reports the
   /// middles of the bins that needed it.
-  void scaleDownOverloads(int[] listed, int from, int to, double[] weights, DoubleConsumer scaled) {
+  void scaleDownOverloads(TubeRows rows, int from, int to, int[] units, DoubleConsumer scaled) {
     for (int bin = 0; bin < bins; bin++) {
-      double total = 0;
+      long total = 0;
       for (int i = 0; i < to - from && overloadedBefore[bin] < overloadedBefore[bin + 1]; i++) {
-        total += starts[i] <= bin && bin < ends[i] ? weights[listed[from + i]] : 0;
+        total += rows.firstBin(i) <= bin && bin < rows.endBin(i) ? units[rows.places[from + i]] : 0;
       }
-      if (total > 1) {
+      if (total > FULL_UNITS) {
         for (int i = 0; i < to - from; i++) {
-          if (starts[i] <= bin && bin < ends[i]) {
-            weights[listed[from + i]] =
-                WeightedTiling.scaledDown(weights[listed[from + i]], 1 / total);
+          if (rows.firstBin(i) <= bin && bin < rows.endBin(i)) {
+            int place = rows.places[from + i];
+            units[place] = (int) (units[place] * FULL_UNITS / total);
           }
         }
         scaled.accept(low + (bin + 0.5) * binLength);

@@ -1,14 +1,10 @@
 package depot.bound.volume;
 
-import static depot.spatial.Vec.below;
-import static depot.spatial.Vec.square;
-
 import depot.bound.tiling.Neighbours;
 import depot.bound.tiling.WeightedTiling;
 import depot.search.schedule.ParallelLoop;
 import depot.spatial.BoundingBox;
 import depot.spatial.Vectors.VectorList;
-import java.util.Arrays;
 
 /// Branch and bound over *tubes* of centres: boxes that are long on one axis, along which an
 /// [IntervalHistogram] bounds every ball's weight in one pass. A search of small boxes would visit
@@ -38,11 +34,10 @@ final class TubeSearch {
   private final double[] centre = new double[4];
   private final double[] half = new double[4];
 
-  /// The stack: rows, each with the square of the radius less that of its distance to the
-  /// cross-section. Its root is how far from the row, along the tube, a ball can hold it.
-  private int[] listed = new int[0];
+  private final TubeRows stack = new TubeRows();
 
-  private double[] squaredHalfLengths = new double[0];
+  /// The weight of each neighbour, in weight units.
+  private int[] units = {};
 
   /// @param minSide a box with no longer side is treated as one ball
   TubeSearch(WeightedTiling rows, double radius, double minSide, ParallelLoop loop) {
@@ -64,19 +59,37 @@ final class TubeSearch {
       centre[axis] = box.side(axis) / 2;
       half[axis] = axis == along ? 0 : centre[axis];
     }
-    reserve(near.size);
-    int end = 0;
+    listNeighbours();
+    search(0, near.size, 0, Math.max(box.side(along), minSide));
     for (int row = 0; row < near.size; row++) {
-      listed[end] = row;
-      squaredHalfLengths[end] = square(radius);
-      for (int axis = 0; axis < axes; axis++) {
-        squaredHalfLengths[end] -=
-            axis == along ? 0 : squaredGap(near.column(axis)[row] - centre[axis], half[axis]);
-      }
-      end += below(0, squaredHalfLengths[end]);
+      near.weights[row] = units[row] * WeightedTiling.WEIGHT_UNIT;
     }
-    search(0, end, 0, Math.max(box.side(along), minSide));
     rows.lowerTo(near);
+  }
+
+  private void listNeighbours() {
+    stack.reserve(near.size);
+    if (units.length < near.size) {
+      units = new int[2 * near.size];
+    }
+    for (int row = 0; row < near.size; row++) {
+      stack.places[row] = row;
+      units[row] = (int) (near.weights[row] / WeightedTiling.WEIGHT_UNIT);
+    }
+    toRadii(near.column(along), stack.along);
+    for (int cross = 0; cross < TubeRows.CROSS_AXES; cross++) {
+      toRadii(near.column(axisOf(cross)), stack.across[cross]);
+    }
+  }
+
+  private void toRadii(double[] column, float[] into) {
+    for (int row = 0; row < near.size; row++) {
+      into[row] = (float) (column[row] / radius);
+    }
+  }
+
+  private int axisOf(int cross) {
+    return cross < along ? cross : cross + 1;
   }
 
   /// The centres of the boxes in which weights were lowered.
@@ -84,29 +97,31 @@ final class TubeSearch {
     return violatedBalls;
   }
 
-  /// Searches the stretch from `low` to `high` with the rows listed at `[from, to)`.
-  private void search(int from, int to, double low, double high) {
+  /// Searches the stretch from `low` to `high`. The rows of a tube around it are at `[outer,
+  /// from)`.
+  private void search(int outer, int from, double low, double high) {
     if (++tubes % TUBES_PER_ABORT_CHECK == 0) {
       loop.abortIfOver();
     }
-    loop.countWork(300 + 10L * (to - from));
     int axis = widestAxis();
     double width = Math.max(2 * half[axis], minSide);
     histogram.begin(low, high, width / BINS_PER_WIDTH);
-    histogram.add(listed, squaredHalfLengths, from, to, near.column(along), near.weights);
+    int to = narrow(outer, from, low);
+    loop.countWork(300 + 10L * (to - from));
+    histogram.add(stack, from, to, units);
     if (!histogram.isOverloaded()) {
       return;
     }
-    int end = histogram.keepInOverloads(listed, squaredHalfLengths, from, to);
+    histogram.dismissHarmless(stack, from, to);
     double start = histogram.overloadsStart();
     double stop = histogram.overloadsEnd();
     if (histogram.binLength() > width / 2) {
-      search(end, copy(from, end), start, (start + stop) / 2);
-      search(end, copy(from, end), (start + stop) / 2, stop);
+      search(from, to, start, (start + stop) / 2);
+      search(from, to, (start + stop) / 2, stop);
     } else if (width > minSide) {
-      searchHalves(from, end, axis, start, stop);
+      searchHalves(from, to, axis, start, stop);
     } else {
-      histogram.scaleDownOverloads(listed, from, end, near.weights, this::recordViolatedBall);
+      histogram.scaleDownOverloads(stack, from, to, units, this::recordViolatedBall);
     }
   }
 
@@ -116,46 +131,28 @@ final class TubeSearch {
     half[axis] = whole / 2;
     for (int side = -1; side <= 1; side += 2) {
       centre[axis] = middle + side * whole / 2;
-      search(to, narrow(from, to, axis, middle, whole), low, high);
+      search(from, to, low, high);
     }
     centre[axis] = middle;
     half[axis] = whole;
   }
 
-  /// Lists, above a tube's rows, those that reach its present half, and returns where they end.
-  private int narrow(int from, int to, int axis, double middle, double whole) {
-    reserve(2 * to - from);
-    double[] column = near.column(axis);
-    double newMiddle = centre[axis];
-    int end = to;
-    for (int at = from; at < to; at++) {
-      int row = listed[at];
-      double left =
-          squaredHalfLengths[at]
-              + squaredGap(column[row] - middle, whole)
-              - squaredGap(column[row] - newMiddle, whole / 2);
-      listed[end] = row;
-      squaredHalfLengths[end] = left;
-      end += below(0, left);
+  /// Lists, above an outer tube's rows, those that reach this one, and returns where they end.
+  private int narrow(int from, int to, double low) {
+    for (int cross = 0; cross < TubeRows.CROSS_AXES; cross++) {
+      stack.centre[cross] = (float) (centre[axisOf(cross)] / radius);
+      stack.half[cross] = (float) (half[axisOf(cross)] / radius);
     }
-    return end;
-  }
-
-  private int copy(int from, int to) {
-    reserve(2 * to - from);
-    System.arraycopy(listed, from, listed, to, to - from);
-    System.arraycopy(squaredHalfLengths, from, squaredHalfLengths, to, to - from);
-    return 2 * to - from;
+    stack.low = (float) (low / radius);
+    stack.binsPerRadius = (float) (radius / histogram.binLength());
+    stack.bins = histogram.bins();
+    stack.reserve(2 * to - from);
+    return TubeLoops.FASTEST.get().narrow(stack, from, to);
   }
 
   private void recordViolatedBall(double position) {
     centre[along] = position;
     violatedBalls.add(near.global(centre));
-  }
-
-  private static double squaredGap(double offset, double halfSide) {
-    double beyond = Math.abs(offset) - halfSide;
-    return beyond * (beyond + Math.abs(beyond)) * 0.5;
   }
 
   private int widestAxis() {
@@ -164,12 +161,5 @@ final class TubeSearch {
       widest = half[axis] > half[widest] ? axis : widest;
     }
     return widest;
-  }
-
-  private void reserve(int count) {
-    if (count >= listed.length) {
-      listed = Arrays.copyOf(listed, 2 * count + 1);
-      squaredHalfLengths = Arrays.copyOf(squaredHalfLengths, listed.length);
-    }
   }
 }

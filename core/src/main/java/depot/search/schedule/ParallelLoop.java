@@ -19,6 +19,9 @@ public final class ParallelLoop {
   /// More batches even out iterations of unequal cost, and fewer contend less.
   private static final int BATCHES_PER_THREAD = 64;
 
+  /// Reading the clock takes longer than an iteration of a loop over rows or drops.
+  private static final int MAX_CHECKS_PER_LOOP = 4_096;
+
   /// The work of a loop itself. It ensures that a [WorkClock] advances on the smallest inputs too.
   private static final int OPERATIONS_PER_LOOP = 2_000;
 
@@ -57,8 +60,8 @@ public final class ParallelLoop {
     scheduler.countWork(operations);
   }
 
-  /// Aborts a search of [Scheduler#runAbortably] if its time is over. Every iteration of a loop
-  /// does this first, so only a long one needs to call it.
+  /// Aborts a search of [Scheduler#runAbortably] if its time is over. A loop does this between its
+  /// iterations, so only a long one needs to call it.
   public void abortIfOver() {
     if (abort.getAsBoolean()) {
       throw new AbortedException();
@@ -75,6 +78,7 @@ public final class ParallelLoop {
   public <S> List<S> forEach(int count, Supplier<S> newState, ObjIntConsumer<S> task) {
     countWork(OPERATIONS_PER_LOOP);
     int batch = Math.max(1, count / (threads() * BATCHES_PER_THREAD));
+    int checkPeriod = 1 + count / MAX_CHECKS_PER_LOOP;
     var next = new AtomicInteger();
     var failure = new FirstFailure();
     var states = new ArrayList<S>();
@@ -86,7 +90,9 @@ public final class ParallelLoop {
           () -> {
             for (int from = next.getAndAdd(batch); from < count; from = next.getAndAdd(batch)) {
               for (int index = from; index < Math.min(count, from + batch); index++) {
-                abortIfOver();
+                if ((index - from) % checkPeriod == 0) {
+                  abortIfOver();
+                }
                 task.accept(state, index);
               }
             }

@@ -3,8 +3,8 @@ package depot.solver.anneal;
 import depot.search.IntList;
 import depot.solver.index.DropBucket;
 import depot.spatial.KdTree;
+import depot.spatial.Slack;
 import depot.spatial.Vec;
-import depot.spatial.Vectors;
 import java.util.Arrays;
 
 /// Drops of the working set that lie far from all sites, each with its four nearest sites. One of
@@ -12,16 +12,21 @@ import java.util.Arrays;
 final class BandDrops {
   static final int NEAREST_SITES = 4;
 
-  /// This many of the sites nearest to a bucket are tried first, to reject most drops cheaply.
-  private static final int PREFILTER_SITES = 8;
+  /// The sites around one bucket are listed this many times as far out as it needs, so that the
+  /// list serves the next few buckets too.
+  private static final double LIST_REACH_FACTOR = 1.45;
 
   private final int components;
-  private final IntList near = new IntList();
   private final IntList nearestSites = new IntList();
-  private final double[] squares = new double[NEAREST_SITES];
   private final int[] nearest = new int[NEAREST_SITES];
   private double[] drops = new double[1024];
-  private double[] nearSites = {};
+
+  /// The sites within `listReach` of `listCentre`, and those of them that matter to one bucket.
+  private final NearSiteList listed = new NearSiteList();
+
+  private final NearSiteList near = new NearSiteList();
+  private double[] listCentre = {};
+  private double listReach;
 
   BandDrops(int components) {
     this.components = components;
@@ -55,6 +60,7 @@ final class BandDrops {
 
   void clear() {
     nearestSites.clear();
+    listed.size = 0;
   }
 
   /// Takes every `stride`-th drop of a bucket, if it is beyond a chord from every site.
@@ -63,54 +69,33 @@ final class BandDrops {
     if (first >= bucket.size()) {
       return;
     }
-    double farthest = bucket.maxChordFrom(sites[tree.nearest(bucket.centre(), 0)]);
-    if (farthest <= threshold) {
-      return;
+    double drift =
+        listed.size == 0
+            ? Double.POSITIVE_INFINITY
+            : Math.sqrt(Vec.squaredChord(listCentre, bucket.centre()));
+    // No drop of the bucket is farther from its nearest site than this.
+    double farthest = Math.sqrt(listed.measure(bucket.centre(), 0, components)) + bucket.radius();
+    if (farthest > threshold && drift + farthest + bucket.radius() > listReach) {
+      farthest = bucket.maxChordFrom(sites[tree.nearest(bucket.centre(), 0)]);
+      listCentre = bucket.centre();
+      listReach = LIST_REACH_FACTOR * (farthest + bucket.radius());
+      listed.size = 0;
+      tree.within(listCentre, 0, listReach, site -> listed.add(site, sites[site]));
+      var _ = listed.measure(listCentre, 0, components);
     }
-    near.clear();
-    tree.within(bucket.centre(), 0, farthest + bucket.radius(), near::add);
-    near.sortBy(site -> Vec.squaredChord(sites[site], bucket.centre()));
-    if (nearSites.length < near.size() * components) {
-      nearSites = new double[2 * near.size() * components];
+    if (farthest > threshold) {
+      listed.copyWithin(Vec.square((farthest + bucket.radius()) * Slack.CHORD_SUM), near);
+      collect(bucket.vectors().values(), first, stride, threshold * threshold);
     }
-    for (int i = 0; i < near.size(); i++) {
-      System.arraycopy(sites[near.get(i)], 0, nearSites, i * components, components);
-    }
-    double[] values = bucket.vectors().values();
+  }
+
+  private void collect(double[] values, int first, int stride, double minSquare) {
     for (int at = first * components; at < values.length; at += stride * components) {
-      if (passesPrefilter(values, at, threshold * threshold)
-          && rankSites(values, at) > threshold * threshold) {
+      if (near.measure(values, at, components) > minSquare) {
+        near.findNearest(nearest);
         add(values, at);
       }
     }
-  }
-
-  private boolean passesPrefilter(double[] values, int at, double square) {
-    for (int i = 0; i < Math.min(near.size(), PREFILTER_SITES); i++) {
-      if (Vectors.squaredChord(values, at, nearSites, i * components, components) <= square) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /// Finds a drop's nearest sites, and returns its squared chord to the first.
-  private double rankSites(double[] values, int at) {
-    Arrays.fill(squares, Double.POSITIVE_INFINITY);
-    Arrays.fill(nearest, -1);
-    for (int i = 0; i < near.size(); i++) {
-      double square = Vectors.squaredChord(values, at, nearSites, i * components, components);
-      if (square < squares[NEAREST_SITES - 1]) {
-        int rank = NEAREST_SITES - 1;
-        for (; rank > 0 && square < squares[rank - 1]; rank--) {
-          squares[rank] = squares[rank - 1];
-          nearest[rank] = nearest[rank - 1];
-        }
-        squares[rank] = square;
-        nearest[rank] = near.get(i);
-      }
-    }
-    return squares[0];
   }
 
   private void add(double[] values, int at) {

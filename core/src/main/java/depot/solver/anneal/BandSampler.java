@@ -58,10 +58,13 @@ final class BandSampler {
         share -> {
           var own = new SplittableRandom(seed + share);
           byThread[share].clear();
-          for (int bucket = 0; bucket < index.bucketCount(); bucket++) {
-            if (bucket / BUCKETS_PER_BATCH % byThread.length == share) {
+          int step = BUCKETS_PER_BATCH * byThread.length;
+          for (int from = BUCKETS_PER_BATCH * share; from < index.bucketCount(); from += step) {
+            for (int at = from;
+                at < Math.min(index.bucketCount(), from + BUCKETS_PER_BATCH);
+                at++) {
               byThread[share].collect(
-                  index.bucket(bucket), own.nextInt(stride), stride, threshold, sites, tree);
+                  index.bucket(at), own.nextInt(stride), stride, threshold, sites, tree);
             }
           }
         });

@@ -2,6 +2,7 @@ package depot.solver.hull;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.search.VectorSwitch;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Timeout;
 class CellLoopsTest {
   @Test
   void theVectorLoopsGiveTheSameResultsAsThePlainOnes() {
+    assertThat(VectorSwitch.isAvailable()).isTrue();
     for (long seed = 0; seed < 200; seed++) {
       assertThat(new CellRehearsal(seed).applyAsLong(VectorCellLoops.create()))
           .as("seed %d", seed)
