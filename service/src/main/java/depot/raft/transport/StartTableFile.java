@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.UUID;
@@ -51,6 +52,8 @@ public final class StartTableFile implements AutoCloseable {
 
   /// The write that has not begun, and so will include every change until now.
   private Optional<CompletableFuture<?>> queued = Optional.empty();
+
+  private volatile Map<String, ProcessStart> synced = Map.of();
 
   /// Only the writer uses it.
   private boolean failing;
@@ -99,6 +102,18 @@ public final class StartTableFile implements AutoCloseable {
     return HexFormat.of().formatHex(CheckpointManifest.digestOf(json));
   }
 
+  /// Waits briefly until every start that is known now is on the disk, and returns whether it is.
+  public boolean awaitSynced() {
+    Map<String, ProcessStart> known = table.all();
+    table.saved().join();
+    Map<String, ProcessStart> onDisk = synced;
+    return known.entrySet().stream()
+        .allMatch(start -> {
+          ProcessStart saved = onDisk.get(start.getKey());
+          return saved != null && saved.number() >= start.getValue().number();
+        });
+  }
+
   private synchronized CompletableFuture<?> saveSoon() {
     if (queued.isEmpty()) {
       try {
@@ -127,6 +142,7 @@ public final class StartTableFile implements AutoCloseable {
       var saved = new Saved(starts, digest(starts), place());
       DurableFiles.replace(file, ReplicationJson.encode(saved));
       DurableFiles.sync(directory);
+      synced = starts;
       failing = false;
     } catch (IOException | RuntimeException e) {
       if (!failing) {

@@ -67,7 +67,8 @@ public enum FaultSchedule {
   HIGHER_TERM_NEWCOMER(StuckMoveSchedules::higherTermNewcomer),
   REPLACED_REPLICA_WITH_HIGHER_TERM(StuckMoveSchedules::replacedReplicaWithHigherTerm),
   UNREACHABLE_NEWCOMER(StuckMoveSchedules::unreachableNewcomer),
-  STALE_MAP(StuckMoveSchedules::staleMap);
+  STALE_MAP(StuckMoveSchedules::staleMap),
+  ZONE_THEN_RESTART(ZoneSchedules::lostThenRestart);
 
   interface Script {
     void play(FaultContext context) throws IOException, InterruptedException;
@@ -88,7 +89,12 @@ public enum FaultSchedule {
   /// room for a move. A new schedule belongs here: one more among the [#faults] would change the
   /// mixed trial of every seed.
   public static List<FaultSchedule> standalone() {
-    return List.copyOf(EnumSet.complementOf(EnumSet.range(STORM, DATES)));
+    return List.copyOf(EnumSet.range(STALLED_LINKS, STALE_MAP));
+  }
+
+  /// Likewise, the outages that must end with no operator while machines stay away.
+  public static List<FaultSchedule> unattended() {
+    return List.copyOf(EnumSet.complementOf(EnumSet.range(STORM, STALE_MAP)));
   }
 
   /// The operator's procedures, and the two faults for which the procedure is to start the nodes
@@ -107,11 +113,14 @@ public enum FaultSchedule {
 
   /// Whether its cluster must have three zones. The trial's other rounds then have them too.
   public boolean needsZones() {
-    return this == ZONE_LOST || this == ZONE_CUT_OFF;
+    return this == ZONE_LOST || this == ZONE_CUT_OFF || this == ZONE_THEN_RESTART;
   }
 
   /// With fewer nodes it still runs, but misses what it is for.
   public int minNodes() {
+    if (this == ZONE_THEN_RESTART) {
+      return ZoneSchedules.TWO_MACHINES_IN_EACH;
+    }
     if (EnumSet.range(NEWCOMER_DIES, STALE_MAP).contains(this)) {
       return StuckMoveSchedules.MIN_MACHINES;
     }
