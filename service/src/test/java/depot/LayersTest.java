@@ -74,6 +74,7 @@ class LayersTest {
           "planner",
           "cut",
           "query",
+          "roadsearch",
           "solver",
           "bound",
           "search",
@@ -141,6 +142,7 @@ class LayersTest {
             "query",
             "plan",
             "roads",
+"roadsearch",
             "solver",
             "bound",
             "search",
@@ -165,7 +167,7 @@ class LayersTest {
   void onlyTheSchedulerReadsTheClockOrStartsThreads() {
     noClasses()
         .that()
-        .resideInAnyPackage(layers(List.of("solver", "bound", "search.workingset")))
+        .resideInAnyPackage(layers(List.of("roadsearch", "solver", "bound", "search.workingset")))
         .should()
         .dependOnClassesThat(
             belongToAnyOf(
@@ -180,7 +182,7 @@ class LayersTest {
         .check(SHIPPED);
     noClasses()
         .that()
-        .resideInAnyPackage(layers(List.of("solver", "bound", "search")))
+        .resideInAnyPackage(layers(List.of("roadsearch", "solver", "bound", "search")))
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()
@@ -215,7 +217,7 @@ class LayersTest {
   void theSearchesComputeTheSameOnEveryMachine() {
     noClasses()
         .that()
-        .resideInAnyPackage(layers(List.of("solver", "bound", "search", "planner", "cut", "roads")))
+        .resideInAnyPackage(layers(List.of("solver", "bound", "search", "planner", "cut", "roads", "roadsearch")))
         .should()
         .callMethodWhere(
             target(owner(equivalentTo(Math.class)))
@@ -295,6 +297,7 @@ class LayersTest {
                 Drops.class,
                 Weights.class,
                 Points.class,
+RoadGraph.class, RoadMap.class,
                 ServiceRules.class,
                 Goal.class,
                 Space.class)

@@ -122,7 +122,7 @@ record PlanDocument(
           entry.drops(),
           onlyIf(entry.digest() != 0, HexFormat.of().toHexDigits(entry.digest())),
           onlyIf(
-              plan.question().scope().filters(),
+              leavesDropsOut(plan.question()),
               plan.leftOut().getOrDefault(entry.partition(), 0L)));
     }
 
@@ -207,7 +207,7 @@ record PlanDocument(
         Optional.of(plan.statistics() != null),
         plan.coverage().drops(),
         plan.weight(),
-        onlyIf(scope.filters(), plan.dropsLeftOut()),
+        onlyIf(leavesDropsOut(asked), plan.dropsLeftOut()),
         plan.rejectedRows().stream().boxed().findAny(),
         plan.radius(),
         onlyIf(asked.kind() == Question.Kind.PLAN, plan.lowerBound()),
@@ -482,7 +482,7 @@ record PlanDocument(
     if (!asked.scope().hasAllPartitions()) {
       requireEqual("only", required("only", only), asked.scope().only(), "the question's ");
     }
-    if (leftOut.isPresent() || asked.scope().filters()) {
+    if (leftOut.isPresent() || leavesDropsOut(asked)) {
       long stated = required("leftOut", leftOut);
       requireEqual("leftOut", stated, plan.dropsLeftOut(), "the partitions' total of ");
     }
@@ -492,6 +492,10 @@ record PlanDocument(
             "sites[%s].fixed does not agree with the question".formatted(site));
       }
     }
+  }
+
+  private static boolean leavesDropsOut(Question asked) {
+    return asked.scope().filters() || asked.rules().mayLeaveDropsOut();
   }
 
   private static double[] point(Space space, List<Double> at, Supplier<String> path) {

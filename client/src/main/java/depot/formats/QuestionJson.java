@@ -97,6 +97,7 @@ public final class QuestionJson {
   public static Question read(byte[] json, Space space, GeoJsonPolygons.Validator validator) {
     var body = new StreamingQuestionParser(json);
     JsonValue rest = body.rest();
+    new ByRoadFormat().refuseOnCluster(rest);
     if (rest.has("space") && Space.named(rest.get("space").text()) != space) {
       throw new IllegalArgumentException(
           "the question's points are of space %s, but the drops are of space %s"

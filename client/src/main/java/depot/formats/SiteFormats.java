@@ -1,5 +1,7 @@
 package depot.formats;
 
+import java.util.Collections;
+import depot.plan.ByRoad;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
@@ -44,6 +46,9 @@ public final class SiteFormats {
           "townDistance",
           "unit");
 
+  /// Only a plan by road has these. `radius` is then in seconds, and `unit` is that of `townDistance`.
+  private static final List<String> ROAD_COLUMNS = List.of("minutes", "roads");
+
   private SiteFormats() {}
 
   /// `sites.csv`, which can itself be read as drops.
@@ -62,13 +67,18 @@ public final class SiteFormats {
         && Double.isNaN(CsvRowParser.parseDecimal(text.toCharArray(), 0, text.length()));
   }
 
-  private static List<String> ownColumns(boolean weighted) {
-    return OWN_COLUMNS.stream().filter(name -> weighted || !name.equals(WEIGHT)).toList();
+  private static List<String> ownColumns(Plan plan) {
+    return ownColumns(plan.weight().isPresent(), plan.details(ByRoad.MapUse.class).isPresent());
+  }
+
+  private static List<String> ownColumns(boolean weighted, boolean byRoad) {
+    return Stream.concat(OWN_COLUMNS.stream(), byRoad ? ROAD_COLUMNS.stream() : Stream.empty())
+        .filter(name -> weighted || !name.equals(WEIGHT)).toList();
   }
 
   private static byte[] csv(Plan plan, UnaryOperator<String> escape) {
     List<ObjectNode> rows = properties(plan);
-    var names = new LinkedHashSet<>(ownColumns(plan.weight().isPresent()));
+    var names = new LinkedHashSet<>(ownColumns(plan));
     names.removeIf(name -> rows.stream().noneMatch(row -> row.has(name)));
     rows.forEach(row -> names.addAll(row.propertyNames()));
     var bytes = new ByteArrayOutputStream();
@@ -100,7 +110,7 @@ public final class SiteFormats {
             .toList();
     var given = new HashSet<String>();
     entries.forEach(entry -> given.addAll(entry.columns().orElse(Map.of()).keySet()));
-    List<String> own = ownColumns(plan.weight().isPresent());
+    List<String> own = ownColumns(plan);
     var rows = new ArrayList<ObjectNode>();
     for (PlanDocument.SiteEntry entry : entries) {
       ObjectNode row = JsonValue.JSON.valueToTree(entry);
@@ -108,6 +118,8 @@ public final class SiteFormats {
       if (plan.space() == Space.GEO) {
         row.put("unit", "m");
       }
+      plan.details(ByRoad.MapUse.class)
+          .ifPresent(map -> row.put("minutes", minutesUp(entry.radius().orElse(0.0))).put("roads", map.credit()));
       entry
           .columns()
           .orElse(Map.of())
@@ -115,6 +127,11 @@ public final class SiteFormats {
       rows.add(row);
     }
     return rows;
+  }
+
+  /// To a hundredth.
+  private static double minutesUp(double seconds) {
+    return Math.ceil(Math.rint(1000 * seconds) / 600) / 100;
   }
 
   private static String freeName(String name, Space space, List<String> own, Set<String> given) {
@@ -133,10 +150,11 @@ public final class SiteFormats {
   public static List<String> computedColumns(Set<String> header) {
     // A user's columns come after the plan's own.
     List<String> names = List.copyOf(header);
+    boolean byRoad = Collections.indexOfSubList(names, ROAD_COLUMNS) == names.indexOf("unit") + 1;
     boolean weighted =
-        names.contains(WEIGHT) && names.indexOf(WEIGHT) < names.indexOf("nearestDrop");
+        names.contains(WEIGHT) && names.indexOf(WEIGHT) < names.indexOf(byRoad ? "unit" : "nearestDrop");
     return header.containsAll(List.of("drops", "radius", "id"))
-        ? ownColumns(weighted).stream()
+        ? ownColumns(weighted, byRoad).stream()
             .filter(name -> !name.equals("id") && !name.equals("name"))
             .toList()
         : List.of();

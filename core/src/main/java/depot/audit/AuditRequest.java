@@ -71,8 +71,11 @@ public final class AuditRequest {
   ///
   /// @param drops how many there are in all
   public static AuditRequest counting(Points sites, long drops) {
-    long stride = Long.highestOneBit(Math.clamp(drops / MIN_SAMPLE_SIZE, 1, MAX_STRIDE));
-    return new AuditRequest(sites, NO_THRESHOLD, stride);
+    return new AuditRequest(sites, NO_THRESHOLD, sampleStrideFor(drops));
+  }
+
+  public static long sampleStrideFor(long drops) {
+    return Long.highestOneBit(Math.clamp(drops / MIN_SAMPLE_SIZE, 1, MAX_STRIDE));
   }
 
   public long sampleStride() {

@@ -244,9 +244,15 @@ public record Plan(
     return layout.sites();
   }
 
-  /// The distance from the farthest drop to its nearest site, rounded up.
+  /// The distance from the farthest drop to its nearest site, rounded up. [ByRoad], it is in
+  /// seconds.
   public double radius() {
     return layout.radius();
+  }
+
+  /// The radius, for comparing with a straight line. It differs only [by road][ByRoad].
+  public double straightRadius() {
+    return question.rules().straightLength(radius());
   }
 
   /// Null for a one-round plan, whose radius is only an upper bound.

@@ -21,6 +21,14 @@ public record RoadMap(
         hierarchy.nodes().length != graph.vertices(), "the hierarchy is of another graph");
   }
 
+  /// The hierarchy whose forward side leads from a site to a drop.
+  ///
+  /// @hidden
+  @SuppressWarnings("InvalidBlockTag")
+  public Hierarchy hierarchy(ByRoad.Direction direction) {
+    return direction == ByRoad.Direction.FROM ? hierarchy : hierarchy.reversed();
+  }
+
   @Override
   public String toString() {
     return "RoadMap[%s, %s vertices]".formatted(hash, graph.vertices());

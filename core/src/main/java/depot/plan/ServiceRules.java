@@ -49,6 +49,16 @@ public record ServiceRules(List<ServiceRule> all) {
     return all.stream().filter(type::isInstance).map(type::cast).findAny();
   }
 
+  /// The length of a straight line that is comparable with a radius under these rules.
+  public double straightLength(double radius) {
+    return find(ByRoad.class).isPresent() ? ByRoad.STRAIGHT_METRES_PER_SECOND * radius : radius;
+  }
+
+  /// Whether they leave some drops of the scope out, which a plan then counts as it does the others.
+  public boolean mayLeaveDropsOut() {
+    return find(ByRoad.class).filter(ByRoad::skipsOffMap).isPresent();
+  }
+
   int formatLevel() {
     return all.stream().mapToInt(ServiceRule::formatLevel).max().orElseThrow();
   }

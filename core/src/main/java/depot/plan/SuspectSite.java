@@ -35,7 +35,7 @@ public record SuspectSite(int site, long drops, double isolation) {
           return new SuspectSite(
               site, statistics.drops()[site], sites.distance(site, sites, neighbour));
         })
-        .filter(suspect -> suspect.isolation() > 2 * plan.radius())
+        .filter(suspect -> suspect.isolation() > 2 * plan.straightRadius())
         .sorted(Comparator.comparingDouble(SuspectSite::isolation).reversed())
         .toList();
   }

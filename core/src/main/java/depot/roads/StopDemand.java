@@ -1,5 +1,6 @@
 package depot.roads;
 
+import java.util.stream.LongStream;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ import java.util.TreeMap;
 /// @param legMillis the time of their longest leg
 /// @param farthest a drop with that leg: the least by latitude, longitude and partition
 /// @param partitions the partition of that drop
+/// @param sample the stop and then the leg of some random drops, as [MinHeap#entry] packs them, ascending
 /// @param offMap by partition, the drops that snap to no stop
 public record StopDemand(
     int[] stops,
@@ -25,6 +27,7 @@ public record StopDemand(
     int[] legMillis,
     Points farthest,
     int[] partitions,
+    long[] sample,
     SortedMap<Integer, OffMap> offMap) {
   /// How many drops are off the map, and the least of them by latitude and longitude.
   public record OffMap(long drops, double latitude, double longitude) {
@@ -35,8 +38,8 @@ public record StopDemand(
     }
   }
 
-  /// With room for some clients, which the caller fills in.
-  public static StopDemand ofSize(int size) {
+  /// With room for some clients and sampled drops, which the caller fills in.
+  public static StopDemand ofSize(int size, int sampled) {
     return new StopDemand(
         new int[size],
         new long[size],
@@ -44,11 +47,26 @@ public record StopDemand(
         new int[size],
         new Points(Space.GEO, new double[2 * size]),
         new int[size],
+        new long[sampled],
         new TreeMap<>());
   }
 
   public int size() {
     return stops.length;
+  }
+
+  public long dropsOffMap() {
+    return offMap.values().stream().mapToLong(OffMap::drops).sum();
+  }
+
+  /// The times of the sampled drops, ascending.
+  ///
+  /// @param driveMillis for each client, without a leg
+  public double[] sampledSeconds(int[] driveMillis) {
+    return Arrays.stream(sample)
+        .mapToDouble(drop -> (driveMillis[Arrays.binarySearch(stops, MinHeap.key(drop))] + MinHeap.item(drop)) / 1000.0)
+        .sorted()
+        .toArray();
   }
 
   public StopDemand merge(StopDemand other) {
@@ -61,7 +79,10 @@ public record StopDemand(
       own += stopAt(own) == stop ? 1 : 0;
       theirs += other.stopAt(theirs) == stop ? 1 : 0;
     }
-    StopDemand merged = ofSize(distinct);
+    StopDemand merged = ofSize(distinct, sample.length + other.sample.length);
+    System.arraycopy(sample, 0, merged.sample, 0, sample.length);
+    System.arraycopy(other.sample, 0, merged.sample, sample.length, other.sample.length);
+    Arrays.sort(merged.sample);
     for (int client = 0, own = 0, theirs = 0; client < distinct; client++) {
       int stop = Math.min(stopAt(own), other.stopAt(theirs));
       if (stopAt(own) == stop) {
@@ -106,8 +127,9 @@ public record StopDemand(
   public static final class Builder {
     private final StopIndex.Snapper snapper;
     private final IntMap entries = new IntMap();
-    private final StopDemand place = ofSize(1);
-    private StopDemand unsorted = ofSize(16);
+    private final StopDemand place = ofSize(1, 0);
+    private final LongStream.Builder sample = LongStream.builder();
+    private StopDemand unsorted = ofSize(16, 0);
 
     public Builder(StopIndex index, int partition) {
       snapper = index.new Snapper();
@@ -117,12 +139,12 @@ public record StopDemand(
     /// Adds the drops at one place, which weigh this many thousandths together.
     public void add(double[] coordinates, int offset, long drops, long weight) {
       int stop = snapper.snap(coordinates, offset);
+      place.stops[0] = stop;
       if (stop == StopIndex.OFF_MAP) {
         var lost = new OffMap(drops, coordinates[offset], coordinates[offset + 1]);
         place.offMap.merge(place.partitions[0], lost, OffMap::plus);
         return;
       }
-      place.stops[0] = stop;
       place.drops[0] = drops;
       place.weights[0] = weight;
       place.legMillis[0] = snapper.legMillis();
@@ -130,7 +152,7 @@ public record StopDemand(
       int entry = entries.entry(stop, 0);
       if (entry == unsorted.size()) {
         StopDemand full = unsorted;
-        unsorted = ofSize(2 * entry);
+        unsorted = ofSize(2 * entry, 0);
         for (int i = 0; i < entry; i++) {
           unsorted.add(i, full, i);
         }
@@ -138,9 +160,18 @@ public record StopDemand(
       unsorted.add(entry, place, 0);
     }
 
+    /// Samples a drop of the place that was added last, if that is on the map.
+    public void sampleLast() {
+      if (place.stops[0] != StopIndex.OFF_MAP) {
+        sample.add(MinHeap.entry(place.stops[0], place.legMillis[0]));
+      }
+    }
+
     public StopDemand build() {
       int[] stops = Arrays.stream(unsorted.stops, 0, entries.size()).sorted().toArray();
-      StopDemand sorted = ofSize(stops.length);
+      long[] sampled = sample.build().sorted().toArray();
+      StopDemand sorted = ofSize(stops.length, sampled.length);
+      System.arraycopy(sampled, 0, sorted.sample, 0, sampled.length);
       for (int client = 0; client < stops.length; client++) {
         sorted.add(client, unsorted, entries.find(stops[client]));
       }

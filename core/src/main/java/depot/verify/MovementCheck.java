@@ -29,7 +29,7 @@ record MovementCheck(Plan plan) {
 
   private void checkAgainst(Points start, VerificationErrors errors) {
     double[] moves = distancesFrom(start);
-    double threshold = plan.radius() / 10;
+    double threshold = plan.straightRadius() / 10;
     long surely = Arrays.stream(moves).filter(move -> exceeds(move, threshold)).count();
     long perhaps =
         Arrays.stream(moves).filter(move -> move > 0 && !exceeds(threshold, move)).count();
@@ -63,7 +63,7 @@ record MovementCheck(Plan plan) {
 
   private void checkConsistency(Plan.Movement stated, VerificationErrors errors) {
     checkLimit(stated.moved(), errors);
-    double threshold = plan.radius() / 10;
+    double threshold = plan.straightRadius() / 10;
     double farthest = stated.farthestDistance();
     errors.require(
         plan.question().startsWarm()

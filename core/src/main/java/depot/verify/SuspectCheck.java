@@ -26,7 +26,7 @@ record SuspectCheck(Plan plan, List<SuspectSite> stated) {
     }
     for (SuspectSite found : lowDemandSites()) {
       SuspectSite listed = unmatched.remove(found.site());
-      double minIsolation = 2 * plan.radius();
+      double minIsolation = 2 * plan.straightRadius();
       if (listed == null) {
         errors.require(
             found.isolation() <= minIsolation * (1 + ISOLATION_TOLERANCE),

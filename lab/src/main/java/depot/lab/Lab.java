@@ -1,5 +1,7 @@
 package depot.lab;
 
+import depot.lab.roads.PmedBenchmark;
+import depot.lab.roads.RoadsBenchmark;
 import depot.lab.benchmark.ConcurrentPlansBenchmark;
 import depot.lab.benchmark.FactorBenchmark;
 import depot.lab.benchmark.FailoverBenchmark;
@@ -51,6 +53,8 @@ import picocli.CommandLine.Command;
       TerrainBenchmark.class,
       TsplibBenchmark.class,
       BoundCurve.class,
+      RoadsBenchmark.class,
+      PmedBenchmark.class,
       FilesBench.class,
       CertificateBench.class,
       MainBenchmark.class,

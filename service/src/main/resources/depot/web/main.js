@@ -31,7 +31,7 @@ function show(plan, other) {
   shown = plan;
   describePlan(plan, isServed ? downloadsOf(plan) : {'plan.json': () => new Blob([JSON.stringify(plan)])}, (at) => chart?.goTo(at));
   const givenAndNew = [...Map.groupBy(plan.sites, (site) => isGiven(plan, site)).values()];
-  chart?.frame(space, givenAndNew.map((sites) => sites.map((site) => site.at)), plan.radius, carried.basemap);
+  chart?.frame(space, givenAndNew.map((sites) => sites.map((site) => site.at)), straightRadius(plan), carried.basemap);
   chart?.show(plan);
   compareWith(other);
   showSites();

@@ -39,7 +39,7 @@ function listSites(plan, {search, sort}, {onSort, onChoose}, rows = ROWS_AT_ONCE
     return link(`${heading}${sign > 0 ? '↑' : '↓'}`, () => onSort(sign > 0 ? `-${key}` : key));
   });
   fillTable('site-table', headings, sites.slice(0, rows).map((site) => Object.entries(SITE_COLUMNS).map(([key, [, value, format]]) => {
-    const text = optional(value(site), (it) => format(it, plan.space));
+    const text = optional(value(site), (it) => format(it, measureOf(plan)));
     return key === 'place' ? link(isGiven(plan, site) ? `○ ${text}` : text, () => onChoose(site)) : text;
   })));
   $('site-count').textContent = `${count(Math.min(rows, sites.length))} of ${counted(sites.length, 'site')}`;

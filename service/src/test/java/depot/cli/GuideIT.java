@@ -27,18 +27,28 @@ class GuideIT {
     try (var cluster = TestCluster.up(directory.resolve("cluster"), 3, 2)) {
       var shell = new Shell(directory, Map.of("URL", cluster.url().toString()));
 
-      shell.run(example("sh"));
+      shell.run(example("cluster.md", "From curl and Python", "sh"));
       assertThat(Files.readAllLines(directory.resolve("sites.csv"))).hasSize(1 + 2);
 
-      Files.writeString(directory.resolve("example.py"), example("python"));
+      Files.writeString(directory.resolve("example.py"), example("cluster.md", "From curl and Python", "python"));
       assertThat(shell.run("python3 -I -S example.py")).contains("3 sites reach 7 drops within");
     }
   }
 
-  private static String example(String language) throws IOException {
-    String guide = Files.readString(Shell.ROOT.resolve("docs/guide/cluster.md"));
+  @Test
+  void theExampleByRoadPlansAndVerifies() throws IOException, InterruptedException {
+    var shell = new Shell(directory, Map.of());
+    String launcher = "depot() { \"$JAVA_HOME/bin/java\" -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges -jar \"$ROOT/service/target/depot.jar\" \"$@\"; }";
+
+    String output = shell.run(launcher + "\nln -s \"$ROOT/docs\" docs\n" + example("roads.md", "A first plan", "sh"));
+
+    assertThat(output).contains("4 given sites", "Verified: each of 2,000 drops", " min ", "Assigned 2,000 rows");
+  }
+
+  private static String example(String page, String heading, String language) throws IOException {
+    String guide = Files.readString(Shell.ROOT.resolve("docs/guide/" + page));
     var block =
-        Pattern.compile("## From curl and Python\n.*?```" + language + "\n(.*?)```", Pattern.DOTALL)
+        Pattern.compile("## " + heading + "\n.*?```" + language + "\n(.*?)```", Pattern.DOTALL)
             .matcher(guide);
     assertThat(block.find()).as("the guide has an example in %s", language).isTrue();
     return block.group(1);

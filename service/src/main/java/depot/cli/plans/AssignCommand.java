@@ -1,5 +1,6 @@
 package depot.cli.plans;
 
+import depot.plan.ByRoad;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
@@ -49,7 +50,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "assign",
     description = {
-      "Writes the rows of some files, each with the id of its nearest site and the distance to it (in metres for geo).",
+      "Writes the rows of some files, each with the id of its nearest site and the distance to it (in metres for geo, and in seconds by road).",
       "If the given depots have codes of their own, such as DEP-7, the site's is in the column siteCode.",
       "A row that the plan's question leaves out has neither, and says so in the column leftOut."
     },
@@ -75,6 +76,7 @@ public final class AssignCommand implements Callable<Integer> {
       description = "The CSV file to write.")
   private Path out;
 
+  @Mixin private RoadOptions roads;
   @Mixin private FileOptions reading;
 
   @Mixin private ThreadsOption threads;
@@ -82,7 +84,8 @@ public final class AssignCommand implements Callable<Integer> {
   /// The files are read twice: a bad one then writes nothing, and the header has all their columns.
   @Override
   public Integer call() throws IOException {
-    Plan plan = PlanFiles.read(directory);
+    Plan plan = roads.attachTo(PlanFiles.read(directory));
+    SiteFinder finder = SiteFinder.of(plan, threads.here());
     try (Terminal terminal = Terminal.of(spec);
         var spool = new PipeSpool()) {
       reading.restoreColumns(paths, directory, terminal);
@@ -90,7 +93,7 @@ public final class AssignCommand implements Callable<Integer> {
       DraftFile draft = InputPaths.draftOfOutput(spec, out);
       DropFiles files = reading.withColumnsOfPlan(given, directory, terminal).asTables();
       requireKnownPartitions(files, plan);
-      var assignment = new Assignment(plan, columnsOf(files, plan, terminal));
+      var assignment = new Assignment(plan, finder, columnsOf(files, plan, terminal));
       try (draft) {
         try (CsvWriter csv =
             CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(draft.open())) {
@@ -153,21 +156,22 @@ public final class AssignCommand implements Callable<Integer> {
     private final Scope scope;
     private final Area area;
     private final DayFilter days;
-    private final AuditRequest audit;
+    private final SiteFinder finder;
     private final boolean mayLeaveOut;
     private final boolean hasCodes;
     private long assigned;
     private long beyondRadius;
     private long leftOut;
+    private long unreachable;
 
-    Assignment(Plan plan, List<String> columns) {
+    Assignment(Plan plan, SiteFinder finder, List<String> columns) {
       this.plan = plan;
       this.columns = columns;
       this.scope = plan.question().scope();
       this.area = new Area(plan.space(), scope.within(), scope.exclude());
       this.days = DayFilter.of(plan.space(), scope.window());
-      this.audit = AuditRequest.counting(plan.sites());
-      this.mayLeaveOut = !scope.equals(Scope.EVERYTHING) || !plan.complete();
+      this.finder = finder;
+      this.mayLeaveOut = !scope.equals(Scope.EVERYTHING) || !plan.complete() || plan.details(ByRoad.MapUse.class).isPresent();
       this.hasCodes = plan.labels().stream().anyMatch(label -> !label.code().isEmpty());
     }
 
@@ -208,14 +212,15 @@ public final class AssignCommand implements Callable<Integer> {
             || isOutsideWindow(chunk.drops().day(drop))) {
           leftOut++;
           fields.addAll(added("", "", "true", ""));
-        } else {
-          int site = audit.siteOf(drops, drop);
-          double distance = drops.distance(drop, plan.sites(), site);
+        } else if (finder.find(drops, drop) instanceof SiteFinder.Trip(int site, double distance)) {
           assigned++;
           beyondRadius += distance > plan.radius() ? 1 : 0;
           SiteLabel label = plan.labels().get(site);
           fields.addAll(
               added(Long.toString(label.id()), Double.toString(distance), "false", label.code()));
+        } else {
+          unreachable++;
+          fields.addAll(added("", "", "true", ""));
         }
         csv.writeRecord(fields);
       }
@@ -229,14 +234,15 @@ public final class AssignCommand implements Callable<Integer> {
     }
 
     String summary() {
-      return "Assigned %s%s%s"
+      return "Assigned %s%s%s%s"
           .formatted(
               PlanSummaryText.count(assigned, "row"),
               beyondRadius == 0
                   ? ""
                   : ", of which %,d are beyond the plan's radius, as it was not made for them"
                       .formatted(beyondRadius),
-              leftOut == 0 ? "" : ", and left out %,d, as the plan did".formatted(leftOut));
+              leftOut == 0 ? "" : ", and left out %,d, as the plan did".formatted(leftOut),
+ unreachable == 0 ? "" : ". No site serves %,d more, which are off the map or cut off by road".formatted(unreachable));
     }
   }
 }

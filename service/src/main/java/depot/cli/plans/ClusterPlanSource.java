@@ -1,5 +1,6 @@
 package depot.cli.plans;
 
+import depot.cli.common.Measure;
 import static java.util.stream.Collectors.toSet;
 
 import depot.cli.common.ParallelTasks;
@@ -59,7 +60,7 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
           // A draft's own time stands still until there is a better one.
           pending.await(draft ->
               terminal.progress(
-                  PlanSummaryText.of(space, draft, (System.nanoTime() - startNanos) / 1e9))));
+                  PlanSummaryText.of(Measure.of(space), draft, (System.nanoTime() - startNanos) / 1e9))));
     }
   }
 

@@ -49,13 +49,13 @@ final class CurvePlot {
           plan.radius(),
           RADIUS_COLOUR,
           -12,
-          PlanSummaryText.radius(plan.space(), plan.radius()));
+          PlanSummaryText.radius(plan, plan.radius()));
       point(
           plan,
           plan.lowerBound(),
           BOUND_COLOUR,
           22,
-          PlanSummaryText.bound(plan.space(), plan.lowerBound()));
+          PlanSummaryText.bound(plan, plan.lowerBound()));
     }
     add("</svg>");
     return svg.toString();

@@ -75,11 +75,16 @@ final class ExpectedQuestion {
       compare("polygons", "--within", asked.scope().within(), own.within(), faults);
       compare("polygons", "--exclude", asked.scope().exclude(), own.exclude(), faults);
     }
-    ServiceRules rules = service.rules();
+    ServiceRules rules = service.rules(asked.rules());
     if (!rules.equals(ServiceRules.DEFAULT) && !rules.equals(asked.rules())) {
       faults.add("the plan was not asked with exactly the rules " + RuleJson.text(rules));
     }
     return faults;
+  }
+
+  /// The plan with any road map that was given. Call it once there are no differences.
+  Plan withRoads(Plan plan) {
+    return service.roads().attachTo(plan);
   }
 
   /// `--last` became a date on the day of the question, in some time zone.
@@ -110,7 +115,7 @@ final class ExpectedQuestion {
     if (ownScope.window().equals(DateWindow.ALL_TIME) && asked.scope().window().filters()) {
       options.add("the options of its window");
     }
-    if (service.rules().equals(ServiceRules.DEFAULT)
+    if (service.rules(asked.rules()).equals(ServiceRules.DEFAULT)
         && !asked.rules().equals(ServiceRules.DEFAULT)) {
       options.add("the options for " + RuleJson.text(asked.rules()));
     }

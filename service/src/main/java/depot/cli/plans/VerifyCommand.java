@@ -100,7 +100,7 @@ public final class VerifyCommand implements Callable<Integer> {
     if (!faults.isEmpty()) {
       return reject(faults, terminal);
     }
-    var verifier = new Verifier(plan, Runtime.getRuntime().maxMemory() / 2);
+    var verifier = new Verifier(expected.withRoads(plan), Runtime.getRuntime().maxMemory() / 2);
     Set<Integer> partitions = source.feed(plan, verifier);
     while (verifier.beginAnotherPass()) {
       source.requireRereadable();
@@ -134,7 +134,7 @@ public final class VerifyCommand implements Callable<Integer> {
           "Verified: each of %s is within %s of a site%s"
               .formatted(
                   PlanSummaryText.count(verdict.drops(), "drop"),
-                  PlanSummaryText.radius(one.space(), one.radius()),
+                  PlanSummaryText.radius(one, one.radius()),
                   proved(one)));
       ServiceOptions.describe(one).forEach(terminal::result);
     }
@@ -177,14 +177,14 @@ public final class VerifyCommand implements Callable<Integer> {
               .formatted(
                   PlanSummaryText.added(plan, plan.k()),
                   PlanSummaryText.atDrops(plan),
-                  PlanSummaryText.bound(plan.space(), plan.lowerBound()));
+                  PlanSummaryText.bound(plan, plan.lowerBound()));
       case FEWEST ->
           ", by %s, and it takes at least %s%s to reach %s"
               .formatted(
                   PlanSummaryText.added(plan, plan.k()),
                   String.format(Locale.ROOT, "%,d", plan.leastSites()),
                   PlanSummaryText.atDrops(plan),
-                  PlanSummaryText.bound(plan.space(), plan.question().radius()));
+                  PlanSummaryText.bound(plan, plan.question().radius()));
       case SCORE -> "";
     };
   }

@@ -1,0 +1,125 @@
+package depot.roadsearch;
+
+import static depot.geometry.RoadGraph.UNREACHABLE;
+
+import depot.roads.Hierarchy;
+import depot.roads.StopDemand;
+import depot.search.schedule.ParallelLoop;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/// The clients that are to be served on a map, where sites may stand, and which stand already.
+public final class RoadProblem {
+  private final Hierarchy hierarchy;
+  private final StopDemand demand;
+  private final DriveTimes times;
+  private final int[] allowed;
+  private final int[] fixed;
+
+  /// For each node of the core, its vertex if a site may stand there, and otherwise -1.
+  private final int[] coreSites;
+
+  /// Null if a site may stand at every client.
+  private final DriveTimes.@Nullable Nearest fromAllowed;
+
+  private final int @Nullable [] fromFixed;
+  private final int remotestClient;
+
+  /// @param times for the stops of the demand
+  /// @param allowed the vertices at which a site may stand, ascending
+  /// @param allowsEveryStop whether those are all the stops
+  /// @param fixed the vertices of the fixed depots
+  public RoadProblem(
+      StopDemand demand,
+      DriveTimes times,
+      int[] allowed,
+      boolean allowsEveryStop,
+      int[] fixed,
+      ParallelLoop loop) {
+    this.hierarchy = times.hierarchy();
+    this.demand = demand;
+    this.times = times;
+    this.allowed = allowed;
+    this.fixed = fixed;
+    fromAllowed = allowsEveryStop ? null : times.from(allowed, loop);
+    fromFixed = fixed.length == 0 ? null : times.from(fixed, loop).millis();
+    coreSites = new int[hierarchy.core()];
+    Arrays.fill(coreSites, -1);
+    for (int vertex : allowed) {
+      if (hierarchy.nodes()[vertex] < coreSites.length) {
+        coreSites[hierarchy.nodes()[vertex]] = vertex;
+      }
+    }
+    int remotest = 0;
+    for (int client = 0, most = 0; client < demand.size(); client++) {
+      if (leastMillis(client) > most) {
+        most = leastMillis(client);
+        remotest = client;
+      }
+    }
+    remotestClient = remotest;
+  }
+
+  /// The client with the greatest [#leastMillis].
+  public int remotestClient() {
+    return remotestClient;
+  }
+
+  /// A client's time if a site stood wherever one may.
+  public int leastMillis(int client) {
+    int drive = fromAllowed == null ? 0 : fromAllowed.millis()[client];
+    return Math.min(drive + demand.legMillis()[client], millisFromFixed(client));
+  }
+
+  int millisFromFixed(int client) {
+    return fromFixed == null
+        ? UNREACHABLE
+        : Math.min(UNREACHABLE, fromFixed[client] + demand.legMillis()[client]);
+  }
+
+  /// The vertex at which a new site serves a client best.
+  int nearestAllowed(int client) {
+    return fromAllowed == null ? demand.stops()[client] : allowed[fromAllowed.sites()[client]];
+  }
+
+  /// The vertex of a node, if it is in the core and a site may stand there; otherwise -1.
+  int coreSite(int node) {
+    return node < coreSites.length ? coreSites[node] : -1;
+  }
+
+  long coreSites() {
+    return Arrays.stream(coreSites).filter(vertex -> vertex >= 0).count();
+  }
+
+  Terminals newRows() {
+    return new Terminals(
+        hierarchy.backward(),
+        hierarchy.core(),
+        client -> new Terminal(client, hierarchy.nodes()[demand.stops()[client]], demand.legMillis()[client]));
+  }
+
+  Terminals newColumns() {
+    return new Terminals(
+        hierarchy.forward(), hierarchy.core(), vertex -> new Terminal(vertex, hierarchy.nodes()[vertex], 0));
+  }
+
+  Hierarchy hierarchy() {
+    return hierarchy;
+  }
+
+  StopDemand demand() {
+    return demand;
+  }
+
+  DriveTimes times() {
+    return times;
+  }
+
+  int[] allowed() {
+    return allowed;
+  }
+
+  int[] fixed() {
+    return fixed;
+  }
+}

@@ -1,0 +1,134 @@
+package depot.roadsearch;
+
+import static depot.geometry.RoadGraph.UNREACHABLE;
+
+import depot.roadsearch.RoadAudit.Outlier;
+import depot.roadsearch.RoadGoal.FewestSites;
+import depot.roadsearch.RoadGoal.LeastRadius;
+import depot.roadsearch.RoadSolution.Packing;
+import depot.search.schedule.Scheduler;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/// Searches for sites and a lower bound by turns. It keeps only sites that it has audited and bounds
+/// that it has proved, so it can be stopped at any moment.
+///
+/// Farthest-first gives a first plan. A rough packing and a quick cover give a fair one. Then each
+/// stage of [PackingSearch] and [RoadCoverSearch] is several times as long as all before it.
+public final class RoadSearch {
+  private static final double STAGE_GROWTH = T.get("growth", 3);
+  private static final double PACKING_SHARE = T.get("split", 0.55);
+
+  /// One-way streets can put the best packing far below the best plan, so the guarantee may never
+  /// be proved.
+  private static final int MAX_LATE_STAGES = 12;
+
+  private static final int TIPS_PER_SITE = (int) T.get("tips", 100);
+  private static final int MIN_SITES_TO_SPREAD = 64;
+  private static final int SEEDS_PER_SITE = 4;
+
+  private final RoadContext context;
+  private final BestSolution best;
+  private final Scheduler time;
+  private final Scheduler overtime;
+
+  private RoadSearch(RoadContext context, Scheduler time, Scheduler overtime) {
+    this.context = context;
+    this.best = context.best();
+    this.time = time;
+    this.overtime = overtime;
+  }
+
+  /// The goal must be within reach of the [remotest client][RoadProblem#remotestClient].
+  ///
+  /// @param start distinct allowed vertices to start from, if any
+  /// @param overtime ends when the search is no longer wanted, even if the guarantee is not kept
+  /// @param listener gets each better solution
+  public static RoadSolution run(
+      RoadProblem problem,
+      RoadGoal goal,
+      int[] start,
+      Scheduler time,
+      Scheduler overtime,
+      Consumer<RoadSolution> listener) {
+    T.t0 = System.nanoTime(); //T
+    var best = new BestSolution(goal, listener);
+    var buckets = new Buckets(problem.hierarchy().nodes().length);
+    overtime
+        .until(() -> best.isGoodEnough() || (best.keepsGuarantee() && time.isOver()))
+        .runAbortably(loop -> new RoadSearch(new RoadContext(problem, goal, best, buckets, loop), time, overtime).run(start));
+    if (T.V || Boolean.getBoolean("spent")) System.err.println(T.spent); T.spent.clear(); //T
+    return best.get();
+  }
+
+  private void run(int[] start) {
+    int remotest = context.problem().remotestClient();
+    int floor = context.problem().leastMillis(remotest);
+    RoadAudit unserved = context.audit(new int[0], -1);
+    switch (context.goal()) {
+      case LeastRadius goal -> {
+        best.offer(new Packing(new int[] {remotest}, new long[] {1}, floor, Integer.MAX_VALUE));
+        int[] first = start.length > 0 ? Arrays.copyOf(start, Math.min(start.length, goal.k())) : spread(unserved, goal.k());
+        RoadAudit connected = connect(first.length == 0 ? unserved : context.audit(first, floor), goal.k());
+        var _ = best.offer(new GreedySites(context).extend(connected, floor, goal.k()));
+      }
+      case FewestSites goal -> {
+        int[] worst = {unserved.sample(1).getFirst().client()};
+        best.offer(new Packing(worst, new long[] {1}, unserved.radius(), 1));
+        var _ = best.offer(new GreedySites(context).extend(unserved, goal.radius(), goal.maxSites()));
+      }
+    }
+    T.log("first plan %s", best.get().radius());
+    context.loop().abortIfOver();
+    if (best.get().radius() < UNREACHABLE) {
+      improve(unserved, start);
+    }
+  }
+
+  /// A few of k sites, all over the map. The first steps of farthest-first would each search most of
+  /// the core, on one thread.
+  private int[] spread(RoadAudit unserved, int k) {
+    return k < MIN_SITES_TO_SPREAD
+        ? new int[0]
+        : unserved.sample(k / 8).stream().mapToInt(it -> context.problem().nearestAllowed(it.client())).distinct().toArray();
+  }
+
+  /// Adds sites until every client can be reached. If that takes more than k, it starts anew and
+  /// seeks the fewest that do it, since a site up a one-way street may replace several below.
+  private RoadAudit connect(RoadAudit start, int k) {
+    RoadAudit greedy = new GreedySites(context).extend(start, UNREACHABLE - 1, k);
+    if (greedy.radius() < UNREACHABLE) {
+      return greedy;
+    }
+    var goal = new FewestSites(UNREACHABLE - 1, 1_000 + 10 * k, 1);
+    var fewest = new BestSolution(goal, _ -> {});
+    overtime
+        .until(() -> fewest.keepsGuarantee() && (fewest.get().sites().length <= k || fewest.get().packing().sites() > k))
+        .runAbortably(loop ->
+            new RoadSearch(new RoadContext(context.problem(), goal, fewest, new Buckets(context.problem().hierarchy().nodes().length), loop), time, overtime)
+                .run(new int[0]));
+    int[] sites = fewest.get().sites();
+    return fewest.keepsGuarantee() && sites.length <= k ? context.audit(sites, -1) : greedy;
+  }
+
+  /// Ends by being aborted, unless it is long overdue.
+  private void improve(RoadAudit unserved, int[] start) {
+    var packing =
+        new PackingSearch(
+            context,
+            unserved.sample(TIPS_PER_SITE * best.expectedSites()).stream().mapToInt(Outlier::client).sorted().toArray(),
+            unserved.sample(SEEDS_PER_SITE * best.expectedSites()).stream().mapToInt(Outlier::client),
+            T.get("r0", 0.6) * best.get().radius());
+    packing.estimate();
+    var cover = new RoadCoverSearch(context, packing, start, T.get("start", 1.08) * packing.radius());
+    cover.closeQuickly();
+    for (int late = 0; late < MAX_LATE_STAGES; late += time.isOver() ? 1 : 0) {
+      double share = STAGE_GROWTH * time.progress() / Math.max(1e-9, 1 - time.progress());
+      Scheduler stage = time.share(share < 1 / STAGE_GROWTH ? share : 1);
+      T.log("stage");
+      packing.improve(stage.share(PACKING_SHARE));
+      cover.learnFrom(packing);
+      cover.improve(stage.share(1), T.get("hope", 1.025) * packing.radius());
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package depot.roadsearch;
+
+import depot.geometry.RoadGraph;
+import depot.roads.IntMap;
+import depot.search.schedule.ParallelLoop;
+import depot.solver.index.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.IntUnaryOperator;
+
+/// Some target vertices, cut into tiles that one thread can sweep alone and in its cache, as in
+/// restricted PHAST (Delling et al., 2011). A tile has a *position* for each of its targets and for
+/// every node above them, up to the core.
+final class TargetTiles {
+  private static final int POSITION_BITS = 17;
+  private static final int POSITION_MASK = (1 << POSITION_BITS) - 1;
+
+  /// Tiles begin at multiples of this among all positions, so that a short table finds the tile.
+  private static final int ALIGNMENT = 32;
+
+  /// Where targets are sparse, a tile ends early, at this many positions.
+  private static final int FULL_POSITIONS = 2_048;
+
+  /// @param size how many positions it has
+  /// @param positions of its targets, which are consecutive from `firstTarget`
+  /// @param entrances pairs of a node of the core and its position
+  /// @param arcs downward, each after all that enter its tail
+  record Tile(int size, int firstTarget, int[] positions, int[] entrances, long[] arcs) {}
+
+  private final List<Tile> tiles = new ArrayList<>();
+  private final int[] starts;
+  private final int[] tileAt;
+  private final int maxSize;
+
+  /// The *occurrences* of a node, its positions in all the tiles, form a list that ends at 0.
+  private final AtomicIntegerArray firstOccurrence;
+
+  private final int[] nextOccurrence;
+
+  /// @param upward for each node, the higher ones from which a sweep reaches it
+  /// @param nodeOf the node of each target. Consecutive ones should be close together
+  TargetTiles(
+      RoadGraph.Arcs upward, int core, int targets, IntUnaryOperator nodeOf, int perTile, ParallelLoop loop) {
+    var blocks = new Built[Math.ceilDiv(targets, perTile)][];
+    loop.forEach(
+        blocks.length,
+        () -> new Builder(upward, core, nodeOf),
+        (builder, block) ->
+            blocks[block] = builder.build(block * perTile, Math.min(targets, (block + 1) * perTile)));
+    List<Built> built = Arrays.stream(blocks).flatMap(Arrays::stream).toList();
+    starts = new int[built.size() + 1];
+    starts[0] = ALIGNMENT;
+    for (int tile = 0; tile < built.size(); tile++) {
+      tiles.add(built.get(tile).tile);
+      starts[tile + 1] = Math.addExact(starts[tile], ALIGNMENT * Math.ceilDiv(get(tile).size, ALIGNMENT));
+    }
+    maxSize = tiles.stream().mapToInt(Tile::size).max().orElse(0);
+    firstOccurrence = new AtomicIntegerArray(upward.vertices());
+    nextOccurrence = new int[starts[size()]];
+    tileAt = new int[nextOccurrence.length / ALIGNMENT];
+    loop.forEach(
+        size(),
+        tile -> {
+          Arrays.fill(tileAt, starts[tile] / ALIGNMENT, starts[tile + 1] / ALIGNMENT, tile);
+          int occurrence = starts[tile];
+          for (int node : built.get(tile).nodes) {
+            nextOccurrence[occurrence] = firstOccurrence.getAndSet(node, occurrence);
+            occurrence++;
+          }
+        });
+    loop.countWork(60 * positions());
+  }
+
+  int size() {
+    return tiles.size();
+  }
+
+  Tile get(int tile) {
+    return tiles.get(tile);
+  }
+
+  int maxSize() {
+    return maxSize;
+  }
+
+  long positions() {
+    return nextOccurrence.length;
+  }
+
+  static long arc(int tail, int head, int millis) {
+    return ((((long) millis << POSITION_BITS) | head) << POSITION_BITS) | tail;
+  }
+
+  static int tail(long arc) {
+    return (int) arc & POSITION_MASK;
+  }
+
+  static int head(long arc) {
+    return (int) (arc >>> POSITION_BITS) & POSITION_MASK;
+  }
+
+  static int millis(long arc) {
+    return (int) (arc >>> (2 * POSITION_BITS));
+  }
+
+  int firstOccurrence(int node) {
+    return firstOccurrence.getPlain(node);
+  }
+
+  int nextOccurrence(int occurrence) {
+    return nextOccurrence[occurrence];
+  }
+
+  int tileOf(int occurrence) {
+    return tileAt[occurrence / ALIGNMENT];
+  }
+
+  int positionOf(int occurrence) {
+    return occurrence - starts[tileOf(occurrence)];
+  }
+
+  /// @param nodes by position
+  private record Built(Tile tile, int[] nodes) {}
+
+  private static final class Builder {
+    private final RoadGraph.Arcs upward;
+    private final int core;
+    private final IntUnaryOperator nodeOf;
+    private final IntMap positions = new IntMap();
+    private final IntList entrances = new IntList();
+    private long[] arcs = new long[1024];
+    private int arcCount;
+
+    Builder(RoadGraph.Arcs upward, int core, IntUnaryOperator nodeOf) {
+      this.upward = upward;
+      this.core = core;
+      this.nodeOf = nodeOf;
+    }
+
+    Built[] build(int from, int to) {
+      var built = new ArrayList<Built>();
+      for (int first = from; first < to; ) {
+        positions.clear();
+        entrances.clear();
+        arcCount = 0;
+        var own = new IntList();
+        while (first + own.size() < to && positions.size() < FULL_POSITIONS) {
+          own.add(visit(nodeOf.applyAsInt(first + own.size())));
+        }
+        var nodes = new int[positions.size()];
+        if (nodes.length > POSITION_MASK) {
+          throw new IllegalStateException("%s nodes are above one vertex".formatted(nodes.length));
+        }
+        Arrays.setAll(nodes, positions::key);
+        long[] sweep = Arrays.copyOf(arcs, arcCount);
+        built.add(new Built(new Tile(nodes.length, first, own.toArray(), entrances.toArray(), sweep), nodes));
+        first += own.size();
+      }
+      return built.toArray(Built[]::new);
+    }
+
+    /// The recursion is as deep as the hierarchy is high, which its construction bounds.
+    private int visit(int node) {
+      int known = positions.size();
+      int position = positions.entry(node, 0);
+      if (position < known) {
+        return position;
+      }
+      if (node < core) {
+        entrances.add(node);
+        entrances.add(position);
+        return position;
+      }
+      for (int arc = upward.first()[node]; arc < upward.first()[node + 1]; arc++) {
+        int above = visit(upward.heads()[arc]);
+        if (arcCount == arcs.length) {
+          arcs = Arrays.copyOf(arcs, 2 * arcCount);
+        }
+        arcs[arcCount++] = arc(above, position, upward.millis()[arc]);
+      }
+      return position;
+    }
+  }
+}

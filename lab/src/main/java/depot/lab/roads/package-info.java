@@ -1,0 +1,2 @@
+/// An invented national road map, and benchmarks of plans by road.
+package depot.lab.roads;

@@ -1,0 +1,54 @@
+package depot.cli.plans;
+
+import depot.audit.AuditRequest;
+import depot.geometry.Points;
+import depot.geometry.RoadGraph;
+import depot.plan.ByRoad;
+import depot.plan.Plan;
+import depot.plan.RoadMap;
+import depot.roads.StopIndex;
+import depot.roadsearch.DriveTimes;
+import depot.search.schedule.Scheduler;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/// Finds the site of a plan that serves a place, by that plan's own measure. For one thread at a time.
+interface SiteFinder {
+  /// @param distance in the unit of the plan's radius
+  record Trip(int site, double distance) {}
+
+  /// Null if the place is off the road map, or no road joins it to a site.
+  @Nullable Trip find(Points places, int place);
+
+  static SiteFinder of(Plan plan, int threads) {
+    return plan.question().rules().find(ByRoad.class)
+        .map(rule -> byRoad(plan.sites(), rule, threads))
+        .orElseGet(() -> nearest(plan.sites()));
+  }
+
+  private static SiteFinder nearest(Points sites) {
+    AuditRequest audit = AuditRequest.counting(sites);
+    return (places, place) -> {
+      int site = audit.siteOf(places, place);
+      return new Trip(site, places.distance(place, sites, site));
+    };
+  }
+
+  private static SiteFinder byRoad(Points sites, ByRoad rule, int threads) {
+    RoadMap map = rule.requireMap();
+    int[] stops = map.stopIndex().stops();
+    int[] vertices = map.stopIndex().snap(sites);
+    if (Arrays.stream(vertices).anyMatch(vertex -> vertex == StopIndex.OFF_MAP)) {
+      throw new IllegalArgumentException("a site of the plan is off its road map; see 'depot verify'");
+    }
+    DriveTimes.Nearest nearest =
+        Scheduler.unlimited(threads, 0)
+            .compute(loop -> new DriveTimes(map.hierarchy(rule.direction()), stops, 1, loop).from(vertices, loop));
+    StopIndex.Snapper snapper = map.stopIndex().new Snapper();
+    return (places, place) -> {
+      int stop = Arrays.binarySearch(stops, snapper.snap(places.coordinates(), places.offset(place)));
+      int millis = stop < 0 ? RoadGraph.UNREACHABLE : nearest.millis()[stop] + snapper.legMillis();
+      return millis >= RoadGraph.UNREACHABLE ? null : new Trip(nearest.sites()[stop], millis / 1000.0);
+    };
+  }
+}
