@@ -15,6 +15,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.plan.PartialCover;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -35,6 +36,7 @@ import depot.plan.Distances;
 import depot.plan.Goal;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.RowBoxes;
 import depot.plan.Scope;
 import depot.plan.ServiceRule;
 import depot.plan.ServiceRules;
@@ -128,9 +130,11 @@ class LayersTest {
         "rpc",
         "tls");
     oneWay("raft", "replica", "ratis", "recovery", "transport", "storage");
-    oneWay("solver", "trips", "hull", "repair", "anneal", "cover", "state", "index", "greedy");
-    oneWay("bound", "raster", "lattice", "volume", "exact", "lp", "tiling");
-    oneWay("search", "workingset", "schedule");
+    oneWay(
+        "solver", "partial", "trips", "hull", "repair", "anneal", "cover", "state", "index",
+        "greedy");
+    oneWay("bound", "boxes", "raster", "lattice", "volume", "exact", "lp", "tiling");
+    oneWay("search", "cells", "workingset", "schedule");
   }
 
   @Test
@@ -292,6 +296,7 @@ class LayersTest {
                 Siting.class,
                 Certificate.class,
                 SolidDiscs.class,
+                RowBoxes.class, PartialCover.class,
                 DiscKernel.class,
                 Distances.class,
                 Drops.class,
