@@ -1,5 +1,7 @@
 package depot;
 
+import depot.plan.RoadMap;
+import depot.geometry.RoadGraph;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;

@@ -200,6 +200,11 @@ public record Question(
     return withRules(rules.with(PartialCover.leavingOut(weight)));
   }
 
+  /// Measures by drive time, as in `withRoads(ByRoad.on(map))`. A radius is then in seconds.
+  public Question withRoads(ByRoad roads) {
+    return withRules(rules.with(roads));
+  }
+
   /// Sets the number of threads. The default of 0 leaves it to the planner.
   public Question withThreads(int count) {
     return with(copy -> copy.effort = effort.withThreads(count));
@@ -396,6 +401,9 @@ public record Question(
         space.axes() > 2 && rules.find(PartialCover.class).isPresent(),
         "cover and leaveOut are for the plane and the sphere, and cannot be combined with "
             + space);
+    refuse(
+        space != Space.GEO && rules.find(ByRoad.class).isPresent(),
+        "roads need drops with a latitude and a longitude, and cannot be combined with " + space);
     scope.requireAmong(partitions);
     scope.requireIn(space);
   }

@@ -1,5 +1,6 @@
 package depot.planner;
 
+import depot.plan.ByRoad;
 import depot.geometry.Points;
 import depot.plan.Certificate;
 import depot.plan.Goal;
@@ -29,6 +30,7 @@ final class Strategies {
     for (ServiceRule rule : question.rules().all()) {
       strategy =
           switch (rule) {
+            case ByRoad roads -> new RoadStrategy(context, roads);
             case NearestSite _ -> strategy;
             case PartialCover cover -> covering(context, new CoverAudit(cover, context.fixed()));
             // Every search for k sites ends by shortening trips, and reads its share there.

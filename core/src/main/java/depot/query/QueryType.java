@@ -31,7 +31,8 @@ public enum QueryType {
   SPLIT_BOXES(20, FormatLevel.RELEASE_0_2, SplitBoxesQuery::decode),
   SHRINK_BOXES(21, FormatLevel.RELEASE_0_2, ShrinkBoxesQuery::decode),
   BAND(22, FormatLevel.RELEASE_0_2, BandQuery::decode),
-  DAYS(24, FormatLevel.RELEASE_0_2, DayFilter::decode);
+  DAYS(24, FormatLevel.RELEASE_0_2, DayFilter::decode),
+  STOP_DEMAND(25, FormatLevel.RELEASE_0_2, StopDemandQuery::decode);
 
   /// The types of [FilteredQuery], from the innermost to the outermost.
   static final List<QueryType> FILTERS = List.of(AREA, DAYS);

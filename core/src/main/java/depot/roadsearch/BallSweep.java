@@ -7,7 +7,7 @@ import depot.roads.IntMap;
 import depot.roads.MinHeap;
 import depot.roadsearch.TargetTiles.Tile;
 import depot.search.schedule.ParallelLoop;
-import depot.solver.index.IntList;
+import depot.search.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

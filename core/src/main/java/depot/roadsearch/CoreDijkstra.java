@@ -4,7 +4,7 @@ import depot.geometry.RoadGraph;
 import depot.roads.Hierarchy;
 import depot.roads.MinHeap;
 import depot.search.schedule.ParallelLoop;
-import depot.solver.index.IntList;
+import depot.search.IntList;
 import java.util.Arrays;
 
 /// Finds the least [label][DriveTimes] of every node of the core. Each thread runs Dijkstra's

@@ -9,7 +9,7 @@ import depot.roads.Hierarchy;
 import depot.roads.MinHeap;
 import depot.roadsearch.TargetTiles.Tile;
 import depot.search.schedule.ParallelLoop;
-import depot.solver.index.IntList;
+import depot.search.IntList;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
 

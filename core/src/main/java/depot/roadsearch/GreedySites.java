@@ -4,7 +4,7 @@ import static depot.geometry.RoadGraph.UNREACHABLE;
 
 import depot.roads.Hierarchy;
 import depot.roads.MinHeap;
-import depot.solver.index.IntList;
+import depot.search.IntList;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package depot.roadsearch;
 
 import depot.search.schedule.ParallelLoop;
-import depot.solver.index.IntList;
+import depot.search.IntList;
 import java.util.Arrays;
 
 /// Which columns reach which rows within a radius, by their indices.

@@ -1,7 +1,7 @@
 package depot.roadsearch;
 
 import depot.search.schedule.ParallelLoop;
-import depot.solver.index.IntList;
+import depot.search.IntList;
 
 /// Improves a fractional cover and its dual packing together, by the primal-dual hybrid gradient
 /// method (Chambolle and Pock, 2011), from the values that the terminals have.

@@ -4,7 +4,7 @@ import depot.roadsearch.RoadAudit.Outlier;
 import depot.roadsearch.RoadGoal.FewestSites;
 import depot.roadsearch.RoadGoal.LeastRadius;
 import depot.search.schedule.Scheduler;
-import depot.solver.index.IntList;
+import depot.search.IntList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.PriorityQueue;

@@ -3,7 +3,7 @@ package depot.roadsearch;
 import depot.geometry.RoadGraph;
 import depot.roads.IntMap;
 import depot.search.schedule.ParallelLoop;
-import depot.solver.index.IntList;
+import depot.search.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

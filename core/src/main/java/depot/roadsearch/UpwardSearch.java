@@ -5,7 +5,7 @@ import static depot.geometry.RoadGraph.UNREACHABLE;
 import depot.geometry.RoadGraph;
 import depot.roads.IntMap;
 import depot.roads.MinHeap;
-import depot.solver.index.IntList;
+import depot.search.IntList;
 
 /// Dijkstra's algorithm up one side of a hierarchy, for one thread. It gives a *search space*: pairs
 /// of a node and its time, by ascending time. The time between two vertices is the least sum at a

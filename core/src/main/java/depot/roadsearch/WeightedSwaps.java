@@ -1,7 +1,7 @@
 package depot.roadsearch;
 
 import depot.search.VectorSwitch;
-import depot.solver.index.IntList;
+import depot.search.IntList;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 

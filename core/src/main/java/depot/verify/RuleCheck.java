@@ -1,5 +1,6 @@
 package depot.verify;
 
+import depot.plan.ByRoad;
 import depot.geometry.Points;
 import depot.plan.NearestSite;
 import depot.plan.PartialCover;
@@ -35,10 +36,16 @@ interface RuleCheck {
 
   static RuleCheck of(ServiceRule rule, Plan plan) {
     return switch (rule) {
+      case ByRoad roads -> new RoadCheck(roads, plan);
       case NearestSite _ -> new NearestSiteCheck(plan);
       case PartialCover cover -> new PartialCoverCheck(cover, plan);
       case ShorterTrips _ -> new NoClaim();
     };
+  }
+
+  /// Whether the rule leaves out the drops at a place in scope. It is asked once for each place.
+  default boolean leavesOut(Points places, int place, long drops) {
+    return false;
   }
 
   /// Gets every drop once, in any order and from several threads at once.

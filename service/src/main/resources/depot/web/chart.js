@@ -59,7 +59,7 @@ class Chart {
     const steps = plan.sites.length > 5000 ? 12 : plan.sites.length > 100 ? 48 : 144;
     this.choose(null);
     this.drawSites(plan.sites);
-    this.draw('reach', (isFlat(plan) ? plan.sites : []).map((site) => this.reachOf(site, steps)));
+    this.draw('reach', (isFlat(plan) && !plan.roads ? plan.sites : []).map((site) => this.reachOf(site, steps)));
     this.draw('suspects', (plan.suspects ?? []).map((suspect) => feature('Point', projection.toMap(suspect.at))));
     this.draw('area', ringsOf(plan).map((corners) => feature('LineString', corners.map(projection.toMap))));
     this.draw('farthest', plan.farthestDrop ? [feature('Point', projection.toMap(plan.farthestDrop.at))] : []);
@@ -84,7 +84,7 @@ class Chart {
 
   /** Marks one site's reach, and opens a card on it; or, given null, neither. */
   choose(site, card) {
-    this.draw('chosen', site ? [this.reachOf(site, 144)] : []);
+    this.draw('chosen', site && !this.plan.roads ? [this.reachOf(site, 144)] : []);
     if (site) this.popup.setLngLat(this.projection.toMap(site.at)).setDOMContent(card);
     if (site && !this.popup.isOpen()) this.popup.addTo(this.map);
     if (!site) this.popup.remove();
@@ -112,7 +112,7 @@ class Chart {
   }
 
   goTo(at) {
-    this.fit(this.projection.circle(at, 2 * this.plan.radius, 8), {padding: 30, duration: 600});
+    this.fit(this.projection.circle(at, 2 * straightRadius(this.plan), 8), {padding: 30, duration: 600});
     $('map').scrollIntoView({block: 'nearest'});
   }
 

@@ -9,7 +9,14 @@ function rounded(value, round) {
   return String(Number((round(value / unit) * unit).toPrecision(4)));
 }
 
+/** What a plan's distances are in: its space, or 'time' for seconds by road. */
+const measureOf = (plan) => (plan.roads ? 'time' : plan.space);
+
+/** The radius as a length on the map. By road, a second counts as ten metres. */
+const straightRadius = (plan) => (plan.roads ? 10 : 1) * plan.radius;
+
 function length(space, value, round = Math.ceil) {
+  if (space === 'time') return value >= 60 ? `${rounded(value / 60, round)} min` : `${rounded(value, round)} s`;
   if (space !== 'geo') return rounded(value, round);
   return value >= 1000 ? `${rounded(value / 1000, round)} km` : `${rounded(value, round)} m`;
 }
@@ -20,13 +27,15 @@ const factorText = (factor) => (factor ? (Math.ceil(factor * 1000) / 1000).toFix
 function proof(plan) {
   if (plan.leastSites !== undefined) return [['New depots', count(plan.k)], ['At least', count(plan.leastSites)]];
   if (plan.lowerBound === undefined) return [];
-  return [['Lower bound', length(plan.space, plan.lowerBound, Math.floor)], ['Factor', factorText(plan.factor)]];
+  return [['Lower bound', length(measureOf(plan), plan.lowerBound, Math.floor)], ['Factor', factorText(plan.factor)]];
 }
 
-const figures = (plan) => [['Radius', length(plan.space, plan.radius)], ...proof(plan)];
+const figures = (plan) => [['Radius', length(measureOf(plan), plan.radius)], ...proof(plan)];
 
 /** How the drops are shared among the sites, and how far they are from them, as [name, value]. */
-function spread({space, demand, distances}) {
+function spread(plan) {
+  const {demand, distances} = plan;
+  const space = measureOf(plan);
   const estimate = ({value, error}) => length(space, Number(value.toPrecision(3)), Math.round) + (error ? ` ± ${length(space, Number(error.toPrecision(2)), Math.round)}` : '');
   return [
     ...(demand ? [['Drops a depot', `${count(demand.least)} to ${count(demand.greatest)}; median ${count(demand.median)}`]] : []),
@@ -46,13 +55,13 @@ function headline(plan) {
   const beyond = plan.cover?.beyond.drops;
   const all = plan.drops === 1 ? 'The one drop is' : `Every one of ${count(plan.drops)} drops is`;
   const reach = `${beyond ? `All but ${count(beyond)} of ${count(plan.drops)} drops are` : all} within ` +
-    `${length(plan.space, plan.radius)} of ${plan.sites.length === 1 ? 'the depot' : `one of ${counted(plan.sites.length, 'depot')}`}.`;
+    `${length(measureOf(plan), plan.radius)} of ${plan.sites.length === 1 ? 'the depot' : `one of ${counted(plan.sites.length, 'depot')}`}.`;
   if (plan.kind === 'fewest') {
-    return `${reach} Reaching ${length(plan.space, plan.question.radius)} takes at least ${counted(plan.leastSites, 'new depot')}` +
+    return `${reach} Reaching ${length(measureOf(plan), plan.question.radius)} takes at least ${counted(plan.leastSites, 'new depot')}` +
       `${rulesOf(plan) && ` in any plan${rulesOf(plan)}`}; this has ${count(plan.k)}.`;
   }
   if (!plan.lowerBound) return reach;
-  return `${reach} No plan${rulesOf(plan)} can do better than ${length(plan.space, plan.lowerBound, Math.floor)}, ` +
+  return `${reach} No plan${rulesOf(plan)} can do better than ${length(measureOf(plan), plan.lowerBound, Math.floor)}, ` +
     `so this is within ${(Math.ceil((plan.factor - 1) * 1000) / 10).toFixed(1)}% of the best${rulesOf(plan) && ' such plan'}.`;
 }
 
@@ -60,6 +69,8 @@ function notes(plan) {
   const lines = [`Covers ${counted(plan.partitions.length, 'partition')}, as of ${new Date(plan.issuedAt).toLocaleString('en-US', {dateStyle: 'medium', timeStyle: 'long'})}.`];
   if (plan.cover?.beyond.drops && plan.weight) lines.push(`The drops beyond the radius weigh ${count(plan.cover.beyond.weight)} of ${count(plan.weight)}.`);
   if (plan.cover && plan.factor) lines.push('The factor is proved, but none was guaranteed beforehand.');
+  if (plan.roads) lines.push(`Drive times ${plan.roads.direction} the depots are exact for the map: one way, without traffic or turn bans.`);
+  if (plan.roads?.credit) lines.push(`Roads ${plan.roads.credit}.`);
   if (!plan.exact) lines.push('Made in one round: the radius is only an upper bound.');
   const given = plan.sites.filter((site) => isGiven(plan, site)).length;
   if (given) lines.push(`${count(given)} of the depots were given, and are drawn hollow.`);
@@ -86,7 +97,10 @@ function warnings(plan) {
       `with ${counted(unsaved, 'row')} not yet saved.`]);
   }
   if (plan.only) found.push(['', `ONLY partition${plan.only.length === 1 ? '' : 's'} ${plan.only.join(', ')}, as asked.`]);
-  if (plan.leftOut) found.push(['', `${counted(plan.leftOut, 'drop')} outside the area that was asked for ${plan.leftOut === 1 ? 'is' : 'are'} left out.`]);
+  const offMap = plan.roads?.offMap ?? 0;
+  if (offMap) found.push(['', `${counted(offMap, 'drop')} far from every road ${offMap === 1 ? 'is' : 'are'} left out.`]);
+  const outside = plan.leftOut - offMap;
+  if (outside) found.push(['', `${counted(outside, 'drop')} outside the area that was asked for ${outside === 1 ? 'is' : 'are'} left out.`]);
   // Plans without a name are mostly what-ifs, which have nothing to do with each other.
   if (plan.superseded && plan.name) found.push(['', `SUPERSEDED: there is a newer plan named “${plan.name}”.`]);
   return found;
@@ -99,7 +113,7 @@ function siteWords(plan, site) {
   if (site.drops === 0) lines.push('It serves no drop.');
   if (site.drops > 0) {
     lines.push(`It serves ${counted(site.drops, 'drop')} (${Number((100 * site.drops / plan.drops).toPrecision(2))}% of all), ` +
-      `${site.nearestDrop === undefined ? 'up' : `from ${length(plan.space, site.nearestDrop)}`} to ${length(plan.space, site.radius)} away.`);
+      `${site.nearestDrop === undefined ? 'up' : `from ${length(measureOf(plan), site.nearestDrop)}`} to ${length(measureOf(plan), site.radius)} away.`);
   }
   const beyond = plan.cover?.beyond.sites.find((near) => plan.sites[near.site].id === site.id);
   if (beyond) lines.push(`${count(beyond.drops)} of them ${beyond.drops === 1 ? 'is' : 'are'} beyond the radius.`);

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import depot.RoadMaps;
 import depot.geometry.Sphere;
 import depot.roads.MinHeap;
-import depot.solver.index.IntList;
+import depot.search.IntList;
 import depot.spatial.KdTree;
 import depot.spatial.Vectors;
 import depot.workload.Workload;

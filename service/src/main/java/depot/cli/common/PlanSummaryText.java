@@ -63,7 +63,7 @@ public final class PlanSummaryText {
                 : "to the drop at %s in partition %s"
                     .formatted(
                         Arrays.toString(service.farthestDrop()), service.farthestPartition());
-    lines.add("  radius       %-12s %s".formatted(radius(plan.space(), plan.radius()), farthest));
+    lines.add("  radius       %-12s %s".formatted(radius(plan, plan.radius()), farthest));
     lines.addAll(proof(plan));
     Plan.Movement movement = plan.movement();
     if (movement != null) {
@@ -106,12 +106,12 @@ public final class PlanSummaryText {
       lines.add(
           CURVE_ROW.formatted(
               number(one.k()),
-              radius(one.space(), one.radius()),
-              bound(one.space(), one.lowerBound()),
+              radius(one, one.radius()),
+              bound(one, one.lowerBound()),
               shorten(one.factor(), RoundingMode.UP),
               service
                   .map(Plan.SiteStatistics::distances)
-                  .map(it -> estimate(one.space(), it.median()))
+                  .map(it -> estimate(one, it.median()))
                   .orElse(""),
               service.flatMap(Demand::of).map(it -> number(it.greatest())).orElse("")));
     }
@@ -155,26 +155,25 @@ public final class PlanSummaryText {
         });
     Distances distances = statistics.distances();
     if (distances != null) {
-      Space space = plan.space();
       lines.add(
           "  distances    mean %s, median %s, 90th percentile %s, 99th %s"
               .formatted(
-                  estimate(space, distances.mean()),
-                  estimate(space, distances.median()),
-                  estimate(space, distances.p90()),
-                  estimate(space, distances.p99())));
+                  estimate(plan, distances.mean()),
+                  estimate(plan, distances.median()),
+                  estimate(plan, distances.p90()),
+                  estimate(plan, distances.p99())));
     }
     return lines;
   }
 
   /// Three digits, and any error to two.
-  private static String estimate(Space space, Distances.Estimate estimate) {
-    double unit = space == Space.GEO && estimate.value() >= 1_000 ? 1_000 : 1;
+  private static String estimate(Plan plan, Distances.Estimate estimate) {
+    double unit = Measure.of(plan).unitSize(estimate.value());
     String error =
         estimate.error() == 0 ? "" : " +/- " + digits(estimate.error() / unit, 2, RoundingMode.UP);
     return digits(estimate.value() / unit, 3, RoundingMode.HALF_EVEN)
         + error
-        + (space != Space.GEO ? "" : unit == 1 ? " m" : " km");
+        + Measure.of(plan).suffix(estimate.value());
   }
 
   private static String digits(double value, int digits, RoundingMode mode) {
@@ -265,7 +264,7 @@ public final class PlanSummaryText {
       case PLAN ->
           List.of(
               "  lower bound  %-12s no plan%s does better, by a certificate of %s"
-                  .formatted(bound(plan.space(), plan.lowerBound()), restrictions(plan), rows),
+                  .formatted(bound(plan, plan.lowerBound()), restrictions(plan), rows),
               "  factor       " + shorten(plan.factor(), RoundingMode.UP));
       case FEWEST ->
           List.of(
@@ -273,7 +272,7 @@ public final class PlanSummaryText {
                   .formatted(
                       count(plan.leastSites(), "site"),
                       restrictions(plan),
-                      bound(plan.space(), plan.question().radius()),
+                      bound(plan, plan.question().radius()),
                       rows));
       case SCORE -> List.of();
     };
@@ -334,7 +333,7 @@ public final class PlanSummaryText {
             .toArray();
     double median = Arrays.stream(isolation).sorted().toArray()[isolation.length / 2];
     return IntStream.range(plan.fixedSites(), sites.size())
-        .filter(site -> isolation[site] > REMOTE_ISOLATION * Math.max(median, plan.radius()))
+        .filter(site -> isolation[site] > REMOTE_ISOLATION * Math.max(median, plan.straightRadius()))
         .boxed()
         .max(Comparator.comparingDouble(site -> isolation[site]));
   }
@@ -353,7 +352,7 @@ public final class PlanSummaryText {
   }
 
   /// @param seconds since the question was asked
-  public static String of(Space space, PlanProgress progress, double seconds) {
+  public static String of(Measure measure, PlanProgress progress, double seconds) {
     String start = String.format(Locale.ROOT, "Planning %.1f s: ", seconds);
     if (progress.sites() > 0) {
       return start
@@ -363,10 +362,10 @@ public final class PlanSummaryText {
     String proof =
         ", lower bound %s, factor %s"
             .formatted(
-                bound(space, progress.lowerBound()), shorten(progress.factor(), RoundingMode.UP));
+                length(measure, progress.lowerBound(), RoundingMode.DOWN), shorten(progress.factor(), RoundingMode.UP));
     return start
         + "radius "
-        + radius(space, progress.radius())
+        + length(measure, progress.radius(), RoundingMode.UP)
         + (progress.factor() <= MAX_FACTOR_SHOWN ? proof : "");
   }
 
@@ -374,21 +373,21 @@ public final class PlanSummaryText {
     return String.format(Locale.ROOT, "%,d %s%s", number, noun, number == 1 ? "" : "s");
   }
 
+  /// A straight line, rounded up.
   public static String radius(Space space, double distance) {
-    return length(space, distance, RoundingMode.UP);
+    return length(Measure.of(space), distance, RoundingMode.UP);
   }
 
-  public static String bound(Space space, double distance) {
-    return length(space, distance, RoundingMode.DOWN);
+  public static String radius(Plan plan, double distance) {
+    return length(Measure.of(plan), distance, RoundingMode.UP);
   }
 
-  private static String length(Space space, double distance, RoundingMode mode) {
-    if (space != Space.GEO) {
-      return shorten(distance, mode);
-    }
-    return distance < 1_000
-        ? shorten(distance, mode) + " m"
-        : shorten(distance / 1_000, mode) + " km";
+  public static String bound(Plan plan, double distance) {
+    return length(Measure.of(plan), distance, RoundingMode.DOWN);
+  }
+
+  private static String length(Measure measure, double distance, RoundingMode mode) {
+    return shorten(distance / measure.unitSize(distance), mode) + measure.suffix(distance);
   }
 
   private static String shorten(double value, RoundingMode mode) {

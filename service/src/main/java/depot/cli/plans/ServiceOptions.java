@@ -1,5 +1,6 @@
 package depot.cli.plans;
 
+import depot.plan.ByRoad;
 import depot.files.PolygonReader;
 import depot.formats.DistanceLiteral;
 import depot.geometry.Space;
@@ -21,6 +22,8 @@ import picocli.CommandLine.Option;
 /// command that asks or checks a question, and what those commands print of each rule.
 final class ServiceOptions {
   @Mixin private ScopeOptions scope = new ScopeOptions();
+
+  @Mixin private RoadOptions roads = new RoadOptions();
 
   @Option(
       names = "--shorten-trips",
@@ -49,6 +52,7 @@ final class ServiceOptions {
     for (ServiceRule rule : plan.question().rules().all()) {
       lines.addAll(
           switch (rule) {
+            case ByRoad _ -> RoadOptions.describe(plan);
             case NearestSite _ -> List.<String>of();
             case PartialCover partial -> CoverText.of(partial, plan);
             case ShorterTrips trips ->
@@ -64,8 +68,9 @@ final class ServiceOptions {
     return BigDecimal.valueOf(share).movePointRight(2).stripTrailingZeros().toPlainString() + "%";
   }
 
-  ServiceRules rules() {
-    ServiceRules rules = ServiceRules.DEFAULT;
+  /// @param defaults a plan's own rules, for the settings of a rule that were not given
+  ServiceRules rules(ServiceRules defaults) {
+    ServiceRules rules = roads.addTo(ServiceRules.DEFAULT, defaults);
     if (cover != null && leaveOut != null) {
       throw new IllegalArgumentException("give only one of --cover and --leave-out");
     }
@@ -81,17 +86,25 @@ final class ServiceOptions {
     return rules;
   }
 
+  RoadOptions roads() {
+    return roads;
+  }
+
   ScopeOptions scope() {
     return scope;
   }
 
   /// Call it last, since a rule may refuse the question's other options.
   Question applyTo(Question question, PolygonReader reader) {
-    return question.withScope(scope.scope(reader)).withRules(rules());
+    return question.withScope(scope.scope(reader)).withRules(rules(ServiceRules.DEFAULT));
   }
 
-  /// Reads an option such as `30km`, whose unit [#requireIn] checks once the space is known.
+  /// Reads an option such as `30km`, whose unit [#requireIn] checks once the space is known. By
+  /// road it is a time, in seconds.
   double length(String name, String text) {
+    if (roads.takesTime(text)) {
+      return roads.seconds(name, text);
+    }
     lengths.add(DistanceLiteral.parse(name, text));
     return lengths.getLast().value();
   }

@@ -67,6 +67,12 @@ class EveryFieldForgedTest {
 
     forgeEach(plan("cover", drops, "-k=3", "--cover=95%"), drops);
 
+    Path examples = Path.of(System.getProperty("depot.root"), "docs/examples");
+    Path map = directory.resolve("andorra.roads");
+    depot("roads", "import", examples.resolve("andorra.osm.pbf"), "--out", map).exits(0);
+    Path driven = write("driven.csv", Files.readString(examples.resolve("andorra-drops.csv")) + "1,1\n");
+    forgeEach(plan("roads", driven, "-k=2", "--roads", map, "--off-map=skip"), driven, "--roads=" + map);
+
     var fields = new TreeSet<String>();
     addFields(Class.forName("depot.formats.PlanDocument"), "", fields);
     fields.removeIf(field -> rejected.stream().anyMatch(it -> (it + "/").startsWith(field + "/")));
@@ -91,7 +97,8 @@ class EveryFieldForgedTest {
     return curve;
   }
 
-  private void forgeEach(Path plan, Path drops) throws IOException {
+  private void forgeEach(Path plan, Path drops, String... options) throws IOException {
+    Object[] verify = Stream.concat(Stream.of("verify", plan, drops), Stream.of(options)).toArray();
     // A forger would make these agree.
     try (var files = Files.walk(plan)) {
       for (Path file :
@@ -99,7 +106,7 @@ class EveryFieldForgedTest {
         Files.delete(file);
       }
     }
-    depot("verify", plan, drops).exits(0);
+    depot(verify).exits(0);
     var honest = (ObjectNode) JSON.readTree(plan.resolve("plan.json"));
     var pointers = new ArrayList<String>();
     addLeaves(honest, "", pointers);
@@ -108,7 +115,7 @@ class EveryFieldForgedTest {
       JsonNode forged = honest.deepCopy();
       forge(forged, pointer);
       JSON.writeValue(plan.resolve("plan.json"), forged);
-      boolean passed = depot("verify", plan, drops).code() != 1;
+      boolean passed = depot(verify).code() != 1;
       (passed ? accepted : rejected).add(pointer.replaceAll("/\\d+", ""));
     }
   }
