@@ -45,7 +45,8 @@ record GreedySites(RoadContext context) {
     var sites = new IntList();
     Arrays.stream(audit.sites()).forEach(sites::add);
     // Once sites are about as dense as the sample, it no longer shows where the next is needed.
-    int limit = sites.size() + Math.min(room, 1 + sample.size() / 3);
+    // Some sites wait for a new audit, which finds what this sample missed.
+    int limit = sites.size() + Math.min(room - (room > 32 + maxSites / 4 ? maxSites / 8 : 0), 1 + sample.size() / 3);
     while (sites.size() < limit && !farthest.isEmpty()) {
       long entry = farthest.poll();
       int row = MinHeap.item(entry);

@@ -1,5 +1,6 @@
 package depot.cli.plans;
 
+import java.util.stream.Stream;
 import static depot.cli.CommandRun.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
