@@ -42,13 +42,17 @@ class PlansByRoadTest {
     Points drops = RandomRoads.places(random.nextInt(1, 60), side, random);
     ByRoad roads = ByRoad.on(map).withDirection(ByRoad.Direction.values()[seed % 2]);
     Points fixed = seed % 3 == 0 ? RandomRoads.places(2, side, random) : null;
-    Siting siting = seed % 5 < 2 ? new Siting.Among(RandomRoads.places(12, side, random)) : Siting.ANYWHERE;
+    Siting siting =
+        seed % 5 < 2 ? new Siting.Among(RandomRoads.places(12, side, random)) : Siting.ANYWHERE;
     int k = random.nextInt(1, 4);
-    Question question = Question.of(k, 0.02).withFixed(fixed).withSiting(siting).withEpsilon(100).withRoads(roads);
+    Question question =
+        Question.of(k, 0.02).withFixed(fixed).withSiting(siting).withEpsilon(100).withRoads(roads);
     KCenter solver = KCenter.of(drops).reproducible(seed);
     int optimum = optimum(question, roads, drops);
     if (optimum == UNREACHABLE) {
-      assertThatIllegalArgumentException().isThrownBy(() -> solver.solve(question)).withMessageContaining("no road joins");
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> solver.solve(question))
+          .withMessageContaining("no road joins");
       return;
     }
 
@@ -58,10 +62,17 @@ class PlansByRoadTest {
     Certificate tooHigh = plan.certificate().withBound(plan.radius() + 0.001);
     assertThat(KCenter.verify(plan.toBuilder().certificate(tooHigh).build(), drops)).isNotEmpty();
 
-    Plan fewest = solver.solve(Question.fewestSites(plan.radius()).withSeconds(0.02).withFixed(fixed).withSiting(siting).withRoads(roads));
+    Plan fewest =
+        solver.solve(
+            Question.fewestSites(plan.radius())
+                .withSeconds(0.02)
+                .withFixed(fixed)
+                .withSiting(siting)
+                .withRoads(roads));
     assertThat(KCenter.verify(fewest, drops)).isEmpty();
     assertThat(fewest.k()).isBetween(fewest.leastSites(), k);
-    assertThat(KCenter.verify(fewest.toBuilder().leastSites(fewest.k() + 1).build(), drops)).isNotEmpty();
+    assertThat(KCenter.verify(fewest.toBuilder().leastSites(fewest.k() + 1).build(), drops))
+        .isNotEmpty();
   }
 
   @Test
@@ -84,12 +95,17 @@ class PlansByRoadTest {
     RoadMap map = RandomRoads.grid(170, 0, random);
     List<Drops> drops =
         List.of(
-            Drops.weighted(RandomRoads.places(20_000, 170, random), random.ints(20_000, 1, 9).asDoubleStream().toArray()),
+            Drops.weighted(
+                RandomRoads.places(20_000, 170, random),
+                random.ints(20_000, 1, 9).asDoubleStream().toArray()),
             Drops.of(RandomRoads.places(30_000, 400, random)));
     Question score = Question.score(RandomRoads.places(300, 170, random)).withThreads(4);
 
     for (ByRoad.Direction direction : ByRoad.Direction.values()) {
-      Plan plan = KCenter.of(drops).solve(score.withRoads(ByRoad.on(map).withDirection(direction).withOffMapSkipped(true)));
+      Plan plan =
+          KCenter.of(drops)
+              .solve(
+                  score.withRoads(ByRoad.on(map).withDirection(direction).withOffMapSkipped(true)));
       assertThat(KCenter.verify(plan, drops)).isEmpty();
       assertThat(plan.leftOut()).containsOnlyKeys(1);
     }
@@ -103,9 +119,18 @@ class PlansByRoadTest {
     long[] huge = plan.certificate().weights().clone();
     Arrays.fill(huge, Long.MAX_VALUE);
 
-    assertThat(KCenter.verify(plan.toBuilder().certificate(new Certificate(remote, new long[] {1}, 150)).build(), DROPS))
+    assertThat(
+            KCenter.verify(
+                plan.toBuilder().certificate(new Certificate(remote, new long[] {1}, 150)).build(),
+                DROPS))
         .anyMatch(fault -> fault.contains("is not a covered drop"));
-    assertThat(KCenter.verify(plan.toBuilder().certificate(new Certificate(plan.certificate().rows(), huge, plan.lowerBound())).build(), DROPS))
+    assertThat(
+            KCenter.verify(
+                plan.toBuilder()
+                    .certificate(
+                        new Certificate(plan.certificate().rows(), huge, plan.lowerBound()))
+                    .build(),
+                DROPS))
         .anyMatch(fault -> fault.contains("out of range"));
   }
 
@@ -117,7 +142,8 @@ class PlansByRoadTest {
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> solver.solve(Question.of(5, 0).withRoads(IN_TOWN)))
-        .withMessageContainingAll("1 of the 3,001 drops", "[1.0, 1.0] in partition 1", "--off-map skip");
+        .withMessageContainingAll(
+            "1 of the 3,001 drops", "[1.0, 1.0] in partition 1", "--off-map skip");
     assertThatIllegalArgumentException()
         .isThrownBy(() -> solver.solve(question.withRoads(IN_TOWN)))
         .withMessageContaining("the candidate site at [1.0, 1.0] is off the map");
@@ -141,14 +167,18 @@ class PlansByRoadTest {
     RoadMap map = ring.build(_ -> {});
     Points drops = map.graph().places(0, 1, 2, 3, 4);
 
-    Plan plan = KCenter.of(drops).reproducible(1).solve(Question.sites(List.of(2, 5)).withRoads(ByRoad.on(map)));
+    Plan plan =
+        KCenter.of(drops)
+            .reproducible(1)
+            .solve(Question.sites(List.of(2, 5)).withRoads(ByRoad.on(map)));
 
     assertThat(plan.forEachK()).map(Plan::radius).containsExactly(2.002, 0.0);
     assertThat(plan.forEachK()).map(Plan::lowerBound).containsExactly(2.002, 0.0);
     assertThat(KCenter.verify(plan, drops)).isEmpty();
   }
 
-  /// Each one-way triangle needs two sites for a radius of one step, but its packing weighs only 1.5.
+  /// Each one-way triangle needs two sites for a radius of one step, but its packing weighs only
+  /// 1.5.
   @Test
   void aFactorThatCannotBeProvedRefusesThePlan() {
     var roads = new RoadMaps.Builder();
@@ -161,7 +191,9 @@ class PlansByRoadTest {
     Points drops = Points.of(Space.GEO, 0, 6, 0, 7, 0, 8, 0, 9, 0, 10, 0, 11);
     Question question = Question.of(3, 0).withRoads(ByRoad.on(roads.build(_ -> {})));
 
-    assertThatIllegalArgumentException().isThrownBy(() -> KCenter.of(drops).solve(question)).withMessageContaining("--epsilon");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> KCenter.of(drops).solve(question))
+        .withMessageContaining("--epsilon");
     assertThat(KCenter.of(drops).solve(question.withEpsilon(10)).radius()).isEqualTo(9);
   }
 
@@ -173,7 +205,8 @@ class PlansByRoadTest {
     for (int drop = 0; drop < drops.size(); drop++) {
       int stop = snapper.snap(drops.coordinates(), drops.offset(drop));
       for (int site = 0; site < times.length; site++) {
-        int drive = roads.direction() == ByRoad.Direction.FROM ? between[site][stop] : between[stop][site];
+        int drive =
+            roads.direction() == ByRoad.Direction.FROM ? between[site][stop] : between[stop][site];
         times[site][drop] = drive + snapper.legMillis();
       }
     }
@@ -181,19 +214,26 @@ class PlansByRoadTest {
     for (int depot : map.stopIndex().snap(question.fixedIn(Space.GEO))) {
       served = least(served, times[depot]);
     }
-    int[] allowed = question.siting() instanceof Siting.Among among ? map.stopIndex().snap(among.candidates()) : map.stopIndex().stops();
-    return enumerate(Arrays.stream(allowed).mapToObj(site -> times[site]).toList(), question.k(), served);
+    int[] allowed =
+        question.siting() instanceof Siting.Among among
+            ? map.stopIndex().snap(among.candidates())
+            : map.stopIndex().stops();
+    return enumerate(
+        Arrays.stream(allowed).mapToObj(site -> times[site]).toList(), question.k(), served);
   }
 
   private static int enumerate(List<int[]> sites, int k, int[] served) {
     int best = Arrays.stream(served).max().orElseThrow();
     for (int site = 0; k > 0 && site < sites.size(); site++) {
-      best = Math.min(best, enumerate(sites.subList(0, site), k - 1, least(served, sites.get(site))));
+      best =
+          Math.min(best, enumerate(sites.subList(0, site), k - 1, least(served, sites.get(site))));
     }
     return best;
   }
 
   private static int[] least(int[] some, int[] others) {
-    return IntStream.range(0, some.length).map(drop -> Math.min(some[drop], others[drop])).toArray();
+    return IntStream.range(0, some.length)
+        .map(drop -> Math.min(some[drop], others[drop]))
+        .toArray();
   }
 }

@@ -1,7 +1,5 @@
 package depot;
 
-import depot.plan.RoadMap;
-import depot.geometry.RoadGraph;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
@@ -17,7 +15,6 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.plan.PartialCover;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -28,6 +25,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
+import depot.geometry.RoadGraph;
 import depot.geometry.Space;
 import depot.geometry.Weights;
 import depot.plan.Certificate;
@@ -36,8 +34,10 @@ import depot.plan.DateWindow;
 import depot.plan.DiscKernel;
 import depot.plan.Distances;
 import depot.plan.Goal;
+import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.RoadMap;
 import depot.plan.RowBoxes;
 import depot.plan.Scope;
 import depot.plan.ServiceRule;
@@ -148,7 +148,7 @@ class LayersTest {
             "query",
             "plan",
             "roads",
-"roadsearch",
+            "roadsearch",
             "solver",
             "bound",
             "search",
@@ -223,7 +223,8 @@ class LayersTest {
   void theSearchesComputeTheSameOnEveryMachine() {
     noClasses()
         .that()
-        .resideInAnyPackage(layers(List.of("solver", "bound", "search", "planner", "cut", "roads", "roadsearch")))
+        .resideInAnyPackage(
+            layers(List.of("solver", "bound", "search", "planner", "cut", "roads", "roadsearch")))
         .should()
         .callMethodWhere(
             target(owner(equivalentTo(Math.class)))
@@ -298,13 +299,16 @@ class LayersTest {
                 Siting.class,
                 Certificate.class,
                 SolidDiscs.class,
-                RowBoxes.class, PartialCover.class,
+                RowBoxes.class,
+                PartialCover.class,
                 DiscKernel.class,
                 Distances.class,
                 Drops.class,
                 Weights.class,
                 Points.class,
-RoadGraph.class, RoadMap.class,
+                RoadGraph.class,
+                ByRoad.class,
+                RoadMap.class,
                 ServiceRules.class,
                 Goal.class,
                 Space.class)

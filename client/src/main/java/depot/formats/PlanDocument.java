@@ -122,8 +122,7 @@ record PlanDocument(
           entry.drops(),
           onlyIf(entry.digest() != 0, HexFormat.of().toHexDigits(entry.digest())),
           onlyIf(
-              leavesDropsOut(plan.question()),
-              plan.leftOut().getOrDefault(entry.partition(), 0L)));
+              leavesDropsOut(plan.question()), plan.leftOut().getOrDefault(entry.partition(), 0L)));
     }
 
     Coverage.Entry toEntry(int index) {

@@ -1,12 +1,11 @@
 package depot.formats;
 
-import java.util.Collections;
-import depot.plan.ByRoad;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import depot.geometry.Space;
+import depot.plan.ByRoad;
 import depot.plan.Plan;
 import depot.plan.SiteCodes;
 import java.io.ByteArrayOutputStream;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,7 +46,8 @@ public final class SiteFormats {
           "townDistance",
           "unit");
 
-  /// Only a plan by road has these. `radius` is then in seconds, and `unit` is that of `townDistance`.
+  /// Only a plan by road has these. `radius` is then in seconds, and `unit` is that of
+  /// `townDistance`.
   private static final List<String> ROAD_COLUMNS = List.of("minutes", "roads");
 
   private SiteFormats() {}
@@ -73,7 +74,8 @@ public final class SiteFormats {
 
   private static List<String> ownColumns(boolean weighted, boolean byRoad) {
     return Stream.concat(OWN_COLUMNS.stream(), byRoad ? ROAD_COLUMNS.stream() : Stream.empty())
-        .filter(name -> weighted || !name.equals(WEIGHT)).toList();
+        .filter(name -> weighted || !name.equals(WEIGHT))
+        .toList();
   }
 
   private static byte[] csv(Plan plan, UnaryOperator<String> escape) {
@@ -119,7 +121,8 @@ public final class SiteFormats {
         row.put("unit", "m");
       }
       plan.details(ByRoad.MapUse.class)
-          .ifPresent(map -> row.put("minutes", minutesUp(entry.radius().orElse(0.0))).put("roads", map.credit()));
+          .ifPresent(map ->
+              row.put("minutes", minutesUp(entry.radius().orElse(0.0))).put("roads", map.credit()));
       entry
           .columns()
           .orElse(Map.of())
@@ -152,7 +155,8 @@ public final class SiteFormats {
     List<String> names = List.copyOf(header);
     boolean byRoad = Collections.indexOfSubList(names, ROAD_COLUMNS) == names.indexOf("unit") + 1;
     boolean weighted =
-        names.contains(WEIGHT) && names.indexOf(WEIGHT) < names.indexOf(byRoad ? "unit" : "nearestDrop");
+        names.contains(WEIGHT)
+            && names.indexOf(WEIGHT) < names.indexOf(byRoad ? "unit" : "nearestDrop");
     return header.containsAll(List.of("drops", "radius", "id"))
         ? ownColumns(weighted, byRoad).stream()
             .filter(name -> !name.equals("id") && !name.equals("name"))

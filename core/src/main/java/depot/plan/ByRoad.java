@@ -4,12 +4,13 @@ import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/// Measures by drive time on a road map. A drop's time is the drive between its stop and that of the
-/// nearest site, plus its [leg][depot.geometry.RoadGraph]. Of equally near sites, the first serves
-/// it. New sites stand at stops, and a given depot or candidate counts as standing at its own.
+/// Measures by drive time on a road map. A drop's time is the drive between its stop and that of
+/// the nearest site, plus its [leg][depot.geometry.RoadGraph]. Of equally near sites, the first
+/// serves it. New sites stand at stops, and a given depot or candidate counts as standing at its
+/// own.
 ///
-/// The radius, the lower bound and the distances are then in seconds, exact to the millisecond. They
-/// are exact for the map: one way, without traffic or turn bans.
+/// The radius, the lower bound and the distances are then in seconds, exact to the millisecond.
+/// They are exact for the map: one way, without traffic or turn bans.
 ///
 /// @param hash names the map
 /// @param direction which way the vans drive
@@ -55,7 +56,8 @@ public record ByRoad(String hash, Direction direction, boolean skipsOffMap, @Nul
 
   /// Checks the hash, and that any map has it.
   public ByRoad {
-    Arguments.refuse(!hash.matches("[0-9a-f]{64}"), "roads must be a map's hash, of 64 hexadecimal digits");
+    Arguments.refuse(
+        !hash.matches("[0-9a-f]{64}"), "roads must be a map's hash, of 64 hexadecimal digits");
     if (map != null && !map.hash().equals(hash)) {
       throw new IllegalArgumentException(
           "the plan was made on the road map %s, but this map is %s".formatted(hash, map.hash()));
@@ -79,7 +81,8 @@ public record ByRoad(String hash, Direction direction, boolean skipsOffMap, @Nul
 
   /// Reads what to do with drops that are off the map, and says whether that is to skip them.
   public static boolean parseOffMap(String text) {
-    Arguments.require(text.equals("skip") || text.equals("refuse"), "offMap", text, "skip or refuse");
+    Arguments.require(
+        text.equals("skip") || text.equals("refuse"), "offMap", text, "skip or refuse");
     return text.equals("skip");
   }
 
@@ -89,7 +92,9 @@ public record ByRoad(String hash, Direction direction, boolean skipsOffMap, @Nul
   public static Plan attach(Plan plan, RoadMap map) {
     Question asked = plan.question();
     ByRoad rule =
-        asked.rules().find(ByRoad.class)
+        asked
+            .rules()
+            .find(ByRoad.class)
             .orElseThrow(() -> new IllegalArgumentException("the plan was not made on a road map"));
     return new Plan(
         asked.withRoads(new ByRoad(rule.hash, rule.direction, rule.skipsOffMap, map)),
@@ -107,7 +112,8 @@ public record ByRoad(String hash, Direction direction, boolean skipsOffMap, @Nul
   public RoadMap requireMap() {
     if (map == null) {
       throw new IllegalArgumentException(
-          "this is measured by road, and needs the map %s. Give its file with --roads".formatted(hash));
+          "this is measured by road, and needs the map %s. Give its file with --roads"
+              .formatted(hash));
     }
     return map;
   }

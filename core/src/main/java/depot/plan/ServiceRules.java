@@ -54,7 +54,8 @@ public record ServiceRules(List<ServiceRule> all) {
     return find(ByRoad.class).isPresent() ? ByRoad.STRAIGHT_METRES_PER_SECOND * radius : radius;
   }
 
-  /// Whether they leave some drops of the scope out, which a plan then counts as it does the others.
+  /// Whether they leave some drops of the scope out, which a plan then counts as it does the
+  /// others.
   public boolean mayLeaveDropsOut() {
     return find(ByRoad.class).filter(ByRoad::skipsOffMap).isPresent();
   }

@@ -21,8 +21,8 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/// Every kind of question [ByRoad]. It asks a cut only for the [SnappedDrops], which say exactly how
-/// any sites serve it.
+/// Every kind of question [ByRoad]. It asks a cut only for the [SnappedDrops], which say exactly
+/// how any sites serve it.
 final class RoadStrategy implements PlanStrategy {
   /// The final tally takes about this long for each stop with drops, on one thread.
   private static final double TALLY_SECONDS_PER_CLIENT = 1e-8;
@@ -30,7 +30,12 @@ final class RoadStrategy implements PlanStrategy {
   /// What is known of one cut.
   ///
   /// @param sites the vertices of the new sites
-  private record Draft(SnappedDrops drops, SnappedSites places, int[] sites, Certificate certificate, int leastSites) {}
+  private record Draft(
+      SnappedDrops drops,
+      SnappedSites places,
+      int[] sites,
+      Certificate certificate,
+      int leastSites) {}
 
   private final StrategyContext context;
   private final Question question;
@@ -69,7 +74,8 @@ final class RoadStrategy implements PlanStrategy {
       return last;
     }
     var places = new SnappedSites(question, rule);
-    SnappedDrops drops = SnappedDrops.of(cut, rule, question.k() + places.fixed().length, untimed());
+    SnappedDrops drops =
+        SnappedDrops.of(cut, rule, question.k() + places.fixed().length, untimed());
     context.timer().charge("summarise");
     if (question.kind() == Question.Kind.SCORE) {
       draft = new Draft(drops, places, new int[0], Certificate.none(Space.GEO), 0);
@@ -79,9 +85,13 @@ final class RoadStrategy implements PlanStrategy {
     context.timer().charge("search");
     boolean keepsProof =
         last != null
-            && (last.certificate.lowerBound() > found.certificate.lowerBound() || last.leastSites > found.leastSites)
+            && (last.certificate.lowerBound() > found.certificate.lowerBound()
+                || last.leastSites > found.leastSites)
             && cut.descendsFrom(last.drops.coverage());
-    draft = last != null && keepsProof ? new Draft(drops, places, found.sites, last.certificate, last.leastSites) : found;
+    draft =
+        last != null && keepsProof
+            ? new Draft(drops, places, found.sites, last.certificate, last.leastSites)
+            : found;
     return draft;
   }
 
@@ -95,16 +105,26 @@ final class RoadStrategy implements PlanStrategy {
     RoadProblem problem =
         untimed()
             .compute(loop ->
-                new RoadProblem(drops.demand(), drops.times(), places.allowed(), places.allowsEveryStop(), places.fixed(), loop));
+                new RoadProblem(
+                    drops.demand(),
+                    drops.times(),
+                    places.allowed(),
+                    places.allowsEveryStop(),
+                    places.fixed(),
+                    loop));
     RoadGoal goal = goalWithinReach(problem, drops);
-    double reserve = TALLY_SECONDS_PER_CLIENT * drops.demand().size() * (1 + 2.0 / question.effectiveThreads());
+    double reserve =
+        TALLY_SECONDS_PER_CLIENT * drops.demand().size() * (1 + 2.0 / question.effectiveThreads());
     Scheduler time = context.scheduler(Math.max(0, context.deadline().secondsLeft() - reserve));
     RoadSolution solution = RoadSearch.run(problem, goal, start, time, untimed(), this::report);
     requireGuarantee(solution);
     RoadSolution.Packing packing = solution.packing();
     boolean hasK = question.kind() == Question.Kind.PLAN;
     var certificate =
-        new Certificate(drops.demand().farthest().select(packing.clients()), packing.weights(), hasK ? packing.bound() / 1000.0 : 0);
+        new Certificate(
+            drops.demand().farthest().select(packing.clients()),
+            packing.weights(),
+            hasK ? packing.bound() / 1000.0 : 0);
     return new Draft(drops, places, solution.sites(), certificate, hasK ? 0 : packing.sites());
   }
 
@@ -117,7 +137,11 @@ final class RoadStrategy implements PlanStrategy {
     if (question.kind() == Question.Kind.PLAN) {
       return new RoadGoal.LeastRadius(question.k(), question.guaranteedFactor(), question.factor());
     }
-    int radius = BigDecimal.valueOf(question.radius()).movePointRight(3).min(BigDecimal.valueOf(UNREACHABLE - 1)).intValue();
+    int radius =
+        BigDecimal.valueOf(question.radius())
+            .movePointRight(3)
+            .min(BigDecimal.valueOf(UNREACHABLE - 1))
+            .intValue();
     if (least > radius) {
       throw new UnanswerableException(
           "no site can reach %s within %s s: with its leg from the road, that takes at least %s s"
@@ -134,9 +158,11 @@ final class RoadStrategy implements PlanStrategy {
               ? ("no plan with k = %s was found that reaches every drop: they lie in parts of the map that no road joins."
                       + " Ask with --radius 100h to see those parts; then allow more sites, or leave some out with --exclude")
                   .formatted(question.k())
-              : "no plan of at most %s sites was found for this radius".formatted(Question.MAX_SITES));
+              : "no plan of at most %s sites was found for this radius"
+                  .formatted(Question.MAX_SITES));
     }
-    double factor = Rounding.factorUp(solution.radius() / 1000.0, solution.packing().bound() / 1000.0);
+    double factor =
+        Rounding.factorUp(solution.radius() / 1000.0, solution.packing().bound() / 1000.0);
     if (hasK && factor > question.guaranteedFactor()) {
       throw new UnanswerableException(
           "only a factor of %s was proved, and not %s; with one-way roads that can be the best there is. Allow it with --epsilon"
@@ -147,10 +173,13 @@ final class RoadStrategy implements PlanStrategy {
   private void report(RoadSolution solution) {
     double seconds = context.deadline().secondsElapsed();
     RoadSolution.Packing packing = solution.packing();
-    context.progress().accept(
-        question.kind() == Question.Kind.PLAN
-            ? new PlanProgress(seconds, solution.radius() / 1000.0, packing.bound() / 1000.0)
-            : new PlanProgress(seconds, question.radius(), 0, solution.sites().length, packing.sites()));
+    context
+        .progress()
+        .accept(
+            question.kind() == Question.Kind.PLAN
+                ? new PlanProgress(seconds, solution.radius() / 1000.0, packing.bound() / 1000.0)
+                : new PlanProgress(
+                    seconds, question.radius(), 0, solution.sites().length, packing.sites()));
   }
 
   /// Its time is over only if the question is withdrawn.

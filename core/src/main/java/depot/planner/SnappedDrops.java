@@ -25,13 +25,15 @@ import java.util.stream.IntStream;
 /// The drops of one cut on a road map, from which the figures of any sites follow exactly.
 ///
 /// @param onMap the cut's coverage, counting only the drops that are in scope and snap to a stop
-record SnappedDrops(ByRoad rule, Coverage coverage, Coverage onMap, StopDemand demand, DriveTimes times) {
+record SnappedDrops(
+    ByRoad rule, Coverage coverage, Coverage onMap, StopDemand demand, DriveTimes times) {
   /// @throws UnanswerableException if drops are off the map, unless some remain and the rule allows
   static SnappedDrops of(Cut cut, ByRoad rule, int expectedSites, Scheduler threads) {
     RoadMap map = rule.requireMap();
     Coverage inArea = cut.inArea();
     StopDemand demand = demandOf(cut, map);
-    var onMap = new Coverage(inArea.entries().stream().map(entry -> withoutOffMap(entry, demand)).toList());
+    var onMap =
+        new Coverage(inArea.entries().stream().map(entry -> withoutOffMap(entry, demand)).toList());
     if (onMap.drops() == 0 || (onMap.drops() < inArea.drops() && !rule.skipsOffMap())) {
       var example = demand.offMap().firstEntry();
       throw new UnanswerableException(
@@ -49,7 +51,8 @@ record SnappedDrops(ByRoad rule, Coverage coverage, Coverage onMap, StopDemand d
                   : "Leave them out with --off-map skip, or import the map with a longer --max-leg"));
     }
     DriveTimes times =
-        threads.compute(loop -> new DriveTimes(map.hierarchy(rule.direction()), demand.stops(), expectedSites, loop));
+        threads.compute(loop ->
+            new DriveTimes(map.hierarchy(rule.direction()), demand.stops(), expectedSites, loop));
     return new SnappedDrops(rule, cut.coverage(), onMap, demand, times);
   }
 
@@ -58,12 +61,18 @@ record SnappedDrops(ByRoad rule, Coverage coverage, Coverage onMap, StopDemand d
     long stride = AuditRequest.sampleStrideFor(cut.inArea().drops());
     StopDemand demand = cut.ask(new StopDemandQuery(map.hash(), map.stopIndex(), stride));
     long wanted = AuditRequest.sampleStrideFor(cut.inArea().drops() - demand.dropsOffMap());
-    return wanted == stride ? demand : cut.ask(new StopDemandQuery(map.hash(), map.stopIndex(), wanted));
+    return wanted == stride
+        ? demand
+        : cut.ask(new StopDemandQuery(map.hash(), map.stopIndex(), wanted));
   }
 
   private static Coverage.Entry withoutOffMap(Coverage.Entry entry, StopDemand demand) {
-    long lost = Optional.ofNullable(demand.offMap().get(entry.partition())).map(StopDemand.OffMap::drops).orElse(0L);
-    return new Coverage.Entry(entry.partition(), entry.version(), entry.drops() - lost, entry.digest());
+    long lost =
+        Optional.ofNullable(demand.offMap().get(entry.partition()))
+            .map(StopDemand.OffMap::drops)
+            .orElse(0L);
+    return new Coverage.Entry(
+        entry.partition(), entry.version(), entry.drops() - lost, entry.digest());
   }
 
   /// Names a client's farthest drop, for a message.
@@ -76,7 +85,8 @@ record SnappedDrops(ByRoad rule, Coverage coverage, Coverage onMap, StopDemand d
   ///
   /// @param vertices where each of the sites stands
   /// @param fixed how many of them, from the first, are fixed depots
-  SiteEvaluation evaluate(Points sites, int[] vertices, int fixed, Certificate certificate, Scheduler threads) {
+  SiteEvaluation evaluate(
+      Points sites, int[] vertices, int fixed, Certificate certificate, Scheduler threads) {
     DriveTimes.Nearest nearest = threads.compute(loop -> times.from(vertices, loop));
     var drops = new long[vertices.length];
     var weights = new long[vertices.length];
@@ -99,9 +109,11 @@ record SnappedDrops(ByRoad rule, Coverage coverage, Coverage onMap, StopDemand d
     }
     if (Arrays.stream(drops).sum() != onMap.drops()) {
       throw new IllegalStateException(
-          "the sites serve %s drops, but %s are on the map".formatted(Arrays.stream(drops).sum(), onMap.drops()));
+          "the sites serve %s drops, but %s are on the map"
+              .formatted(Arrays.stream(drops).sum(), onMap.drops()));
     }
-    int[] kept = IntStream.range(0, drops.length).filter(site -> site < fixed || drops[site] > 0).toArray();
+    int[] kept =
+        IntStream.range(0, drops.length).filter(site -> site < fixed || drops[site] > 0).toArray();
     double[] sample = demand.sampledSeconds(nearest.millis());
     var statistics =
         new Plan.SiteStatistics(
@@ -112,9 +124,21 @@ record SnappedDrops(ByRoad rule, Coverage coverage, Coverage onMap, StopDemand d
             null,
             sample.length == 0 ? null : Distances.of(sample, onMap.drops(), radius / 1000.0),
             Arrays.stream(kept).mapToLong(site -> weights[site]).toArray());
-    var use = new ByRoad.MapUse(rule.hash(), rule.direction().toString(), demand.dropsOffMap(), rule.requireMap().credit());
+    var use =
+        new ByRoad.MapUse(
+            rule.hash(),
+            rule.direction().toString(),
+            demand.dropsOffMap(),
+            rule.requireMap().credit());
     return new SiteEvaluation(
-        coverage, onMap, sites.select(kept), radius / 1000.0, certificate, List.of(statistics, use), 0, List.of());
+        coverage,
+        onMap,
+        sites.select(kept),
+        radius / 1000.0,
+        certificate,
+        List.of(statistics, use),
+        0,
+        List.of());
   }
 
   String unreachable(int client) {

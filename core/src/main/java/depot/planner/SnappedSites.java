@@ -63,7 +63,9 @@ final class SnappedSites {
   /// Where the sites at some allowed vertices stand.
   Points places(int[] vertices) {
     return siting instanceof Siting.Among among
-        ? among.candidates().select(Arrays.stream(vertices).map(vertex -> candidates.get(vertex, -1)).toArray())
+        ? among
+            .candidates()
+            .select(Arrays.stream(vertices).map(vertex -> candidates.get(vertex, -1)).toArray())
         : map.graph().places(vertices);
   }
 
@@ -72,7 +74,13 @@ final class SnappedSites {
     Points moved = earlier;
     if (siting instanceof Siting.Among among) {
       var index = new NearestNeighbourIndex(among.candidates(), among.tree());
-      moved = among.candidates().select(IntStream.range(0, earlier.size()).map(site -> index.to(earlier, site)).toArray());
+      moved =
+          among
+              .candidates()
+              .select(
+                  IntStream.range(0, earlier.size())
+                      .map(site -> index.to(earlier, site))
+                      .toArray());
     }
     int[] taken = Arrays.stream(fixed).sorted().toArray();
     return Arrays.stream(map.stopIndex().snap(moved))
@@ -89,7 +97,9 @@ final class SnappedSites {
             String.format(
                 Locale.ROOT,
                 "the %s at %s is off the map, over %,d m from its roads. Correct it or remove it",
-                kind, Arrays.toString(sites.at(site)), map.graph().maxLegMetres()));
+                kind,
+                Arrays.toString(sites.at(site)),
+                map.graph().maxLegMetres()));
       }
     }
     return stops;

@@ -1,7 +1,7 @@
 package depot.planner;
 
-import depot.plan.ByRoad;
 import depot.geometry.Points;
+import depot.plan.ByRoad;
 import depot.plan.Certificate;
 import depot.plan.Goal;
 import depot.plan.NearestSite;

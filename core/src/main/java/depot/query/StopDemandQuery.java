@@ -71,7 +71,11 @@ public record StopDemandQuery(String mapHash, StopIndex stops, long sampleStride
   @Override
   public byte[] encode() {
     byte[] hash = HexFormat.of().parseHex(mapHash);
-    return type().header(Space.GEO, hash.length + Long.BYTES).put(hash).putLong(sampleStride).array();
+    return type()
+        .header(Space.GEO, hash.length + Long.BYTES)
+        .put(hash)
+        .putLong(sampleStride)
+        .array();
   }
 
   /// A node has no road maps in which to look the hash up.
@@ -105,8 +109,14 @@ public record StopDemandQuery(String mapHash, StopIndex stops, long sampleStride
     for (long sampled : demand.sample()) {
       bytes.putLong(sampled);
     }
-    demand.offMap().forEach((partition, lost) ->
-        bytes.putInt(partition).putLong(lost.drops()).putDouble(lost.latitude()).putDouble(lost.longitude()));
+    demand
+        .offMap()
+        .forEach((partition, lost) ->
+            bytes
+                .putInt(partition)
+                .putLong(lost.drops())
+                .putDouble(lost.latitude())
+                .putDouble(lost.longitude()));
     return bytes.array();
   }
 
@@ -119,12 +129,17 @@ public record StopDemandQuery(String mapHash, StopIndex stops, long sampleStride
     int clients = bytes.getInt();
     int sampled = bytes.getInt();
     QueryFields.require(
-        clients >= 0 && sampled >= 0 && (long) CLIENT_BYTES * clients + (long) Long.BYTES * sampled <= bytes.remaining(),
-        "%s stops and %s sampled drops", clients, sampled);
+        clients >= 0
+            && sampled >= 0
+            && (long) CLIENT_BYTES * clients + (long) Long.BYTES * sampled <= bytes.remaining(),
+        "%s stops and %s sampled drops",
+        clients,
+        sampled);
     StopDemand demand = StopDemand.ofSize(clients, sampled);
     for (int client = 0, last = -1; client < clients; last = demand.stops()[client++]) {
       demand.stops()[client] = bytes.getInt();
-      QueryFields.require(demand.stops()[client] > last, "stop %s after %s", demand.stops()[client], last);
+      QueryFields.require(
+          demand.stops()[client] > last, "stop %s after %s", demand.stops()[client], last);
       demand.drops()[client] = bytes.getLong();
       demand.weights()[client] = bytes.getLong();
       demand.legMillis()[client] = bytes.getInt();
@@ -136,7 +151,11 @@ public record StopDemandQuery(String mapHash, StopIndex stops, long sampleStride
       demand.sample()[drop] = bytes.getLong();
     }
     while (bytes.hasRemaining()) {
-      demand.offMap().put(bytes.getInt(), new StopDemand.OffMap(bytes.getLong(), bytes.getDouble(), bytes.getDouble()));
+      demand
+          .offMap()
+          .put(
+              bytes.getInt(),
+              new StopDemand.OffMap(bytes.getLong(), bytes.getDouble(), bytes.getDouble()));
     }
     return demand;
   }

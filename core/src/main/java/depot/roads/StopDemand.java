@@ -1,11 +1,11 @@
 package depot.roads;
 
-import java.util.stream.LongStream;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.util.Arrays;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /// Drops, summarised by the stop to which they snap. Sums and maxima merge in any order without
 /// error, and the radius, the bound and each site's demand follow from them exactly.
@@ -18,7 +18,8 @@ import java.util.TreeMap;
 /// @param legMillis the time of their longest leg
 /// @param farthest a drop with that leg: the least by latitude, longitude and partition
 /// @param partitions the partition of that drop
-/// @param sample the stop and then the leg of some random drops, as [MinHeap#entry] packs them, ascending
+/// @param sample the stop and then the leg of some random drops, as [MinHeap#entry] packs them,
+///   ascending
 /// @param offMap by partition, the drops that snap to no stop
 public record StopDemand(
     int[] stops,
@@ -64,7 +65,9 @@ public record StopDemand(
   /// @param driveMillis for each client, without a leg
   public double[] sampledSeconds(int[] driveMillis) {
     return Arrays.stream(sample)
-        .mapToDouble(drop -> (driveMillis[Arrays.binarySearch(stops, MinHeap.key(drop))] + MinHeap.item(drop)) / 1000.0)
+        .mapToDouble(drop ->
+            (driveMillis[Arrays.binarySearch(stops, MinHeap.key(drop))] + MinHeap.item(drop))
+                / 1000.0)
         .sorted()
         .toArray();
   }

@@ -1,16 +1,16 @@
 package depot.roadsearch;
 
-import java.util.Map;
 import static depot.roadsearch.RoadLoops.LANES;
 
 import depot.roads.IntMap;
 import depot.roads.MinHeap;
 import depot.roadsearch.TargetTiles.Tile;
-import depot.search.schedule.ParallelLoop;
 import depot.search.IntList;
+import depot.search.schedule.ParallelLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -46,13 +46,19 @@ final class BallSweep {
 
   private final int[][][] seeds;
 
-  /// The score and the target of the best violation in each ball, and then outside all in each tile.
+  /// The score and the target of the best violation in each ball, and then outside all in each
+  /// tile.
   private final AtomicLongArray best;
 
   private final AtomicLongArray heaviest;
 
   private BallSweep(
-      TargetTiles tiles, List<Terminal> balls, int radius, boolean seeksExcess, IntUnaryOperator legs, ParallelLoop loop) {
+      TargetTiles tiles,
+      List<Terminal> balls,
+      int radius,
+      boolean seeksExcess,
+      IntUnaryOperator legs,
+      ParallelLoop loop) {
     this.tiles = tiles;
     this.radius = radius;
     this.seeksExcess = seeksExcess;
@@ -63,8 +69,11 @@ final class BallSweep {
     seeds = new int[weights.length][][];
     best = new AtomicLongArray(weights.length + tiles.size());
     heaviest = new AtomicLongArray(weights.length);
-    try (var _ = T.time(seeksExcess ? "price" : "separate")) { //T
-    loop.forEach(weights.length, () -> Map.entry(new IntMap(), new IntList()), (scratch, ball) -> findSeeds(ball, balls.get(ball).ball, scratch.getKey(), scratch.getValue()));
+    loop.forEach(
+        weights.length,
+        () -> Map.entry(new IntMap(), new IntList()),
+        (scratch, ball) ->
+            findSeeds(ball, balls.get(ball).ball, scratch.getKey(), scratch.getValue()));
     int[][] ballsOf = Incidence.transpose(entered, tiles.size(), loop);
     loop.forEach(
         tiles.size(),
@@ -73,11 +82,11 @@ final class BallSweep {
           sweeper.run(tile, ballsOf[tile]);
           loop.countWork((20 + 1L * ballsOf[tile].length) * tiles.get(tile).size());
         });
-    } //T
   }
 
   /// Seeks the targets at which the balls weigh over [#ONE].
-  static BallSweep forExcess(TargetTiles tiles, List<Terminal> balls, int radius, ParallelLoop loop) {
+  static BallSweep forExcess(
+      TargetTiles tiles, List<Terminal> balls, int radius, ParallelLoop loop) {
     return new BallSweep(tiles, balls, radius, true, _ -> 0, loop);
   }
 
@@ -85,7 +94,11 @@ final class BallSweep {
   ///
   /// @param legs for each target, a time that is added to its own, or [#IGNORED]
   static BallSweep forShortfall(
-      TargetTiles tiles, List<Terminal> balls, int radius, IntUnaryOperator legs, ParallelLoop loop) {
+      TargetTiles tiles,
+      List<Terminal> balls,
+      int radius,
+      IntUnaryOperator legs,
+      ParallelLoop loop) {
     return new BallSweep(tiles, balls, radius, false, legs, loop);
   }
 
@@ -182,7 +195,8 @@ final class BallSweep {
   private final class Sweeper {
     private final List<Block> blocks = new ArrayList<>();
     private final RoadLoops loops = RoadLoops.FASTEST.get();
-    private final int shift = Math.max(0, Integer.SIZE - Integer.numberOfLeadingZeros(2 * blur) - RAMP_BITS);
+    private final int shift =
+        Math.max(0, Integer.SIZE - Integer.numberOfLeadingZeros(2 * blur) - RAMP_BITS);
     private int[] needed = {};
     private long[] sums = {};
 
@@ -225,7 +239,9 @@ final class BallSweep {
           continue;
         }
         long scored =
-            seeksExcess && sum <= ONE + MIN_EXCESS ? 0 : MinHeap.entry(score(tile, target, balls.length), tile.firstTarget() + target);
+            seeksExcess && sum <= ONE + MIN_EXCESS
+                ? 0
+                : MinHeap.entry(score(tile, target, balls.length), tile.firstTarget() + target);
         outside = sum == 0 ? Math.max(outside, scored) : outside;
         for (int first = 0; first < balls.length; first += LANES) {
           for (int bits = blocks.get(first / LANES).holders[target]; bits != 0; bits &= bits - 1) {
@@ -247,11 +263,18 @@ final class BallSweep {
       int leg = needed[target] - blur;
       for (int first = 0; first < balls; first += LANES) {
         Block block = blocks.get(first / LANES);
-        blurred += loops.blurredWeight(block.slack, tile.positions()[target], leg, 2 * blur, shift, block.roughWeights);
+        blurred +=
+            loops.blurredWeight(
+                block.slack, tile.positions()[target], leg, 2 * blur, shift, block.roughWeights);
       }
       double weight = (double) (blurred << RAMP_BITS) / ((2 * blur) >> shift);
       double remoteness = 0.02 * leg / (radius + 1);
-      return (int) Math.max(1, seeksExcess ? (weight + (double) sums[target]) / 2 : (16 + remoteness) * ONE - weight);
+      return (int)
+          Math.max(
+              1,
+              seeksExcess
+                  ? (weight + (double) sums[target]) / 2
+                  : (16 + remoteness) * ONE - weight);
     }
   }
 }

@@ -67,8 +67,10 @@ final class BestSolution {
   void offer(Packing packing) {
     boolean better =
         switch (goal) {
-          case LeastRadius wanted -> packing.sites() > wanted.k() && packing.bound() > best.packing().bound();
-          case FewestSites wanted -> packing.bound() > wanted.radius() && packing.sites() > best.packing().sites();
+          case LeastRadius wanted ->
+              packing.sites() > wanted.k() && packing.bound() > best.packing().bound();
+          case FewestSites wanted ->
+              packing.bound() > wanted.radius() && packing.sites() > best.packing().sites();
         };
     if (better) {
       set(new RoadSolution(best.sites(), best.radius(), packing));
@@ -83,9 +85,13 @@ final class BestSolution {
     switch (goal) {
       case LeastRadius wanted -> {
         // As the plan will state it, from seconds.
-        double factor = Rounding.factorUp(solution.radius() / 1000.0, solution.packing().bound() / 1000.0);
+        double factor =
+            Rounding.factorUp(solution.radius() / 1000.0, solution.packing().bound() / 1000.0);
         guaranteed = factor <= wanted.guaranteedFactor();
-        goodEnough = guaranteed && (factor <= wanted.wantedFactor() || solution.radius() == solution.packing().bound());
+        goodEnough =
+            guaranteed
+                && (factor <= wanted.wantedFactor()
+                    || solution.radius() == solution.packing().bound());
       }
       case FewestSites wanted -> {
         guaranteed = true;

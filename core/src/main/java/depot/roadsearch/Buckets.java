@@ -57,7 +57,9 @@ final class Buckets {
       runs = new int[Math.addExact(length, length / 4)];
     }
     loop.forEach(
-        nodesByTask.length, IntMap::new, (sizes, task) -> writeRuns(terminals, task, starts[task], sizes));
+        nodesByTask.length,
+        IntMap::new,
+        (sizes, task) -> writeRuns(terminals, task, starts[task], sizes));
     loop.countWork(4L * length);
   }
 

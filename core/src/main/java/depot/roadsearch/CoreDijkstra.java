@@ -3,8 +3,8 @@ package depot.roadsearch;
 import depot.geometry.RoadGraph;
 import depot.roads.Hierarchy;
 import depot.roads.MinHeap;
-import depot.search.schedule.ParallelLoop;
 import depot.search.IntList;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 
 /// Finds the least [label][DriveTimes] of every node of the core. Each thread runs Dijkstra's
@@ -41,7 +41,8 @@ final class CoreDijkstra {
       for (IntList leaving : loop.map(heaps.length, this::settle)) {
         for (int at = 0; at < leaving.size(); at += 2) {
           int arc = leaving.get(at + 1);
-          offer(arcs.heads()[arc], labels[leaving.get(at)] + DriveTimes.label(arcs.millis()[arc], 0));
+          offer(
+              arcs.heads()[arc], labels[leaving.get(at)] + DriveTimes.label(arcs.millis()[arc], 0));
         }
       }
     }

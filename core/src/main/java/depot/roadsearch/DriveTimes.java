@@ -1,20 +1,18 @@
 package depot.roadsearch;
 
-import java.util.function.IntConsumer;
-import java.util.function.Supplier;
 import static depot.geometry.RoadGraph.UNREACHABLE;
 
-import depot.geometry.RoadGraph;
 import depot.roads.Hierarchy;
-import depot.roads.MinHeap;
 import depot.roadsearch.TargetTiles.Tile;
-import depot.search.schedule.ParallelLoop;
 import depot.search.IntList;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 
-/// Finds the nearest of some sites to each of a fixed set of stops, exactly: Dijkstra's algorithm on
-/// the core, and then one sweep of each tile. Of equally near sites, the first counts.
+/// Finds the nearest of some sites to each of a fixed set of stops, exactly: Dijkstra's algorithm
+/// on the core, and then one sweep of each tile. Of equally near sites, the first counts.
 ///
 /// A *label* is a time, the index of a site, and the low bits of the position at which the path
 /// entered the tile. Labels compare in that order.
@@ -42,7 +40,6 @@ public final class DriveTimes {
 
   /// Tiles for sweeps from sites to these vertices. Several fit in the area of one site.
   static TargetTiles tilesOf(Hierarchy hierarchy, int[] vertices, int sites, ParallelLoop loop) {
-    try (var _ = T.time("tiles")) { //T
     return new TargetTiles(
         hierarchy.backward(),
         hierarchy.core(),
@@ -50,7 +47,6 @@ public final class DriveTimes {
         target -> hierarchy.nodes()[vertices[target]],
         Math.clamp(vertices.length / (4L * Math.max(1, sites)), 64, 1024),
         loop);
-    } //T
   }
 
   /// @param sites vertices
@@ -60,13 +56,14 @@ public final class DriveTimes {
         sweep(
             sites,
             loop,
-            () -> (labels, index) -> {
-              int stop = tiles.get(index).firstTarget();
-              for (int position : tiles.get(index).positions()) {
-                nearest.millis[stop] = Math.min(UNREACHABLE, millis(labels[position]));
-                nearest.sites[stop++] = site(labels[position]);
-              }
-            });
+            () ->
+                (labels, index) -> {
+                  int stop = tiles.get(index).firstTarget();
+                  for (int position : tiles.get(index).positions()) {
+                    nearest.millis[stop] = Math.min(UNREACHABLE, millis(labels[position]));
+                    nearest.sites[stop++] = site(labels[position]);
+                  }
+                });
     return nearest;
   }
 
@@ -99,7 +96,8 @@ public final class DriveTimes {
     loop.forEach(
         sites.length,
         () -> new UpwardSearch(hierarchy.forward()),
-        (search, site) -> spaces[site] = search.toCore(hierarchy.nodes()[sites[site]], 0, hierarchy.core()));
+        (search, site) ->
+            spaces[site] = search.toCore(hierarchy.nodes()[sites[site]], 0, hierarchy.core()));
     long[] core = labelCore(spaces, loop);
     IntList[] seeds = seedsBelowCore(spaces);
     loop.forEach(
@@ -135,7 +133,6 @@ public final class DriveTimes {
   }
 
   private long[] labelCore(int[][] spaces, ParallelLoop loop) {
-    try (var _ = T.time("core")) { //T
     var core = new CoreDijkstra(hierarchy, loop);
     for (int site = 0; site < spaces.length; site++) {
       int[] space = spaces[site];
@@ -146,7 +143,6 @@ public final class DriveTimes {
       }
     }
     return core.finish();
-    } //T
   }
 
   /// For each tile, triples of a position, a time and a site.

@@ -27,7 +27,6 @@ record GreedySites(RoadContext context) {
   }
 
   private int[] round(RoadAudit audit, int radius, int maxSites) {
-    try (var _ = T.time("greedy")) { //T
     int room = maxSites - audit.sites().length;
     List<RoadAudit.Outlier> sample = audit.sample(Math.max(MIN_SAMPLE, SAMPLE_PER_SITE * room));
     Terminals rows = context.problem().newRows();
@@ -46,7 +45,9 @@ record GreedySites(RoadContext context) {
     Arrays.stream(audit.sites()).forEach(sites::add);
     // Once sites are about as dense as the sample, it no longer shows where the next is needed.
     // Some sites wait for a new audit, which finds what this sample missed.
-    int limit = sites.size() + Math.min(room - (room > 32 + maxSites / 4 ? maxSites / 8 : 0), 1 + sample.size() / 3);
+    int limit =
+        sites.size()
+            + Math.min(room - (room > 32 + maxSites / 4 ? maxSites / 8 : 0), 1 + sample.size() / 3);
     while (sites.size() < limit && !farthest.isEmpty()) {
       long entry = farthest.poll();
       int row = MinHeap.item(entry);
@@ -56,19 +57,23 @@ record GreedySites(RoadContext context) {
         int site = context.problem().nearestAllowed(rows.get(row).id);
         sites.add(site);
         // For a given radius it matters only whether a row is covered, and not which is farthest.
-        int horizon = context.goal() instanceof RoadGoal.FewestSites ? radius : Math.min(millis[row], UNREACHABLE - 1);
+        int horizon =
+            context.goal() instanceof RoadGoal.FewestSites
+                ? radius
+                : Math.min(millis[row], UNREACHABLE - 1);
         int[] space = search.soonerThan(hierarchy.nodes()[site], horizon, core);
         for (int at = 0; at < space.length; at += 2) {
           if (space[at] < core.length) {
             core[space[at]] = space[at + 1];
           }
         }
-        context.buckets().meet(space, horizon, (met, time) -> millis[met] = Math.min(millis[met], time));
+        context
+            .buckets()
+            .meet(space, horizon, (met, time) -> millis[met] = Math.min(millis[met], time));
         context.loop().countWork(100L * space.length);
         context.loop().abortIfOver();
       }
     }
     return sites.toArray();
-    } //T
   }
 }

@@ -1,7 +1,7 @@
 package depot.roadsearch;
 
-import depot.search.schedule.ParallelLoop;
 import depot.search.IntList;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 
 /// Which columns reach which rows within a radius, by their indices.
@@ -12,13 +12,11 @@ record Incidence(int[][] columnsOf, int[][] rowsOf) {
   private static final int TARGETS_PER_TASK = 512;
 
   /// Sorts the rows and the columns first.
-  static Incidence of(Terminals rows, Terminals columns, int radius, Buckets buckets, ParallelLoop loop) {
+  static Incidence of(
+      Terminals rows, Terminals columns, int radius, Buckets buckets, ParallelLoop loop) {
     rows.findBalls(rows.all(), radius, loop);
-    try (var _ = T.time("sort")) { //T
     rows.sort();
     columns.sort();
-    } //T
-    try (var _ = T.time("matrix")) { //T
     buckets.fill(columns, loop);
     var columnsOf = new int[rows.size()][];
     loop.forEach(
@@ -30,7 +28,6 @@ record Incidence(int[][] columnsOf, int[][] rowsOf) {
           loop.countWork(rows.get(row).ball.length + 40L * columnsOf[row].length);
         });
     return new Incidence(columnsOf, transpose(columnsOf, columns.size(), loop));
-    } //T
   }
 
   /// For each number below `targets`, the lists that hold it. The lists must be ascending. A task

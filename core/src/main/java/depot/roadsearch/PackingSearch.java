@@ -17,9 +17,9 @@ import java.util.stream.IntStream;
 /// A *coarse* round looks for rows only among the tips of the roads, and for columns only in the
 /// core. An exact one sweeps every client and every allowed site, and so yields a certificate.
 final class PackingSearch {
-  private static final int ITERATIONS = (int) T.get("its", 80);
+  private static final int ITERATIONS = 80;
   private static final int MAX_IDLE_ROUNDS = 2;
-  private static final int MIN_ESTIMATING_ROUNDS = (int) T.get("est", 6);
+  private static final int MIN_ESTIMATING_ROUNDS = 6;
   private static final int MAX_ESTIMATING_ROUNDS = 100;
   private static final int ROUNDS_PER_PROOF = 6;
   private static final int MAX_PROOF_ATTEMPTS = 8;
@@ -34,6 +34,9 @@ final class PackingSearch {
 
   /// A step is at most this many times the least, so that it shrinks where the weight jumps past k.
   private static final int MAX_STEP_RATIO = 100;
+
+  /// Of the weight that a round's certificate loses, about this share is still lost after a proof.
+  private static final double FINAL_SHARE_OF_LOSS = 0.15;
 
   private final RoadContext context;
   private final RoadProblem problem;
@@ -104,7 +107,9 @@ final class PackingSearch {
       solve(ITERATIONS / 2, 1);
     }
     boolean settled = false;
-    for (int round = 0; round < (settled ? MIN_ESTIMATING_ROUNDS : MAX_ESTIMATING_ROUNDS); round++) {
+    for (int round = 0;
+        round < (settled ? MIN_ESTIMATING_ROUNDS : MAX_ESTIMATING_ROUNDS);
+        round++) {
       double before = radius;
       round(false);
       settled = Math.abs(radius - before) <= 0.03 * before;
@@ -119,7 +124,9 @@ final class PackingSearch {
     int stalls = 0;
     do {
       Packing before = context.best().get().packing();
-      for (int round = 0; round < ROUNDS_PER_PROOF && (round == 0 || time.progress() + 2 * roundShare < 1); round++) {
+      for (int round = 0;
+          round < ROUNDS_PER_PROOF && (round == 0 || time.progress() + 2 * roundShare < 1);
+          round++) {
         double start = time.progress();
         round(true);
         roundShare = time.progress() - start;
@@ -127,7 +134,10 @@ final class PackingSearch {
       prove(time);
       tryToProveOptimal();
       Packing after = context.best().get().packing();
-      stalls = after.bound() > 1.0002 * before.bound() || after.sites() > before.sites() ? 0 : stalls + 1;
+      stalls =
+          after.bound() > 1.0002 * before.bound() || after.sites() > before.sites()
+              ? 0
+              : stalls + 1;
     } while (time.progress() + 3 * roundShare < 1 && stalls < 2);
   }
 
@@ -170,16 +180,16 @@ final class PackingSearch {
     separate(exact || tips.length < (long) MIN_COARSE_TARGETS_PER_SITE * k);
     double withFewerRows = total;
     solve(ITERATIONS / 2, 1);
-    // New rows raise the weight, and the columns that they call for will take about half of that back.
-    steer(T.get("mix", 0.5) * total + (1 - T.get("mix", 0.5)) * withFewerRows);
+    // New rows raise the weight, and the columns that they call for will take about half of that
+    // back.
+    steer((total + withFewerRows) / 2);
     priceCore();
     if (exact || !coreSuffices) {
       solve(ITERATIONS / 2, 1);
       double safe = priceAll();
-      margin = Math.clamp(T.get("margin", 0.15) * (total - safe) / k, 1e-4, 0.06);
+      margin = Math.clamp(FINAL_SHARE_OF_LOSS * (total - safe) / k, 1e-4, 0.06);
     }
     solve(ITERATIONS, 1);
-    T.log("r %.0f LP %.2f rows %s columns %s margin %.4f", radius, total, rows.size(), columns.size(), margin);
   }
 
   private void steer(double weight) {
@@ -188,7 +198,10 @@ final class PackingSearch {
     boolean turns = step * leastStep <= 0;
     double least = Math.abs(leastStep) * (turns ? 0.5 : 1.3);
     leastStep = Math.copySign(Math.clamp(least, maxLeastStep() / 1000, maxLeastStep()), step);
-    double most = Math.abs(weight - k) > 1.5 ? Math.min(k, MAX_STEP_RATIO) * Math.abs(leastStep) : Math.abs(leastStep);
+    double most =
+        Math.abs(weight - k) > 1.5
+            ? Math.min(k, MAX_STEP_RATIO) * Math.abs(leastStep)
+            : Math.abs(leastStep);
     step = Math.copySign(Math.clamp(Math.abs(step), Math.abs(leastStep), most), step);
     radius = context.best().openRadius(Math.max(1, radius) * StrictMath.exp(step));
   }
@@ -246,13 +259,15 @@ final class PackingSearch {
     List<Terminal> packing = support(rows);
     BallSweep sweep = BallSweep.forExcess(siteTiles, packing, (int) radius, loop);
     sweep.violators().forEach(site -> columns.add(problem.allowed()[site]));
-    int[] kept = IntStream.range(0, packing.size()).filter(row -> sweep.safeWeight(row) > 0).toArray();
+    int[] kept =
+        IntStream.range(0, packing.size()).filter(row -> sweep.safeWeight(row) > 0).toArray();
     long[] weights = Arrays.stream(kept).mapToLong(sweep::safeWeight).toArray();
     int[] clients = Arrays.stream(kept).map(row -> packing.get(row).id).toArray();
     long sum = Arrays.stream(weights).sum();
     // No site reaches more than ONE, and times are whole, so those within r are those under r + 1.
-    context.best().offer(new Packing(clients, weights, (int) radius + 1, (int) Math.ceilDiv(sum, ONE)));
-    T.log("  r %.0f LP %.2f safe %.2f support %s", radius, total, (double) sum / ONE, kept.length);
+    context
+        .best()
+        .offer(new Packing(clients, weights, (int) radius + 1, (int) Math.ceilDiv(sum, ONE)));
     return (double) sum / ONE;
   }
 
@@ -279,8 +294,6 @@ final class PackingSearch {
   /// The same as [#priceAll] among the nodes of the core. A row that nothing covers gets a column.
   private void priceCore() {
     int reach = (int) radius;
-    rows.findBalls(rows.all(), reach, loop); //T
-    try (var _ = T.time("priceCore")) { //T
     AtomicLongArray weights = coreWeights(reach);
     var chosen = new int[rows.size()];
     loop.forEach(
@@ -291,7 +304,9 @@ final class PackingSearch {
           long heaviest = bare ? 0 : ONE + ONE / 200;
           int site = bare ? problem.nearestAllowed(row.id) : -1;
           int[] ball = row.ball;
-          for (int at = 0; (bare || row.value > 0) && at < ball.length && ball[at + 1] <= reach; at += 2) {
+          for (int at = 0;
+              (bare || row.value > 0) && at < ball.length && ball[at + 1] <= reach;
+              at += 2) {
             if (problem.coreSite(ball[at]) >= 0 && weights.getPlain(ball[at]) > heaviest) {
               heaviest = weights.getPlain(ball[at]);
               site = problem.coreSite(ball[at]);
@@ -300,6 +315,5 @@ final class PackingSearch {
           chosen[index] = site;
         });
     Arrays.stream(chosen).filter(site -> site >= 0).forEach(columns::add);
-    } //T
   }
 }

@@ -1,7 +1,7 @@
 package depot.roadsearch;
 
-import depot.search.schedule.ParallelLoop;
 import depot.search.IntList;
+import depot.search.schedule.ParallelLoop;
 
 /// Improves a fractional cover and its dual packing together, by the primal-dual hybrid gradient
 /// method (Chambolle and Pock, 2011), from the values that the terminals have.
@@ -20,10 +20,15 @@ final class PrimalDualSolver {
 
   /// Sets each terminal's value and sum, to their means over the later iterations.
   ///
-  /// @param rowStep the rows' steps over the columns'. A small one makes the packing feasible sooner
+  /// @param rowStep the rows' steps over the columns'. A small one makes the packing feasible
+  ///   sooner
   static void run(
-      Terminals rows, Terminals columns, Incidence incidence, int iterations, float rowStep, ParallelLoop loop) {
-    try (var _ = T.time("lp")) { //T
+      Terminals rows,
+      Terminals columns,
+      Incidence incidence,
+      int iterations,
+      float rowStep,
+      ParallelLoop loop) {
     var packing = new Side(rows, incidence.columnsOf(), -rowStep, MAX_ROW_WEIGHT, loop);
     var cover = new Side(columns, incidence.rowsOf(), 1 / rowStep, Float.MAX_VALUE, loop);
     packing.setSteps(cover);
@@ -35,7 +40,6 @@ final class PrimalDualSolver {
     }
     packing.store(cover);
     cover.store(packing);
-    } //T
   }
 
   /// The variables of the rows, or those of the columns.
@@ -91,7 +95,8 @@ final class PrimalDualSolver {
           task -> {
             for (int i = taskStarts.get(task), end = taskStarts.get(task + 1); i < end; i++) {
               float old = values[i];
-              float next = Math.max(0, Math.min(limit, old + steps[i] * (sum(others[i], theirs) - 1)));
+              float next =
+                  Math.max(0, Math.min(limit, old + steps[i] * (sum(others[i], theirs) - 1)));
               float relaxed = old + OVER_RELAXATION * (next - old);
               // Subnormal numbers are slow.
               values[i] = Math.abs(relaxed) < 1e-9f ? 0 : relaxed;

@@ -1,8 +1,8 @@
 package depot.roadsearch;
 
 import depot.roads.IntMap;
-import depot.search.schedule.ParallelLoop;
 import depot.search.IntList;
+import depot.search.schedule.ParallelLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -10,8 +10,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/// One pass of local search over a set cover. The sites are split into random regions of neighbours.
-/// A thread takes a region, and covers with as few sites as it can the rows that no other covers.
+/// One pass of local search over a set cover. The sites are split into random regions of
+/// neighbours. A thread takes a region, and covers with as few sites as it can the rows that no
+/// other covers.
 final class RegionPass {
   private static final int NONE = -1;
   private static final int WALKS_PER_SITE = 24;
@@ -40,7 +41,8 @@ final class RegionPass {
   private final AtomicInteger siteCount;
 
   /// @param sites indices of columns
-  RegionPass(Terminals rows, Terminals columns, Incidence incidence, int[] sites, ParallelLoop loop) {
+  RegionPass(
+      Terminals rows, Terminals columns, Incidence incidence, int[] sites, ParallelLoop loop) {
     this.rows = rows;
     this.columns = columns;
     this.incidence = incidence;
@@ -63,16 +65,14 @@ final class RegionPass {
   /// @param enough no site is given up once there are only this many
   int[] run(int sitesPerRegion, int stepsPerSite, int enough) {
     List<Region> regions;
-    try (var _ = T.time("regions")) { //T
     regions = split(sitesPerRegion);
-    } //T
-    try (var _ = T.time("swaps")) { //T
-    return loop.map(regions.size(), index -> search(regions.get(index), stepsPerSite, enough)).stream()
+    return loop
+        .map(regions.size(), index -> search(regions.get(index), stepsPerSite, enough))
+        .stream()
         .flatMapToInt(Arrays::stream)
         .sorted()
         .distinct()
         .toArray();
-    } //T
   }
 
   /// The largest first.
@@ -118,18 +118,23 @@ final class RegionPass {
     regionOf[seed] = own;
     for (int next = 0; next < members.size(); next++) {
       int[] covered = incidence.rowsOf()[sites[members.get(next)]];
-      for (int walk = 0; walk < WALKS_PER_SITE && covered.length > 0 && members.size() < limit; walk++) {
+      for (int walk = 0;
+          walk < WALKS_PER_SITE && covered.length > 0 && members.size() < limit;
+          walk++) {
         int site = siteNear(anyOf(covered));
         if (site != NONE && regionOf[site] == NONE) {
           regionOf[site] = own;
           members.add(site);
-        } else if (site != NONE && regionOf[site] != own
-            && (joined == own || regions.get(regionOf[site]).sites.size() < regions.get(joined).sites.size())) {
+        } else if (site != NONE
+            && regionOf[site] != own
+            && (joined == own
+                || regions.get(regionOf[site]).sites.size() < regions.get(joined).sites.size())) {
           joined = regionOf[site];
         }
       }
     }
-    boolean joins = joined != own && regions.get(joined).sites.size() + members.size() <= limit + limit / 6;
+    boolean joins =
+        joined != own && regions.get(joined).sites.size() + members.size() <= limit + limit / 6;
     Region region = joins ? regions.get(joined) : newRegion(regions);
     for (int site : members.toArray()) {
       regionOf[site] = joins ? joined : own;
@@ -164,7 +169,8 @@ final class RegionPass {
     for (int column = 0; column < merits.length; column++) {
       merits[column] = columns.get(localColumns.key(column)).value;
     }
-    int[] weights = Arrays.stream(ownRows).map(row -> 1 + (int) (WEIGHT_DECAY * rows.get(row).value)).toArray();
+    int[] weights =
+        Arrays.stream(ownRows).map(row -> 1 + (int) (WEIGHT_DECAY * rows.get(row).value)).toArray();
     int capacity = start.length + Math.min(SPARE_SLOTS, region.bareRows.size());
     var swaps = new WeightedSwaps(local, weights, merits, localStart, capacity, region.random);
     int steps = 10 + stepsPerSite * start.length * Math.min(16, start.length) / 16;
@@ -203,7 +209,9 @@ final class RegionPass {
   /// Returns the number of steps.
   private int swap(WeightedSwaps swaps, int maxSteps, int enough) {
     int steps = 0;
-    for (; steps < maxSteps && swaps.size() > 0 && !swaps.coversAll() && siteCount.get() > enough; steps++) {
+    for (;
+        steps < maxSteps && swaps.size() > 0 && !swaps.coversAll() && siteCount.get() > enough;
+        steps++) {
       swaps.step();
       if (steps % 256 == 0) {
         loop.countWork(256 * 3_000);

@@ -1,8 +1,8 @@
 package depot.roadsearch;
 
-import depot.roads.MinHeap;
 import static depot.geometry.RoadGraph.UNREACHABLE;
 
+import depot.roads.MinHeap;
 import depot.search.schedule.ParallelLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +21,6 @@ record RoadAudit(int[] sites, int radius, List<Outlier> outliers, long[] coreLab
 
   /// @param beyond outliers have a longer time than this
   static RoadAudit of(RoadProblem problem, int[] sites, int beyond, ParallelLoop loop) {
-    try (var _ = T.time("audit")) { //T
     TargetTiles tiles = problem.times().tiles();
     int[] legs = problem.demand().legMillis();
     var radii = new int[tiles.size()];
@@ -35,26 +34,30 @@ record RoadAudit(int[] sites, int radius, List<Outlier> outliers, long[] coreLab
                 all,
                 loop,
                 () -> {
-var worst = new long[1 << DriveTimes.ENTRANCE_BITS];
-return (labels, tile) -> {
-                  var found = new ArrayList<Outlier>();
-                  radii[tile] = survey(tiles.get(tile), labels, legs, beyond, worst, found);
-                  outliers[tile] = found.toArray(Outlier[]::new);
-};
+                  var worst = new long[1 << DriveTimes.ENTRANCE_BITS];
+                  return (labels, tile) -> {
+                    var found = new ArrayList<Outlier>();
+                    radii[tile] = survey(tiles.get(tile), labels, legs, beyond, worst, found);
+                    outliers[tile] = found.toArray(Outlier[]::new);
+                  };
                 });
     return new RoadAudit(
         sites,
         Math.min(UNREACHABLE, Arrays.stream(radii).max().orElse(0)),
         Arrays.stream(outliers).flatMap(Arrays::stream).toList(),
         core);
-    } //T
   }
 
   /// Lists a tile's outliers, and returns its longest time.
   ///
   /// @param worst room for a time and a target at each entrance; zero before and after
   private static int survey(
-      TargetTiles.Tile tile, long[] labels, int[] legs, int beyond, long[] worst, List<Outlier> found) {
+      TargetTiles.Tile tile,
+      long[] labels,
+      int[] legs,
+      int beyond,
+      long[] worst,
+      List<Outlier> found) {
     int[] positions = tile.positions();
     int radius = 0;
     for (int i = 0; i < positions.length; i++) {
@@ -66,7 +69,9 @@ return (labels, tile) -> {
         worst[entrance] = Math.max(worst[entrance], MinHeap.entry(millis, i + 1));
       }
     }
-    for (int entrance = 0; radius > beyond && entrance < Math.min(worst.length, tile.size()); entrance++) {
+    for (int entrance = 0;
+        radius > beyond && entrance < Math.min(worst.length, tile.size());
+        entrance++) {
       if (worst[entrance] != 0) {
         int i = MinHeap.item(worst[entrance]) - 1;
         int site = DriveTimes.site(labels[positions[i]]);

@@ -3,8 +3,8 @@ package depot.roadsearch;
 import depot.roadsearch.RoadAudit.Outlier;
 import depot.roadsearch.RoadGoal.FewestSites;
 import depot.roadsearch.RoadGoal.LeastRadius;
-import depot.search.schedule.Scheduler;
 import depot.search.IntList;
+import depot.search.schedule.Scheduler;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -17,27 +17,37 @@ import java.util.concurrent.atomic.AtomicLongArray;
 /// While it *explores*, every region moves its sites, so their true radius is well above the trial
 /// one. It then *closes*: only regions with an uncovered row move, until an audit finds none.
 final class RoadCoverSearch {
-  private static final double EXPLORING_SHARE = T.get("explore", 0.7);
-  private static final double MIN_TIGHTENING = T.get("ratchet", 0.0003);
-  private static final int EXPLORING_PASSES = (int) T.get("passes", 30);
+  private static final double EXPLORING_SHARE = 0.7;
+  private static final double MIN_TIGHTENING = 0.0003;
+  private static final int EXPLORING_PASSES = 30;
   private static final int CLOSING_PASSES = 10;
   private static final int MAX_QUICK_PASSES = 12;
 
   /// The shares of the k sites that are held back for the clients that closing has yet to cover.
-  private static final double SPARE_SHARE = T.get("spare", 0.008);
+  private static final double SPARE_SHARE = 0.008;
 
   private static final double QUICK_SPARE_SHARE = 0.05;
-  private static final int SITES_PER_REGION = (int) T.get("region", 36);
-  private static final int MIN_STEPS_PER_SITE = (int) T.get("minsteps", 30);
+  private static final int SITES_PER_REGION = 36;
+  private static final int MIN_STEPS_PER_SITE = 30;
   private static final int MAX_STEPS_PER_SITE = 20_000;
-  private static final int NEW_ROWS_PER_SITE = (int) T.get("per", 4);
-  private static final int NEW_COLUMNS_PER_SITE = (int) T.get("each", 6);
+  private static final int NEW_ROWS_PER_SITE = 4;
+  private static final int NEW_COLUMNS_PER_SITE = 6;
 
   /// A column beside a site is dropped if no site takes it in this many passes.
   private static final int TRIAL_PASSES = 3;
 
   /// A node of the core is a column if the packing weighs this much in its ball.
-  private static final double MIN_CORE_WEIGHT = T.get("theta", 0.9);
+  private static final double MIN_CORE_WEIGHT = 0.9;
+
+  private static final int FEW_REGIONS = 4;
+
+  /// A client becomes a row beyond this share of the radius: while closing, and while exploring.
+  private static final double CLOSING_ROW_RADII = 0.998;
+
+  private static final double EXPLORING_ROW_RADII = 0.99;
+
+  /// With few sites, many short passes do better than a few long ones.
+  private static final int MAX_STEPS_GROWTH = 5;
 
   private record Offer(int column, double gain) {}
 
@@ -66,7 +76,6 @@ final class RoadCoverSearch {
 
   /// Takes the rows and the columns that matter to the packing programme.
   void learnFrom(PackingSearch packing) {
-    try (var _ = T.time("learn")) { //T
     packing.rows().stream().filter(row -> row.sum < 1.2).forEach(rows::adopt);
     packing.takeUsedColumns().forEach(column -> keep(columns.adopt(column), 1));
     AtomicLongArray weights = packing.coreWeights((int) Math.min(radius, 1.03 * packing.radius()));
@@ -76,8 +85,9 @@ final class RoadCoverSearch {
         keep(columns.add(context.problem().coreSite(node)), weight);
       }
     }
-    packing.columns().forEach(column -> keep(columns.adopt(column), column.sum + column.value + 0.1f));
-    } //T
+    packing
+        .columns()
+        .forEach(column -> keep(columns.adopt(column), column.sum + column.value + 0.1f));
   }
 
   private static void keep(Terminal column, float merit) {
@@ -97,21 +107,31 @@ final class RoadCoverSearch {
       int enough = 0;
       if (context.goal() instanceof LeastRadius goal) {
         // With few regions, a site that one gives up is a large share of them all.
-        boolean few = goal.k() < T.get("few", 4) * SITES_PER_REGION;
+        boolean few = goal.k() < FEW_REGIONS * SITES_PER_REGION;
         enough = few ? goal.k() : 0;
         if (!tighten(audit, goal.k()) && pass > 1) {
-          double surplus = Math.clamp((sites.length - 0.5) / ((1 - SPARE_SHARE) * goal.k()), 0.9, 1.1);
-          radius = best.openRadius(radius * StrictMath.pow(surplus, few ? T.get("vig", 0.3) * (1.1 - start / EXPLORING_SHARE) : 0.4));
+          double surplus =
+              Math.clamp((sites.length - 0.5) / ((1 - SPARE_SHARE) * goal.k()), 0.9, 1.1);
+          radius =
+              best.openRadius(
+                  radius
+                      * StrictMath.pow(surplus, few ? 0.3 * (1.1 - start / EXPLORING_SHARE) : 0.4));
         }
       }
       tryNeighbours();
-      RegionPass regions = prepare(audit, 0.99);
+      RegionPass regions = prepare(audit, EXPLORING_ROW_RADII);
       double prepared = time.progress();
       search(regions, stepsPerSite, enough);
-      closingShare = Math.clamp(CLOSING_PASSES * (prepared - start), 1 - EXPLORING_SHARE, pass < 4 ? 0.4 : 0.6);
-      double wanted = Math.max(EXPLORING_SHARE / EXPLORING_PASSES, T.get("ratio", 0.5) * (prepared - start));
+      closingShare =
+          Math.clamp(
+              CLOSING_PASSES * (prepared - start), 1 - EXPLORING_SHARE, pass < 4 ? 0.4 : 0.6);
+      double wanted = Math.max(EXPLORING_SHARE / EXPLORING_PASSES, 0.5 * (prepared - start));
       stepsPerSite *= Math.clamp(wanted / Math.max(1e-9, time.progress() - prepared), 0.5, 2);
-      stepsPerSite = Math.clamp(stepsPerSite, MIN_STEPS_PER_SITE, Math.min(MAX_STEPS_PER_SITE, T.get("cap", 5) * (sites.length + 30)));
+      stepsPerSite =
+          Math.clamp(
+              stepsPerSite,
+              MIN_STEPS_PER_SITE,
+              Math.min(MAX_STEPS_PER_SITE, MAX_STEPS_GROWTH * (sites.length + 30)));
     }
     if (!close(time)) {
       closeQuickly();
@@ -125,7 +145,9 @@ final class RoadCoverSearch {
       if (context.goal() instanceof LeastRadius goal) {
         enough = goal.k() - (int) (QUICK_SPARE_SHARE * goal.k());
       }
-      boolean completes = pass >= 2 + 2 * tried && sites.length <= Math.max(enough, (enough + best.expectedSites()) / 2);
+      boolean completes =
+          pass >= 2 + 2 * tried
+              && sites.length <= Math.max(enough, (enough + best.expectedSites()) / 2);
       RoadAudit audit = audit(completes);
       tried += completes ? 1 : 0;
       if (tried == 2 || (sites.length <= enough && audit.radius() <= radius)) {
@@ -159,14 +181,16 @@ final class RoadCoverSearch {
           enough = covers ? sites.length - 1 - sites.length / 200 : sites.length;
         }
       }
-      search(prepare(audit, T.get("near", 0.998)), stepsPerSite / 2, enough);
+      search(prepare(audit, CLOSING_ROW_RADII), stepsPerSite / 2, enough);
     }
     return closed;
   }
 
   /// Raises the radius by about what it takes to do with this many sites, and a share more.
   private void ease(int wanted, double share) {
-    radius = best.openRadius(radius * (1 + share + 0.4 * (sites.length - wanted) / Math.max(wanted, 200)));
+    radius =
+        best.openRadius(
+            radius * (1 + share + 0.4 * (sites.length - wanted) / Math.max(wanted, 200)));
   }
 
   /// Offers the sites, and then those sites with as many more as the goal needs or allows.
@@ -179,11 +203,15 @@ final class RoadCoverSearch {
       var _ =
           best.offer(
               switch (context.goal()) {
-                case LeastRadius goal -> greedy.extend(audit, (int) best.openRadius(0.9 * Math.min(radius, audit.radius())), goal.k());
-                case FewestSites goal -> greedy.extend(audit, goal.radius(), best.get().sites().length);
+                case LeastRadius goal ->
+                    greedy.extend(
+                        audit,
+                        (int) best.openRadius(0.9 * Math.min(radius, audit.radius())),
+                        goal.k());
+                case FewestSites goal ->
+                    greedy.extend(audit, goal.radius(), best.get().sites().length);
               });
     }
-    T.log("r %.0f sites %s exact %s rows %s columns %s steps %.0f best %s", radius, sites.length, audit.radius(), rows.size(), columns.size(), stepsPerSite, best.get().radius());
     return audit;
   }
 
@@ -202,7 +230,6 @@ final class RoadCoverSearch {
 
   /// Adds some columns near each site, and drops those of earlier trials that no site took.
   private void tryNeighbours() {
-    try (var _ = T.time("neighbours")) { //T
     Arrays.stream(sites).forEach(site -> columns.add(site).idleRounds = 0);
     for (Terminal column : columns.all()) {
       column.idleRounds += column.idleRounds > 0 ? 1 : 0;
@@ -216,21 +243,26 @@ final class RoadCoverSearch {
       for (int i = 0; i < NEW_COLUMNS_PER_SITE; i++) {
         // Vertices are in Hilbert order, and every scale of distance is as likely.
         int offset = (int) StrictMath.pow(widest, random.nextDouble());
-        int near = allowed[Math.clamp((long) index + (random.nextBoolean() ? offset : -offset), 0, allowed.length - 1)];
+        int near =
+            allowed[
+                Math.clamp(
+                    (long) index + (random.nextBoolean() ? offset : -offset),
+                    0,
+                    allowed.length - 1)];
         if (columns.indexOf(near) < 0) {
           columns.add(near).idleRounds = 1;
           columns.add(near).value = 1;
         }
       }
     }
-    } //T
   }
 
   /// Adds each site's worst clients as rows, if their time is over this share of the radius.
   private RegionPass prepare(RoadAudit audit, double share) {
     var added = new int[audit.sites().length + context.problem().fixed().length + 1];
     audit.outliers().stream()
-        .filter(outlier -> outlier.millis() > share * (int) radius && rows.indexOf(outlier.client()) < 0)
+        .filter(outlier ->
+            outlier.millis() > share * (int) radius && rows.indexOf(outlier.client()) < 0)
         .sorted(Comparator.comparingInt(Outlier::millis).reversed())
         .forEachOrdered(outlier -> {
           if (added[outlier.site()]++ < NEW_ROWS_PER_SITE) {
@@ -239,7 +271,12 @@ final class RoadCoverSearch {
         });
     Arrays.stream(sites).forEach(columns::add);
     Incidence incidence = incidence();
-    return new RegionPass(rows, columns, incidence, Arrays.stream(sites).map(columns::indexOf).toArray(), context.loop());
+    return new RegionPass(
+        rows,
+        columns,
+        incidence,
+        Arrays.stream(sites).map(columns::indexOf).toArray(),
+        context.loop());
   }
 
   private void search(RegionPass regions, double steps, int enough) {
@@ -267,7 +304,6 @@ final class RoadCoverSearch {
   /// A greedy cover, which favours the heavy rows and the columns of the fractional one.
   private int[] rounded(PackingSearch packing) {
     Incidence incidence = incidence();
-    try (var _ = T.time("round")) { //T
     var weights = new double[rows.size()];
     packing.rows().stream()
         .filter(row -> rows.indexOf(row.id) >= 0)
@@ -294,6 +330,5 @@ final class RoadCoverSearch {
       }
     }
     return verticesOf(chosen.toArray());
-    } //T
   }
 }

@@ -5,11 +5,11 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 
-/// The inner loops of [BallSweep] and [WeightedSwaps]. [VectorRoadLoops] has a twin of each,
-/// which gives the same bits.
+/// The inner loops of [BallSweep] and [WeightedSwaps]. [VectorRoadLoops] has a twin of each, which
+/// gives the same bits.
 ///
-/// In a sweep, each ball has a lane. The *slack* of a position in a lane is how long before the ball's limit it
-/// is reached, or 0. It is at `LANES * position + lane`.
+/// In a sweep, each ball has a lane. The *slack* of a position in a lane is how long before the
+/// ball's limit it is reached, or 0. It is at `LANES * position + lane`.
 class RoadLoops {
   static final int LANES = VectorSwitch.MAX_LANES;
 
@@ -48,7 +48,9 @@ class RoadLoops {
   int blurredWeight(int[] slack, int position, int leg, int ramp, int shift, int[] weights) {
     int sum = 0;
     for (int lane = 0; lane < LANES; lane++) {
-      sum += weights[lane] * (Math.min(ramp, Math.max(0, slack[LANES * position + lane] - leg)) >> shift);
+      sum +=
+          weights[lane]
+              * (Math.min(ramp, Math.max(0, slack[LANES * position + lane] - leg)) >> shift);
     }
     return sum;
   }
@@ -79,7 +81,8 @@ class RoadLoops {
       loops.findHolders(slack, positions, needed, holders);
       long checksum = Arrays.hashCode(holders);
       for (int position = 0; position < size; position++) {
-        checksum = 31 * checksum + loops.blurredWeight(slack, position, needed[position], 300, 2, start);
+        checksum =
+            31 * checksum + loops.blurredWeight(slack, position, needed[position], 300, 2, start);
         checksum += loops.leastLoss(losses[position % losses.length], needed);
       }
       return checksum;

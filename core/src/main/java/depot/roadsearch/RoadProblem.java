@@ -95,12 +95,16 @@ public final class RoadProblem {
     return new Terminals(
         hierarchy.backward(),
         hierarchy.core(),
-        client -> new Terminal(client, hierarchy.nodes()[demand.stops()[client]], demand.legMillis()[client]));
+        client ->
+            new Terminal(
+                client, hierarchy.nodes()[demand.stops()[client]], demand.legMillis()[client]));
   }
 
   Terminals newColumns() {
     return new Terminals(
-        hierarchy.forward(), hierarchy.core(), vertex -> new Terminal(vertex, hierarchy.nodes()[vertex], 0));
+        hierarchy.forward(),
+        hierarchy.core(),
+        vertex -> new Terminal(vertex, hierarchy.nodes()[vertex], 0));
   }
 
   Hierarchy hierarchy() {

@@ -10,22 +10,31 @@ import depot.search.schedule.Scheduler;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
-/// Searches for sites and a lower bound by turns. It keeps only sites that it has audited and bounds
-/// that it has proved, so it can be stopped at any moment.
+/// Searches for sites and a lower bound by turns. It keeps only sites that it has audited and
+/// bounds that it has proved, so it can be stopped at any moment.
 ///
 /// Farthest-first gives a first plan. A rough packing and a quick cover give a fair one. Then each
 /// stage of [PackingSearch] and [RoadCoverSearch] is several times as long as all before it.
 public final class RoadSearch {
-  private static final double STAGE_GROWTH = T.get("growth", 3);
-  private static final double PACKING_SHARE = T.get("split", 0.55);
+  private static final double STAGE_GROWTH = 3;
+  private static final double PACKING_SHARE = 0.55;
 
   /// One-way streets can put the best packing far below the best plan, so the guarantee may never
   /// be proved.
   private static final int MAX_LATE_STAGES = 12;
 
-  private static final int TIPS_PER_SITE = (int) T.get("tips", 100);
+  private static final int TIPS_PER_SITE = 100;
   private static final int MIN_SITES_TO_SPREAD = 64;
   private static final int SEEDS_PER_SITE = 4;
+
+  /// Of the radius of farthest-first, which is about twice the optimum.
+  private static final double FIRST_TRIAL_SHARE = 0.6;
+
+  /// The first trial radius of a cover, over that of the packing: in the quick cover, and in a
+  /// stage.
+  private static final double QUICK_COVER_RADII = 1.08;
+
+  private static final double STAGE_COVER_RADII = 1.025;
 
   private final RoadContext context;
   private final BestSolution best;
@@ -51,13 +60,13 @@ public final class RoadSearch {
       Scheduler time,
       Scheduler overtime,
       Consumer<RoadSolution> listener) {
-    T.t0 = System.nanoTime(); //T
     var best = new BestSolution(goal, listener);
     var buckets = new Buckets(problem.hierarchy().nodes().length);
     overtime
         .until(() -> best.isGoodEnough() || (best.keepsGuarantee() && time.isOver()))
-        .runAbortably(loop -> new RoadSearch(new RoadContext(problem, goal, best, buckets, loop), time, overtime).run(start));
-    if (T.V || Boolean.getBoolean("spent")) System.err.println(T.spent); T.spent.clear(); //T
+        .runAbortably(loop ->
+            new RoadSearch(new RoadContext(problem, goal, best, buckets, loop), time, overtime)
+                .run(start));
     return best.get();
   }
 
@@ -68,29 +77,36 @@ public final class RoadSearch {
     switch (context.goal()) {
       case LeastRadius goal -> {
         best.offer(new Packing(new int[] {remotest}, new long[] {1}, floor, Integer.MAX_VALUE));
-        int[] first = start.length > 0 ? Arrays.copyOf(start, Math.min(start.length, goal.k())) : spread(unserved, goal.k());
-        RoadAudit connected = connect(first.length == 0 ? unserved : context.audit(first, floor), goal.k());
+        int[] first =
+            start.length > 0
+                ? Arrays.copyOf(start, Math.min(start.length, goal.k()))
+                : spread(unserved, goal.k());
+        RoadAudit connected =
+            connect(first.length == 0 ? unserved : context.audit(first, floor), goal.k());
         var _ = best.offer(new GreedySites(context).extend(connected, floor, goal.k()));
       }
       case FewestSites goal -> {
         int[] worst = {unserved.sample(1).getFirst().client()};
         best.offer(new Packing(worst, new long[] {1}, unserved.radius(), 1));
-        var _ = best.offer(new GreedySites(context).extend(unserved, goal.radius(), goal.maxSites()));
+        var _ =
+            best.offer(new GreedySites(context).extend(unserved, goal.radius(), goal.maxSites()));
       }
     }
-    T.log("first plan %s", best.get().radius());
     context.loop().abortIfOver();
     if (best.get().radius() < UNREACHABLE) {
       improve(unserved, start);
     }
   }
 
-  /// A few of k sites, all over the map. The first steps of farthest-first would each search most of
-  /// the core, on one thread.
+  /// A few of k sites, all over the map. The first steps of farthest-first would each search most
+  /// of the core, on one thread.
   private int[] spread(RoadAudit unserved, int k) {
     return k < MIN_SITES_TO_SPREAD
         ? new int[0]
-        : unserved.sample(k / 8).stream().mapToInt(it -> context.problem().nearestAllowed(it.client())).distinct().toArray();
+        : unserved.sample(k / 8).stream()
+            .mapToInt(it -> context.problem().nearestAllowed(it.client()))
+            .distinct()
+            .toArray();
   }
 
   /// Adds sites until every client can be reached. If that takes more than k, it starts anew and
@@ -103,9 +119,19 @@ public final class RoadSearch {
     var goal = new FewestSites(UNREACHABLE - 1, 1_000 + 10 * k, 1);
     var fewest = new BestSolution(goal, _ -> {});
     overtime
-        .until(() -> fewest.keepsGuarantee() && (fewest.get().sites().length <= k || fewest.get().packing().sites() > k))
+        .until(() ->
+            fewest.keepsGuarantee()
+                && (fewest.get().sites().length <= k || fewest.get().packing().sites() > k))
         .runAbortably(loop ->
-            new RoadSearch(new RoadContext(context.problem(), goal, fewest, new Buckets(context.problem().hierarchy().nodes().length), loop), time, overtime)
+            new RoadSearch(
+                    new RoadContext(
+                        context.problem(),
+                        goal,
+                        fewest,
+                        new Buckets(context.problem().hierarchy().nodes().length),
+                        loop),
+                    time,
+                    overtime)
                 .run(new int[0]));
     int[] sites = fewest.get().sites();
     return fewest.keepsGuarantee() && sites.length <= k ? context.audit(sites, -1) : greedy;
@@ -116,19 +142,22 @@ public final class RoadSearch {
     var packing =
         new PackingSearch(
             context,
-            unserved.sample(TIPS_PER_SITE * best.expectedSites()).stream().mapToInt(Outlier::client).sorted().toArray(),
-            unserved.sample(SEEDS_PER_SITE * best.expectedSites()).stream().mapToInt(Outlier::client),
-            T.get("r0", 0.6) * best.get().radius());
+            unserved.sample(TIPS_PER_SITE * best.expectedSites()).stream()
+                .mapToInt(Outlier::client)
+                .sorted()
+                .toArray(),
+            unserved.sample(SEEDS_PER_SITE * best.expectedSites()).stream()
+                .mapToInt(Outlier::client),
+            FIRST_TRIAL_SHARE * best.get().radius());
     packing.estimate();
-    var cover = new RoadCoverSearch(context, packing, start, T.get("start", 1.08) * packing.radius());
+    var cover = new RoadCoverSearch(context, packing, start, QUICK_COVER_RADII * packing.radius());
     cover.closeQuickly();
     for (int late = 0; late < MAX_LATE_STAGES; late += time.isOver() ? 1 : 0) {
       double share = STAGE_GROWTH * time.progress() / Math.max(1e-9, 1 - time.progress());
       Scheduler stage = time.share(share < 1 / STAGE_GROWTH ? share : 1);
-      T.log("stage");
       packing.improve(stage.share(PACKING_SHARE));
       cover.learnFrom(packing);
-      cover.improve(stage.share(1), T.get("hope", 1.025) * packing.radius());
+      cover.improve(stage.share(1), STAGE_COVER_RADII * packing.radius());
     }
   }
 }

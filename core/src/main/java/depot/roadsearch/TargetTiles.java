@@ -2,8 +2,8 @@ package depot.roadsearch;
 
 import depot.geometry.RoadGraph;
 import depot.roads.IntMap;
-import depot.search.schedule.ParallelLoop;
 import depot.search.IntList;
+import depot.search.schedule.ParallelLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -42,19 +42,26 @@ final class TargetTiles {
   /// @param upward for each node, the higher ones from which a sweep reaches it
   /// @param nodeOf the node of each target. Consecutive ones should be close together
   TargetTiles(
-      RoadGraph.Arcs upward, int core, int targets, IntUnaryOperator nodeOf, int perTile, ParallelLoop loop) {
+      RoadGraph.Arcs upward,
+      int core,
+      int targets,
+      IntUnaryOperator nodeOf,
+      int perTile,
+      ParallelLoop loop) {
     var blocks = new Built[Math.ceilDiv(targets, perTile)][];
     loop.forEach(
         blocks.length,
         () -> new Builder(upward, core, nodeOf),
         (builder, block) ->
-            blocks[block] = builder.build(block * perTile, Math.min(targets, (block + 1) * perTile)));
+            blocks[block] =
+                builder.build(block * perTile, Math.min(targets, (block + 1) * perTile)));
     List<Built> built = Arrays.stream(blocks).flatMap(Arrays::stream).toList();
     starts = new int[built.size() + 1];
     starts[0] = ALIGNMENT;
     for (int tile = 0; tile < built.size(); tile++) {
       tiles.add(built.get(tile).tile);
-      starts[tile + 1] = Math.addExact(starts[tile], ALIGNMENT * Math.ceilDiv(get(tile).size, ALIGNMENT));
+      starts[tile + 1] =
+          Math.addExact(starts[tile], ALIGNMENT * Math.ceilDiv(get(tile).size, ALIGNMENT));
     }
     maxSize = tiles.stream().mapToInt(Tile::size).max().orElse(0);
     firstOccurrence = new AtomicIntegerArray(upward.vertices());
@@ -155,7 +162,9 @@ final class TargetTiles {
         }
         Arrays.setAll(nodes, positions::key);
         long[] sweep = Arrays.copyOf(arcs, arcCount);
-        built.add(new Built(new Tile(nodes.length, first, own.toArray(), entrances.toArray(), sweep), nodes));
+        built.add(
+            new Built(
+                new Tile(nodes.length, first, own.toArray(), entrances.toArray(), sweep), nodes));
         first += own.size();
       }
       return built.toArray(Built[]::new);

@@ -108,7 +108,6 @@ final class Terminals {
 
   /// Extends the balls of some of them to at least this radius.
   void findBalls(List<Terminal> some, int radius, ParallelLoop loop) {
-    try (var _ = T.time("balls")) { //T
     int reach = (int) Math.min(UNREACHABLE - 1, BALL_SLACK * radius);
     loop.forEach(
         some.size(),
@@ -121,7 +120,6 @@ final class Terminals {
             loop.countWork(80L * one.ball.length);
           }
         });
-    } //T
   }
 
   private void reindex() {

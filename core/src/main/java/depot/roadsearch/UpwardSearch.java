@@ -7,9 +7,9 @@ import depot.roads.IntMap;
 import depot.roads.MinHeap;
 import depot.search.IntList;
 
-/// Dijkstra's algorithm up one side of a hierarchy, for one thread. It gives a *search space*: pairs
-/// of a node and its time, by ascending time. The time between two vertices is the least sum at a
-/// node of both their spaces, if one of those goes on through the core.
+/// Dijkstra's algorithm up one side of a hierarchy, for one thread. It gives a *search space*:
+/// pairs of a node and its time, by ascending time. The time between two vertices is the least sum
+/// at a node of both their spaces, if one of those goes on through the core.
 final class UpwardSearch {
   private static final int[] NO_BOUNDS = {};
 
@@ -52,7 +52,9 @@ final class UpwardSearch {
       int node = times.key(MinHeap.item(least));
       space.add(node);
       space.add(time);
-      for (int arc = first[node], end = node < firstOpenNode ? 0 : first[node + 1]; arc < end; arc++) {
+      for (int arc = first[node], end = node < firstOpenNode ? 0 : first[node + 1];
+          arc < end;
+          arc++) {
         int head = heads[arc];
         int arrival = time + millis[arc];
         if (arrival <= maxMillis && (head >= bounds.length || arrival < bounds[head])) {

@@ -38,7 +38,11 @@ final class VectorRoadLoops extends RoadLoops {
     for (int target = 0; target < positions.length; target++) {
       long bits = 0;
       for (int lane = 0; lane < LANES; lane += WIDTH) {
-        bits |= IntVector.fromArray(INTS, slack, LANES * positions[target] + lane).compare(GE, needed[target]).toLong() << lane;
+        bits |=
+            IntVector.fromArray(INTS, slack, LANES * positions[target] + lane)
+                    .compare(GE, needed[target])
+                    .toLong()
+                << lane;
       }
       holders[target] = (int) bits;
     }
@@ -48,7 +52,10 @@ final class VectorRoadLoops extends RoadLoops {
   int leastLoss(int[] losses, int[] overlaps) {
     IntVector least = IntVector.broadcast(INTS, Integer.MAX_VALUE);
     for (int slot = 0; slot < losses.length; slot += WIDTH) {
-      least = IntVector.fromArray(INTS, losses, slot).sub(IntVector.fromArray(INTS, overlaps, slot)).min(least);
+      least =
+          IntVector.fromArray(INTS, losses, slot)
+              .sub(IntVector.fromArray(INTS, overlaps, slot))
+              .min(least);
     }
     return least.reduceLanes(MIN);
   }
@@ -59,7 +66,10 @@ final class VectorRoadLoops extends RoadLoops {
     for (int lane = 0; lane < LANES; lane += WIDTH) {
       sum =
           IntVector.fromArray(INTS, slack, LANES * position + lane)
-              .sub(leg).max(0).min(ramp).lanewise(ASHR, shift)
+              .sub(leg)
+              .max(0)
+              .min(ramp)
+              .lanewise(ASHR, shift)
               .mul(IntVector.fromArray(INTS, weights, lane))
               .add(sum);
     }

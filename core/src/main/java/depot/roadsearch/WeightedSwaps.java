@@ -1,7 +1,7 @@
 package depot.roadsearch;
 
-import depot.search.VectorSwitch;
 import depot.search.IntList;
+import depot.search.VectorSwitch;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
@@ -46,7 +46,12 @@ final class WeightedSwaps {
   /// @param merits of the columns, which break ties
   /// @param sites the columns to start from
   WeightedSwaps(
-      Incidence incidence, int[] weights, float[] merits, int[] sites, int minSlots, SplittableRandom random) {
+      Incidence incidence,
+      int[] weights,
+      float[] merits,
+      int[] sites,
+      int minSlots,
+      SplittableRandom random) {
     this.weights = weights;
     this.merits = merits;
     this.random = random;

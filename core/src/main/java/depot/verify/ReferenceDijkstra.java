@@ -15,7 +15,9 @@ final class ReferenceDijkstra {
   private record Arrival(long millis, int source, int vertex) implements Comparable<Arrival> {
     @Override
     public int compareTo(Arrival other) {
-      return millis != other.millis ? Long.compare(millis, other.millis) : Integer.compare(source, other.source);
+      return millis != other.millis
+          ? Long.compare(millis, other.millis)
+          : Integer.compare(source, other.source);
     }
   }
 
@@ -53,14 +55,17 @@ final class ReferenceDijkstra {
       queue.add(new Arrival(0, source, sources[source]));
     }
     IntStream.Builder visited = IntStream.builder();
-    for (Arrival next = queue.poll(); next != null && next.millis < limitMillis; next = queue.poll()) {
+    for (Arrival next = queue.poll();
+        next != null && next.millis < limitMillis;
+        next = queue.poll()) {
       if (!settled[next.vertex]) {
         settled[next.vertex] = true;
         visited.add(next.vertex);
         visitor.reach(next.vertex, (int) next.millis, next.source);
         for (int arc = arcs.first()[next.vertex]; arc < arcs.first()[next.vertex + 1]; arc++) {
           if (!settled[arcs.heads()[arc]]) {
-            queue.add(new Arrival(next.millis + arcs.millis()[arc], next.source, arcs.heads()[arc]));
+            queue.add(
+                new Arrival(next.millis + arcs.millis()[arc], next.source, arcs.heads()[arc]));
           }
         }
       }

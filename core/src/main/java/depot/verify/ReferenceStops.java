@@ -29,7 +29,8 @@ final class ReferenceStops {
     IntStream.range(0, vertices.length)
         .parallel()
         .forEach(i -> {
-          long[] at = position(graph.latitudes()[vertices[i]] / 1e7, graph.longitudes()[vertices[i]] / 1e7);
+          long[] at =
+              position(graph.latitudes()[vertices[i]] / 1e7, graph.longitudes()[vertices[i]] / 1e7);
           for (int axis = 0; axis < 3; axis++) {
             columns[axis][i] = (int) at[axis];
           }
@@ -44,7 +45,8 @@ final class ReferenceStops {
     while (10_000 * metres * metres < best[0]) {
       metres++;
     }
-    return new Snap(best[1] == Long.MAX_VALUE ? -1 : (int) best[1], metres * RoadGraph.LEG_MILLIS_PER_METRE);
+    return new Snap(
+        best[1] == Long.MAX_VALUE ? -1 : (int) best[1], metres * RoadGraph.LEG_MILLIS_PER_METRE);
   }
 
   private static long[] position(double latitude, double longitude) {

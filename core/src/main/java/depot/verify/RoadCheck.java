@@ -1,5 +1,6 @@
 package depot.verify;
 
+import java.util.Map;
 import depot.geometry.Points;
 import depot.geometry.RoadGraph;
 import depot.plan.ByRoad;
@@ -34,7 +35,10 @@ final class RoadCheck implements RuleCheck {
     this.rule = rule;
     graph = rule.requireMap().graph();
     stops = new ReferenceStops(graph);
-    siteStops = IntStream.range(0, plan.sites().size()).map(site -> snap(plan.sites(), site).stop()).toArray();
+    siteStops =
+        IntStream.range(0, plan.sites().size())
+            .map(site -> snap(plan.sites(), site).stop())
+            .toArray();
     driveMillis = new int[graph.vertices()];
     siteOf = new int[graph.vertices()];
     Arrays.fill(driveMillis, RoadGraph.UNREACHABLE);
@@ -52,7 +56,10 @@ final class RoadCheck implements RuleCheck {
     rows = new ClaimedDrops(plan.certificate().rows());
     distances = new DistancesCheck(plan);
     Plan.SiteStatistics statistics = plan.statistics();
-    farthestDrop = new ClaimedDrops(Points.of(plan.space(), statistics == null ? new double[0] : statistics.farthestDrop()));
+    farthestDrop =
+        new ClaimedDrops(
+            Points.of(
+                plan.space(), statistics == null ? new double[0] : statistics.farthestDrop()));
   }
 
   @Override
@@ -74,7 +81,11 @@ final class RoadCheck implements RuleCheck {
     }
     synchronized (served) {
       for (int place = 0; place < seconds.length; place++) {
-        served.add(new int[] {sites[place]}, seconds[place], drops.counts()[place], drops.weights()[place]);
+        served.add(
+            new int[] {sites[place]},
+            seconds[place],
+            drops.counts()[place],
+            drops.weights()[place]);
       }
     }
     rows.markSeen(drops.places());
@@ -98,15 +109,24 @@ final class RoadCheck implements RuleCheck {
   @Override
   public void report(VerificationErrors errors) {
     for (int site = 0; site < siteStops.length; site++) {
-      errors.require(siteStops[site] >= 0, "the site at %s is off the map", Verifier.text(plan.sites(), site));
+      errors.require(
+          siteStops[site] >= 0, "the site at %s is off the map", Verifier.text(plan.sites(), site));
     }
-    var actual = new ByRoad.MapUse(rule.hash(), rule.direction().toString(), offMap.sum(), rule.requireMap().credit());
+    var actual =
+        new ByRoad.MapUse(
+            rule.hash(), rule.direction().toString(), offMap.sum(), rule.requireMap().credit());
     errors.require(
         plan.details(ByRoad.MapUse.class).filter(actual::equals).isPresent(),
         "the plan's roads must have the hash %s, the direction %s, %s drops off the map and the credit '%s'",
-        actual.hash(), actual.direction(), actual.offMap(), actual.credit());
+        actual.hash(),
+        actual.direction(),
+        actual.offMap(),
+        actual.credit());
     errors.require(
-        plan.radius() == radius(), "the radius is %s s, but the longest trip takes %s s", plan.radius(), radius());
+        plan.radius() == radius(),
+        "the radius is %s s, but the longest trip takes %s s",
+        plan.radius(),
+        radius());
     Plan.SiteStatistics statistics = plan.statistics();
     errors.require(statistics != null, "a plan by road must give the figures of its sites");
     if (statistics != null && siteStops.length > 0) {
@@ -114,7 +134,10 @@ final class RoadCheck implements RuleCheck {
     }
     rows.unmatched()
         .forEach(row ->
-            errors.require(false, "the certificate's row %s is not a covered drop", Verifier.text(plan.certificate().rows(), row)));
+            errors.require(
+                false,
+                "the certificate's row %s is not a covered drop",
+                Verifier.text(plan.certificate().rows(), row)));
     new RoadCertificateCheck(plan, graph, stops, arcs(ByRoad.Direction.TO))
         .report(Runtime.getRuntime().availableProcessors(), errors);
   }
@@ -124,14 +147,15 @@ final class RoadCheck implements RuleCheck {
     errors.require(
         farthestDrop.unmatched().findAny().isEmpty() && secondsOf(snap(drop, 0)) == plan.radius(),
         "the farthest drop %s is not a drop of partition %s whose trip takes the whole radius",
-        Verifier.text(drop, 0), statistics.farthestPartition());
+        Verifier.text(drop, 0),
+        statistics.farthestPartition());
     var groups = groups();
     new SiteStatisticsCheck(statistics, groups).report(errors);
     long drops = groups.values().stream().mapToLong(NearestSiteCounts.Group::drops).sum();
     distances.report(drops, errors);
   }
 
-  private HashMap<List<Integer>, NearestSiteCounts.Group> groups() {
+  private Map<List<Integer>, NearestSiteCounts.Group> groups() {
     var groups = new HashMap<List<Integer>, NearestSiteCounts.Group>();
     served.addTo(groups);
     return groups;
@@ -147,7 +171,8 @@ final class RoadCheck implements RuleCheck {
   }
 
   private double secondsOf(ReferenceStops.Snap snap) {
-    long millis = snap.stop() < 0 ? RoadGraph.UNREACHABLE : driveMillis[snap.stop()] + snap.legMillis();
+    long millis =
+        snap.stop() < 0 ? RoadGraph.UNREACHABLE : driveMillis[snap.stop()] + snap.legMillis();
     return millis < RoadGraph.UNREACHABLE ? (double) millis / 1000 : Double.POSITIVE_INFINITY;
   }
 }

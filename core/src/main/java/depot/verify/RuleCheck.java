@@ -1,7 +1,7 @@
 package depot.verify;
 
-import depot.plan.ByRoad;
 import depot.geometry.Points;
+import depot.plan.ByRoad;
 import depot.plan.NearestSite;
 import depot.plan.PartialCover;
 import depot.plan.Plan;

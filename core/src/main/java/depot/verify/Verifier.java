@@ -108,7 +108,10 @@ public final class Verifier {
       return;
     }
     RuleCheck first = rules.getFirst();
-    int[] inScope = IntStream.of(scope.select(rows)).filter(row -> !first.leavesOut(places, row, rows.count(row))).toArray();
+    int[] inScope =
+        IntStream.of(scope.select(rows))
+            .filter(row -> !first.leavesOut(places, row, rows.count(row)))
+            .toArray();
     long[] counts = IntStream.of(inScope).mapToLong(rows::count).toArray();
     long[] weights = IntStream.of(inScope).mapToLong(rows::weight).toArray();
     long drops = Arrays.stream(counts).sum();

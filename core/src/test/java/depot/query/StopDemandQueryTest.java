@@ -24,10 +24,13 @@ class StopDemandQueryTest {
   @Test
   void answersMergeExactlyInAnyOrder() {
     StopDemand whole = query.combine(answer(0, some.concat(others)), answer(1, some));
-    StopDemand parts = query.combine(query.combine(answer(1, some), answer(0, others)), answer(0, some));
+    StopDemand parts =
+        query.combine(query.combine(answer(1, some), answer(0, others)), answer(0, some));
 
     assertThat(query.encodeResult(parts)).isEqualTo(query.encodeResult(whole));
-    assertThat(whole.dropsOffMap()).isPositive().isEqualTo(12_000 - Arrays.stream(whole.drops()).sum());
+    assertThat(whole.dropsOffMap())
+        .isPositive()
+        .isEqualTo(12_000 - Arrays.stream(whole.drops()).sum());
   }
 
   @Test
@@ -35,9 +38,12 @@ class StopDemandQueryTest {
     StopDemand demand = answer(3, some);
     byte[] bytes = query.encodeResult(demand);
 
-    assertThat(query.decodeResult(ByteBuffer.wrap(bytes))).usingRecursiveComparison().isEqualTo(demand);
+    assertThat(query.decodeResult(ByteBuffer.wrap(bytes)))
+        .usingRecursiveComparison()
+        .isEqualTo(demand);
     for (int length : List.of(0, 100, bytes.length - 1)) {
-      assertThatIllegalArgumentException().isThrownBy(() -> query.decodeResult(ByteBuffer.wrap(bytes, 0, length)));
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> query.decodeResult(ByteBuffer.wrap(bytes, 0, length)));
     }
   }
 

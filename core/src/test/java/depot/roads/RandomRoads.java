@@ -19,7 +19,10 @@ public final class RandomRoads {
     RoadMaps.Builder roads = new RoadMaps.Builder().maxLeg(1_000);
     for (int vertex = 0; vertex < side * side; vertex++) {
       int row = vertex / side;
-      roads.addVertex(row * SPACING_DEGREES, vertex % side * SPACING_DEGREES, vertex == 0 || random.nextInt(8) > 0);
+      roads.addVertex(
+          row * SPACING_DEGREES,
+          vertex % side * SPACING_DEGREES,
+          vertex == 0 || random.nextInt(8) > 0);
     }
     for (int vertex = 0; vertex < side * side; vertex++) {
       int ferry = random.nextInt(40) == 0 ? random.nextInt(side * side) : vertex;
@@ -37,7 +40,8 @@ public final class RandomRoads {
   }
 
   public static Points places(int count, int side, SplittableRandom random) {
-    return new Points(Space.GEO, random.doubles(2L * count, 0, (side - 1) * SPACING_DEGREES).toArray());
+    return new Points(
+        Space.GEO, random.doubles(2L * count, 0, (side - 1) * SPACING_DEGREES).toArray());
   }
 
   /// By Floyd and Warshall.
@@ -48,7 +52,8 @@ public final class RandomRoads {
       Arrays.fill(times[from], RoadGraph.UNREACHABLE);
       times[from][from] = 0;
       for (int arc = arcs.first()[from]; arc < arcs.first()[from + 1]; arc++) {
-        times[from][arcs.heads()[arc]] = Math.min(times[from][arcs.heads()[arc]], arcs.millis()[arc]);
+        times[from][arcs.heads()[arc]] =
+            Math.min(times[from][arcs.heads()[arc]], arcs.millis()[arc]);
       }
     }
     for (int via = 0; via < times.length; via++) {

@@ -1,7 +1,5 @@
 package depot.lab;
 
-import depot.lab.roads.PmedBenchmark;
-import depot.lab.roads.RoadsBenchmark;
 import depot.lab.benchmark.ConcurrentPlansBenchmark;
 import depot.lab.benchmark.FactorBenchmark;
 import depot.lab.benchmark.FailoverBenchmark;
@@ -28,6 +26,8 @@ import depot.lab.fuzz.FuzzCommand;
 import depot.lab.model.RestartModelCommand;
 import depot.lab.plans.FactorCurve;
 import depot.lab.replication.ReplicationBench;
+import depot.lab.roads.PmedBenchmark;
+import depot.lab.roads.RoadsBenchmark;
 import depot.lab.simulation.SimulateCommand;
 import depot.lab.solver.RadiusCurve;
 import depot.lab.solver.TerrainBenchmark;

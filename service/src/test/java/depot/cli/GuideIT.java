@@ -30,7 +30,8 @@ class GuideIT {
       shell.run(example("cluster.md", "From curl and Python", "sh"));
       assertThat(Files.readAllLines(directory.resolve("sites.csv"))).hasSize(1 + 2);
 
-      Files.writeString(directory.resolve("example.py"), example("cluster.md", "From curl and Python", "python"));
+      Files.writeString(
+          directory.resolve("example.py"), example("cluster.md", "From curl and Python", "python"));
       assertThat(shell.run("python3 -I -S example.py")).contains("3 sites reach 7 drops within");
     }
   }
@@ -38,11 +39,15 @@ class GuideIT {
   @Test
   void theExampleByRoadPlansAndVerifies() throws IOException, InterruptedException {
     var shell = new Shell(directory, Map.of());
-    String launcher = "depot() { \"$JAVA_HOME/bin/java\" -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges -jar \"$ROOT/service/target/depot.jar\" \"$@\"; }";
+    String launcher =
+        "depot() { \"$JAVA_HOME/bin/java\" -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges -jar \"$ROOT/service/target/depot.jar\" \"$@\"; }";
 
-    String output = shell.run(launcher + "\nln -s \"$ROOT/docs\" docs\n" + example("roads.md", "A first plan", "sh"));
+    String output =
+        shell.run(
+            launcher + "\nln -s \"$ROOT/docs\" docs\n" + example("roads.md", "A first plan", "sh"));
 
-    assertThat(output).contains("4 given sites", "Verified: each of 2,000 drops", " min ", "Assigned 2,000 rows");
+    assertThat(output)
+        .contains("4 given sites", "Verified: each of 2,000 drops", " min ", "Assigned 2,000 rows");
   }
 
   private static String example(String page, String heading, String language) throws IOException {

@@ -43,22 +43,31 @@ public final class PmedBenchmark implements Callable<Integer> {
       Plan plan = solve(directory.resolve("pmed" + instance + ".txt"));
       optimal += plan.radius() == OPTIMA[instance - 1] ? 1 : 0;
       System.out.printf(
-          "pmed%s: radius %s, bound %s, optimum %s%n", instance, plan.radius(), plan.lowerBound(), OPTIMA[instance - 1]);
+          "pmed%s: radius %s, bound %s, optimum %s%n",
+          instance, plan.radius(), plan.lowerBound(), OPTIMA[instance - 1]);
     }
     System.out.printf("%s of %s are optimal%n", optimal, OPTIMA.length);
     return optimal == OPTIMA.length ? 0 : 1;
   }
 
   private Plan solve(Path file) throws IOException {
-    int[] numbers = Arrays.stream(Files.readString(file).strip().split("\\s+", -1)).mapToInt(Integer::parseInt).toArray();
+    int[] numbers =
+        Arrays.stream(Files.readString(file).strip().split("\\s+", -1))
+            .mapToInt(Integer::parseInt)
+            .toArray();
     var roads = new RoadMaps.Builder();
     IntStream.range(0, numbers[0]).forEach(vertex -> roads.addVertex(0, vertex / 100.0, true));
     // Of an edge that is listed twice, the later cost counts.
     var edges = new LinkedHashMap<List<Integer>, Integer>();
     for (int at = 3; at < numbers.length; at += 3) {
-      edges.put(IntStream.of(numbers[at] - 1, numbers[at + 1] - 1).sorted().boxed().toList(), 1000 * numbers[at + 2]);
+      edges.put(
+          IntStream.of(numbers[at] - 1, numbers[at + 1] - 1).sorted().boxed().toList(),
+          1000 * numbers[at + 2]);
     }
-    edges.forEach((ends, millis) -> roads.addArc(ends.getFirst(), ends.getLast(), millis).addArc(ends.getLast(), ends.getFirst(), millis));
+    edges.forEach((ends, millis) ->
+        roads
+            .addArc(ends.getFirst(), ends.getLast(), millis)
+            .addArc(ends.getLast(), ends.getFirst(), millis));
     RoadMap map = roads.build(_ -> {});
     Points drops = map.graph().places(map.stopIndex().stops());
     Plan plan = KCenter.of(drops).solve(Question.of(numbers[2], seconds).withRoads(ByRoad.on(map)));

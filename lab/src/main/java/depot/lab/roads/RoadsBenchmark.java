@@ -50,7 +50,9 @@ public final class RoadsBenchmark implements Callable<Integer> {
   @Option(names = "--east", description = "The greatest.")
   private double east = -66;
 
-  @Option(names = "--map", description = "Read the map from this file; if there is none, write it there.")
+  @Option(
+      names = "--map",
+      description = "Read the map from this file; if there is none, write it there.")
   private @Nullable Path file;
 
   @Option(names = "--points", description = "Of courier-dense, in the whole country.")
@@ -74,7 +76,8 @@ public final class RoadsBenchmark implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     RoadMap map = map();
-    System.out.printf("%,d vertices, %,d arcs%n", map.graph().vertices(), map.graph().arcs().heads().length);
+    System.out.printf(
+        "%,d vertices, %,d arcs%n", map.graph().vertices(), map.graph().arcs().heads().length);
     Workload workload = Workload.named("courier-dense", points, PARTITIONS, seed);
     SnappedSource drops = timed("snapping", () -> SnappedSource.of(workload, map));
     Plan plan = null;
@@ -113,9 +116,14 @@ public final class RoadsBenchmark implements Callable<Integer> {
     Verifier verifier = timed("verifier's drive times", () -> new Verifier(plan));
     IntStream.range(0, PARTITIONS)
         .parallel()
-        .forEach(partition -> workload.chunks(partition).forEach(chunk -> verifier.accept(partition, chunk)));
+        .forEach(partition ->
+            workload.chunks(partition).forEach(chunk -> verifier.accept(partition, chunk)));
     VerificationResult result =
-        timed("verifier's certificate", () -> verifier.finish(plan.coverage().partitions(), Runtime.getRuntime().availableProcessors()));
+        timed(
+            "verifier's certificate",
+            () ->
+                verifier.finish(
+                    plan.coverage().partitions(), Runtime.getRuntime().availableProcessors()));
     System.out.println(result.accepted() ? "verified" : "REJECTED: " + result.faults());
     return result.accepted();
   }
@@ -131,7 +139,10 @@ public final class RoadsBenchmark implements Callable<Integer> {
   private record SnappedSource(Coverage coverage, StopDemand demand) implements DropSource {
     static SnappedSource of(Workload workload, RoadMap map) {
       return new SnappedSource(
-          new Coverage(IntStream.range(0, PARTITIONS).mapToObj(it -> new Coverage.Entry(it, 1, workload.drops(it))).toList()),
+          new Coverage(
+              IntStream.range(0, PARTITIONS)
+                  .mapToObj(it -> new Coverage.Entry(it, 1, workload.drops(it)))
+                  .toList()),
           IntStream.range(0, PARTITIONS)
               .parallel()
               .mapToObj(partition -> snap(workload, partition, map))
@@ -169,7 +180,8 @@ public final class RoadsBenchmark implements Callable<Integer> {
     @SuppressWarnings("unchecked") // The query's type is checked.
     public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
       if (!(query instanceof StopDemandQuery)) {
-        throw new IllegalArgumentException("only the snapped drops are kept, so there is no answer to " + query.type());
+        throw new IllegalArgumentException(
+            "only the snapped drops are kept, so there is no answer to " + query.type());
       }
       return new CoveredResult<>(coverage, (R) demand);
     }

@@ -33,7 +33,9 @@ final class StandInRoads {
   private record Place(double latitude, double longitude, double population) {
     double[] at(double metres, double bearing) {
       double degrees = metres / Sphere.METRES_PER_DEGREE;
-      return position(latitude + degrees * Math.cos(bearing), longitude + degrees * Math.sin(bearing) / Sphere.cos(latitude));
+      return position(
+          latitude + degrees * Math.cos(bearing),
+          longitude + degrees * Math.sin(bearing) / Sphere.cos(latitude));
     }
   }
 
@@ -59,12 +61,14 @@ final class StandInRoads {
 
   /// The roads between two longitudes.
   static RoadMaps.Builder between(double west, double east, long seed) throws IOException {
-    try (InputStream in = Objects.requireNonNull(Workload.class.getResourceAsStream("places-us.csv"))) {
+    try (InputStream in =
+        Objects.requireNonNull(Workload.class.getResourceAsStream("places-us.csv"))) {
       List<Place> places =
           new String(in.readAllBytes(), UTF_8)
               .lines()
               .skip(1)
-              .map(line -> Arrays.stream(line.split(",", -1)).mapToDouble(Double::parseDouble).toArray())
+              .map(line ->
+                  Arrays.stream(line.split(",", -1)).mapToDouble(Double::parseDouble).toArray())
               .map(row -> new Place(row[0], row[1], row[2]))
               .filter(place -> place.longitude >= west && place.longitude <= east)
               .toList();
@@ -77,8 +81,10 @@ final class StandInRoads {
     Neighbours towns = among(_ -> true);
     scatter(0.02, towns);
     Neighbours county = among(_ -> true);
-    network(among(it -> it < places.size() && places.get(it).population > 80_000), 108, 900_000, 11, 1);
-    network(among(it -> it < places.size() && places.get(it).population > 12_000), 88, 500_000, 1, 1);
+    network(
+        among(it -> it < places.size() && places.get(it).population > 80_000), 108, 900_000, 11, 1);
+    network(
+        among(it -> it < places.size() && places.get(it).population > 12_000), 88, 500_000, 1, 1);
     network(towns, 75, 300_000, 1, 0.5);
     network(county, 58, 60_000, 1, 0.1);
     int mainRoads = map.vertices();
@@ -92,7 +98,8 @@ final class StandInRoads {
   private void scatter(double perSquareKilometre, Neighbours towns) {
     double south = Sphere.sin(18);
     double north = Sphere.sin(72);
-    double area = (north - south) * Math.toRadians(east - west) * Math.pow(Sphere.RADIUS_METRES / 1000, 2);
+    double area =
+        (north - south) * Math.toRadians(east - west) * Math.pow(Sphere.RADIUS_METRES / 1000, 2);
     int tasks = (int) Math.ceil(area * perSquareKilometre / 1000);
     long base = random.nextLong();
     IntStream.range(0, tasks)
@@ -101,13 +108,17 @@ final class StandInRoads {
           var own = new SplittableRandom(base + task);
           var kept = new ArrayList<double[]>();
           for (int i = 0; i < 1000; i++) {
-            double latitude = Math.toDegrees(Math.asin(south + (north - south) * (task + own.nextDouble()) / tasks));
+            double latitude =
+                Math.toDegrees(
+                    Math.asin(south + (north - south) * (task + own.nextDouble()) / tasks));
             double longitude = own.nextDouble(west, east);
-            boolean abroad = longitude < -126 ? latitude > 23 && latitude < 52 : latitude > 50 || latitude < 24;
+            boolean abroad =
+                longitude < -126 ? latitude > 23 && latitude < 52 : latitude > 50 || latitude < 24;
             double[] at = position(latitude, longitude);
             int[] near = abroad ? new int[0] : towns.nearest(at, 3, 20_000, 70_000);
             if (near.length > 0) {
-              double kilometres = (metres(at, near[0]) + (near.length < 3 ? 70_000 : metres(at, near[2]))) / 2000;
+              double kilometres =
+                  (metres(at, near[0]) + (near.length < 3 ? 70_000 : metres(at, near[2]))) / 2000;
               if (own.nextDouble() * (1 + kilometres * kilometres / 400) < 1) {
                 kept.add(at);
               }
@@ -122,7 +133,8 @@ final class StandInRoads {
   /// Joins some vertices by their Gabriel graph.
   ///
   /// @param bridgeShare of the roads that would cross a river, those that are built
-  private void network(Neighbours ends, double speed, double maxMetres, int exitEvery, double bridgeShare) {
+  private void network(
+      Neighbours ends, double speed, double maxMetres, int exitEvery, double bridgeShare) {
     var joined = new HashSet<List<Integer>>();
     for (int from : ends.vertices) {
       double[] start = positionOf(from);
@@ -133,10 +145,19 @@ final class StandInRoads {
         boolean open =
             to != from
                 && Arrays.stream(near, 0, rank)
-                    .allMatch(other -> other == from || Math.hypot(metres(start, other), metres(end, other)) >= metres(start, to));
+                    .allMatch(other ->
+                        other == from
+                            || Math.hypot(metres(start, other), metres(end, other))
+                                >= metres(start, to));
         double share = bridgeShare < 1 && bank(start) == bank(end) ? 0.85 : bridgeShare;
-        if (open && joined.add(List.of(Math.min(from, to), Math.max(from, to))) && random.nextDouble() < share) {
-          addRoad(from, to, speed * random.nextDouble(0.9, 1.1) * (exitEvery > 1 ? 1 : flatness(start)), exitEvery);
+        if (open
+            && joined.add(List.of(Math.min(from, to), Math.max(from, to)))
+            && random.nextDouble() < share) {
+          addRoad(
+              from,
+              to,
+              speed * random.nextDouble(0.9, 1.1) * (exitEvery > 1 ? 1 : flatness(start)),
+              exitEvery);
         }
       }
     }
@@ -152,11 +173,18 @@ final class StandInRoads {
     int last = from;
     for (int piece = 1; piece < pieces; piece++) {
       double share = (double) piece / pieces;
-      double aside = (bow * Math.sin(Math.PI * share) + wave * Math.sin(4 * Math.PI * share)) / Sphere.RADIUS_METRES;
+      double aside =
+          (bow * Math.sin(Math.PI * share) + wave * Math.sin(4 * Math.PI * share))
+              / Sphere.RADIUS_METRES;
       var at = new double[3];
       Arrays.setAll(
-          at, i -> a[i] + share * (b[i] - a[i]) + aside * (a[(i + 1) % 3] * b[(i + 2) % 3] - a[(i + 2) % 3] * b[(i + 1) % 3]));
-      double scale = Sphere.RADIUS_METRES / Math.sqrt(at[0] * at[0] + at[1] * at[1] + at[2] * at[2]);
+          at,
+          i ->
+              a[i]
+                  + share * (b[i] - a[i])
+                  + aside * (a[(i + 1) % 3] * b[(i + 2) % 3] - a[(i + 2) % 3] * b[(i + 1) % 3]));
+      double scale =
+          Sphere.RADIUS_METRES / Math.sqrt(at[0] * at[0] + at[1] * at[1] + at[2] * at[2]);
       Arrays.setAll(at, i -> scale * at[i]);
       int next = add(at, group, piece % exitEvery == 0);
       link(last, next, speed, 0);
@@ -174,7 +202,8 @@ final class StandInRoads {
     for (int y = -half; y <= half; y++) {
       for (int x = -half; x <= half; x++) {
         if (Math.hypot(x, y) <= half) {
-          int vertex = add(place.at(BLOCK_METRES * Math.hypot(x, y), turn + Math.atan2(y, x)), group, true);
+          int vertex =
+              add(place.at(BLOCK_METRES * Math.hypot(x, y), turn + Math.atan2(y, x)), group, true);
           grid[y + half][x + half] = vertex;
           boolean central = 3 * Math.hypot(x, y) < half;
           if (Math.hypot(x - 1, y) <= half) {
@@ -219,13 +248,15 @@ final class StandInRoads {
             .toList();
     for (int[] some : lanes) {
       for (int at = 0; at < some.length; at += 3) {
-        map.addArc(some[at], some[at + 1], some[at + 2]).addArc(some[at + 1], some[at], some[at + 2]);
+        map.addArc(some[at], some[at + 1], some[at + 2])
+            .addArc(some[at + 1], some[at], some[at + 2]);
       }
     }
   }
 
   /// Lists both ends and the time of each.
-  private void findLanes(int from, Neighbours all, double share, SplittableRandom own, IntList found) {
+  private void findLanes(
+      int from, Neighbours all, double share, SplittableRandom own, IntList found) {
     double[] start = positionOf(from);
     int[] near = all.nearest(start, 9, 500, 8_000);
     for (int rank = 0; rank < near.length; rank++) {
@@ -262,7 +293,11 @@ final class StandInRoads {
   }
 
   private int add(double[] at, int group, boolean stop) {
-    int vertex = map.addVertex(Math.toDegrees(Math.asin(at[2] / Sphere.RADIUS_METRES)), Math.toDegrees(Math.atan2(at[1], at[0])), stop);
+    int vertex =
+        map.addVertex(
+            Math.toDegrees(Math.asin(at[2] / Sphere.RADIUS_METRES)),
+            Math.toDegrees(Math.atan2(at[1], at[0])),
+            stop);
     if (3 * vertex == positions.length) {
       positions = Arrays.copyOf(positions, 2 * positions.length);
     }
@@ -274,7 +309,11 @@ final class StandInRoads {
 
   private static double[] position(double latitude, double longitude) {
     double fromAxis = Sphere.RADIUS_METRES * Sphere.cos(latitude);
-    return new double[] {fromAxis * Sphere.cos(longitude), fromAxis * Sphere.sin(longitude), Sphere.RADIUS_METRES * Sphere.sin(latitude)};
+    return new double[] {
+      fromAxis * Sphere.cos(longitude),
+      fromAxis * Sphere.sin(longitude),
+      Sphere.RADIUS_METRES * Sphere.sin(latitude)
+    };
   }
 
   private double[] positionOf(int vertex) {
@@ -341,7 +380,11 @@ final class StandInRoads {
         return nearest(at, count, 2.5 * firstMetres, maxMetres);
       }
       var sorted = new long[found.size()];
-      Arrays.setAll(sorted, i -> MinHeap.entry((int) (100 * metres(at, vertices[found.get(i)])), vertices[found.get(i)]));
+      Arrays.setAll(
+          sorted,
+          i ->
+              MinHeap.entry(
+                  (int) (100 * metres(at, vertices[found.get(i)])), vertices[found.get(i)]));
       Arrays.sort(sorted);
       var near = new int[Math.min(count, sorted.length)];
       Arrays.setAll(near, i -> MinHeap.item(sorted[i]));

@@ -333,7 +333,8 @@ public final class PlanSummaryText {
             .toArray();
     double median = Arrays.stream(isolation).sorted().toArray()[isolation.length / 2];
     return IntStream.range(plan.fixedSites(), sites.size())
-        .filter(site -> isolation[site] > REMOTE_ISOLATION * Math.max(median, plan.straightRadius()))
+        .filter(
+            site -> isolation[site] > REMOTE_ISOLATION * Math.max(median, plan.straightRadius()))
         .boxed()
         .max(Comparator.comparingDouble(site -> isolation[site]));
   }
@@ -362,7 +363,8 @@ public final class PlanSummaryText {
     String proof =
         ", lower bound %s, factor %s"
             .formatted(
-                length(measure, progress.lowerBound(), RoundingMode.DOWN), shorten(progress.factor(), RoundingMode.UP));
+                length(measure, progress.lowerBound(), RoundingMode.DOWN),
+                shorten(progress.factor(), RoundingMode.UP));
     return start
         + "radius "
         + length(measure, progress.radius(), RoundingMode.UP)

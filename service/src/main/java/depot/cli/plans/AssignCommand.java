@@ -1,11 +1,9 @@
 package depot.cli.plans;
 
-import depot.plan.ByRoad;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
-import depot.audit.AuditRequest;
 import depot.cli.common.ExitCode;
 import depot.cli.common.FileOptions;
 import depot.cli.common.InputPaths;
@@ -21,6 +19,7 @@ import depot.formats.PlanFiles;
 import depot.formats.RowText;
 import depot.geometry.Days;
 import depot.geometry.Points;
+import depot.plan.ByRoad;
 import depot.plan.DateWindow;
 import depot.plan.Plan;
 import depot.plan.Scope;
@@ -171,7 +170,10 @@ public final class AssignCommand implements Callable<Integer> {
       this.area = new Area(plan.space(), scope.within(), scope.exclude());
       this.days = DayFilter.of(plan.space(), scope.window());
       this.finder = finder;
-      this.mayLeaveOut = !scope.equals(Scope.EVERYTHING) || !plan.complete() || plan.details(ByRoad.MapUse.class).isPresent();
+      this.mayLeaveOut =
+          !scope.equals(Scope.EVERYTHING)
+              || !plan.complete()
+              || plan.details(ByRoad.MapUse.class).isPresent();
       this.hasCodes = plan.labels().stream().anyMatch(label -> !label.code().isEmpty());
     }
 
@@ -242,7 +244,10 @@ public final class AssignCommand implements Callable<Integer> {
                   : ", of which %,d are beyond the plan's radius, as it was not made for them"
                       .formatted(beyondRadius),
               leftOut == 0 ? "" : ", and left out %,d, as the plan did".formatted(leftOut),
- unreachable == 0 ? "" : ". No site serves %,d more, which are off the map or cut off by road".formatted(unreachable));
+              unreachable == 0
+                  ? ""
+                  : ". No site serves %,d more, which are off the map or cut off by road"
+                      .formatted(unreachable));
     }
   }
 }

@@ -44,12 +44,7 @@ final class CurvePlot {
     line(Plan::lowerBound, BOUND_COLOUR);
     for (Plan plan : plans) {
       add("<text x='%.1f' y='%d'>%,d</text>", x(plan), BOTTOM + 22, plan.k());
-      point(
-          plan,
-          plan.radius(),
-          RADIUS_COLOUR,
-          -12,
-          PlanSummaryText.radius(plan, plan.radius()));
+      point(plan, plan.radius(), RADIUS_COLOUR, -12, PlanSummaryText.radius(plan, plan.radius()));
       point(
           plan,
           plan.lowerBound(),

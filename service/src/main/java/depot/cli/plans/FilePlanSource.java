@@ -1,7 +1,7 @@
 package depot.cli.plans;
 
-import depot.cli.common.Measure;
 import depot.cli.common.FileOptions;
+import depot.cli.common.Measure;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
 import depot.files.DropFile;
@@ -98,7 +98,9 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
                   question,
                   null,
                   progress ->
-                      terminal.progress(PlanSummaryText.of(Measure.of(space, question), progress, progress.seconds())));
+                      terminal.progress(
+                          PlanSummaryText.of(
+                              Measure.of(space, question), progress, progress.seconds())));
       var drops = new LocalDropSource(space, snapshots, pool);
       return new Answer(
           outcome instanceof PlanOutcome.Issued(Plan plan)

@@ -31,7 +31,8 @@ final class RoadOptions {
   @Option(
       names = "--roads",
       paramLabel = "FILE",
-      description = "Measure by drive time, on a map from 'depot roads import'. --radius is then a time, such as 30min.")
+      description =
+          "Measure by drive time, on a map from 'depot roads import'. --radius is then a time, such as 30min.")
   private @Nullable Path file;
 
   @Option(
@@ -43,7 +44,8 @@ final class RoadOptions {
   @Option(
       names = "--off-map",
       paramLabel = "skip",
-      description = "By road: leave out and count the drops far from every road, which otherwise refuse the question.")
+      description =
+          "By road: leave out and count the drops far from every road, which otherwise refuse the question.")
   private @Nullable String offMap;
 
   private @Nullable RoadMap map;
@@ -53,8 +55,12 @@ final class RoadOptions {
     ByRoad.MapUse use = plan.details(ByRoad.MapUse.class).orElseThrow();
     var lines = new ArrayList<String>();
     lines.add(
-        "  roads        drive times %s the sites: exact for the map, one way, without traffic or turn bans".formatted(use.direction()));
-    lines.add("  map          %s %s".formatted(use.hash().substring(0, 12), use.credit()).stripTrailing());
+        "  roads        drive times %s the sites: exact for the map, one way, without traffic or turn bans"
+            .formatted(use.direction()));
+    lines.add(
+        "  map          %s %s"
+            .formatted(use.hash().substring(0, 12), use.credit())
+            .stripTrailing());
     if (use.offMap() > 0) {
       lines.add("LEFT OUT as off the map: " + PlanSummaryText.count(use.offMap(), "drop"));
     }
@@ -69,11 +75,13 @@ final class RoadOptions {
   double seconds(String name, String text) {
     Matcher time = TIME.matcher(text);
     if (file == null) {
-      throw new IllegalArgumentException("%s %s is a time, which needs --roads".formatted(name, quote(text)));
+      throw new IllegalArgumentException(
+          "%s %s is a time, which needs --roads".formatted(name, quote(text)));
     }
     if (!time.matches()) {
       throw new IllegalArgumentException(
-          "by road, %s must be a time such as 30min, 90s or 1.5h, not %s".formatted(name, quote(text)));
+          "by road, %s must be a time such as 30min, 90s or 1.5h, not %s"
+              .formatted(name, quote(text)));
     }
     int unit = time.group(2).equals("h") ? 3_600 : time.group(2).equals("min") ? 60 : 1;
     return new BigDecimal(time.group(1)).multiply(BigDecimal.valueOf(unit)).doubleValue();
@@ -91,7 +99,8 @@ final class RoadOptions {
     ByRoad usual = defaults.find(ByRoad.class).orElse(ByRoad.on(roads));
     return rules.with(
         ByRoad.on(roads)
-            .withDirection(direction == null ? usual.direction() : ByRoad.Direction.parse(direction))
+            .withDirection(
+                direction == null ? usual.direction() : ByRoad.Direction.parse(direction))
             .withOffMapSkipped(offMap == null ? usual.skipsOffMap() : ByRoad.parseOffMap(offMap)));
   }
 
@@ -102,7 +111,8 @@ final class RoadOptions {
     Plan attached = file == null ? plan : ByRoad.attach(plan, read(file));
     ServiceRules own = plan.question().rules();
     if (!addTo(own, own).equals(own)) {
-      throw new IllegalArgumentException("--direction and --off-map must be as in the plan, or be left out");
+      throw new IllegalArgumentException(
+          "--direction and --off-map must be as in the plan, or be left out");
     }
     return attached;
   }

@@ -1,9 +1,9 @@
 package depot.cli.plans;
 
-import depot.plan.ByRoad;
 import depot.files.PolygonReader;
 import depot.formats.DistanceLiteral;
 import depot.geometry.Space;
+import depot.plan.ByRoad;
 import depot.plan.NearestSite;
 import depot.plan.PartialCover;
 import depot.plan.Plan;

@@ -12,7 +12,8 @@ import depot.search.schedule.Scheduler;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/// Finds the site of a plan that serves a place, by that plan's own measure. For one thread at a time.
+/// Finds the site of a plan that serves a place, by that plan's own measure. For one thread at a
+/// time.
 interface SiteFinder {
   /// @param distance in the unit of the plan's radius
   record Trip(int site, double distance) {}
@@ -21,7 +22,9 @@ interface SiteFinder {
   @Nullable Trip find(Points places, int place);
 
   static SiteFinder of(Plan plan, int threads) {
-    return plan.question().rules().find(ByRoad.class)
+    return plan.question()
+        .rules()
+        .find(ByRoad.class)
         .map(rule -> byRoad(plan.sites(), rule, threads))
         .orElseGet(() -> nearest(plan.sites()));
   }
@@ -39,16 +42,22 @@ interface SiteFinder {
     int[] stops = map.stopIndex().stops();
     int[] vertices = map.stopIndex().snap(sites);
     if (Arrays.stream(vertices).anyMatch(vertex -> vertex == StopIndex.OFF_MAP)) {
-      throw new IllegalArgumentException("a site of the plan is off its road map; see 'depot verify'");
+      throw new IllegalArgumentException(
+          "a site of the plan is off its road map; see 'depot verify'");
     }
     DriveTimes.Nearest nearest =
         Scheduler.unlimited(threads, 0)
-            .compute(loop -> new DriveTimes(map.hierarchy(rule.direction()), stops, 1, loop).from(vertices, loop));
+            .compute(loop ->
+                new DriveTimes(map.hierarchy(rule.direction()), stops, 1, loop)
+                    .from(vertices, loop));
     StopIndex.Snapper snapper = map.stopIndex().new Snapper();
     return (places, place) -> {
-      int stop = Arrays.binarySearch(stops, snapper.snap(places.coordinates(), places.offset(place)));
+      int stop =
+          Arrays.binarySearch(stops, snapper.snap(places.coordinates(), places.offset(place)));
       int millis = stop < 0 ? RoadGraph.UNREACHABLE : nearest.millis()[stop] + snapper.legMillis();
-      return millis >= RoadGraph.UNREACHABLE ? null : new Trip(nearest.sites()[stop], millis / 1000.0);
+      return millis >= RoadGraph.UNREACHABLE
+          ? null
+          : new Trip(nearest.sites()[stop], millis / 1000.0);
     };
   }
 }

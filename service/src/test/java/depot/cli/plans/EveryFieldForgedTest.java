@@ -1,6 +1,5 @@
 package depot.cli.plans;
 
-import java.util.stream.Stream;
 import static depot.cli.CommandRun.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -71,8 +71,10 @@ class EveryFieldForgedTest {
     Path examples = Path.of(System.getProperty("depot.root"), "docs/examples");
     Path map = directory.resolve("andorra.roads");
     depot("roads", "import", examples.resolve("andorra.osm.pbf"), "--out", map).exits(0);
-    Path driven = write("driven.csv", Files.readString(examples.resolve("andorra-drops.csv")) + "1,1\n");
-    forgeEach(plan("roads", driven, "-k=2", "--roads", map, "--off-map=skip"), driven, "--roads=" + map);
+    Path driven =
+        write("driven.csv", Files.readString(examples.resolve("andorra-drops.csv")) + "1,1\n");
+    forgeEach(
+        plan("roads", driven, "-k=2", "--roads", map, "--off-map=skip"), driven, "--roads=" + map);
 
     var fields = new TreeSet<String>();
     addFields(Class.forName("depot.formats.PlanDocument"), "", fields);

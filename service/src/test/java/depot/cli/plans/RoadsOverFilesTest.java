@@ -40,13 +40,22 @@ class RoadsOverFilesTest {
   @Test
   void aRealMapGetsItsKnownOptimum() throws IOException {
     RoadMap map = RoadMaps.read(map());
-    Path stops = Files.write(directory.resolve("stops.csv"), DropCsv.write(map.graph().places(map.stopIndex().stops())));
+    Path stops =
+        Files.write(
+            directory.resolve("stops.csv"),
+            DropCsv.write(map.graph().places(map.stopIndex().stops())));
 
-    assertThat(byRoad("plan", stops, "-k=20", "--seconds=100", "--out", out()).exits(0).out()).contains("11.078 min", "without traffic", "OpenStreetMap");
+    assertThat(byRoad("plan", stops, "-k=20", "--seconds=100", "--out", out()).exits(0).out())
+        .contains("11.078 min", "without traffic", "OpenStreetMap");
 
-    assertThat(out().resolve("plan.json")).content().contains("\"radius\": 664.649,", "\"lowerBound\": 664.649,");
-    assertThat(out().resolve("sites.csv")).content().contains(",minutes,roads\n", ",11.08,© OpenStreetMap contributors");
-    assertThat(byRoad("verify", out(), stops).exits(0).out()).contains("within 11.078 min", "better than 11.077 min");
+    assertThat(out().resolve("plan.json"))
+        .content()
+        .contains("\"radius\": 664.649,", "\"lowerBound\": 664.649,");
+    assertThat(out().resolve("sites.csv"))
+        .content()
+        .contains(",minutes,roads\n", ",11.08,© OpenStreetMap contributors");
+    assertThat(byRoad("verify", out(), stops).exits(0).out())
+        .contains("within 11.078 min", "better than 11.077 min");
   }
 
   @Test
@@ -57,24 +66,51 @@ class RoadsOverFilesTest {
       text.append("%s,%s.5,2026-01-0%s\n".formatted(rows.get(row), row % 4, 1 + row % 9));
     }
     Path drops = write("0.csv", text);
-    Path area = write("area.json", "{\"type\":\"Polygon\",\"coordinates\":[[[1,42],[1.65,42],[1.65,43],[1,43],[1,42]]]}");
+    Path area =
+        write(
+            "area.json",
+            "{\"type\":\"Polygon\",\"coordinates\":[[[1,42],[1.65,42],[1.65,43],[1,43],[1,42]]]}");
     Path candidates = write("plots.csv", String.join("\n", rows.subList(0, 200)) + "\n");
 
     String said =
-        byRoad("plan", drops, "-k=6", "--seconds=0", "--fixed", DEPOTS, "--sites", candidates, "--within", area, "--weight-column=kg",
-                "--date-column=day", "--since=2026-01-04", "--direction=to", "--off-map=skip", "--out", out()).exits(0).out();
+        byRoad(
+                "plan",
+                drops,
+                "-k=6",
+                "--seconds=0",
+                "--fixed",
+                DEPOTS,
+                "--sites",
+                candidates,
+                "--within",
+                area,
+                "--weight-column=kg",
+                "--date-column=day",
+                "--since=2026-01-04",
+                "--direction=to",
+                "--off-map=skip",
+                "--out",
+                out())
+            .exits(0)
+            .out();
     assertThat(said).contains("LEFT OUT as off the map: 1 drop", "drive times to the sites");
     byRoad("verify", out(), drops, "--sites", candidates).exits(0);
     byRoad("verify", out(), drops, "--direction=from").exits(1);
 
     Path assigned = directory.resolve("assigned.csv");
-    assertThat(byRoad("assign", out(), drops, "--out", assigned).exits(0).out()).contains("No site serves 1 more");
+    assertThat(byRoad("assign", out(), drops, "--out", assigned).exits(0).out())
+        .contains("No site serves 1 more");
     Plan plan = PlanFiles.read(out());
     Plan.SiteStatistics statistics = plan.details(Plan.SiteStatistics.class).orElseThrow();
-    List<String[]> table = Files.readAllLines(assigned).stream().map(row -> row.split(",", -1)).toList();
+    List<String[]> table =
+        Files.readAllLines(assigned).stream().map(row -> row.split(",", -1)).toList();
     for (int site = 0; site < plan.sites().size(); site++) {
       String id = Long.toString(plan.labels().get(site).id());
-      var times = table.stream().filter(row -> row[4].equals(id)).mapToDouble(row -> Double.parseDouble(row[5])).summaryStatistics();
+      var times =
+          table.stream()
+              .filter(row -> row[4].equals(id))
+              .mapToDouble(row -> Double.parseDouble(row[5]))
+              .summaryStatistics();
       assertThat(times.getCount()).isEqualTo(statistics.drops()[site]);
       assertThat(Math.max(0, times.getMax())).isEqualTo(statistics.radii()[site]);
     }
@@ -102,31 +138,41 @@ class RoadsOverFilesTest {
   void aPlanNeedsItsOwnMap() {
     Path other = directory.resolve("other.roads");
     Path assigned = directory.resolve("assigned.csv");
-    depot("roads", "import", EXAMPLES.resolve("andorra.osm.pbf"), "--max-leg=2km", "--out", other).exits(0);
+    depot("roads", "import", EXAMPLES.resolve("andorra.osm.pbf"), "--max-leg=2km", "--out", other)
+        .exits(0);
     byRoad("score", DEPOTS, DROPS, "--out", out()).exits(0);
 
     depot("verify", out(), DROPS).complains("--roads");
     depot("assign", out(), DROPS, "--out", assigned).complains("--roads");
-    depot("assign", out(), DROPS, "--roads", other, "--out", assigned).complains("was made on the road map");
+    depot("assign", out(), DROPS, "--roads", other, "--out", assigned)
+        .complains("was made on the road map");
     assertThat(depot("verify", out(), DROPS, "--roads", other).exits(1).out()).contains("REJECTED");
     depot("verify", out(), DROPS, "--roads", DROPS).complains("not a road map");
   }
 
   @Test
   void whatIsNotBuiltIsRefusedByName() throws IOException {
-    for (String option : List.of("--one-round", "--sites=drops", "--shorten-trips=5%", "--cover=99%")) {
-      byRoad("plan", DROPS, "-k=2", option, "--out", out()).complains("roads", "cannot be combined");
+    for (String option :
+        List.of("--one-round", "--sites=drops", "--shorten-trips=5%", "--cover=99%")) {
+      byRoad("plan", DROPS, "-k=2", option, "--out", out())
+          .complains("roads", "cannot be combined");
     }
-    byRoad("plan", DROPS, "-k=4", "--from", DEPOTS, "--max-moved=1", "--out", out()).complains("a limit on moves");
-    byRoad("plan", "--url=http://127.0.0.1:1", "-k=2", "--out", out()).complains("--roads cannot be combined with --url");
-    byRoad("plan", write("plane.csv", "x,y\n1000,2000\n"), "-k=2", "--out", out()).complains("latitude");
+    byRoad("plan", DROPS, "-k=4", "--from", DEPOTS, "--max-moved=1", "--out", out())
+        .complains("a limit on moves");
+    byRoad("plan", "--url=http://127.0.0.1:1", "-k=2", "--out", out())
+        .complains("--roads cannot be combined with --url");
+    byRoad("plan", write("plane.csv", "x,y\n1000,2000\n"), "-k=2", "--out", out())
+        .complains("latitude");
     byRoad("plan", DROPS, "--radius=30m", "--out", out()).complains("such as 30min");
     byRoad("plan", DROPS, "-k=2", "--direction=up", "--out", out()).complains("from or to");
     depot("plan", DROPS, "--radius=30min", "--out", out()).complains("needs --roads");
     depot("plan", DROPS, "-k=2", "--off-map=skip", "--out", out()).complains("need --roads");
-    assertThat(byRoad("plan", DROPS, "--radius=1s", "--out", out()).exits(1).err()).contains("its leg from the road");
+    assertThat(byRoad("plan", DROPS, "--radius=1s", "--out", out()).exits(1).err())
+        .contains("its leg from the road");
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> QuestionJson.read("{\"k\":2,\"roads\":\"us\"}".getBytes(UTF_8), Space.GEO, new PolygonValidator()))
+        .isThrownBy(() ->
+            QuestionJson.read(
+                "{\"k\":2,\"roads\":\"us\"}".getBytes(UTF_8), Space.GEO, new PolygonValidator()))
         .withMessageContaining("holds no road maps");
   }
 
