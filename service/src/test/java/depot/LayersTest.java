@@ -28,6 +28,7 @@ import depot.geometry.Polygon;
 import depot.geometry.RoadGraph;
 import depot.geometry.Space;
 import depot.geometry.Weights;
+import depot.plan.ByRoad;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.DateWindow;

@@ -1,5 +1,6 @@
 package depot.roadsearch;
 
+import depot.roads.Hierarchy;
 import depot.search.VectorSwitch;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -13,10 +14,19 @@ import java.util.function.ToLongFunction;
 class RoadLoops {
   static final int LANES = VectorSwitch.MAX_LANES;
 
-  /// Another thread initialises the subclass, and nothing here waits for it.
-  @SuppressWarnings("ClassInitializationDeadlock")
-  static final VectorSwitch<RoadLoops> FASTEST =
-      new VectorSwitch<>(new RoadLoops(), () -> VectorRoadLoops.create(), RoadLoops::rehearsal);
+  /// On a smaller map, rehearsing the twins takes more from a short search than they give back.
+  private static final int MIN_NODES_FOR_TWINS = 200_000;
+
+  /// The rehearsal starts when this class is first used.
+  private static final class Fastest {
+    static final VectorSwitch<RoadLoops> LOOPS =
+        new VectorSwitch<>(new RoadLoops(), () -> VectorRoadLoops.create(), RoadLoops::rehearsal);
+  }
+
+  /// The faster loops for a map, as of now.
+  static RoadLoops forMap(Hierarchy hierarchy) {
+    return hierarchy.nodes().length < MIN_NODES_FOR_TWINS ? new RoadLoops() : Fastest.LOOPS.get();
+  }
 
   /// @param lanes the others have no slack anywhere
   void relax(long[] arcs, int[] slack, int lanes) {

@@ -1,6 +1,5 @@
 package depot.verify;
 
-import java.util.Map;
 import depot.geometry.Points;
 import depot.geometry.RoadGraph;
 import depot.plan.ByRoad;
@@ -8,6 +7,7 @@ import depot.plan.Plan;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 

@@ -95,6 +95,30 @@ class MapIT {
   }
 
   @Test
+  void aPlanByRoadShowsMinutesAndCreditsItsRoads() throws IOException {
+    Path examples = Path.of(System.getProperty("depot.root"), "docs/examples");
+    Path map = directory.resolve("andorra.roads");
+    Path out = directory.resolve("out");
+    TestCluster.succeed(
+        "roads", "import", examples.resolve("andorra.osm.pbf").toString(), "--out=" + map);
+    TestCluster.succeed(
+        "plan",
+        examples.resolve("andorra-drops.csv").toString(),
+        "-k=4",
+        "--seconds=0",
+        "--roads=" + map,
+        "--out=" + out);
+    browse(
+        out.resolve("map.html").toUri().toString(),
+        page -> {
+          assertThat(page.locator("#headline")).containsText("min of one of 4 depots");
+          assertThat(page.locator("#site-table")).containsText(" min");
+          assertThat(page.locator("#notes")).containsText("Roads © OpenStreetMap contributors");
+          screenshot(page, 1, "by-road");
+        });
+  }
+
+  @Test
   void theReadTokenOpensOnAReadablePlanThoughThereIsNoSchedule() throws IOException {
     Path tokens = LocalCredentials.directory(directory);
     try (var cluster =
