@@ -352,7 +352,9 @@ public record Plan(
 
   /// The radius divided by the lower bound: the proved approximation ratio.
   public double factor() {
-    return Rounding.factorUp(radius(), lowerBound());
+    // Times by road are exact, so a plan that meets its bound is optimal.
+    boolean optimal = radius() == lowerBound() && question.rules().find(ByRoad.class).isPresent();
+    return optimal ? 1 : Rounding.factorUp(radius(), lowerBound());
   }
 
   /// A copy with an id and a time of publication.

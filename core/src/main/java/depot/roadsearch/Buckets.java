@@ -5,19 +5,19 @@ import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
-/// At each node, the terminals whose access spaces hold it: the many-to-many method of Knopp et al.
+/// At each node, the trip ends whose access spaces hold it: the many-to-many method of Knopp et al.
 /// (2007). It is filled again for each use, since it has an array as large as the map.
 ///
 /// A node's bucket is a list of runs in [#runs], each written by one thread:
 ///
 /// ```
-/// run = next end (terminal millis)*
+/// run = next end (trip end millis)*
 /// ```
 final class Buckets {
-  private static final int TERMINALS_PER_TASK = 1024;
+  private static final int ENDS_PER_TASK = 1024;
 
   interface Visitor {
-    void accept(int terminal, int millis);
+    void accept(int index, int millis);
   }
 
   private final AtomicIntegerArray firstRun;
@@ -28,7 +28,7 @@ final class Buckets {
     firstRun = new AtomicIntegerArray(nodes);
   }
 
-  void fill(Terminals terminals, ParallelLoop loop) {
+  void fill(TripEnds ends, ParallelLoop loop) {
     loop.forEach(
         nodesByTask.length,
         task -> {
@@ -36,16 +36,16 @@ final class Buckets {
             firstRun.setPlain(node, 0);
           }
         });
-    terminals.findAccess(loop);
-    nodesByTask = new int[Math.ceilDiv(terminals.size(), TERMINALS_PER_TASK)][0];
+    ends.findAccess(loop);
+    nodesByTask = new int[Math.ceilDiv(ends.size(), ENDS_PER_TASK)][0];
     var starts = new int[nodesByTask.length + 1];
     starts[0] = 1;
     loop.forEach(
         nodesByTask.length,
         task -> {
           int length = 0;
-          for (int i = task * TERMINALS_PER_TASK; i < endOf(task, terminals); i++) {
-            length += 2 * terminals.get(i).access.length;
+          for (int i = task * ENDS_PER_TASK; i < endOf(task, ends); i++) {
+            length += 2 * ends.get(i).access.length;
           }
           starts[task + 1] = length;
         });
@@ -59,11 +59,11 @@ final class Buckets {
     loop.forEach(
         nodesByTask.length,
         IntMap::new,
-        (sizes, task) -> writeRuns(terminals, task, starts[task], sizes));
+        (sizes, task) -> writeRuns(ends, task, starts[task], sizes));
     loop.countWork(4L * length);
   }
 
-  /// Gives the terminals that a search space meets within a time, once for each node where it does.
+  /// Gives the trip ends that a search space meets within a time, once for each node where it does.
   void meet(int[] space, int maxMillis, Visitor visitor) {
     int[] data = runs;
     for (int at = 0; at < space.length && space[at + 1] <= maxMillis; at += 2) {
@@ -79,10 +79,10 @@ final class Buckets {
   }
 
   /// @param byNode holds the length of each node's run, and then where it starts
-  private void writeRuns(Terminals terminals, int task, int start, IntMap byNode) {
+  private void writeRuns(TripEnds ends, int task, int start, IntMap byNode) {
     byNode.clear();
-    for (int i = task * TERMINALS_PER_TASK; i < endOf(task, terminals); i++) {
-      int[] access = terminals.get(i).access;
+    for (int i = task * ENDS_PER_TASK; i < endOf(task, ends); i++) {
+      int[] access = ends.get(i).access;
       for (int at = 0; at < access.length; at += 2) {
         int entry = byNode.entry(access[at], 2);
         byNode.setValue(entry, byNode.value(entry) + 2);
@@ -98,8 +98,8 @@ final class Buckets {
       runs[run + 1] = run + 2;
       run += length;
     }
-    for (int i = task * TERMINALS_PER_TASK; i < endOf(task, terminals); i++) {
-      int[] access = terminals.get(i).access;
+    for (int i = task * ENDS_PER_TASK; i < endOf(task, ends); i++) {
+      int[] access = ends.get(i).access;
       for (int at = 0; at < access.length; at += 2) {
         int run = byNode.get(access[at], 0);
         int end = runs[run + 1];
@@ -110,7 +110,7 @@ final class Buckets {
     }
   }
 
-  private static int endOf(int task, Terminals terminals) {
-    return Math.min(terminals.size(), (task + 1) * TERMINALS_PER_TASK);
+  private static int endOf(int task, TripEnds ends) {
+    return Math.min(ends.size(), (task + 1) * ENDS_PER_TASK);
   }
 }

@@ -29,7 +29,7 @@ record GreedySites(RoadContext context) {
   private int[] round(RoadAudit audit, int radius, int maxSites) {
     int room = maxSites - audit.sites().length;
     List<RoadAudit.Outlier> sample = audit.sample(Math.max(MIN_SAMPLE, SAMPLE_PER_SITE * room));
-    Terminals rows = context.problem().newRows();
+    TripEnds rows = context.problem().newRows();
     var millis = new int[sample.size()];
     var farthest = new MinHeap();
     for (int row = 0; row < millis.length; row++) {

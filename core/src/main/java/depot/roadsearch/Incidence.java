@@ -13,7 +13,7 @@ record Incidence(int[][] columnsOf, int[][] rowsOf) {
 
   /// Sorts the rows and the columns first.
   static Incidence of(
-      Terminals rows, Terminals columns, int radius, Buckets buckets, ParallelLoop loop) {
+      TripEnds rows, TripEnds columns, int radius, Buckets buckets, ParallelLoop loop) {
     rows.findBalls(rows.all(), radius, loop);
     rows.sort();
     columns.sort();

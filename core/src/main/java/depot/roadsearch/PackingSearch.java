@@ -1,6 +1,6 @@
 package depot.roadsearch;
 
-import static depot.roadsearch.BallSweep.ONE;
+import static depot.roadsearch.TileSweep.ONE;
 
 import depot.roadsearch.RoadSolution.Packing;
 import depot.search.schedule.ParallelLoop;
@@ -42,11 +42,11 @@ final class PackingSearch {
   private final RoadProblem problem;
   private final ParallelLoop loop;
   private final int k;
-  private final Terminals rows;
-  private final Terminals columns;
+  private final TripEnds rows;
+  private final TripEnds columns;
 
   /// The columns that have had a value since [#takeUsedColumns].
-  private Terminals used;
+  private TripEnds used;
 
   private final int[] tips;
   private final TargetTiles tipTiles;
@@ -86,16 +86,16 @@ final class PackingSearch {
     return radius;
   }
 
-  List<Terminal> rows() {
+  List<TripEnd> rows() {
     return rows.all();
   }
 
-  List<Terminal> columns() {
+  List<TripEnd> columns() {
     return columns.all();
   }
 
-  List<Terminal> takeUsedColumns() {
-    List<Terminal> taken = used.all();
+  List<TripEnd> takeUsedColumns() {
+    List<TripEnd> taken = used.all();
     used = problem.newColumns();
     return taken;
   }
@@ -122,6 +122,9 @@ final class PackingSearch {
   void improve(Scheduler time) {
     double roundShare = 0;
     int stalls = 0;
+    double ceiling = context.best().openRadius(Double.MAX_VALUE);
+    // With few sites, the best plan may well be optimal, and the packing prove it.
+    radius = ceiling < radius * (1 + 1.0 / k) ? ceiling : radius;
     do {
       Packing before = context.best().get().packing();
       for (int round = 0;
@@ -219,36 +222,35 @@ final class PackingSearch {
   }
 
   /// @param side 1 if a sum over 1 is slack, and -1 if one under it is
-  private static void retire(Terminals terminals, int side) {
-    for (Terminal one : terminals.all()) {
+  private static void retire(TripEnds ends, int side) {
+    for (TripEnd one : ends.all()) {
       one.idleRounds = one.value < 1e-4 && side * (one.sum - 1) > 0.03 ? one.idleRounds + 1 : 0;
     }
-    terminals.removeIf(one -> one.idleRounds > MAX_IDLE_ROUNDS);
+    ends.removeIf(one -> one.idleRounds > MAX_IDLE_ROUNDS);
   }
 
-  private List<Terminal> support(Terminals terminals) {
-    List<Terminal> support = terminals.all().stream().filter(one -> one.value > MIN_VALUE).toList();
-    terminals.findBalls(support, (int) radius, loop);
+  private List<TripEnd> support(TripEnds ends) {
+    List<TripEnd> support = ends.all().stream().filter(one -> one.value > MIN_VALUE).toList();
+    ends.findBalls(support, (int) radius, loop);
     return support;
   }
 
   /// For each column of the fractional cover, adds the least covered client in its ball.
   private void separate(boolean everywhere) {
-    List<Terminal> cover = support(columns);
+    List<TripEnd> cover = support(columns);
     cover.forEach(column -> used.add(column.id).access = column.access);
     IntUnaryOperator clientOf = everywhere ? target -> target : target -> tips[target];
     int reach = (int) radius;
     int[] legs = problem.demand().legMillis();
-    BallSweep.forShortfall(
+    TileSweep.forShortfall(
             everywhere ? problem.times().tiles() : tipTiles,
             cover,
             reach,
             target -> {
               int client = clientOf.applyAsInt(target);
-              return problem.millisFromFixed(client) <= reach ? BallSweep.IGNORED : legs[client];
+              return problem.millisFromFixed(client) <= reach ? TileSweep.IGNORED : legs[client];
             },
-            loop)
-        .violators()
+            context).violators()
         .map(clientOf)
         .forEach(rows::add);
   }
@@ -256,8 +258,8 @@ final class PackingSearch {
   /// For each row, adds the heaviest ball that holds it. Offers the certificate that this yields,
   /// and returns its weight.
   private double priceAll() {
-    List<Terminal> packing = support(rows);
-    BallSweep sweep = BallSweep.forExcess(siteTiles, packing, (int) radius, loop);
+    List<TripEnd> packing = support(rows);
+    TileSweep sweep = TileSweep.forExcess(siteTiles, packing, (int) radius, context);
     sweep.violators().forEach(site -> columns.add(problem.allowed()[site]));
     int[] kept =
         IntStream.range(0, packing.size()).filter(row -> sweep.safeWeight(row) > 0).toArray();
@@ -271,14 +273,14 @@ final class PackingSearch {
     return (double) sum / ONE;
   }
 
-  /// The weight of the rows that each node of the core reaches, where [BallSweep#ONE] is 1.
+  /// The weight of the rows that each node of the core reaches, where [TileSweep#ONE] is 1.
   AtomicLongArray coreWeights(int reach) {
     rows.findBalls(rows.all(), reach, loop);
     var weights = new AtomicLongArray(problem.hierarchy().core());
     loop.forEach(
         rows.size(),
         index -> {
-          Terminal row = rows.get(index);
+          TripEnd row = rows.get(index);
           long weight = (long) (ONE * (row.sum == 0 ? row.value + 3 * MIN_VALUE : row.value));
           int[] ball = row.ball;
           for (int at = 0; weight > 0 && at < ball.length && ball[at + 1] <= reach; at += 2) {
@@ -299,7 +301,7 @@ final class PackingSearch {
     loop.forEach(
         rows.size(),
         index -> {
-          Terminal row = rows.get(index);
+          TripEnd row = rows.get(index);
           boolean bare = row.sum == 0;
           long heaviest = bare ? 0 : ONE + ONE / 200;
           int site = bare ? problem.nearestAllowed(row.id) : -1;

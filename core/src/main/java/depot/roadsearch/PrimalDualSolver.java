@@ -4,7 +4,7 @@ import depot.search.IntList;
 import depot.search.schedule.ParallelLoop;
 
 /// Improves a fractional cover and its dual packing together, by the primal-dual hybrid gradient
-/// method (Chambolle and Pock, 2011), from the values that the terminals have.
+/// method (Chambolle and Pock, 2011), from the values that the trip ends have.
 final class PrimalDualSolver {
   /// A limit of 1 would hide the rows that lack a column from the pricing.
   private static final float MAX_ROW_WEIGHT = 1.25f;
@@ -18,13 +18,13 @@ final class PrimalDualSolver {
 
   private PrimalDualSolver() {}
 
-  /// Sets each terminal's value and sum, to their means over the later iterations.
+  /// Sets each trip end's value and sum, to their means over the later iterations.
   ///
   /// @param rowStep the rows' steps over the columns'. A small one makes the packing feasible
   ///   sooner
   static void run(
-      Terminals rows,
-      Terminals columns,
+      TripEnds rows,
+      TripEnds columns,
       Incidence incidence,
       int iterations,
       float rowStep,
@@ -48,7 +48,7 @@ final class PrimalDualSolver {
     final float[] extrapolated;
     private final float[] steps;
     private final float[] means;
-    private final Terminals terminals;
+    private final TripEnds ends;
     private final int[][] others;
     private final float scale;
     private final float limit;
@@ -56,8 +56,8 @@ final class PrimalDualSolver {
     private final IntList taskStarts = new IntList();
     private long entries;
 
-    Side(Terminals terminals, int[][] others, float scale, float limit, ParallelLoop loop) {
-      this.terminals = terminals;
+    Side(TripEnds ends, int[][] others, float scale, float limit, ParallelLoop loop) {
+      this.ends = ends;
       this.others = others;
       this.scale = scale;
       this.limit = limit;
@@ -71,7 +71,7 @@ final class PrimalDualSolver {
           taskStarts.add(i);
           filled = 0;
         }
-        values[i] = terminals.get(i).value;
+        values[i] = ends.get(i).value;
         filled += others[i].length + 16;
         entries += others[i].length + 16;
       }
@@ -112,8 +112,8 @@ final class PrimalDualSolver {
           taskStarts.size() - 1,
           task -> {
             for (int i = taskStarts.get(task); i < taskStarts.get(task + 1); i++) {
-              terminals.get(i).value = means[i];
-              terminals.get(i).sum = sum(others[i], other.means);
+              ends.get(i).value = means[i];
+              ends.get(i).sum = sum(others[i], other.means);
             }
           });
     }

@@ -25,10 +25,11 @@ final class RegionPass {
   /// @param bareRows those that no site covers, and that this region is to
   private record Region(IntList sites, IntList bareRows, SplittableRandom random) {}
 
-  private final Terminals rows;
-  private final Terminals columns;
+  private final TripEnds rows;
+  private final TripEnds columns;
   private final Incidence incidence;
   private final ParallelLoop loop;
+  private final RoadLoops loops;
   private final int[] sites;
 
   /// For each row, the index of some site that covered it at the start.
@@ -42,12 +43,13 @@ final class RegionPass {
 
   /// @param sites indices of columns
   RegionPass(
-      Terminals rows, Terminals columns, Incidence incidence, int[] sites, ParallelLoop loop) {
+      TripEnds rows, TripEnds columns, Incidence incidence, int[] sites, RoadContext context) {
     this.rows = rows;
     this.columns = columns;
     this.incidence = incidence;
     this.sites = sites;
-    this.loop = loop;
+    this.loop = context.loop();
+    this.loops = context.loops();
     siteCount = new AtomicInteger(sites.length);
     counts = new int[rows.size()];
     owners = new int[rows.size()];
@@ -172,7 +174,7 @@ final class RegionPass {
     int[] weights =
         Arrays.stream(ownRows).map(row -> 1 + (int) (WEIGHT_DECAY * rows.get(row).value)).toArray();
     int capacity = start.length + Math.min(SPARE_SLOTS, region.bareRows.size());
-    var swaps = new WeightedSwaps(local, weights, merits, localStart, capacity, region.random);
+    var swaps = new WeightedSwaps(local, weights, merits, localStart, capacity, region.random, loops);
     int steps = 10 + stepsPerSite * start.length * Math.min(16, start.length) / 16;
     int[] found = Arrays.stream(minimise(swaps, steps, enough)).map(localColumns::key).toArray();
     for (int row = 0; row < ownRows.length; row++) {

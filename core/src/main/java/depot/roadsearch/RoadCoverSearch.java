@@ -53,8 +53,8 @@ final class RoadCoverSearch {
 
   private final RoadContext context;
   private final BestSolution best;
-  private final Terminals rows;
-  private final Terminals columns;
+  private final TripEnds rows;
+  private final TripEnds columns;
   private int[] sites;
   private double radius;
   private double tightening = MIN_TIGHTENING;
@@ -80,7 +80,7 @@ final class RoadCoverSearch {
     packing.takeUsedColumns().forEach(column -> keep(columns.adopt(column), 1));
     AtomicLongArray weights = packing.coreWeights((int) Math.min(radius, 1.03 * packing.radius()));
     for (int node = 0; node < weights.length(); node++) {
-      float weight = (float) weights.get(node) / BallSweep.ONE;
+      float weight = (float) weights.get(node) / TileSweep.ONE;
       if (weight >= MIN_CORE_WEIGHT && context.problem().coreSite(node) >= 0) {
         keep(columns.add(context.problem().coreSite(node)), weight);
       }
@@ -90,7 +90,7 @@ final class RoadCoverSearch {
         .forEach(column -> keep(columns.adopt(column), column.sum + column.value + 0.1f));
   }
 
-  private static void keep(Terminal column, float merit) {
+  private static void keep(TripEnd column, float merit) {
     column.value = merit;
     column.idleRounds = 0;
   }
@@ -231,7 +231,7 @@ final class RoadCoverSearch {
   /// Adds some columns near each site, and drops those of earlier trials that no site took.
   private void tryNeighbours() {
     Arrays.stream(sites).forEach(site -> columns.add(site).idleRounds = 0);
-    for (Terminal column : columns.all()) {
+    for (TripEnd column : columns.all()) {
       column.idleRounds += column.idleRounds > 0 ? 1 : 0;
     }
     columns.removeIf(column -> column.idleRounds > TRIAL_PASSES);
@@ -275,8 +275,7 @@ final class RoadCoverSearch {
         rows,
         columns,
         incidence,
-        Arrays.stream(sites).map(columns::indexOf).toArray(),
-        context.loop());
+        Arrays.stream(sites).map(columns::indexOf).toArray(), context);
   }
 
   private void search(RegionPass regions, double steps, int enough) {
@@ -310,7 +309,7 @@ final class RoadCoverSearch {
         .forEach(row -> weights[rows.indexOf(row.id)] = row.value + 0.005);
     var shares = new double[columns.size()];
     var offers = new PriorityQueue<>(Comparator.comparingDouble(Offer::gain).reversed());
-    for (Terminal column : packing.columns()) {
+    for (TripEnd column : packing.columns()) {
       shares[columns.indexOf(column.id)] = column.value;
       offers.add(new Offer(columns.indexOf(column.id), Double.MAX_VALUE));
     }

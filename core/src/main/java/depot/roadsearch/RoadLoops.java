@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 
-/// The inner loops of [BallSweep] and [WeightedSwaps]. [VectorRoadLoops] has a twin of each, which
+/// The inner loops of [TileSweep] and [WeightedSwaps]. [VectorRoadLoops] has a twin of each, which
 /// gives the same bits.
 ///
 /// In a sweep, each ball has a lane. The *slack* of a position in a lane is how long before the

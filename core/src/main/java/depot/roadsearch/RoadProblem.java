@@ -91,20 +91,20 @@ public final class RoadProblem {
     return Arrays.stream(coreSites).filter(vertex -> vertex >= 0).count();
   }
 
-  Terminals newRows() {
-    return new Terminals(
+  TripEnds newRows() {
+    return new TripEnds(
         hierarchy.backward(),
         hierarchy.core(),
         client ->
-            new Terminal(
+            new TripEnd(
                 client, hierarchy.nodes()[demand.stops()[client]], demand.legMillis()[client]));
   }
 
-  Terminals newColumns() {
-    return new Terminals(
+  TripEnds newColumns() {
+    return new TripEnds(
         hierarchy.forward(),
         hierarchy.core(),
-        vertex -> new Terminal(vertex, hierarchy.nodes()[vertex], 0));
+        vertex -> new TripEnd(vertex, hierarchy.nodes()[vertex], 0));
   }
 
   Hierarchy hierarchy() {

@@ -25,6 +25,10 @@ public final class RoadSearch {
 
   private static final int TIPS_PER_SITE = 100;
   private static final int MIN_SITES_TO_SPREAD = 64;
+
+  /// With so few sites the best plan is often found early, and a short last stage can prove it.
+  private static final int MAX_FEW_SITES = 64;
+
   private static final int SEEDS_PER_SITE = 4;
 
   /// Of the radius of farthest-first, which is about twice the optimum.
@@ -71,6 +75,8 @@ public final class RoadSearch {
   }
 
   private void run(int[] start) {
+    // Any rehearsal then ends before the first sweep.
+    var _ = context.loops();
     int remotest = context.problem().remotestClient();
     int floor = context.problem().leastMillis(remotest);
     RoadAudit unserved = context.audit(new int[0], -1);
@@ -154,7 +160,8 @@ public final class RoadSearch {
     cover.closeQuickly();
     for (int late = 0; late < MAX_LATE_STAGES; late += time.isOver() ? 1 : 0) {
       double share = STAGE_GROWTH * time.progress() / Math.max(1e-9, 1 - time.progress());
-      Scheduler stage = time.share(share < 1 / STAGE_GROWTH ? share : 1);
+      boolean leavesSome = best.expectedSites() < MAX_FEW_SITES && time.progress() < 0.6;
+      Scheduler stage = time.share(share < 1 / STAGE_GROWTH ? share : leavesSome ? 0.6 : 1);
       packing.improve(stage.share(PACKING_SHARE));
       cover.learnFrom(packing);
       cover.improve(stage.share(1), STAGE_COVER_RADII * packing.radius());

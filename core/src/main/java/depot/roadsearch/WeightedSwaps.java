@@ -16,7 +16,7 @@ final class WeightedSwaps {
   private final int[] weights;
   private final float[] merits;
   private final SplittableRandom random;
-  private final RoadLoops loops = RoadLoops.FASTEST.get();
+  private final RoadLoops loops;
 
   /// The column in each slot, and the weight that it alone covers.
   private final int[] slots;
@@ -51,7 +51,8 @@ final class WeightedSwaps {
       float[] merits,
       int[] sites,
       int minSlots,
-      SplittableRandom random) {
+      SplittableRandom random, RoadLoops loops) {
+    this.loops = loops;
     this.weights = weights;
     this.merits = merits;
     this.random = random;

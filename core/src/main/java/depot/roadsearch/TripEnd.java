@@ -1,7 +1,7 @@
 package depot.roadsearch;
 
 /// A row or a column, with its [search spaces][UpwardSearch] and what one search knows of it.
-final class Terminal {
+final class TripEnd {
   /// A row's client, or a column's vertex.
   final int id;
 
@@ -25,7 +25,7 @@ final class Terminal {
   /// For how many rounds it has been of no use.
   int idleRounds;
 
-  Terminal(int id, int node, int legMillis) {
+  TripEnd(int id, int node, int legMillis) {
     this.id = id;
     this.node = node;
     this.legMillis = legMillis;

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 ///
 /// Violations are compared with the balls' edges blurred. That prefers a target which will still
 /// matter when the radius or the weights have moved a little.
-final class BallSweep {
+final class TileSweep {
   /// The weight that stands for 1.
   static final int ONE = 1 << 20;
 
@@ -35,6 +35,7 @@ final class BallSweep {
   static final int IGNORED = -1;
 
   private final TargetTiles tiles;
+  private final RoadLoops loops;
   private final int radius;
   private final int blur;
   private final boolean seeksExcess;
@@ -52,13 +53,15 @@ final class BallSweep {
 
   private final AtomicLongArray heaviest;
 
-  private BallSweep(
+  private TileSweep(
       TargetTiles tiles,
-      List<Terminal> balls,
+      List<TripEnd> balls,
       int radius,
       boolean seeksExcess,
       IntUnaryOperator legs,
-      ParallelLoop loop) {
+      RoadContext context) {
+    ParallelLoop loop = context.loop();
+    this.loops = context.loops();
     this.tiles = tiles;
     this.radius = radius;
     this.seeksExcess = seeksExcess;
@@ -85,21 +88,21 @@ final class BallSweep {
   }
 
   /// Seeks the targets at which the balls weigh over [#ONE].
-  static BallSweep forExcess(
-      TargetTiles tiles, List<Terminal> balls, int radius, ParallelLoop loop) {
-    return new BallSweep(tiles, balls, radius, true, _ -> 0, loop);
+  static TileSweep forExcess(
+      TargetTiles tiles, List<TripEnd> balls, int radius, RoadContext context) {
+    return new TileSweep(tiles, balls, radius, true, _ -> 0, context);
   }
 
   /// Seeks the targets at which they weigh less.
   ///
   /// @param legs for each target, a time that is added to its own, or [#IGNORED]
-  static BallSweep forShortfall(
+  static TileSweep forShortfall(
       TargetTiles tiles,
-      List<Terminal> balls,
+      List<TripEnd> balls,
       int radius,
       IntUnaryOperator legs,
-      ParallelLoop loop) {
-    return new BallSweep(tiles, balls, radius, false, legs, loop);
+      RoadContext context) {
+    return new TileSweep(tiles, balls, radius, false, legs, context);
   }
 
   /// They may repeat.
@@ -194,7 +197,6 @@ final class BallSweep {
   /// Sweeps one tile at a time.
   private final class Sweeper {
     private final List<Block> blocks = new ArrayList<>();
-    private final RoadLoops loops = RoadLoops.FASTEST.get();
     private final int shift =
         Math.max(0, Integer.SIZE - Integer.numberOfLeadingZeros(2 * blur) - RAMP_BITS);
     private int[] needed = {};

@@ -13,24 +13,24 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
 /// The rows or the columns that a search has generated so far.
-final class Terminals {
+final class TripEnds {
   /// A ball is found this much too large, so that it lasts while the radius moves.
   private static final double BALL_SLACK = 1.05;
 
   private final RoadGraph.Arcs upward;
   private final int core;
-  private final IntFunction<Terminal> factory;
+  private final IntFunction<TripEnd> factory;
   private final IntMap indices = new IntMap();
-  private List<Terminal> all = new ArrayList<>();
+  private List<TripEnd> all = new ArrayList<>();
   private boolean sorted = true;
 
-  Terminals(RoadGraph.Arcs upward, int core, IntFunction<Terminal> factory) {
+  TripEnds(RoadGraph.Arcs upward, int core, IntFunction<TripEnd> factory) {
     this.upward = upward;
     this.core = core;
     this.factory = factory;
   }
 
-  List<Terminal> all() {
+  List<TripEnd> all() {
     return all;
   }
 
@@ -38,7 +38,7 @@ final class Terminals {
     return all.size();
   }
 
-  Terminal get(int index) {
+  TripEnd get(int index) {
     return all.get(index);
   }
 
@@ -48,7 +48,7 @@ final class Terminals {
   }
 
   /// The one with this id, which is added if it is new.
-  Terminal add(int id) {
+  TripEnd add(int id) {
     int index = indices.entry(id, 0);
     if (index == all.size()) {
       all.add(factory.apply(id));
@@ -58,8 +58,8 @@ final class Terminals {
   }
 
   /// Adds one of another search, with the spaces that were found for it.
-  Terminal adopt(Terminal other) {
-    Terminal own = add(other.id);
+  TripEnd adopt(TripEnd other) {
+    TripEnd own = add(other.id);
     if (own.access.length == 0) {
       own.access = other.access;
     }
@@ -70,7 +70,7 @@ final class Terminals {
     return own;
   }
 
-  void removeIf(Predicate<Terminal> unwanted) {
+  void removeIf(Predicate<TripEnd> unwanted) {
     if (all.removeIf(unwanted)) {
       reindex();
     }
@@ -84,7 +84,7 @@ final class Terminals {
     var keys = new long[size()];
     Arrays.setAll(keys, index -> MinHeap.entry(indices.key(index), index));
     Arrays.sort(keys);
-    var ordered = new ArrayList<Terminal>(keys.length);
+    var ordered = new ArrayList<TripEnd>(keys.length);
     for (long key : keys) {
       ordered.add(all.get(MinHeap.item(key)));
     }
@@ -98,7 +98,7 @@ final class Terminals {
         size(),
         () -> new UpwardSearch(upward),
         (search, index) -> {
-          Terminal one = get(index);
+          TripEnd one = get(index);
           if (one.access.length == 0) {
             one.access = search.toCore(one.node, one.legMillis, core);
             loop.countWork(50L * one.access.length);
@@ -107,13 +107,13 @@ final class Terminals {
   }
 
   /// Extends the balls of some of them to at least this radius.
-  void findBalls(List<Terminal> some, int radius, ParallelLoop loop) {
+  void findBalls(List<TripEnd> some, int radius, ParallelLoop loop) {
     int reach = (int) Math.min(UNREACHABLE - 1, BALL_SLACK * radius);
     loop.forEach(
         some.size(),
         () -> new UpwardSearch(upward),
         (search, index) -> {
-          Terminal one = some.get(index);
+          TripEnd one = some.get(index);
           if (one.ballMillis < radius) {
             one.ball = search.throughCore(one.node, one.legMillis, reach);
             one.ballMillis = reach;
