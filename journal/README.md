@@ -62,6 +62,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Covering a share: boxes as rows, and a soft rim](decisions/partial-cover.md) |  |
 | [The catalog keeps a record of each partition](decisions/partition-records.md) | A partition that does not descend from its recorded version and digest, or that a restore has not finished, is missing |
 | [Placement and repair without heartbeats](decisions/placement-and-repair.md) | Gossip of differences; Raft's own heartbeats notice a failure |
+| [Plans by drive time](decisions/plans-by-road.md) |  |
 | [Requests that end, and a nightly plan that does not wait](decisions/preemption.md) | Pre-empted what-ifs queue again; waiting clients hold leases |
 | [Closing the gaps between three balls](decisions/projection-repair.md) | Many sites move a little, to close the gaps between balls |
 | [The order of publication](decisions/publication-order.md) | One comparison in the catalog's log, and reservations for fairness |

@@ -26,7 +26,7 @@ On a strip of the lab's invented map, with 3.1 million vertices, a drop at every
 | Sweeps of 16 lanes in the Vector API; a parallel Dijkstra on the core; 100 tips a site; steering by the mean of two weights | 1.076, 1.065 |
 | No allocation in audits; the swaps' inner loop in vectors; 55% of the time for the bound, not 40% | 1.053 |
 
-XBENCH
+
 
 ## What failed
 

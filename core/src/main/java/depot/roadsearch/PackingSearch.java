@@ -250,7 +250,8 @@ final class PackingSearch {
               int client = clientOf.applyAsInt(target);
               return problem.millisFromFixed(client) <= reach ? TileSweep.IGNORED : legs[client];
             },
-            context).violators()
+            context)
+        .violators()
         .map(clientOf)
         .forEach(rows::add);
   }

@@ -174,7 +174,8 @@ final class RegionPass {
     int[] weights =
         Arrays.stream(ownRows).map(row -> 1 + (int) (WEIGHT_DECAY * rows.get(row).value)).toArray();
     int capacity = start.length + Math.min(SPARE_SLOTS, region.bareRows.size());
-    var swaps = new WeightedSwaps(local, weights, merits, localStart, capacity, region.random, loops);
+    var swaps =
+        new WeightedSwaps(local, weights, merits, localStart, capacity, region.random, loops);
     int steps = 10 + stepsPerSite * start.length * Math.min(16, start.length) / 16;
     int[] found = Arrays.stream(minimise(swaps, steps, enough)).map(localColumns::key).toArray();
     for (int row = 0; row < ownRows.length; row++) {

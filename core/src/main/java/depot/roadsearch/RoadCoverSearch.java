@@ -272,10 +272,7 @@ final class RoadCoverSearch {
     Arrays.stream(sites).forEach(columns::add);
     Incidence incidence = incidence();
     return new RegionPass(
-        rows,
-        columns,
-        incidence,
-        Arrays.stream(sites).map(columns::indexOf).toArray(), context);
+        rows, columns, incidence, Arrays.stream(sites).map(columns::indexOf).toArray(), context);
   }
 
   private void search(RegionPass regions, double steps, int enough) {

@@ -51,7 +51,8 @@ final class WeightedSwaps {
       float[] merits,
       int[] sites,
       int minSlots,
-      SplittableRandom random, RoadLoops loops) {
+      SplittableRandom random,
+      RoadLoops loops) {
     this.loops = loops;
     this.weights = weights;
     this.merits = merits;

@@ -1,8 +1,8 @@
 package depot.cli.plans;
 
-import depot.cli.common.Measure;
 import static java.util.stream.Collectors.toSet;
 
+import depot.cli.common.Measure;
 import depot.cli.common.ParallelTasks;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.common.ShutdownCleanup;
@@ -64,7 +64,8 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
       plan =
           pending.await(draft ->
               terminal.progress(
-                  PlanSummaryText.of(Measure.of(space), draft, (System.nanoTime() - startNanos) / 1e9)));
+                  PlanSummaryText.of(
+                      Measure.of(space), draft, (System.nanoTime() - startNanos) / 1e9)));
       densityDue.complete(true);
     } finally {
       densityDue.cancel(false);
