@@ -97,10 +97,14 @@ function warnings(plan) {
       `with ${counted(unsaved, 'row')} not yet saved.`]);
   }
   if (plan.only) found.push(['', `ONLY partition${plan.only.length === 1 ? '' : 's'} ${plan.only.join(', ')}, as asked.`]);
+  const {since, until, months, undated} = plan.question ?? {};
+  const days = [since && `since ${since}`, until && `until ${until}`, months && `in the months ${months.join(', ')}`].filter(Boolean);
+  if (days.length) found.push(['', `ONLY the drops ${days.join(', ')}${undated === 'include' ? ', and those without a date' : ''}, as asked.`]);
+  const limit = days.length || undated === 'exclude' ? 'scope' : 'area';
   const offMap = plan.roads?.offMap ?? 0;
   if (offMap) found.push(['', `${counted(offMap, 'drop')} far from every road ${offMap === 1 ? 'is' : 'are'} left out.`]);
   const outside = plan.leftOut - offMap;
-  if (outside) found.push(['', `${counted(outside, 'drop')} outside the area that was asked for ${outside === 1 ? 'is' : 'are'} left out.`]);
+  if (outside) found.push(['', `${counted(outside, 'drop')} outside the ${limit} that was asked for ${outside === 1 ? 'is' : 'are'} left out.`]);
   // Plans without a name are mostly what-ifs, which have nothing to do with each other.
   if (plan.superseded && plan.name) found.push(['', `SUPERSEDED: there is a newer plan named “${plan.name}”.`]);
   return found;

@@ -119,15 +119,23 @@ public final class FaultsCommand implements Callable<Integer> {
     return started > 0 && (one || enough) ? List.of() : trialsOf(seed + started++);
   }
 
-  /// The mixed trial, and then the standalone schedule whose turn it is.
+  /// The mixed trial, and then the standalone and the unattended schedule whose turn it is. After
+  /// the last standalone one come storms over dated drops.
   List<FaultTrial> trialsOf(long own) {
     if (rounds != null) {
       return List.of(trial(own, rounds));
     }
     List<FaultSchedule> standalone = FaultSchedule.standalone();
-    return List.of(
-        trial(own, null),
-        trial(own, List.of(standalone.get(Math.floorMod(own, standalone.size())))));
+    int turn = Math.floorMod(own, standalone.size());
+    var trials =
+        new ArrayList<>(List.of(trial(own, null), trial(own, List.of(standalone.get(turn)))));
+    if (turn == standalone.size() - 1) {
+      trials.add(
+          trial(own, List.of(FaultSchedule.DATES, FaultSchedule.STORM, FaultSchedule.STORM)));
+    }
+    List<FaultSchedule> unattended = FaultSchedule.unattended();
+    trials.add(trial(own, List.of(unattended.get(Math.floorMod(own, unattended.size())))));
+    return trials;
   }
 
   /// Three nodes leave no spare for repair, four have a catalog of three, and five or more have a

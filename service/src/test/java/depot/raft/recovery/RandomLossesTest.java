@@ -533,7 +533,8 @@ class RandomLossesTest {
               answers,
               standIns::containsKey,
               Optional.empty(),
-              standIns);
+              standIns,
+              true);
       boolean invited = random.nextBoolean() && !answers.isEmpty();
       if (!gate.awaitedInPlaceOfLost().isEmpty()
           || gate.members().current().isEmpty()
