@@ -25,8 +25,10 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
+import depot.geometry.RoadGraph;
 import depot.geometry.Space;
 import depot.geometry.Weights;
+import depot.plan.ByRoad;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.DateWindow;
@@ -36,6 +38,7 @@ import depot.plan.Goal;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.RoadMap;
 import depot.plan.RowBoxes;
 import depot.plan.Scope;
 import depot.plan.ServiceRule;
@@ -76,6 +79,7 @@ class LayersTest {
           "planner",
           "cut",
           "query",
+          "roadsearch",
           "solver",
           "bound",
           "search",
@@ -145,6 +149,7 @@ class LayersTest {
             "query",
             "plan",
             "roads",
+            "roadsearch",
             "solver",
             "bound",
             "search",
@@ -169,7 +174,7 @@ class LayersTest {
   void onlyTheSchedulerReadsTheClockOrStartsThreads() {
     noClasses()
         .that()
-        .resideInAnyPackage(layers(List.of("solver", "bound", "search.workingset")))
+        .resideInAnyPackage(layers(List.of("roadsearch", "solver", "bound", "search.workingset")))
         .should()
         .dependOnClassesThat(
             belongToAnyOf(
@@ -184,7 +189,7 @@ class LayersTest {
         .check(SHIPPED);
     noClasses()
         .that()
-        .resideInAnyPackage(layers(List.of("solver", "bound", "search")))
+        .resideInAnyPackage(layers(List.of("roadsearch", "solver", "bound", "search")))
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()
@@ -219,7 +224,8 @@ class LayersTest {
   void theSearchesComputeTheSameOnEveryMachine() {
     noClasses()
         .that()
-        .resideInAnyPackage(layers(List.of("solver", "bound", "search", "planner", "cut", "roads")))
+        .resideInAnyPackage(
+            layers(List.of("solver", "bound", "search", "planner", "cut", "roads", "roadsearch")))
         .should()
         .callMethodWhere(
             target(owner(equivalentTo(Math.class)))
@@ -301,6 +307,9 @@ class LayersTest {
                 Drops.class,
                 Weights.class,
                 Points.class,
+                RoadGraph.class,
+                ByRoad.class,
+                RoadMap.class,
                 ServiceRules.class,
                 Goal.class,
                 Space.class)
