@@ -26,7 +26,8 @@ On a strip of the lab's invented map, with 3.1 million vertices, a drop at every
 | Sweeps of 16 lanes in the Vector API; a parallel Dijkstra on the core; 100 tips a site; steering by the mean of two weights | 1.076, 1.065 |
 | No allocation in audits; the swaps' inner loop in vectors; 55% of the time for the bound, not 40% | 1.053 |
 
-
+The whole invented map has 24,493,041 vertices. On three overloaded cores, in a heap of 10 GB, it took 430 s to prepare, and k = 2,000 reached 1.221 in 60.6 s for 100 million drops.
+It has not run on 32 cores, where the aim is 1.06 in 10 s. All 40 pmed graphs reached their published optimum within a second each, before the last changes to the schedule.
 
 ## What failed
 
