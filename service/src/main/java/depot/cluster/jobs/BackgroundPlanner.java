@@ -336,7 +336,7 @@ public final class BackgroundPlanner {
       rehearsals += stop.getAsBoolean() ? full.fraction() : 1;
       settled = rehearsals >= MAX_REHEARSALS;
     }
-    if (outcome instanceof PlanOutcome.Issued(Plan plan) && !stop.getAsBoolean()) {
+    if (outcome instanceof PlanOutcome.Issued(Plan plan) && !stop.getAsBoolean() && searched(plan)) {
       settled |=
           rehearsedFactor - plan.factor() <= SETTLED_FACTOR_GAIN
               && drops.summaryBytesMoved() <= SETTLED_SUMMARY_BYTES;
@@ -346,6 +346,11 @@ public final class BackgroundPlanner {
     if (settled) {
       log.info("Ready for a plan of {} sites", likely.k());
     }
+  }
+
+  /// Slow pins and audits may have left it no time.
+  private static boolean searched(Plan plan) {
+    return plan.steps().stream().anyMatch(step -> step.name().equals("search"));
   }
 
   private PlanOutcome plan(

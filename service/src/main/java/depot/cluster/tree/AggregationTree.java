@@ -307,7 +307,8 @@ public final class AggregationTree {
         return owner;
       } else if (asked.query().isBulk()) {
         return bulkOwner;
-      } else if (!Set.copyOf(finalCut.entries())
+      } else if (owner.priority() == Priority.BACKGROUND
+          || !Set.copyOf(finalCut.entries())
           .containsAll(tasks.stream().map(PartitionTask::entry).toList())) {
         return owner;
       }
