@@ -248,8 +248,11 @@ public final class BackgroundPlanner {
       return Optional.empty();
     }
     dropsWereRemoved |= before != null && showsRemoval(now, before);
-    if (before == null
-        || now.drops() > before.drops() * (1 + BACKFILL_GROWTH_PER_SECOND * seconds)) {
+    if (before == null) {
+      // This node has just joined, or is back: its replicas' recovery goes first.
+      nextSurvey = nextSurvey.endingAfter(STANDBY_DELAY_REHEARSALS * sizes.seconds());
+      return Optional.empty();
+    } else if (now.drops() > before.drops() * (1 + BACKFILL_GROWTH_PER_SECOND * seconds)) {
       nextSurvey = after(Timing.Planning.BUSY_SURVEY_DELAY);
       return Optional.empty();
     }
