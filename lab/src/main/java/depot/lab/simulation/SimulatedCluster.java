@@ -124,6 +124,7 @@ final class SimulatedCluster {
         AllowedHosts.LOCAL,
         Optional.empty(),
         shape.repairDelay,
+        shape.repairDelay,
         Optional.empty(),
         Question.MAX_SECONDS,
         DataPolicy.NONE,

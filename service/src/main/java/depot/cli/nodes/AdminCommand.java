@@ -57,9 +57,16 @@ public final class AdminCommand implements Callable<Integer> {
       paramLabel = "NODE",
       description = {
         "Its id, as 'depot status' shows it.",
+        "For lost, one or several, such as node-01,node-04.",
         "For accept-loss, optionally the only partitions to accept instead, such as 3,10-19."
       })
   private String subject = "";
+
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "For lost: every node of this zone, in place of NODE.")
+  private String zone = "";
 
   @Mixin private ClusterOptions cluster;
 
@@ -73,7 +80,12 @@ public final class AdminCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (subject.isEmpty() && List.of("drain", "remove", "activate", "lost").contains(action)) {
+    if (!zone.isEmpty() && !(action.equals("lost") && subject.isEmpty())) {
+      throw new IllegalArgumentException(
+          "--zone goes only with 'lost', in place of the nodes' ids");
+    } else if (zone.isEmpty()
+        && subject.isEmpty()
+        && List.of("drain", "remove", "activate", "lost").contains(action)) {
       throw new IllegalArgumentException(
           "'%s' needs a node's id, as 'depot status' shows it".formatted(action));
     } else if (!subject.isEmpty() && action.equals("abandon-restore")) {
@@ -91,9 +103,13 @@ public final class AdminCommand implements Callable<Integer> {
         }
         case "activate" -> post(connection, "activate");
         case "lost" -> {
+          if (!zone.isEmpty()) {
+            subject = nodesOfZone(ClusterStatus.fetch(connection));
+          }
           if (!acceptRisk) {
             return onlyWarn(
-                NodeAdministration.riskOfLosing(subject, ClusterStatus.fetch(connection)));
+                NodeAdministration.riskOfLosing(
+                    List.of(subject.split(",", -1)), ClusterStatus.fetch(connection)));
           }
           post(connection, "lost?acceptRisk=true");
         }
@@ -110,6 +126,19 @@ public final class AdminCommand implements Callable<Integer> {
       }
     }
     return ExitCode.DONE;
+  }
+
+  private String nodesOfZone(ClusterStatus status) {
+    List<String> ids =
+        status.nodes().stream()
+            .filter(it -> it.zone().equals(zone))
+            .map(ClusterStatus.Node::id)
+            .toList();
+    if (ids.isEmpty()) {
+      throw new IllegalArgumentException(
+          "no member is in zone '%s': see 'depot status'".formatted(zone));
+    }
+    return String.join(",", ids);
   }
 
   private int acceptLoss(ClusterConnection connection) throws IOException {

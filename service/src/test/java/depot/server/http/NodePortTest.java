@@ -112,6 +112,7 @@ class NodePortTest {
             AllowedHosts.LOCAL,
             Optional.empty(),
             Duration.ofSeconds(30),
+            Duration.ofMinutes(10),
             Optional.empty(),
             60,
             DataPolicy.NONE,
