@@ -12,6 +12,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [An AOT cache](decisions/aot-cache.md) | Trained with each build, and named by a digest because the JDK does not notice a changed jar |
 | [Several appends in flight](decisions/appends-in-flight.md) | On a link of 40 ms, up to six evenly spaced appends take a busy partition's write from 76 ms to 46 |
 | [Reading the code as an attacker](decisions/attack-reviews.md) | What independent readings found, what they suspect, and what held |
+| [The scheduled answer is ready before it is asked](decisions/background-search.md) | A background search hands over a draft, and the published plan still gives the ids and the moves |
 | [The baseline](decisions/baseline.md) | The commit and the figures that later work is measured against |
 | [A batch counts once, for ever](decisions/batch-ids.md) | Receipts in the same file as the drops |
 | [A plan on billions of drops in four dimensions](decisions/billions-in-four-dimensions.md) | Branch and bound over long boxes; a late proof lowers its bound to end in time |
@@ -54,6 +55,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Measurements up to release 0.1.0](decisions/measurements.md) | Every benchmark run, commit by commit, with its goal |
 | [Drops in new places](decisions/new-places.md) | A search leaves a few sites spare, and the coarse levels of a cached net follow every cut |
 | [A nightly plan that runs once](decisions/nightly-schedule.md) | Every planner asks, under one id |
+| [No plan is cold](decisions/no-cold-plans.md) | Planners rehearse on the real drops, data nodes keep their summaries on disk, and a removal costs only what it touched |
 | [A node's footprint](decisions/node-footprint.md) | The serial collector, one Netty arena, and a trimmed heap |
 | [One deadline for a question](decisions/one-deadline.md) | The node that is asked keeps it on its own timer; planners and the catalog derive theirs from it |
 | [One loop tries a question again](decisions/one-loop-of-attempts.md) | A planner's `AttemptLoop` makes every attempt; the asker only chooses the planner. |
