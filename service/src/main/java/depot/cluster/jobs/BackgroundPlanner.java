@@ -339,7 +339,9 @@ public final class BackgroundPlanner {
       rehearsals += stop.getAsBoolean() ? full.fraction() : 1;
       settled = rehearsals >= MAX_REHEARSALS;
     }
-    if (outcome instanceof PlanOutcome.Issued(Plan plan) && !stop.getAsBoolean() && searched(plan)) {
+    if (outcome instanceof PlanOutcome.Issued(Plan plan)
+        && !stop.getAsBoolean()
+        && searched(plan)) {
       settled |=
           rehearsedFactor - plan.factor() <= SETTLED_FACTOR_GAIN
               && drops.summaryBytesMoved() <= SETTLED_SUMMARY_BYTES;

@@ -309,7 +309,7 @@ public final class AggregationTree {
         return bulkOwner;
       } else if (owner.priority() == Priority.BACKGROUND
           || !Set.copyOf(finalCut.entries())
-          .containsAll(tasks.stream().map(PartitionTask::entry).toList())) {
+              .containsAll(tasks.stream().map(PartitionTask::entry).toList())) {
         return owner;
       }
       Priority raised =
