@@ -248,8 +248,11 @@ public final class BackgroundPlanner {
       return Optional.empty();
     }
     dropsWereRemoved |= before != null && showsRemoval(now, before);
-    if (before == null
-        || now.drops() > before.drops() * (1 + BACKFILL_GROWTH_PER_SECOND * seconds)) {
+    if (before == null) {
+      // This node has just joined, or is back: its replicas' recovery goes first.
+      nextSurvey = nextSurvey.endingAfter(STANDBY_DELAY_REHEARSALS * sizes.seconds());
+      return Optional.empty();
+    } else if (now.drops() > before.drops() * (1 + BACKFILL_GROWTH_PER_SECOND * seconds)) {
       nextSurvey = after(Timing.Planning.BUSY_SURVEY_DELAY);
       return Optional.empty();
     }
@@ -336,7 +339,9 @@ public final class BackgroundPlanner {
       rehearsals += stop.getAsBoolean() ? full.fraction() : 1;
       settled = rehearsals >= MAX_REHEARSALS;
     }
-    if (outcome instanceof PlanOutcome.Issued(Plan plan) && !stop.getAsBoolean()) {
+    if (outcome instanceof PlanOutcome.Issued(Plan plan)
+        && !stop.getAsBoolean()
+        && searched(plan)) {
       settled |=
           rehearsedFactor - plan.factor() <= SETTLED_FACTOR_GAIN
               && drops.summaryBytesMoved() <= SETTLED_SUMMARY_BYTES;
@@ -346,6 +351,11 @@ public final class BackgroundPlanner {
     if (settled) {
       log.info("Ready for a plan of {} sites", likely.k());
     }
+  }
+
+  /// Slow pins and audits may have left it no time.
+  private static boolean searched(Plan plan) {
+    return plan.steps().stream().anyMatch(step -> step.name().equals("search"));
   }
 
   private PlanOutcome plan(
