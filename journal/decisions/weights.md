@@ -44,3 +44,5 @@ level 5, and nothing else can produce a new format.
 
 Readers refuse a tag, a bit or a header that they do not know. So days fit in format level 5 only if they are built before it is released; later they
 need a level, but no other layout.
+
+[Dates](dates.md) says what was built.
