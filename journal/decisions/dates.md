@@ -41,6 +41,7 @@ The round `dates` finds all three planted bugs: a cache key without its window, 
 
 Its first run, seed 1799421723 with `--rounds dates,dates`, failed. The checker took a retraction whose URL names columns for no removal; mended, it found nothing in the same history.
 That run, and a second, also missed the 60 s for recovery, with 65 and 63 s: five nodes were moving replicas on three cores of a machine with a load average of 100.
+The same seed with `--rounds removals,removals`, which has no dates, missed it there too, with 61 s.
 
 ## Traps
 
