@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -90,6 +91,28 @@ public final class PartialCoverSearch {
   /// @param start at most `count` sites, with a radius above 0
   /// @param warm whether they are good already
   public Solution anneal(Solution start, int count, boolean warm, int rounds, Scheduler scheduler) {
+    return anneal(start, count, warm, rounds, scheduler, (_, _) -> {});
+  }
+
+  /// The same, but the number of sites changes, so that the radius ends near that of the start.
+  public Solution annealForRadius(Solution start, int rounds, Scheduler scheduler) {
+    double chord = problem.space().toChord(start.radius());
+    return anneal(
+        start,
+        Math.max(1, start.sites().size()),
+        false,
+        rounds,
+        scheduler,
+        (annealer, loop) -> annealer.steerCount(chord, loop));
+  }
+
+  private Solution anneal(
+      Solution start,
+      int count,
+      boolean warm,
+      int rounds,
+      Scheduler scheduler,
+      BiConsumer<CoverAnnealer, ParallelLoop> afterRound) {
     runs++;
     return scheduler.compute(loop -> {
       double[] toFixed = cells.chordsTo(problem.fixed(), loop);
@@ -115,7 +138,8 @@ public final class PartialCoverSearch {
               copies,
               warm ? WARM_PROGRESS : 0,
               COOLING_SHARE * rounds,
-              scheduler.share(COOLING_SHARE));
+              scheduler.share(COOLING_SHARE),
+              afterRound);
       for (int stage = 0; stage < REFINEMENTS && !scheduler.isOver(); stage++) {
         CellBalls finer =
             refiner.alongRims(
@@ -156,17 +180,24 @@ public final class PartialCoverSearch {
       int copies,
       double from,
       double rounds,
-      Scheduler scheduler) {
+      Scheduler scheduler,
+      BiConsumer<CoverAnnealer, ParallelLoop> afterRound) {
     var cooled = new ConcurrentLinkedQueue<CoverAnnealer>();
     scheduler.runPortfolio(
         copies,
         (own, loop) -> {
           CoverAnnealer annealer =
               fresh.apply(new SplittableRandom(loop.random().nextLong() + runs));
-          repeat(rounds, own, progress -> annealer.cool(from + (1 - from) * progress, loop));
+          repeat(
+              rounds,
+              own,
+              progress -> {
+                annealer.cool(from + (1 - from) * progress, loop);
+                afterRound.accept(annealer, loop);
+              });
           cooled.add(annealer);
         });
-    return Collections.min(cooled, Comparator.comparingDouble(CoverAnnealer::radius));
+    return Collections.min(cooled, Comparator.comparingDouble(CoverAnnealer::area));
   }
 
   private static void repeat(double rounds, Scheduler scheduler, DoubleConsumer round) {

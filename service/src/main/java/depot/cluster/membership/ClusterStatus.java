@@ -36,6 +36,8 @@ import tools.jackson.databind.json.JsonMapper;
 ///
 /// @param state `forming`, `healthy`, `degraded` or, if any group has no leader, `unavailable`
 /// @param problems the first few reasons why it is not `healthy`
+/// @param safeToRestart whether every copy is in place, so that any one node may be restarted. A
+///   node that is away and has been replaced does not count against that. Release 0.1.0 omits it
 /// @param missing the partitions that plans leave out although they answer; absent if there are
 ///   none
 /// @param identity drawn at random when the cluster was founded
@@ -46,6 +48,7 @@ import tools.jackson.databind.json.JsonMapper;
 public record ClusterStatus(
     String state,
     List<String> problems,
+    Optional<Boolean> safeToRestart,
     Optional<List<MissingPartitions>> missing,
     String identity,
     int formatLevel,
@@ -214,6 +217,7 @@ public record ClusterStatus(
     return new ClusterStatus(
         state(map, groups, problems),
         problems,
+        Optional.of(map.formed() && isSafeToRestart(nodes, groups, plans)),
         Optional.of(records.missing()).filter(causes -> !causes.isEmpty()),
         map.identity(),
         map.formatLevel(),
@@ -230,6 +234,13 @@ public record ClusterStatus(
         groups.getFirst(),
         groups.subList(1, groups.size()),
         plans);
+  }
+
+  private static boolean isSafeToRestart(
+      List<Node> nodes, List<Group> groups, Optional<PlanCopies> plans) {
+    return nodes.stream().allMatch(it -> it.state().equals("ready") || it.state().equals("away"))
+        && groups.stream().allMatch(it -> it.state().equals(HEALTHY))
+        && missingCopies(groups, plans).findAny().isEmpty();
   }
 
   /// Whether a batch is refused would then depend on the node that it is sent to.

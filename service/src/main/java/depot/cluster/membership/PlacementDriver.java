@@ -13,12 +13,15 @@ import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.PlacementPolicy;
 import depot.cluster.catalog.ZoneSpread;
 import depot.cluster.rpc.RpcEndpoint;
+import depot.raft.RaftMember;
+import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Phase;
 import depot.runtime.Timing;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -42,8 +45,15 @@ final class PlacementDriver {
   private final LongSupplier nanoClock;
   private final StuckNewcomers stuckNewcomers;
   private final FlappingNodes flappingNodes;
+  private final ZoneOutages zoneOutages;
   private long settledEpoch;
+  private final Duration repairDelay;
+
+  /// On starved machines members are dropped all the time, and moves would add to the load.
+  private long nextSubstitutionNanos;
+
   private Set<String> settledStuck = Set.of();
+  private Set<String> settledAwaited = Set.of();
 
   /// The nodes that did not answer when they were last asked, and since when.
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
@@ -55,6 +65,7 @@ final class PlacementDriver {
       NodeReporter reports,
       StuckNewcomers stuckNewcomers,
       Duration repairDelay,
+      Duration zoneRepairDelay,
       LongSupplier nanoClock) {
     this.cache = cache;
     this.catalog = catalog;
@@ -63,18 +74,32 @@ final class PlacementDriver {
     this.stuckNewcomers = stuckNewcomers;
     this.replacementTimer = new ReplacementTimer(repairDelay, nanoClock);
     this.flappingNodes = new FlappingNodes(repairDelay, nanoClock);
+    this.zoneOutages = new ZoneOutages(reports::silent, repairDelay, zoneRepairDelay, nanoClock);
     this.nanoClock = nanoClock;
+    this.repairDelay = repairDelay;
+    this.nextSubstitutionNanos = nanoClock.getAsLong();
   }
 
   void place() {
     CatalogMap map = cache.map();
-    boolean leading =
+    Optional<ReplicaStatus> leading =
         replicas
             .get(GroupAssignment.CATALOG)
-            .filter(it -> it.status().phase() == Phase.LEADING)
-            .isPresent();
+            .map(it -> it.status())
+            .filter(it -> it.phase() == Phase.LEADING);
+    if (leading.isEmpty()) {
+      silentSinceNanos.clear();
+      zoneOutages.forget();
+      return;
+    }
     Set<String> stuck = stuckNewcomers.nodes();
-    if (!leading || (map.epoch() == settledEpoch && stuck.equals(settledStuck))) {
+    if (substituteInCatalog(map, leading.get(), stuck)) {
+      return;
+    }
+    Set<String> awaited = zoneOutages.awaitedNodes(map);
+    if (map.epoch() == settledEpoch
+        && stuck.equals(settledStuck)
+        && awaited.equals(settledAwaited)) {
       silentSinceNanos.clear();
       return;
     }
@@ -88,21 +113,45 @@ final class PlacementDriver {
         return;
       }
     }
-    List<Step> steps = PlacementPolicy.next(map, Set.of(), stuck, flappingNodes.current());
+    List<Step> steps = PlacementPolicy.next(map, Set.of(), stuck, flappingNodes.current(), awaited);
+    if (zoneOutages.discover(map, steps)) {
+      awaited = zoneOutages.awaitedNodes(map);
+      steps = PlacementPolicy.next(map, Set.of(), stuck, flappingNodes.current(), awaited);
+    }
     if (steps.isEmpty()) {
       settledEpoch = map.epoch();
       settledStuck = stuck;
+      settledAwaited = awaited;
       return;
     }
     if (!map.formed() && !allNodesAnsweredOrAway(map)) {
       return;
     }
     if (map.formed() && new ZoneSpread(map.members()).zones().size() > 1) {
-      steps = avoidingSilentZones(map, steps, stuck);
+      steps = avoidingSilentZones(map, steps, stuck, awaited);
       if (steps.isEmpty()) {
         return;
       }
     }
+    commit(map, steps);
+  }
+
+  /// Returns whether it has taken a step.
+  private boolean substituteInCatalog(CatalogMap map, ReplicaStatus leader, Set<String> stuck) {
+    boolean moving = map.assignment(GroupAssignment.CATALOG).orElseThrow().moving();
+    if (!moving && nanoClock.getAsLong() - nextSubstitutionNanos < 0) {
+      return false;
+    }
+    List<String> members = leader.members().stream().map(RaftMember::id).toList();
+    Optional<Step> step = new CatalogSubstitution(map, members, reports::silent).next(stuck);
+    if (step.isPresent()) {
+      nextSubstitutionNanos = nanoClock.getAsLong() + repairDelay.toNanos();
+      commit(map, List.of(step.get()));
+    }
+    return step.isPresent();
+  }
+
+  private void commit(CatalogMap map, List<Step> steps) {
     log.info("placing {} groups, among them {}", steps.size(), steps.getFirst());
     for (int from = 0; from < steps.size(); from += MAX_STEPS_PER_COMMAND) {
       int to = Math.min(from + MAX_STEPS_PER_COMMAND, steps.size());
@@ -130,7 +179,8 @@ final class PlacementDriver {
   /// When a zone is lost, no leader reports its nodes that hold no replica. Yet they look like the
   /// best place for every repair, and would be tried one after another, each for a whole repair
   /// delay. So if a chosen node is silent, its whole zone is asked.
-  private List<Step> avoidingSilentZones(CatalogMap map, List<Step> steps, Set<String> stuck) {
+  private List<Step> avoidingSilentZones(
+      CatalogMap map, List<Step> steps, Set<String> stuck, Set<String> awaited) {
     List<String> joining =
         steps.stream()
             .flatMap(step ->
@@ -148,7 +198,7 @@ final class PlacementDriver {
     Set<String> silent = findSilent(map, neighbours);
     return silent.isEmpty()
         ? steps
-        : PlacementPolicy.next(map, silent, stuck, flappingNodes.current());
+        : PlacementPolicy.next(map, silent, stuck, flappingNodes.current(), awaited);
   }
 
   /// Asks these nodes, and marks away those that have been silent for the repair delay.

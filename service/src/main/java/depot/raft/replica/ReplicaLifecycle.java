@@ -16,6 +16,7 @@ import depot.raft.ratis.RatisStateMachineAdapter;
 import depot.raft.ratis.RatisWatchdog;
 import depot.raft.ratis.RunningReplica;
 import depot.raft.ratis.SharedRatisServer;
+import depot.raft.ratis.ThreeDiskSwitch;
 import depot.raft.recovery.FencePromise;
 import depot.raft.recovery.RecoveryTarget;
 import depot.raft.recovery.StartRecord;
@@ -255,7 +256,7 @@ public final class ReplicaLifecycle implements Replica {
               promise,
               startRecord)
           .attempt(inviter())) {
-        case ReplicaRecovery.Ready(RecoveryTarget target, boolean peerRuns) -> {
+        case ReplicaRecovery.Ready(RecoveryTarget target, boolean peerRuns, boolean switched) -> {
           boolean missedPeer = attempt < MAX_ATTEMPTS_TO_COPY && target.entry().precedes(toCopy);
           if (handle.reportedDamage().isEmpty() && !missedPeer && starts.isOwn(start)) {
             if (startRecord.latest().isPresent()) {
@@ -263,8 +264,9 @@ public final class ReplicaLifecycle implements Replica {
             }
             promise.repairMarker();
             rebuildRequested = false;
-            RatisStateMachineAdapter adapter = restore(stored, target.term());
+            RatisStateMachineAdapter adapter = restore(stored, target.term(), switched);
             admittedAs = start;
+            ratisServer.ranAs.put(replicaDir.group(), start);
             if (peerRuns) {
               adapter.deferCampaign();
             }
@@ -367,9 +369,12 @@ public final class ReplicaLifecycle implements Replica {
     });
   }
 
-  private RatisStateMachineAdapter restore(StoredReplica stored, long targetTerm)
+  private RatisStateMachineAdapter restore(StoredReplica stored, long targetTerm, boolean switched)
       throws IOException {
     stored.prepareForRatis(targetTerm, ratisServer.self.id());
+    if (switched) {
+      new RepairMarkers(replicaDir).markSwitched();
+    }
     remembered = Optional.of(new RecoveryTarget(targetTerm, stored.log().last()));
     Checkpoint checkpoint = stored.checkpoint().orElseThrow();
     try {
@@ -416,6 +421,7 @@ public final class ReplicaLifecycle implements Replica {
       var checkpointPolicy = new CheckpointPolicy(adapter, running.log(), handle.catchUpSource());
       while (running.alive() && adapter.failure().isEmpty() && !mustRestart(running)) {
         watchdog.check();
+        switchIfDue(running);
         peerCheck.startIfDue();
         founding.startIfDue();
         fenceKeeper.ifPresent(FenceKeeper::startChecks);
@@ -444,6 +450,16 @@ public final class ReplicaLifecycle implements Replica {
     }
     if (adapter.failure().isPresent()) {
       throw new IOException(adapter.failure().get());
+    }
+  }
+
+  private void switchIfDue(RunningReplica running) throws IOException {
+    ThreeDiskSwitch threeDisks = running.adapter().threeDisks();
+    if (!threeDisks.isOn()
+        && running.requests().leading()
+        && ratisServer.switchIsDue.test(replicaDir.group())) {
+      threeDisks.turnOn();
+      announceCommits();
     }
   }
 
