@@ -27,6 +27,8 @@ import depot.lab.fuzz.FuzzCommand;
 import depot.lab.model.RestartModelCommand;
 import depot.lab.plans.FactorCurve;
 import depot.lab.replication.ReplicationBench;
+import depot.lab.roads.PmedBenchmark;
+import depot.lab.roads.RoadsBenchmark;
 import depot.lab.simulation.SimulateCommand;
 import depot.lab.solver.RadiusCurve;
 import depot.lab.solver.TerrainBenchmark;
@@ -52,6 +54,8 @@ import picocli.CommandLine.Command;
       TerrainBenchmark.class,
       TsplibBenchmark.class,
       BoundCurve.class,
+      RoadsBenchmark.class,
+      PmedBenchmark.class,
       FilesBench.class,
       CertificateBench.class,
       MainBenchmark.class,
