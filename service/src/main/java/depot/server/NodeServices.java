@@ -18,8 +18,10 @@ import depot.cluster.partition.PartitionHost;
 import depot.cluster.purge.NodePurge;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
+import depot.cluster.workers.WorkerHost;
 import depot.raft.Replica;
 import depot.raft.StateMachine;
+import depot.runtime.PeriodicTask;
 import depot.server.api.ApiDescription;
 import depot.server.api.LoadRoutes;
 import depot.server.api.PartitionRoutes;
@@ -55,6 +57,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final PlanningServices planning;
   private final RecordRoutes recordRoutes;
   private final JitWarmUp warmUp;
+  private final WorkerHost worker;
+  private final PeriodicTask workerUpkeep;
   private final String allowedAreaDigest;
 
   NodeServices(
@@ -95,6 +99,10 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             directory.resolve(NodeDirectory.FOREIGN));
     removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes, purge);
     warmUp = new JitWarmUp(topology, partitions, planning);
+    worker = new WorkerHost(topology, peers);
+    workerUpkeep =
+        new PeriodicTask(
+            "worker-lease", WorkerHost.IDLE_LEASE, () -> worker.maintain(partitions::dropsHeld));
   }
 
   /// Stores only measure intervals, and delete old versions by them, so their clock must not jump.
@@ -171,6 +179,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   @Override
   public void close() {
     warmUp.close();
+    workerUpkeep.close();
+    worker.close();
     planning.close();
     partitions.close();
   }
