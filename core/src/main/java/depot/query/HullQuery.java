@@ -6,7 +6,7 @@ import depot.coreset.HullExtractor;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.spatial.CellHulls;
-import depot.spatial.HullBuilder;
+import depot.spatial.CellHullsCodec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Set;
@@ -15,7 +15,7 @@ import java.util.Set;
 ///
 /// ```
 /// query  = header exponent:4 slices:8 entry*
-/// result = overflows:1 (keyIncrease:varint places:1 count:1 (vertex:2)*)*
+/// result = hulls        see CellHullsCodec
 /// ```
 ///
 /// @param slices one bit for each of the [HullExtractor]'s slices
@@ -34,8 +34,6 @@ public record HullQuery(Space space, int exponent, long slices, Coverage known)
 
   /// So few slices are a sample, for which the rest of a fetch waits.
   private static final int MAX_SAMPLE_SLICES = 16;
-
-  private static final int MAX_CELL_HEADER_BYTES = 11;
 
   public HullQuery {
     if (space.axes() != 2 || exponent < MIN_EXPONENT || exponent > MAX_EXPONENT) {
@@ -110,49 +108,11 @@ public record HullQuery(Space space, int exponent, long slices, Coverage known)
 
   @Override
   public byte[] encodeResult(CellHulls hulls) {
-    int capacity = 1;
-    for (int cell = 0; cell < hulls.size(); cell++) {
-      capacity += MAX_CELL_HEADER_BYTES + Character.BYTES * hulls.vertexCount(cell);
-    }
-    ByteBuffer bytes = QueryFields.allocate(capacity).put((byte) (hulls.overflows() ? 1 : 0));
-    for (int cell = 0; cell < hulls.size(); cell++) {
-      long increase = hulls.key(cell) - (cell == 0 ? 0 : hulls.key(cell - 1));
-      for (; increase > 0x7f; increase >>>= 7) {
-        bytes.put((byte) (increase | 0x80));
-      }
-      // A convex polygon on 256 × 256 lattice points has fewer than 150 vertices.
-      bytes.put((byte) increase).put((byte) hulls.places(cell)).put((byte) hulls.vertexCount(cell));
-      for (int i = 0; i < hulls.vertexCount(cell); i++) {
-        bytes.putChar(hulls.vertex(cell, i));
-      }
-    }
-    return Arrays.copyOf(bytes.array(), bytes.position());
+    return CellHullsCodec.encode(hulls);
   }
 
   @Override
   public CellHulls decodeResult(ByteBuffer source) {
-    return QueryFields.read(source, bytes -> bytes.get() == 0 ? cells(bytes) : CellHulls.OVERFLOW);
-  }
-
-  /// Each hull is computed again from its vertices, so that damaged bytes give a convex one too.
-  private static CellHulls cells(ByteBuffer bytes) {
-    var cells = new CellHulls.Builder();
-    var hull = new HullBuilder();
-    for (long key = 0; bytes.hasRemaining(); ) {
-      for (int shift = 0, next = -1; next < 0; shift += 7) {
-        next = bytes.get();
-        key += (long) (next & 0x7f) << shift;
-      }
-      int places = Byte.toUnsignedInt(bytes.get());
-      int count = Byte.toUnsignedInt(bytes.get());
-      require(
-          count > 0 && cells.size() < MAX_CELLS, "cell %s has %s vertices", cells.size(), count);
-      for (int i = 0; i < count; i++) {
-        hull.add(bytes.getChar());
-      }
-      hull.finish();
-      cells.add(key, places, hull);
-    }
-    return cells.build();
+    return QueryFields.read(source, bytes -> CellHullsCodec.decode(bytes, MAX_CELLS));
   }
 }

@@ -12,6 +12,7 @@ import depot.search.workingset.WorkingSet;
 import depot.solver.hull.HullAnnealer;
 import depot.solver.hull.HullAnnealer.Cover;
 import depot.solver.hull.HullRegion;
+import depot.solver.hull.RemotePatches;
 import depot.solver.state.Incumbent;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -63,17 +64,23 @@ record HullMethod(
   public boolean improve(Scheduler span) {
     var serves = new AtomicBoolean(true);
     var schedule = new HullSchedule(audits, span, problem.k(), !problem.origin().isEmpty());
-    schedule.withOvertime().runAbortably(loop -> serves.set(anneal(span, schedule, loop)));
+    try (var remote = new RemotePatches(region, span)) {
+      if (problem.origin().isEmpty()) {
+        // The workers build their regions while the first sites are laid.
+        var _ = remote.idle();
+      }
+      schedule.withOvertime().runAbortably(loop -> serves.set(anneal(span, schedule, remote, loop)));
+    }
     return serves.get();
   }
 
-  private boolean anneal(Scheduler span, HullSchedule schedule, ParallelLoop loop) {
+  private boolean anneal(Scheduler span, HullSchedule schedule, RemotePatches remote, ParallelLoop loop) {
     boolean limited = maxMoved < problem.k();
     boolean warm = !problem.origin().isEmpty();
     int earlyStages = schedule.earlyStages();
     double rival = Double.POSITIVE_INFINITY;
     if (warm && earlyStages > 0) {
-      rival = quickRadiusFromLattice(schedule, loop);
+      rival = quickRadiusFromLattice(schedule, remote, loop);
       warm = fromOrigin(loop).targetRadius() <= rival;
       earlyStages = Math.max(1, earlyStages - 1);
     }
@@ -92,9 +99,9 @@ record HullMethod(
       }
       Scheduler stage = schedule.stage(following);
       int rounds = schedule.rounds(stage);
-      annealer.cool(stage.share(COOLING_SHARE), rounds);
+      annealer.cool(stage.share(COOLING_SHARE), rounds, remote);
       if (audit != null && audit.isDone()) {
-        absorb(audit, annealer, span);
+        absorb(audit, annealer, remote, span);
       }
       rounds = Math.max(MIN_POLISHING_ROUNDS, rounds / COOLING_ROUNDS_PER_POLISHING_ROUND);
       cover =
@@ -110,7 +117,7 @@ record HullMethod(
       audit = limited && annealer.countMoved() > maxMoved ? null : startAudit(cover.get());
     }
     Scheduler wait = schedule.withGrace();
-    while (audit != null && cover.isPresent() && absorb(audit, annealer, wait)) {
+    while (audit != null && cover.isPresent() && absorb(audit, annealer, remote, wait)) {
       wait = span;
       cover = repaired(annealer, schedule);
       audit = cover.map(this::startAudit).orElse(null);
@@ -136,11 +143,11 @@ record HullMethod(
   /// What the shortest stage reaches if all sites may move. A long one would gain a few per cent
   /// more, which pays the [MovePenalty]. So earlier sites with a longer radius are not worth
   /// keeping.
-  private double quickRadiusFromLattice(HullSchedule schedule, ParallelLoop loop) {
+  private double quickRadiusFromLattice(HullSchedule schedule, RemotePatches remote, ParallelLoop loop) {
     Scheduler stage = schedule.stage(schedule.earlyStages());
     int rounds = schedule.rounds(stage);
     HullAnnealer annealer = fromLattice(rounds, loop);
-    annealer.cool(stage.share(COOLING_SHARE), rounds);
+    annealer.cool(stage.share(COOLING_SHARE), rounds, remote);
     return annealer
         .polish(stage.share(1), stage.share(1), MIN_POLISHING_ROUNDS, POLISHING_BAND)
         .map(Cover::radius)
@@ -153,9 +160,10 @@ record HullMethod(
   }
 
   /// Waits for an audit, passes on its violators, and says whether it ended in time.
-  private boolean absorb(AsyncCall<AuditFindings> audit, HullAnnealer annealer, Scheduler span) {
+  private boolean absorb(AsyncCall<AuditFindings> audit, HullAnnealer annealer, RemotePatches remote, Scheduler span) {
     Optional<Points> violators = span.await(audit).map(AuditFindings::violators);
     violators.ifPresent(annealer::require);
+    violators.ifPresent(remote::require);
     violators.ifPresent(workingSet::add);
     return violators.isPresent();
   }

@@ -140,13 +140,14 @@ public final class Scheduler {
       return;
     }
     int boundThreads = (int) (boundShare * threads);
+    var split = WorkerSplit.of(workers, boundThreads);
     runConcurrently(
         2,
         (shared, side) -> {
           if (side == 0) {
-            sites.accept(new Scheduler(threads - boundThreads, shared, seed));
+            sites.accept(new Scheduler(threads - boundThreads, shared, seed, split.sites()));
           } else {
-            bound.accept(new Scheduler(boundThreads, shared, seed, workers));
+            bound.accept(new Scheduler(boundThreads, shared, seed, split.bound()));
           }
         });
   }

@@ -25,9 +25,6 @@ public final class WorkerGroup {
   /// would add.
   private static final double MIN_WORKERS_PER_THREAD = 1;
 
-  /// Beyond this many parts, the messages cost the planner more than the parts save.
-  private static final int MAX_WORKERS = 64;
-
   /// A thread that takes one part of each job.
   static final class Member {
     /// Null for one of the search's own threads.
@@ -61,12 +58,11 @@ public final class WorkerGroup {
   static double expectedThreads(Scheduler scheduler, int maxParts) {
     int threads = scheduler.threads();
     int workers = Math.min(scheduler.workers().ready().size(), maxParts - threads);
-    return threads + FIRST_WORKER_SPEED * usefulWorkers(workers, threads);
+    return threads + (pays(workers, threads) ? FIRST_WORKER_SPEED * workers : 0);
   }
 
-  /// How many of some workers a search with this many threads of its own should use.
-  public static int usefulWorkers(int workers, int threads) {
-    return workers >= MIN_WORKERS_PER_THREAD * threads ? Math.min(workers, MAX_WORKERS) : 0;
+  static boolean pays(int workers, int threads) {
+    return workers >= MIN_WORKERS_PER_THREAD * threads;
   }
 
   /// Empty if the search's own threads would be quicker without workers.
@@ -78,7 +74,7 @@ public final class WorkerGroup {
             .filter(member -> member.speed >= MIN_WORKER_SPEED)
             .limit(Math.max(0, maxParts - loop.threads()))
             .toList();
-    if (usefulWorkers(remote.size(), loop.threads()) == 0) {
+    if (!pays(remote.size(), loop.threads())) {
       return Optional.empty();
     }
     while (threads.size() < loop.threads()) {

@@ -4,6 +4,7 @@ import depot.geometry.Points;
 import depot.search.schedule.HullSchedule;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.Scheduler;
+import depot.search.schedule.TimedTasks.Task;
 import depot.spatial.KdTree;
 import depot.spatial.Vec;
 import depot.spatial.Vectors;
@@ -250,7 +251,8 @@ public final class HullAnnealer {
   }
 
   /// Lowers the temperature to zero over a phase. The count may then be a little over or under k.
-  public void cool(Scheduler phase, int rounds) {
+  /// A fresh start gives patches to its workers. A warm one counts its moves in all patches at once.
+  public void cool(Scheduler phase, int rounds, RemotePatches remote) {
     double rate = Math.min(1, NOMINAL_ROUNDS / rounds);
     // A long cooling would otherwise spend half of its time on finding the radius.
     double radiusGain = RADIUS_GAIN * Math.min(1, 2 * NOMINAL_ROUNDS / rounds);
@@ -266,8 +268,20 @@ public final class HullAnnealer {
       double progress = phase.progress();
       double band = radius * geometric(cooling.firstBand(), LAST_BAND, progress);
       var objective = objective(weights, band);
-      List<Patch> patches = split();
-      MetropolisWalk.Conditions conditions = conditions(progress, band, rate, patches.size());
+      List<Task> workers = moves.applies() || round == 0 ? List.of() : remote.idle();
+      List<Patch> all = split(workers.size());
+      List<Patch> patches =
+          all.subList(0, workers.isEmpty() ? all.size() : Math.min(all.size(), loop.threads()));
+      MetropolisWalk.Conditions conditions = conditions(progress, band, rate, all.size());
+      Scheduler whole = HullSchedule.slice(phase, 1.0 / rounds);
+      var replies = new ArrayList<Runnable>();
+      for (int left = all.size(); left > patches.size(); left--) {
+        // A worker cannot draw on the common count of spare sites, so it gets its share now.
+        int spare = Math.floorDiv(conditions.spareSites().get() + loop.random().nextInt(left), left);
+        conditions.spareSites().addAndGet(-spare);
+        Task worker = workers.get(replies.size());
+        replies.add(remote.start(worker, all.get(left - 1), objective, conditions, spare, whole));
+      }
       double share = Math.min(1, (double) loop.threads() / patches.size()) / rounds;
       int sweeps = round == 0 ? FIRST_SWEEPS : cooling.sweeps();
       loop.forEach(
@@ -281,7 +295,8 @@ public final class HullAnnealer {
             }
             new MetropolisWalk(relaxer, objective, conditions).run(slice);
           });
-      gather(patches);
+      replies.forEach(Runnable::run);
+      gather(all);
       radius *= 1 + radiusGain * Math.clamp(excess(), -MAX_EXCESS, MAX_EXCESS);
       weights.decay(rate * cooling.weightDecay());
       steerMovePrice(rate);
@@ -479,8 +494,12 @@ public final class HullAnnealer {
   }
 
   private List<Patch> split() {
+    return split(0);
+  }
+
+  private List<Patch> split(int workers) {
     loop.countWork((long) Patch.OPERATIONS_PER_SITE * sites.size());
-    return Patch.split(sites, radius, loop.threads(), loop.random());
+    return Patch.split(sites, radius, loop.threads(), workers, loop.random());
   }
 
   private void forEach(List<Patch> patches, Objective objective, Consumer<Relaxer> task) {

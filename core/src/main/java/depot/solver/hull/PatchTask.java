@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /// A worker's end of [RemotePatches], whose comment has the layout of the messages.
 public final class PatchTask implements WorkerTask {
-  /// The first byte of its first message.
+  /// The first byte of its first message. That of a shard of the bound is 0 or 1.
   public static final byte KIND = 2;
 
   private final LongSupplier nanoClock;

@@ -43,12 +43,6 @@ public final class WorkerHost implements AutoCloseable {
 
   private static final long ABANDON_CHECK_MILLIS = 10;
 
-  /// A worker offers its core to the node's writes and queries this often.
-  private static final long YIELD_PERIOD_NANOS = 500_000;
-
-  /// With fewer, a node saves its memory and time until a search asks for it.
-  private static final long MIN_DROPS_TO_REHEARSE = 500_000;
-
   private static final int MAX_THREADS = 8;
   private static final byte[] REFUSED = {};
 
@@ -81,8 +75,8 @@ public final class WorkerHost implements AutoCloseable {
         new WorkerPlacement(topology),
         peers,
         new Tasks(
-            WorkerTasks::newHost,
-            checkpoint -> WorkerTasks.rehearse(topology.map().space(), checkpoint)),
+            () -> WorkerTasks.newHost(System::nanoTime),
+            checkpoint -> WorkerTasks.rehearse(topology.map().space(), System::nanoTime, checkpoint)),
         Runtime.getRuntime().availableProcessors(),
         System::nanoTime);
   }
@@ -193,24 +187,15 @@ public final class WorkerHost implements AutoCloseable {
     }
   }
 
-  /// A lower priority would serve writes worse: a collection waits for every thread of the node.
-  private Runnable newCheckpoint() {
+  /// A worker neither yields nor has a low priority, since the whole search would then wait for it
+  /// whenever its node compiles or audits. The kernel already favours threads that have just woken.
+  private static Runnable newCheckpoint() {
     Thread owner = Thread.currentThread();
-    long[] lastYieldNanos = {nanoClock.getAsLong()};
     return () -> {
       if (owner.isInterrupted()) {
         throw new CancellationException("the task was abandoned");
       }
-      if (nanoClock.getAsLong() - lastYieldNanos[0] > YIELD_PERIOD_NANOS) {
-        yieldCore();
-        lastYieldNanos[0] = nanoClock.getAsLong();
-      }
     };
-  }
-
-  @SuppressWarnings("ThreadPriorityCheck") // Only the latency of other threads depends on it.
-  private static void yieldCore() {
-    Thread.yield();
   }
 
   @Override
