@@ -2,6 +2,7 @@ package depot.cluster.jobs;
 
 import depot.plan.Question;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -10,6 +11,8 @@ import java.time.ZonedDateTime;
 
 /// A question for each day, at a time of day in a zone.
 public record NightlySchedule(LocalTime time, ZoneId zone, Question question) {
+  private static final Duration USUAL_MAX_DELAY = Duration.ofMinutes(30);
+
   public NightlySchedule {
     // The chain remembers that a day has been answered only for as long as it keeps the plan.
     if (question.name() == null) {
@@ -40,6 +43,12 @@ public record NightlySchedule(LocalTime time, ZoneId zone, Question question) {
   /// that day, whenever and wherever it is asked.
   public Question questionAt(Instant now) {
     return question.askedOn(lastDue(now));
+  }
+
+  /// The question that is due next. For a while after its time it may still be waiting for its
+  /// plan.
+  public Question upcomingQuestion(Instant now) {
+    return question.askedOn(lastDue(now.minus(USUAL_MAX_DELAY)).plusDays(1));
   }
 
   /// The last day whose time has come.

@@ -13,6 +13,7 @@ import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.query.AreaFilter;
 import depot.query.CountQuery;
+import depot.query.DropSource;
 import depot.query.PartitionSnapshot;
 import depot.search.Deadline;
 import depot.spatial.Area;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Nodes of one core each, in a tree with inner nodes, all busy with a query that would take them
 /// many minutes: a count of the drops in a spiral of 100,000 vertices.
@@ -49,13 +52,15 @@ class HeavyQueryTest {
   private final AggregationTree root =
       network.members().stream().map(this::treeOn).toList().getFirst();
 
+  private final DropSource busyPlan = root.drops();
+
   @BeforeEach
   void occupyEveryNode() {
     var heavy =
         new AreaFilter(new Area(Space.EUCLIDEAN_2, List.of(Spiral.of(VERTICES)), List.of()))
             .around(COUNT);
     Deadline deadline = Deadline.after(600, System::nanoTime).orWhen(withdrawn::get);
-    Thread.startVirtualThread(() -> root.drops().ask(CUT, heavy, deadline));
+    Thread.startVirtualThread(() -> busyPlan.ask(CUT, heavy, deadline));
     await().atMost(Duration.ofSeconds(30)).until(() -> reading.get() >= NODES);
   }
 
@@ -98,6 +103,16 @@ class HeavyQueryTest {
   @Test
   void anotherPlansQueryDoesNotWaitForIt() {
     assertThat(root.drops().ask(CUT, COUNT, Deadline.after(30, System::nanoTime)).coverage())
+        .isEqualTo(CUT);
+    assertThat(reading.get()).isGreaterThanOrEqualTo(NODES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void norDoesTheSamePlansFinalAudit(int formatLevel) {
+    network.setFormatLevel(formatLevel);
+    busyPlan.expectFinalAudit(CUT);
+    assertThat(busyPlan.ask(CUT, COUNT, Deadline.after(30, System::nanoTime)).coverage())
         .isEqualTo(CUT);
     assertThat(reading.get()).isGreaterThanOrEqualTo(NODES);
   }
