@@ -29,28 +29,7 @@ public interface DraftHandover {
 
   /// The same handover, with a [#prepared] draft.
   default DraftHandover withPrepared(Optional<SearchDraft> prepared) {
-    DraftHandover same = this;
-    return new DraftHandover() {
-      @Override
-      public Optional<SearchDraft> inherited() {
-        return same.inherited();
-      }
-
-      @Override
-      public Optional<SearchDraft> prepared() {
-        return prepared;
-      }
-
-      @Override
-      public void offer(SearchDraft draft) {
-        same.offer(draft);
-      }
-
-      @Override
-      public DraftHandover forK(int k) {
-        return same.forK(k);
-      }
-    };
+    return new AssistedHandover(this, prepared, workers());
   }
 
   /// Called by the searches with each better draft, so it must not block.
@@ -68,22 +47,6 @@ public interface DraftHandover {
 
   /// The same, with workers. The handover of one of several values of k has none.
   default DraftHandover with(Workers workers) {
-    record WithWorkers(DraftHandover drafts, Workers workers) implements DraftHandover {
-      @Override
-      public Optional<SearchDraft> inherited() {
-        return drafts.inherited();
-      }
-
-      @Override
-      public void offer(SearchDraft draft) {
-        drafts.offer(draft);
-      }
-
-      @Override
-      public DraftHandover forK(int k) {
-        return drafts.forK(k);
-      }
-    }
-    return new WithWorkers(this, workers);
+    return new AssistedHandover(this, prepared(), workers);
   }
 }
