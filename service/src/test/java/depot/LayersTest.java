@@ -121,6 +121,7 @@ class LayersTest {
         "cluster",
         "purge",
         "jobs",
+        "workers",
         "archive",
         "tree",
         "partition",

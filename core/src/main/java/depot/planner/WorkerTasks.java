@@ -36,7 +36,9 @@ public final class WorkerTasks implements WorkerTask {
 
   /// The most workers that a question can use beside the planner's own threads, within its limit.
   public static int maxWorkers(Question question, int ownThreads) {
-    if (question.kind() != Question.Kind.PLAN || question.seconds() == 0 || question.k() < MIN_SITES) {
+    if (question.kind() != Question.Kind.PLAN
+        || question.seconds() == 0
+        || question.k() < MIN_SITES) {
       return 0;
     }
     return question.threads() == 0

@@ -1,14 +1,11 @@
 package depot.query;
 
-import static depot.query.QueryFields.require;
-
 import depot.coreset.HullExtractor;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.spatial.CellHulls;
 import depot.spatial.CellHullsCodec;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Set;
 
 /// Asks for the [CellHulls] of the cells of side `2^exponent`.

@@ -69,12 +69,15 @@ record HullMethod(
         // The workers build their regions while the first sites are laid.
         var _ = remote.idle();
       }
-      schedule.withOvertime().runAbortably(loop -> serves.set(anneal(span, schedule, remote, loop)));
+      schedule
+          .withOvertime()
+          .runAbortably(loop -> serves.set(anneal(span, schedule, remote, loop)));
     }
     return serves.get();
   }
 
-  private boolean anneal(Scheduler span, HullSchedule schedule, RemotePatches remote, ParallelLoop loop) {
+  private boolean anneal(
+      Scheduler span, HullSchedule schedule, RemotePatches remote, ParallelLoop loop) {
     boolean limited = maxMoved < problem.k();
     boolean warm = !problem.origin().isEmpty();
     int earlyStages = schedule.earlyStages();
@@ -143,7 +146,8 @@ record HullMethod(
   /// What the shortest stage reaches if all sites may move. A long one would gain a few per cent
   /// more, which pays the [MovePenalty]. So earlier sites with a longer radius are not worth
   /// keeping.
-  private double quickRadiusFromLattice(HullSchedule schedule, RemotePatches remote, ParallelLoop loop) {
+  private double quickRadiusFromLattice(
+      HullSchedule schedule, RemotePatches remote, ParallelLoop loop) {
     Scheduler stage = schedule.stage(schedule.earlyStages());
     int rounds = schedule.rounds(stage);
     HullAnnealer annealer = fromLattice(rounds, loop);
@@ -160,7 +164,8 @@ record HullMethod(
   }
 
   /// Waits for an audit, passes on its violators, and says whether it ended in time.
-  private boolean absorb(AsyncCall<AuditFindings> audit, HullAnnealer annealer, RemotePatches remote, Scheduler span) {
+  private boolean absorb(
+      AsyncCall<AuditFindings> audit, HullAnnealer annealer, RemotePatches remote, Scheduler span) {
     Optional<Points> violators = span.await(audit).map(AuditFindings::violators);
     violators.ifPresent(annealer::require);
     violators.ifPresent(remote::require);

@@ -20,7 +20,7 @@ public final class CellHullsCodec {
       capacity += MAX_CELL_HEADER_BYTES + Character.BYTES * hulls.vertexCount(cell);
     }
     ByteBuffer bytes = ByteBuffer.allocate(capacity);
- bytes.order(ByteOrder.LITTLE_ENDIAN).put((byte) (hulls.overflows() ? 1 : 0));
+    bytes.order(ByteOrder.LITTLE_ENDIAN).put((byte) (hulls.overflows() ? 1 : 0));
     for (int cell = 0; cell < hulls.size(); cell++) {
       long increase = hulls.key(cell) - (cell == 0 ? 0 : hulls.key(cell - 1));
       for (; increase > 0x7f; increase >>>= 7) {
@@ -37,7 +37,9 @@ public final class CellHullsCodec {
 
   /// Each hull is computed again from its vertices, so that damaged bytes give a convex one too.
   public static CellHulls decode(ByteBuffer bytes, int maxCells) {
- if (bytes.get() != 0) { return CellHulls.OVERFLOW; }
+    if (bytes.get() != 0) {
+      return CellHulls.OVERFLOW;
+    }
     var cells = new CellHulls.Builder();
     var hull = new HullBuilder();
     for (long key = 0; bytes.hasRemaining(); ) {
@@ -48,7 +50,8 @@ public final class CellHullsCodec {
       int places = Byte.toUnsignedInt(bytes.get());
       int count = Byte.toUnsignedInt(bytes.get());
       if (count == 0 || cells.size() >= maxCells) {
-        throw new IllegalArgumentException("not the bytes of hulls: cell %s has %s vertices".formatted(cells.size(), count));
+        throw new IllegalArgumentException(
+            "not the bytes of hulls: cell %s has %s vertices".formatted(cells.size(), count));
       }
       for (int i = 0; i < count; i++) {
         hull.add(bytes.getChar());

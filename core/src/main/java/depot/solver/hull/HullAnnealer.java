@@ -250,8 +250,8 @@ public final class HullAnnealer {
     return sites.size() - fixedCount;
   }
 
-  /// Lowers the temperature to zero over a phase. The count may then be a little over or under k.
-  /// A fresh start gives patches to its workers. A warm one counts its moves in all patches at once.
+  /// Lowers the temperature to zero over a phase. The count may then be a little over or under k. A
+  /// fresh start gives patches to its workers. A warm one counts its moves in all patches at once.
   public void cool(Scheduler phase, int rounds, RemotePatches remote) {
     double rate = Math.min(1, NOMINAL_ROUNDS / rounds);
     // A long cooling would otherwise spend half of its time on finding the radius.
@@ -277,7 +277,8 @@ public final class HullAnnealer {
       var replies = new ArrayList<Runnable>();
       for (int left = all.size(); left > patches.size(); left--) {
         // A worker cannot draw on the common count of spare sites, so it gets its share now.
-        int spare = Math.floorDiv(conditions.spareSites().get() + loop.random().nextInt(left), left);
+        int spare =
+            Math.floorDiv(conditions.spareSites().get() + loop.random().nextInt(left), left);
         conditions.spareSites().addAndGet(-spare);
         Task worker = workers.get(replies.size());
         replies.add(remote.start(worker, all.get(left - 1), objective, conditions, spare, whole));

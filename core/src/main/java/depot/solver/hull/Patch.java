@@ -65,9 +65,13 @@ final class Patch {
   /// Cuts the map at random into patches with about as many sites each, the same number for every
   /// thread, or one for each thread and worker if there are workers. Each site is owned by exactly
   /// one. Call [#findNeighbours] on a patch before using it.
-  static List<Patch> split(List<Site> sites, double radius, int threads, int workers, SplittableRandom random) {
+  static List<Patch> split(
+      List<Site> sites, double radius, int threads, int workers, SplittableRandom random) {
     int maxCount = Math.max(1, 3 * sites.size() / SITES_PER_PATCH);
-    int count = workers > 0 ? threads + workers : threads * Math.ceilDiv(sites.size(), SITES_PER_PATCH * threads);
+    int count =
+        workers > 0
+            ? threads + workers
+            : threads * Math.ceilDiv(sites.size(), SITES_PER_PATCH * threads);
     var patches = new ArrayList<Patch>();
     split(sites, List.of(), Math.min(count, maxCount), radius, random, patches);
     return patches;
@@ -185,7 +189,9 @@ final class Patch {
     for (int left = bytes.getInt(); left > 0; left--) {
       double[] at = readVector(bytes);
       Frame near = surface.frameAt(at);
-      sites.add(new Site(new Frame(surface, at[0], at[1], at[2], near.column, near.row), bytes.get() != 0));
+      sites.add(
+          new Site(
+              new Frame(surface, at[0], at[1], at[2], near.column, near.row), bytes.get() != 0));
     }
     return sites;
   }

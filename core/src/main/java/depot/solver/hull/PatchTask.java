@@ -35,10 +35,12 @@ public final class PatchTask implements WorkerTask {
     if (!first) {
       return walk(message, requireNonNull(region));
     }
-    Space space = message.position(message.position() + 1).get() != 0 ? Space.GEO : Space.EUCLIDEAN_2;
+    Space space =
+        message.position(message.position() + 1).get() != 0 ? Space.GEO : Space.EUCLIDEAN_2;
     int exponent = message.getInt();
     region =
-        new HullRegion(space, new HullSummary(exponent, CellHullsCodec.decode(message, Integer.MAX_VALUE)));
+        new HullRegion(
+            space, new HullSummary(exponent, CellHullsCodec.decode(message, Integer.MAX_VALUE)));
     rim = region.rim();
     return WorkerTask.allocate(0);
   }

@@ -26,7 +26,9 @@ final class PenaltyWeights {
   private @Nullable ByteBuffer encoded;
 
   PenaltyWeights(int sites, double radius) {
-    this(new float[Integer.highestOneBit(2 * SLOTS_PER_SITE * sites)], 1 / (CUBE_SIDE_RADII * radius));
+    this(
+        new float[Integer.highestOneBit(2 * SLOTS_PER_SITE * sites)],
+        1 / (CUBE_SIDE_RADII * radius));
   }
 
   private PenaltyWeights(float[] weights, double cubesPerUnit) {
@@ -95,7 +97,8 @@ final class PenaltyWeights {
 
   private ByteBuffer encode(IntPredicate chosen) {
     int[] slots = IntStream.range(0, weights.length).filter(chosen).toArray();
-    ByteBuffer bytes = WorkerTask.allocate(Integer.BYTES + (Integer.BYTES + Float.BYTES) * slots.length);
+    ByteBuffer bytes =
+        WorkerTask.allocate(Integer.BYTES + (Integer.BYTES + Float.BYTES) * slots.length);
     bytes.putInt(slots.length);
     for (int slot : slots) {
       bytes.putInt(slot).putFloat(weights[slot]);

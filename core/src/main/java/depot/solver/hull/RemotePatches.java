@@ -16,8 +16,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/// Has workers take the [MetropolisWalk]s of some patches. A patch whose reply is lost or late stays
-/// as it was. Sites are only proposals: an audit gives their radius.
+/// Has workers take the [MetropolisWalk]s of some patches. A patch whose reply is lost or late
+/// stays as it was. Sites are only proposals: an audit gives their radius.
 ///
 /// ```
 /// set-up  = kind:1 geo:1 exponent:4 hulls
@@ -74,7 +74,10 @@ public final class RemotePatches implements AutoCloseable {
     ByteBuffer weights = objective.weights().encoded();
     ByteBuffer message =
         WorkerTask.allocate(
-            SETTINGS_BYTES + Patch.VECTOR_BYTES * unsent.size() + weights.remaining() + patch.maxBytes());
+            SETTINGS_BYTES
+                + Patch.VECTOR_BYTES * unsent.size()
+                + weights.remaining()
+                + patch.maxBytes());
     message.putInt(unsent.size());
     unsent.forEach(point -> Patch.writeVector(point.vector(), message));
     message.putDouble(objective.radius()).putDouble(objective.band());
@@ -83,10 +86,12 @@ public final class RemotePatches implements AutoCloseable {
     patch.write(message.putInt(spareSites).put(weights));
     Supplier<Optional<ByteBuffer>> reply = task.start(message, slice);
     return () ->
-        reply.get().ifPresent(bytes -> {
-          patch.readOwn(bytes, surface);
-          objective.weights().readChanges(bytes);
-        });
+        reply
+            .get()
+            .ifPresent(bytes -> {
+              patch.readOwn(bytes, surface);
+              objective.weights().readChanges(bytes);
+            });
   }
 
   @Override

@@ -4,6 +4,7 @@ import static depot.lab.benchmark.MeasurementPrinter.print;
 
 import depot.cli.local.FleetLayout;
 import depot.client.ClusterException;
+import depot.cluster.workers.WorkerPlacement;
 import depot.formats.PlanFiles;
 import depot.lab.DepotProcess;
 import depot.lab.benchmark.BenchmarkCluster.Timed;
@@ -53,6 +54,9 @@ public final class RegionsBenchmark implements Callable<Integer> {
 
   @Option(names = "--threads", description = "The planners' cores.")
   private int threads = Math.min(8, CORES);
+
+  @Option(names = "--workers", description = "How many data machines a search may use as well.")
+  private int workers = MACHINES;
 
   @Option(names = "--fan-in", description = "The most children of a node in the tree.")
   private int fanIn = 4;
@@ -107,7 +111,7 @@ public final class RegionsBenchmark implements Callable<Integer> {
       FileTrees.copy(copy, directory);
     }
     print("%s, %d machines, seed %d; logs in %s", options, machines, options.seed, directory);
-    try (var rig = new RegionsRig(layout, roundTripMillis, javaOptions);
+    try (var rig = new RegionsRig(layout, roundTripMillis, nodeOptions());
         var bench = new BenchmarkCluster(options, options.seed, directory, rig::start)) {
       if (!Files.exists(copy)) {
         print("backfill: %.1f million drops a second", bench.ingest() / 1e6);
@@ -120,6 +124,16 @@ public final class RegionsBenchmark implements Callable<Integer> {
       rig.confine(bench.clusterFile());
       return askAll(bench, rig, directory) ? 0 : 1;
     }
+  }
+
+  private int threadLimit() {
+    return threads + workers;
+  }
+
+  private List<String> nodeOptions() {
+    var all = new ArrayList<>(javaOptions);
+    all.addFirst("-D%s=%s".formatted(WorkerPlacement.OWN_CORES_PROPERTY, CORES >= threads + machines));
+    return all;
   }
 
   private Path keptDirectory() {
@@ -151,7 +165,7 @@ public final class RegionsBenchmark implements Callable<Integer> {
           continue;
         }
         Question question =
-            Question.of(options.k, seconds).withFresh(!kind.equals("warm")).withThreads(threads);
+            Question.of(options.k, seconds).withFresh(!kind.equals("warm")).withThreads(threadLimit());
         try {
           Timed timed =
               switch (kind) {
@@ -189,7 +203,7 @@ public final class RegionsBenchmark implements Callable<Integer> {
         new ArrayList<Object>(
             List.of("plan", "--fresh", "-k", options.k, "--seconds", seconds, "--out", out));
     arguments.addAll(
-        List.of("--threads", threads, "--url", bench.clusterFile().nodes().getFirst().url()));
+        List.of("--threads", threadLimit(), "--url", bench.clusterFile().nodes().getFirst().url()));
     arguments.addAll(bench.credentialOptions());
     long startNanos = System.nanoTime();
     DepotProcess.launch(arguments.toArray());

@@ -76,7 +76,8 @@ public final class WorkerHost implements AutoCloseable {
         peers,
         new Tasks(
             () -> WorkerTasks.newHost(System::nanoTime),
-            checkpoint -> WorkerTasks.rehearse(topology.map().space(), System::nanoTime, checkpoint)),
+            checkpoint ->
+                WorkerTasks.rehearse(topology.map().space(), System::nanoTime, checkpoint)),
         Runtime.getRuntime().availableProcessors(),
         System::nanoTime);
   }
@@ -103,13 +104,9 @@ public final class WorkerHost implements AutoCloseable {
     }
   }
 
-  /// A planner rehearses too, for its own end.
   private boolean expectsSearch(LongSupplier dropsHeld) {
-    List<String> nodes = placement.nodes();
-    Member self = placement.topology().self();
-    return self.has(NodeRole.PLANNER)
-        ? !nodes.isEmpty()
-        : nodes.contains(self.id()) && dropsHeld.getAsLong() >= MIN_DROPS_TO_REHEARSE;
+    return placement.nodes().contains(placement.topology().self().id())
+        && dropsHeld.getAsLong() >= MIN_DROPS_TO_REHEARSE;
   }
 
   private void rehearse() {
