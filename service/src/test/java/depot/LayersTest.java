@@ -121,7 +121,6 @@ class LayersTest {
         "cluster",
         "purge",
         "jobs",
-        "workers",
         "archive",
         "tree",
         "partition",

@@ -22,12 +22,12 @@ class RemotePatchesTest {
   private static final int ROUNDS = 20;
   private static final HullRegion ISLAND = PatchRehearsal.island(Space.GEO);
   private static final Points DEPOTS = Points.of(Space.GEO, 8, 8, 4, 7);
-  private static final double RADIUS_ALONE = radiusWith(List.of());
+  private final double radiusAlone = radiusWith(List.of());
 
   @Test
   void workersShortenTheRadius() {
     assertThat(radiusWith(Stream.generate(RemotePatchesTest::sound).limit(6).toList()))
-        .isLessThan(RADIUS_ALONE);
+        .isLessThan(radiusAlone);
   }
 
   @Test
@@ -43,7 +43,7 @@ class RemotePatchesTest {
                         : worker.call(message))
             .toList();
 
-    assertThat(radiusWith(workers)).isLessThan(1.01 * RADIUS_ALONE);
+    assertThat(radiusWith(workers)).isLessThan(1.01 * radiusAlone);
     assertThat(calls).hasValueGreaterThan(50);
   }
 
@@ -56,7 +56,7 @@ class RemotePatchesTest {
           return calls.getLast();
         };
 
-    assertThat(radiusWith(List.of(stalling, sound(), sound()))).isLessThan(1.01 * RADIUS_ALONE);
+    assertThat(radiusWith(List.of(stalling, sound(), sound()))).isLessThan(1.01 * radiusAlone);
     assertThat(calls).hasSize(2).last().matches(CompletableFuture::isCancelled);
   }
 
