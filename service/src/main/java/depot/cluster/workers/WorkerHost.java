@@ -43,6 +43,9 @@ public final class WorkerHost implements AutoCloseable {
 
   private static final long ABANDON_CHECK_MILLIS = 10;
 
+  /// With fewer, a node saves its memory and time until a search asks for it.
+  private static final long MIN_DROPS_TO_REHEARSE = 500_000;
+
   private static final int MAX_THREADS = 8;
   private static final byte[] REFUSED = {};
 
