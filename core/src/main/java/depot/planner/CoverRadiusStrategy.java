@@ -10,6 +10,8 @@ import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
+import depot.plan.Siting;
+import depot.query.DropLookupQuery;
 import depot.search.Solution;
 import depot.search.schedule.GrowingRuns;
 import depot.search.schedule.Scheduler;
@@ -29,7 +31,7 @@ final class CoverRadiusStrategy implements PlanStrategy {
   private static final int QUICK_BOUND_ROUNDS = 4;
   private static final double BOUND_THREAD_SHARE = 0.67;
 
-  /// With more sites, the bound has time for one run only.
+  /// With more sites, each search has time for one run only.
   private static final int MAX_SITES_FOR_SEVERAL_RUNS = 100;
 
   /// The bound starts at this share of the radius of greedy sites, or of good ones.
@@ -162,13 +164,20 @@ final class CoverRadiusStrategy implements PlanStrategy {
             });
     context.timer().charge("solve");
     // Nothing changes until the last query has been answered, since an attempt may fail at any.
-    best = on.audited(guess.sites(), guess.radius());
+    best = on.audited(standOnDrops(given, cut) ? given : guess.sites(), guess.radius());
     bound = BoxWeights.none(context.space());
     again.forEach(this::offer);
     unchanged = cells == null && best.sites().equals(given);
     warm = given.size() > 0.9 * k && given.size() < 1.1 * k;
     cells = on;
     return on;
+  }
+
+  /// A search among drops knows only one drop of each cell, and would move such sites to those.
+  private boolean standOnDrops(Points sites, Cut cut) {
+    return context.question().siting() instanceof Siting.AtDrops
+        && sites.size() == k
+        && cut.ask(new DropLookupQuery(sites)).cardinality() == k;
   }
 
   private Points startingSites(Cut cut) {
@@ -193,7 +202,11 @@ final class CoverRadiusStrategy implements PlanStrategy {
     PartialCoverSearch search = on.siteSearch();
     Scheduler untilZero = scheduler.until(() -> best.radius() == 0);
     GrowingRuns.run(
-        FIRST_SITE_ROUNDS, untilZero, rounds -> anneal(on, search, rounds, untilZero.share(1)));
+        k > MAX_SITES_FOR_SEVERAL_RUNS && context.question().factor() == 1
+            ? GrowingRuns.UNLIMITED
+            : FIRST_SITE_ROUNDS,
+        untilZero,
+        rounds -> anneal(on, search, rounds, untilZero.share(1)));
   }
 
   private void anneal(CoverCells on, PartialCoverSearch search, int rounds, Scheduler scheduler) {

@@ -55,6 +55,20 @@ class PartialCoverTest {
   }
 
   @Test
+  void aSmallShareGetsCellsAsFineAsItsRadius() {
+    Points drops = Workload.named("courier", 20_000, 1, 1).partition(0);
+
+    assertThat(solve(Question.of(10, 0.5).withCover(0.05), drops).factor()).isLessThan(1.5);
+  }
+
+  @Test
+  void manySitesForARadiusComeNearTheirBound() {
+    Plan plan = solve(Question.fewestSites(0.05).withSeconds(0.5).withCover(0.97), SQUARE);
+
+    assertThat(plan.k()).isBetween(100, plan.leastSites() * 5 / 4);
+  }
+
+  @Test
   void aShareIsComputedExactly() {
     Points line =
         new Points(
@@ -135,6 +149,17 @@ class PartialCoverTest {
     assertThat(second.sites()).isEqualTo(first.sites()).isEqualTo(given.sites());
     assertThat(second.labels()).isEqualTo(first.labels());
     assertThat(KCenter.verify(second, SQUARE)).isEmpty();
+  }
+
+  @Test
+  void givenSitesAtDropsStayOnTheirOwnDrops() {
+    var drops = new Points(PLANE, new SplittableRandom(4).doubles(60_000).toArray());
+    Points sites = drops.select(0, 1, 2, 3, 4, 5, 6, 7);
+
+    Plan plan =
+        solve(Question.of(8, 0).withSiting(Siting.AT_DROPS).withFrom(sites).withCover(0.9), drops);
+
+    assertThat(plan.sites()).isEqualTo(sites);
   }
 
   @Test

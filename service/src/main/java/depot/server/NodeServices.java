@@ -24,6 +24,7 @@ import depot.raft.Replica;
 import depot.raft.StateMachine;
 import depot.runtime.PeriodicTask;
 import depot.server.api.ApiDescription;
+import depot.server.api.ExpiryRoutes;
 import depot.server.api.LoadRoutes;
 import depot.server.api.PartitionRoutes;
 import depot.server.api.ProbeRoutes;
@@ -55,6 +56,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final PartitionRoutes partitionRoutes;
   private final LoadRoutes loadRoutes;
   private final RemovalRoutes removalRoutes;
+  private final ExpiryRoutes expiryRoutes;
   private final PlanningServices planning;
   private final RecordRoutes recordRoutes;
   private final JitWarmUp warmUp;
@@ -90,6 +92,9 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     loadRoutes = new LoadRoutes(topology, partitions, partitionRoutes, recordRoutes);
     LossCheck.serve(peers, partitions);
     policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(topology, retention));
+    policy
+        .dropRetentionMonths()
+        .ifPresent(months -> planning.expireOldDrops(topology, partitions, months));
     var purge =
         new NodePurge(
             topology,
@@ -100,6 +105,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             directory.resolve(NodeDirectory.GROUPS),
             directory.resolve(NodeDirectory.FOREIGN));
     removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes, purge);
+    expiryRoutes = new ExpiryRoutes(partitions, partitionRoutes, InstantSource.system());
     warmUp = new JitWarmUp(topology, partitions, planning);
     worker = new WorkerHost(topology, peers);
     workerUpkeep =
@@ -119,6 +125,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     loadRoutes.addTo(router);
     recordRoutes.addTo(router);
     removalRoutes.addTo(router);
+    expiryRoutes.addTo(router);
     planning.addTo(router, maxSeconds);
     ApiDescription.addTo(router);
   }
@@ -137,6 +144,11 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   @Override
   public String allowedAreaDigest() {
     return allowedAreaDigest;
+  }
+
+  @Override
+  public Runnable yieldToPlans() {
+    return partitions.yieldToPlans();
   }
 
   @Override

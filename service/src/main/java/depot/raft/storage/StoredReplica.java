@@ -234,7 +234,8 @@ public final class StoredReplica {
         manifest.map(CheckpointManifest::members).orElse(GroupMembers.UNKNOWN),
         manifest.isPresent() ? log.members() : List.of(),
         log.lastCommand(),
-        false);
+        false,
+        term.isPresent() && markers.switched());
   }
 
   /// The first change to the disk, once the peers have shown that `target` holds every committed
