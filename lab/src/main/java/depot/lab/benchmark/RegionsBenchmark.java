@@ -55,8 +55,10 @@ public final class RegionsBenchmark implements Callable<Integer> {
   @Option(names = "--threads", description = "The planners' cores.")
   private int threads = Math.min(8, CORES);
 
+  // Should gain 0.004 of the factor. None by default, because no run has shown that. Give it to try
+  // again. See journal/decisions/search-on-workers.md.
   @Option(names = "--workers", description = "How many data machines a search may use as well.")
-  private int workers = MACHINES;
+  private int workers;
 
   @Option(names = "--fan-in", description = "The most children of a node in the tree.")
   private int fanIn = 4;
@@ -132,7 +134,8 @@ public final class RegionsBenchmark implements Callable<Integer> {
 
   private List<String> nodeOptions() {
     var all = new ArrayList<>(javaOptions);
-    all.addFirst("-D%s=%s".formatted(WorkerPlacement.OWN_CORES_PROPERTY, CORES >= threads + machines));
+    all.add("-D%s=%s".formatted(WorkerPlacement.ENABLED_PROPERTY, workers > 0));
+    all.add("-D%s=true".formatted(WorkerPlacement.OWN_CORES_PROPERTY));
     return all;
   }
 

@@ -9,7 +9,7 @@ public final class ThreadsOption {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "How many threads to use, on all nodes together (default: one for each core).")
+      description = "How many threads to use (default: one for each core).")
   private @Nullable Integer asked;
 
   /// The number given, or 0 if none was, which leaves the choice to the node that does the work.

@@ -15,23 +15,27 @@ import java.util.regex.Pattern;
 /// no planner. Every node reaches the same choice from the same map.
 ///
 /// @param ownCores whether machines with the same host have cores of their own, as in a test
-public record WorkerPlacement(Topology topology, boolean ownCores) {
-  /// Lets nodes on one host work for each other, which gains as much as on separate machines if
-  /// each is confined to other cores. It is off because such nodes normally share their cores, and
-  /// then only add messages. See journal/decisions/search-on-workers.md.
+public record WorkerPlacement(Topology topology, boolean enabled, boolean ownCores) {
+  /// Lets searches use workers, which by estimate would lower a ten-second factor by 0.004. It is off
+  /// because no measured run has gained, and short plans lost. Turn it on, on every node, only to
+  /// measure on separate machines. See journal/decisions/search-on-workers.md.
+  public static final String ENABLED_PROPERTY = "depot.workers";
+
+  /// Lets nodes on one host work for each other. It is off because they normally share their cores.
+  /// Turn it on where each is confined to its own. See journal/decisions/search-on-workers.md.
   public static final String OWN_CORES_PROPERTY = "depot.ownCores";
 
   private static final Pattern LOOPBACK = Pattern.compile("localhost|127\\.[0-9.]+|\\[?::1]?");
 
   public WorkerPlacement(Topology topology) {
-    this(topology, Boolean.getBoolean(OWN_CORES_PROPERTY));
+    this(topology, Boolean.getBoolean(ENABLED_PROPERTY), Boolean.getBoolean(OWN_CORES_PROPERTY));
   }
 
   /// None while the cluster has nodes that may not know the calls, or no search that could use
   /// them.
   List<String> nodes() {
     ClusterMap map = topology.map();
-    if (map.formatLevel() < FormatLevels.RELEASE_0_2 || map.space().axes() != 2) {
+    if (!enabled || map.formatLevel() < FormatLevels.RELEASE_0_2 || map.space().axes() != 2) {
       return List.of();
     }
     var taken = new HashSet<String>();

@@ -60,7 +60,13 @@ class ClusterWorkersTest {
 
   @Test
   void andNotThoseOnAPlannersHost() {
-    assertThat(new WorkerPlacement(network.topologyOf("n0"), false).nodes()).isEmpty();
+    assertThat(new WorkerPlacement(network.topologyOf("n0"), true, false).nodes()).isEmpty();
+  }
+
+  @Test
+  void norAnyUnlessWorkersAreTurnedOn() {
+    assertThat(new WorkerPlacement(network.topologyOf("n0")).enabled()).isFalse();
+    assertThat(new WorkerPlacement(network.topologyOf("n0"), false, true).nodes()).isEmpty();
   }
 
   @Test
@@ -82,7 +88,8 @@ class ClusterWorkersTest {
     assertThat(WorkerTasks.maxWorkers(question, 8)).isGreaterThan(33);
 
     ClusterWorkers workers = leased(3, false);
-    await().until(() -> hosts.stream().allMatch(WorkerHost::isLeased));
+    // A node that was still rehearsing is asked again only by ready().
+    await().until(() -> !workers.ready().isEmpty() && hosts.stream().allMatch(WorkerHost::isLeased));
     assertThat(workers.ready()).hasSize(3);
   }
 
@@ -172,6 +179,6 @@ class ClusterWorkersTest {
   }
 
   private WorkerPlacement placement(String node) {
-    return new WorkerPlacement(network.topologyOf(node), true);
+    return new WorkerPlacement(network.topologyOf(node), true, true);
   }
 }
