@@ -168,7 +168,9 @@ public final class RegionsBenchmark implements Callable<Integer> {
           continue;
         }
         Question question =
-            Question.of(options.k, seconds).withFresh(!kind.equals("warm")).withThreads(threadLimit());
+            Question.of(options.k, seconds)
+                .withFresh(!kind.equals("warm"))
+                .withThreads(threadLimit());
         try {
           Timed timed =
               switch (kind) {

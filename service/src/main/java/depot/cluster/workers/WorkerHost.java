@@ -1,7 +1,5 @@
 package depot.cluster.workers;
 
-import depot.cluster.catalog.Member;
-import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.Peers;

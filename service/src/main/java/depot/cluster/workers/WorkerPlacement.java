@@ -16,9 +16,9 @@ import java.util.regex.Pattern;
 ///
 /// @param ownCores whether machines with the same host have cores of their own, as in a test
 public record WorkerPlacement(Topology topology, boolean enabled, boolean ownCores) {
-  /// Lets searches use workers, which by estimate would lower a ten-second factor by 0.004. It is off
-  /// because no measured run has gained, and short plans lost. Turn it on, on every node, only to
-  /// measure on separate machines. See journal/decisions/search-on-workers.md.
+  /// Lets searches use workers, which by estimate would lower a ten-second factor by 0.004. It is
+  /// off because no measured run has gained, and short plans lost. Turn it on, on every node, only
+  /// to measure on separate machines. See journal/decisions/search-on-workers.md.
   public static final String ENABLED_PROPERTY = "depot.workers";
 
   /// Lets nodes on one host work for each other. It is off because they normally share their cores.

@@ -89,7 +89,8 @@ class ClusterWorkersTest {
 
     ClusterWorkers workers = leased(3, false);
     // A node that was still rehearsing is asked again only by ready().
-    await().until(() -> !workers.ready().isEmpty() && hosts.stream().allMatch(WorkerHost::isLeased));
+    await()
+        .until(() -> !workers.ready().isEmpty() && hosts.stream().allMatch(WorkerHost::isLeased));
     assertThat(workers.ready()).hasSize(3);
   }
 
