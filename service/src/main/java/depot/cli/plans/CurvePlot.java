@@ -44,18 +44,13 @@ final class CurvePlot {
     line(Plan::lowerBound, BOUND_COLOUR);
     for (Plan plan : plans) {
       add("<text x='%.1f' y='%d'>%,d</text>", x(plan), BOTTOM + 22, plan.k());
-      point(
-          plan,
-          plan.radius(),
-          RADIUS_COLOUR,
-          -12,
-          PlanSummaryText.radius(plan.space(), plan.radius()));
+      point(plan, plan.radius(), RADIUS_COLOUR, -12, PlanSummaryText.radius(plan, plan.radius()));
       point(
           plan,
           plan.lowerBound(),
           BOUND_COLOUR,
           22,
-          PlanSummaryText.bound(plan.space(), plan.lowerBound()));
+          PlanSummaryText.bound(plan, plan.lowerBound()));
     }
     add("</svg>");
     return svg.toString();
