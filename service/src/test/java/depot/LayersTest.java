@@ -125,6 +125,7 @@ class LayersTest {
         "cluster",
         "purge",
         "jobs",
+        "workers",
         "archive",
         "tree",
         "partition",
