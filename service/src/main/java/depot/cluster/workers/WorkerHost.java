@@ -1,7 +1,5 @@
 package depot.cluster.workers;
 
-import depot.cluster.catalog.Member;
-import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.Peers;
@@ -43,9 +41,6 @@ public final class WorkerHost implements AutoCloseable {
 
   private static final long ABANDON_CHECK_MILLIS = 10;
 
-  /// A worker offers its core to the node's writes and queries this often.
-  private static final long YIELD_PERIOD_NANOS = 500_000;
-
   /// With fewer, a node saves its memory and time until a search asks for it.
   private static final long MIN_DROPS_TO_REHEARSE = 500_000;
 
@@ -81,8 +76,9 @@ public final class WorkerHost implements AutoCloseable {
         new WorkerPlacement(topology),
         peers,
         new Tasks(
-            WorkerTasks::newHost,
-            checkpoint -> WorkerTasks.rehearse(topology.map().space(), checkpoint)),
+            () -> WorkerTasks.newHost(System::nanoTime),
+            checkpoint ->
+                WorkerTasks.rehearse(topology.map().space(), System::nanoTime, checkpoint)),
         Runtime.getRuntime().availableProcessors(),
         System::nanoTime);
   }
@@ -109,13 +105,9 @@ public final class WorkerHost implements AutoCloseable {
     }
   }
 
-  /// A planner rehearses too, for its own end.
   private boolean expectsSearch(LongSupplier dropsHeld) {
-    List<String> nodes = placement.nodes();
-    Member self = placement.topology().self();
-    return self.has(NodeRole.PLANNER)
-        ? !nodes.isEmpty()
-        : nodes.contains(self.id()) && dropsHeld.getAsLong() >= MIN_DROPS_TO_REHEARSE;
+    return placement.nodes().contains(placement.topology().self().id())
+        && dropsHeld.getAsLong() >= MIN_DROPS_TO_REHEARSE;
   }
 
   private void rehearse() {
@@ -193,24 +185,15 @@ public final class WorkerHost implements AutoCloseable {
     }
   }
 
-  /// A lower priority would serve writes worse: a collection waits for every thread of the node.
-  private Runnable newCheckpoint() {
+  /// A worker neither yields nor has a low priority, since the whole search would then wait for it
+  /// whenever its node compiles or audits. The kernel already favours threads that have just woken.
+  private static Runnable newCheckpoint() {
     Thread owner = Thread.currentThread();
-    long[] lastYieldNanos = {nanoClock.getAsLong()};
     return () -> {
       if (owner.isInterrupted()) {
         throw new CancellationException("the task was abandoned");
       }
-      if (nanoClock.getAsLong() - lastYieldNanos[0] > YIELD_PERIOD_NANOS) {
-        yieldCore();
-        lastYieldNanos[0] = nanoClock.getAsLong();
-      }
     };
-  }
-
-  @SuppressWarnings("ThreadPriorityCheck") // Only the latency of other threads depends on it.
-  private static void yieldCore() {
-    Thread.yield();
   }
 
   @Override
