@@ -1,5 +1,7 @@
 package depot.cut;
 
+import depot.plan.FormatLevel;
+import depot.query.UncoveredArrivalsQuery;
 import depot.audit.AuditRequest;
 import depot.audit.AuditResult;
 import depot.coreset.ZOrderRange;
@@ -221,14 +223,19 @@ public record Cut(
   }
 
   /// Drops that stand for those which have arrived since an earlier cut: each of those is within
-  /// about `error` of one of these, or of a drop of the earlier cut. Only a hint.
-  public Points arrivedSince(Coverage earlier, double error) {
+  /// about `error` of one of these, of a drop of the earlier cut, or of a place within the radius of
+  /// a site. Only a hint.
+  public Points arrivedSince(Coverage earlier, double error, Points sites, double radius) {
     Space space = drops.space();
+    if (earlier.entries().equals(coverage.entries())) {
+      return Points.of(space);
+    }
     int level = NestedGrid.levelFor(space, error);
-    return earlier.entries().equals(coverage.entries())
-        ? Points.of(space)
-        : ask(new NetQuery(space, level, MAX_ARRIVED_CELLS, earlier, ZOrderRange.all(space)))
-            .points();
+    var newer = new NetQuery(space, level, MAX_ARRIVED_CELLS, earlier, ZOrderRange.all(space));
+    return ask(drops.formatLevel() < FormatLevel.RELEASE_0_2 || sites.isEmpty()
+            ? newer
+            : new UncoveredArrivalsQuery(sites, radius, newer))
+        .points();
   }
 
   public AuditResult tally(Points sites) {

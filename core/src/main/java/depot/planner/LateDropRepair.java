@@ -36,6 +36,9 @@ final class LateDropRepair {
 
   private static final double REPAIR_SHARE = 0.05;
 
+  /// A smaller loss is repaired only with the time that the question has left.
+  private static final double MIN_GROWTH_TO_BE_LATE = 1.01;
+
   /// A repair ends once the radius is again within this multiple of the search's.
   private static final double REPAIRED_GROWTH = 1.001;
 
@@ -203,7 +206,7 @@ final class LateDropRepair {
     if (!hasSearchEnded() || (inHaste && evaluated)) {
       audited = AuditedDraft.of(last, cut);
     } else if (inHaste) {
-      audited = drafts.keepAndTally(absorbing(lateDrops(cut), last, cut), cut);
+      audited = drafts.keepAndTally(absorbing(lateDrops(last, cut), last, cut), cut);
     } else {
       audited = withLateDrops(last, cut);
       audited = orBackTo(unshortenedSites, audited, audited.radius() / REPAIRED_GROWTH, cut);
@@ -214,13 +217,15 @@ final class LateDropRepair {
     return audited;
   }
 
-  private Points lateDrops(Cut cut) {
-    return cut.arrivedSince(searchedCoverage, ARRIVAL_ERROR_RADII * searchedRadius);
+  /// Those near a spare site count too, since it may move.
+  private Points lateDrops(DraftPlan last, Cut cut) {
+    Points staying = DraftPlan.firstOf(last.sites(), last.sites().size() - spareSites);
+    return cut.arrivedSince(searchedCoverage, ARRIVAL_ERROR_RADII * searchedRadius, problem.withFixed(staying), searchedRadius);
   }
 
   /// Absorbs the drops that arrived during the search, by local changes to its sites.
   private AuditedDraft withLateDrops(DraftPlan searched, Cut cut) {
-    Points late = lateDrops(cut);
+    Points late = lateDrops(searched, cut);
     DraftPlan last = absorbing(late, searched, cut);
     Deadline repairWindow =
         context.deadline().fromNow(MAX_REPAIR_SECONDS / context.valuesOfK() / 2);
@@ -340,8 +345,14 @@ final class LateDropRepair {
     double seconds =
         Math.min(
             MAX_REPAIR_SECONDS / context.valuesOfK(), REPAIR_SHARE * context.question().seconds());
-    ShortSearch.Result found =
-        search.run(from, start.radius(), REPAIRED_GROWTH * searchedRadius, cut, seconds);
+    if (start.radius() < MIN_GROWTH_TO_BE_LATE * searchedRadius) {
+      double tallySeconds = context.planner().cache().tallySeconds(from.allSites().size()).orElse(0);
+      seconds = Math.min(seconds, context.deadline().secondsLeft() - tallySeconds);
+      if (seconds <= 0) {
+        return start;
+      }
+    }
+    ShortSearch.Result found = search.run(from, start.radius(), REPAIRED_GROWTH * searchedRadius, cut, seconds);
     var best = new AuditedDraft(found.best(), start.tally());
     if (found.radius() < start.radius()) {
       DraftPlan filled = filled(found.best(), start.tally().drops(problem.space()));

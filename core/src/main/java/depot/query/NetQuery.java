@@ -44,11 +44,17 @@ public record NetQuery(Space space, int level, int budget, Coverage known, ZOrde
   @Override
   public Net answer(PartitionSnapshot snapshot) {
     long knownVersion = known.versionOf(snapshot.partition());
-    Net newer = netOf(snapshot, layer -> layer.version() > knownVersion);
+    Net newer = ofNewerLayers(snapshot);
     // A net that overflowed stays whole, as the guide to smaller slices.
     return newer.size() <= MAX_UNCHECKED_CELLS || knownVersion == 0 || newer.level() < level
         ? newer
         : newer.without(netOf(snapshot, layer -> layer.version() <= knownVersion));
+  }
+
+  /// The net of the layers that hold a drop from after the known version.
+  Net ofNewerLayers(PartitionSnapshot snapshot) {
+    long knownVersion = known.versionOf(snapshot.partition());
+    return netOf(snapshot, layer -> layer.version() > knownVersion);
   }
 
   private Net netOf(PartitionSnapshot snapshot, Predicate<PartitionSnapshot.Layer> wanted) {

@@ -17,6 +17,7 @@ import java.util.function.BiFunction;
 @SuppressWarnings("ImmutableEnumChecker") // The decoders hold no state.
 public enum QueryType {
   NET(1, FormatLevel.FIRST, NetQuery::decode),
+  UNCOVERED_ARRIVALS(40, FormatLevel.RELEASE_0_2, UncoveredArrivalsQuery::decode),
   AUDIT(2, FormatLevel.FIRST, AuditQuery::decode),
   DROP_LOOKUP(3, FormatLevel.FIRST, DropLookupQuery::decode),
   COUNT(4, FormatLevel.FIRST, (_, space) -> new CountQuery(space)),

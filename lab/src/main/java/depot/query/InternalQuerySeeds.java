@@ -13,6 +13,7 @@ public final class InternalQuerySeeds {
 
   public static List<PartitionQuery<?>> of(Space space, Area area) {
     return List.of(
+ new UncoveredArrivalsQuery(FuzzSeeds.drops(space, 2), 1, new NetQuery(space, NestedGrid.FINEST, 9)),
         new AreaFilter(area).around(new CountQuery(space)),
         new AreaFilter(area).around(new NetQuery(space, NestedGrid.FINEST, 9)),
         new AreaFilter(area)

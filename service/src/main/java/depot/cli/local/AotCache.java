@@ -58,8 +58,7 @@ public final class AotCache {
       command.add(1, "-XX:AOTCacheOutput=" + output);
       command.add(1, "-D" + VectorSwitch.PLAIN_LOOPS_PROPERTY + "=true");
       command.addAll(List.of("train", RECORD_OPTION, scratch.toString()));
-      Process process =
-          new ProcessBuilder(command)
+      Process process = NodeProcesses.withoutTokens(new ProcessBuilder(command))
               .redirectErrorStream(true)
               .redirectOutput(log.toFile())
               .start();

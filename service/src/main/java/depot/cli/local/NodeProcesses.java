@@ -35,11 +35,15 @@ public final class NodeProcesses {
         new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(new File(node.log())));
-    // A local cluster needs no token, whatever this shell holds for another one.
-    builder.environment().keySet().removeIf(name -> name.matches("DEPOT_(SECRET|.*TOKEN)"));
-    Process process = builder.start();
+    Process process = withoutTokens(builder).start();
     process.getOutputStream().close();
     return process;
+  }
+
+  /// A local cluster needs no token, whatever this shell holds for another one.
+  static ProcessBuilder withoutTokens(ProcessBuilder builder) {
+    builder.environment().keySet().removeIf(name -> name.matches("DEPOT_(SECRET|.*TOKEN)"));
+    return builder;
   }
 
   /// The running process of each node, by its id. They are identified by their arguments and not by

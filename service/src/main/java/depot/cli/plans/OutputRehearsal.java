@@ -1,5 +1,12 @@
 package depot.cli.plans;
 
+import javax.crypto.SecretKey;
+import javax.crypto.KeyGenerator;
+import javax.crypto.Cipher;
+import java.security.MessageDigest;
+import java.security.GeneralSecurityException;
+import java.security.AlgorithmParameters;
+import java.nio.ByteBuffer;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.CertificateCsv;
 import depot.formats.PlanJson;
@@ -31,6 +38,8 @@ final class OutputRehearsal implements AutoCloseable {
   private static final int SITES = 200;
   private static final int ROWS = 50_000;
   private static final int ROUNDS = 4;
+ private static final int RECORDS = 10_000;
+ private static final int RECORD_BYTES = 16_384;
 
   private volatile boolean closed;
 
@@ -46,6 +55,7 @@ final class OutputRehearsal implements AutoCloseable {
   }
 
   private void run(Space space) {
+ rehearseDecryption();
     PlanOutcome outcome =
         new Planner(new WarmUpDropSource(space), PlanPublisher.ALONE, InstantSource.system(), 0)
             .answer(
@@ -57,6 +67,26 @@ final class OutputRehearsal implements AutoCloseable {
         round < ROUNDS && !closed && outcome instanceof PlanOutcome.Issued(Plan plan);
         round++) {
       rehearse(withManyRows(plan));
+    }
+  }
+
+  /// Only compiled code uses the processor's instructions for TLS and for a reply's digest.
+  private void rehearseDecryption() {
+    try {
+      SecretKey key = KeyGenerator.getInstance("AES").generateKey();
+      Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+      cipher.init(Cipher.ENCRYPT_MODE, key);
+      AlgorithmParameters nonce = cipher.getParameters();
+      byte[] sealed = cipher.doFinal(new byte[RECORD_BYTES]);
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      ByteBuffer plain = ByteBuffer.allocate(RECORD_BYTES);
+      for (int record = 0; record < RECORDS && !closed; record++) {
+        cipher.init(Cipher.DECRYPT_MODE, key, nonce);
+        cipher.doFinal(ByteBuffer.wrap(sealed), plain.clear());
+        digest.update(plain.flip());
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has AES-GCM and SHA-256", e);
     }
   }
 
