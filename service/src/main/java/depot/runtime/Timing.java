@@ -263,6 +263,9 @@ public final class Timing {
     /// A scheduled plan is requested at most this long after it is due.
     public static final Duration SCHEDULE_CHECK_DELAY = Duration.ofSeconds(1);
 
+    /// Between two looks at whether a month has outlived the retention period.
+    public static final Duration RETENTION_CHECK_DELAY = Duration.ofSeconds(20);
+
     /// Between a planner's looks at the partitions' versions, while it has no background work.
     public static final Duration IDLE_SURVEY_DELAY = Duration.ofSeconds(10);
 
@@ -279,7 +282,11 @@ public final class Timing {
     /// Background work begins after this long with no question on any planner.
     public static final Duration QUIET_BEFORE_BACKGROUND_WORK = Duration.ofMillis(500);
 
-    /// Between its checks for such questions.
+    /// After this long it no longer waits for short what-ifs on other planners, which may never
+    /// end.
+    public static final Duration MAX_YIELDING_TO_WHAT_IFS = Duration.ofMinutes(2);
+
+    /// Between its checks for questions.
     public static final Duration QUESTION_WATCH_DELAY = Duration.ofMillis(40);
   }
 

@@ -58,6 +58,8 @@ public enum FaultSchedule {
   MACHINE_REPLACEMENT(Procedures::machineReplacement),
   DRAIN_AND_ACTIVATE(Procedures::drainAndActivate),
   BACKUP_AND_RESTORE(Procedures::backupAndRestore),
+  // It changes the traffic of later rounds, and so has a trial of its own, with storms.
+  DATES(RemovalSchedules::dates),
   // From here on, each has a cluster of its own.
   STALLED_LINKS(StalledLinkSchedules::recoverInTurn),
   NEWCOMER_DIES(StuckMoveSchedules::newcomerDies),
@@ -86,7 +88,7 @@ public enum FaultSchedule {
   /// room for a move. A new schedule belongs here: one more among the [#faults] would change the
   /// mixed trial of every seed.
   public static List<FaultSchedule> standalone() {
-    return List.copyOf(EnumSet.complementOf(EnumSet.range(STORM, BACKUP_AND_RESTORE)));
+    return List.copyOf(EnumSet.complementOf(EnumSet.range(STORM, DATES)));
   }
 
   /// The operator's procedures, and the two faults for which the procedure is to start the nodes
