@@ -21,6 +21,42 @@
 The site ids and the comparison with the catalog's records already ran beside these. On a cold cluster a third cause was the greatest: **queries that the search had abandoned.** They run on to fill the planner's caches, and the
 last step queued behind them. A query of 12 ms waited 3.7 s.
 
+## The changes
+
+Each gain is read from the log's times for that part, unless it says otherwise.
+
+| Change | Gain by itself | Its limit |
+|---|---|---|
+| `EarlyStart` runs the clock, pin, reservation and ancestry beside the end of the search, timed by the plan's first pin and the planner's commits | 0.2 to 0.35 s. Only the body and the commit still cross zones after the search: two trips, or three if the catalog's leader is elsewhere | Those take 0.13 to 0.18 s, of which 0.08 to 0.13 is distance |
+| `UncoveredArrivalsQuery` reads only the newest layers, and drops what the sites cover | It replaces a query of 230 to 580 ms. It took 35 ms on a small cluster, and was not timed on a large one | One round of the tree, 15 to 25 ms |
+| The counting audit uses a `TangentPlane` | 15.9, 15.7 and 13.7 ms became 10.2, 9.7 and 8.2, for three full-density partitions on one core | Not reached. It still unpacks and checks every leaf on a border |
+| The last step's queries have a queue of their own, with eight times the weight | On a cold cluster on four cores, with the other changes, 8 s became 0.7 to 1.1 | They get four fifths of a core |
+| The certificate is sent when the bound is proved | Not separable here: the relays have no limit on bandwidth, and no slow start | |
+| `depot plan --url` fetches the plan's files and the density side by side, and rehearses while it waits (`OutputRehearsal`) | 1.0 to 1.4 s, against the same cluster | |
+| That rehearsal includes decryption | 8 MB take 8 ms and not 140 | |
+| That command uses the nodes' AOT cache | Not measured by itself | |
+
+`lab/run regions --keep --seed 1 --nodes 21 3:rest 10 10:cli 2 0`, on 32 cores, alternately, three runs each. That is 141 million drops on seven cores a zone, just restarted, so the data nodes' code is partly cold.
+The second column lacks the query for arrivals, the limit on repairs and the rehearsal of decryption, and has a faster search. These plans were not verified.
+
+| Wait, s | Before | After | Target |
+|---|---|---|---|
+| Ten seconds, the cluster's first plan | 10.71, 10.91, 10.13 | 10.02, 9.04, 9.20 | 10.2 |
+| The command, until its files are written | 16.71, 16.90, 16.16 | 13.16, 13.02, 13.06 | 11 |
+| Two seconds | 2.72, 2.66, 2.79 | 2.81, 2.19, 2.26 | 2 |
+| No search | 1.79, 1.90, 1.54 | 2.22, 1.45, 2.03 | 0.7 |
+| The step `issue`, with the reservation, of the searched plans | 0.88 to 1.97 | 0.61 to 1.18 | 0.4 |
+
+With every change, on four cores, 1.5 million drops and k = 600, once each and all verified: six seconds took 6.07 and 5.74 s, with an `issue` of 0.19 and 0.24. They took 6.89 s with a machine frozen, and 6.63 with one killed. Ten seconds with the planner killed took 11.25.
+
+**What is left.**
+
+- A plan with no search counts twice if a place is newer than its cached net: the first count fails the factor. Bringing the net up to date first would take 0.1 s, and save 0.4 to 0.8.
+- The counting audit took 280 to 630 ms on those nodes, where compiled code should need about 100.
+- A first plan ends up to a second early, because its trial audit runs cold.
+- The command spends 3.5 s outside the plan's steps. We have not divided that between its start, the node's formatting of the certificate and the files.
+- With a fifth of a core for each node, one stall of 8 s was followed by minutes of timeouts, with 3,300 sockets open. Every call that times out closes its connection, so TLS handshakes are the likely cause.
+
 ## Why no promise weakens
 
 - **The early cut** makes the same calls in the same order as before: clock, pin, reservation. Only the search now runs beside them. `issuedAt` is still read before the pin, so the plan has every batch that was acknowledged before it.
