@@ -1,13 +1,12 @@
 package depot.cut;
 
-import depot.plan.FormatLevel;
-import depot.query.UncoveredArrivalsQuery;
 import depot.audit.AuditRequest;
 import depot.audit.AuditResult;
 import depot.coreset.ZOrderRange;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import depot.plan.FormatLevel;
 import depot.plan.Scope;
 import depot.query.AncestryQuery;
 import depot.query.AuditQuery;
@@ -17,6 +16,7 @@ import depot.query.DropSource;
 import depot.query.NearestDropsQuery;
 import depot.query.NetQuery;
 import depot.query.PartitionQuery;
+import depot.query.UncoveredArrivalsQuery;
 import depot.search.Auditor;
 import depot.search.Auditor.AuditFindings;
 import depot.search.Deadline;
@@ -223,8 +223,8 @@ public record Cut(
   }
 
   /// Drops that stand for those which have arrived since an earlier cut: each of those is within
-  /// about `error` of one of these, of a drop of the earlier cut, or of a place within the radius of
-  /// a site. Only a hint.
+  /// about `error` of one of these, of a drop of the earlier cut, or of a place within the radius
+  /// of a site. Only a hint.
   public Points arrivedSince(Coverage earlier, double error, Points sites, double radius) {
     Space space = drops.space();
     if (earlier.entries().equals(coverage.entries())) {

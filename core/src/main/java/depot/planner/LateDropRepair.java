@@ -220,7 +220,11 @@ final class LateDropRepair {
   /// Those near a spare site count too, since it may move.
   private Points lateDrops(DraftPlan last, Cut cut) {
     Points staying = DraftPlan.firstOf(last.sites(), last.sites().size() - spareSites);
-    return cut.arrivedSince(searchedCoverage, ARRIVAL_ERROR_RADII * searchedRadius, problem.withFixed(staying), searchedRadius);
+    return cut.arrivedSince(
+        searchedCoverage,
+        ARRIVAL_ERROR_RADII * searchedRadius,
+        problem.withFixed(staying),
+        searchedRadius);
   }
 
   /// Absorbs the drops that arrived during the search, by local changes to its sites.
@@ -346,13 +350,15 @@ final class LateDropRepair {
         Math.min(
             MAX_REPAIR_SECONDS / context.valuesOfK(), REPAIR_SHARE * context.question().seconds());
     if (start.radius() < MIN_GROWTH_TO_BE_LATE * searchedRadius) {
-      double tallySeconds = context.planner().cache().tallySeconds(from.allSites().size()).orElse(0);
+      double tallySeconds =
+          context.planner().cache().tallySeconds(from.allSites().size()).orElse(0);
       seconds = Math.min(seconds, context.deadline().secondsLeft() - tallySeconds);
       if (seconds <= 0) {
         return start;
       }
     }
-    ShortSearch.Result found = search.run(from, start.radius(), REPAIRED_GROWTH * searchedRadius, cut, seconds);
+    ShortSearch.Result found =
+        search.run(from, start.radius(), REPAIRED_GROWTH * searchedRadius, cut, seconds);
     var best = new AuditedDraft(found.best(), start.tally());
     if (found.radius() < start.radius()) {
       DraftPlan filled = filled(found.best(), start.tally().drops(problem.space()));

@@ -14,11 +14,13 @@ import java.util.stream.IntStream;
 ///
 /// @param newer reads only the layers above its known versions
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
-public record UncoveredArrivalsQuery(Points sites, double radius, NetQuery newer) implements PartitionQuery<Net> {
+public record UncoveredArrivalsQuery(Points sites, double radius, NetQuery newer)
+    implements PartitionQuery<Net> {
   public UncoveredArrivalsQuery {
     if (sites.isEmpty() || !(radius >= 0) || sites.space() != newer.space()) {
       throw new IllegalArgumentException(
-          "arrivals in %s beyond %s of %s sites in %s".formatted(newer.space(), radius, sites.size(), sites.space()));
+          "arrivals in %s beyond %s of %s sites in %s"
+              .formatted(newer.space(), radius, sites.size(), sites.space()));
     }
   }
 
@@ -29,7 +31,10 @@ public record UncoveredArrivalsQuery(Points sites, double radius, NetQuery newer
       return net;
     }
     var nearest = new NearestNeighbourIndex(sites);
-    int[] uncovered = IntStream.range(0, net.size()).filter(point -> nearest.distance(net.points(), point) > radius).toArray();
+    int[] uncovered =
+        IntStream.range(0, net.size())
+            .filter(point -> nearest.distance(net.points(), point) > radius)
+            .toArray();
     return new Net(net.level(), net.points().select(uncovered), false);
   }
 
@@ -63,7 +68,11 @@ public record UncoveredArrivalsQuery(Points sites, double radius, NetQuery newer
   public byte[] encode() {
     byte[] net = newer.encode();
     ByteBuffer bytes =
-        type().header(sites.space(), Double.BYTES + Integer.BYTES + QueryFields.size(sites) + net.length).putDouble(radius).putInt(sites.size());
+        type()
+            .header(
+                sites.space(), Double.BYTES + Integer.BYTES + QueryFields.size(sites) + net.length)
+            .putDouble(radius)
+            .putInt(sites.size());
     Arrays.stream(sites.coordinates()).forEachOrdered(bytes::putDouble);
     return bytes.put(net).array();
   }
@@ -71,7 +80,11 @@ public record UncoveredArrivalsQuery(Points sites, double radius, NetQuery newer
   static UncoveredArrivalsQuery decode(ByteBuffer bytes, Space space) {
     double radius = bytes.getDouble();
     long length = (long) bytes.getInt() * space.axes() * Double.BYTES;
-    QueryFields.require(length >= 0 && length <= bytes.remaining(), "%s bytes of sites in %s", length, bytes.remaining());
+    QueryFields.require(
+        length >= 0 && length <= bytes.remaining(),
+        "%s bytes of sites in %s",
+        length,
+        bytes.remaining());
     Points sites = QueryFields.points(bytes, space, (int) length);
     QueryType.Header next = QueryType.Header.read(bytes);
     QueryFields.require(next.type() == QueryType.NET, "arrivals in %s of %s", space, next);

@@ -1,12 +1,5 @@
 package depot.cli.plans;
 
-import javax.crypto.SecretKey;
-import javax.crypto.KeyGenerator;
-import javax.crypto.Cipher;
-import java.security.MessageDigest;
-import java.security.GeneralSecurityException;
-import java.security.AlgorithmParameters;
-import java.nio.ByteBuffer;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.CertificateCsv;
 import depot.formats.PlanJson;
@@ -22,11 +15,18 @@ import depot.query.WarmUpDropSource;
 import depot.runtime.Threads;
 import depot.search.Deadline;
 import depot.web.MapPage;
+import java.nio.ByteBuffer;
+import java.security.AlgorithmParameters;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import javax.crypto.Cipher;
+import javax.crypto.KeyGenerator;
+import javax.crypto.SecretKey;
 import tools.jackson.databind.node.NullNode;
 
 /// While a command waits for a cluster's plan, this reads and formats a made-up one in memory. In a
@@ -38,8 +38,8 @@ final class OutputRehearsal implements AutoCloseable {
   private static final int SITES = 200;
   private static final int ROWS = 50_000;
   private static final int ROUNDS = 4;
- private static final int RECORDS = 10_000;
- private static final int RECORD_BYTES = 16_384;
+  private static final int RECORDS = 10_000;
+  private static final int RECORD_BYTES = 16_384;
 
   private volatile boolean closed;
 
@@ -55,7 +55,7 @@ final class OutputRehearsal implements AutoCloseable {
   }
 
   private void run(Space space) {
- rehearseDecryption();
+    rehearseDecryption();
     PlanOutcome outcome =
         new Planner(new WarmUpDropSource(space), PlanPublisher.ALONE, InstantSource.system(), 0)
             .answer(
