@@ -54,7 +54,7 @@ With every change, on four cores, 1.5 million drops and k = 600, once each and a
 - A plan with no search counts twice if a place is newer than its cached net: the first count fails the factor. Bringing the net up to date first would take 0.1 s, and save 0.4 to 0.8.
 - The counting audit took 280 to 630 ms on those nodes, where compiled code should need about 100.
 - A first plan ends up to a second early, because its trial audit runs cold.
-- The command spends 3.5 s outside the plan's steps. We have not divided that between its start, the node's formatting of the certificate and the files.
+- The command spends 3.5 s outside the plan's steps. On four busy cores, with a small certificate, 2.3 s passed before its question arrived, even with the AOT cache, and 0.6 s after publication. So its start is next; the cache's training uses no TLS.
 - With a fifth of a core for each node, one stall of 8 s was followed by minutes of timeouts, with 3,300 sockets open. Every call that times out closes its connection, so TLS handshakes are the likely cause.
 
 ## Why no promise weakens
