@@ -103,6 +103,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [A standby for each planner](decisions/standby-planner.md) | It holds the latest draft in memory, and resumes on the lost planner's cut |
 | [Which summary](decisions/summaries.md) | A grid net, whose error is the same in any tree, over farthest-point and a pruned r-net |
 | [An acknowledgment rests on three disks](decisions/three-disks.md) | Built for the catalog, and only designed for partitions: every replica that is not fenced acknowledges, so a start needs one peer and one survivor can go on |
+| [The main job on 99 machines in three zones](decisions/three-zones-run.md) | What the rehearsals, the shorter last step and the workers give on separate machines |
 | [TLS](decisions/tls.md) | The JDK alone, a handshake with itself to test a node's files, and reloading without a restart |
 | [A tree against a flat merge](decisions/tree-against-flat-merge.md) | A fan-in of 16, because of the size of the request going down |
 | [Typed calls between nodes](decisions/typed-calls.md) | Calls carry their deadline; one failure detector and one replica selector |
