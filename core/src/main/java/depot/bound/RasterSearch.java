@@ -24,6 +24,9 @@ final class RasterSearch {
   /// Convergence in a single round loses this many times the usual weight.
   private static final double ONE_ROUND_LOSS_FACTOR = 1.5;
 
+  /// The same, straight after the programme's first round.
+  private static final double UNPRICED_LOSS_FACTOR = 1.75;
+
   /// One round advances its phase by at least this much.
   private static final double MIN_GENERATION_STRIDE = 1.0 / 400;
 
@@ -48,7 +51,7 @@ final class RasterSearch {
   private static final double MAX_SETTLED_ERROR = 0.008;
 
   /// After a failed proof the bound falls by this much more than the missing weight asks for.
-  private static final double RETREAT_SHARE = 0.001;
+  private static final double RETREAT_SHARE = 0.003;
 
   private static final int MAX_STARTS = 8;
   private static final int MAX_PROOFS = 6;
@@ -117,7 +120,7 @@ final class RasterSearch {
       play(lp, next, 1);
       double roundsLeft = schedule.generationRoundsLeft();
       // A first round of pricing gains more than a second one of convergence.
-      if (progress == 1 || roundsLeft < (lp.rounds() == 1 ? 0 : MIN_GENERATION_ROUNDS_LEFT)) {
+      if (progress == 1 || roundsLeft < (lp.rounds() == 1 ? -1 : MIN_GENERATION_ROUNDS_LEFT)) {
         return;
       }
       progress = advance(progress, roundsLeft, MIN_GENERATION_STRIDE);
@@ -127,7 +130,8 @@ final class RasterSearch {
   private void converge(RasterLp lp, Effort effort) {
     for (double progress = 0; progress < 1; ) {
       double next = advance(progress, schedule.convergenceRoundsLeft(), MIN_CONVERGENCE_STRIDE);
-      play(lp, Round.converging(effort, next), next - progress == 1 ? ONE_ROUND_LOSS_FACTOR : 1);
+      double alone = lp.rounds() == 1 ? UNPRICED_LOSS_FACTOR : ONE_ROUND_LOSS_FACTOR;
+      play(lp, Round.converging(effort, next), next - progress == 1 ? alone : 1);
       progress = next;
     }
   }
@@ -154,7 +158,7 @@ final class RasterSearch {
       if (proof > 1) {
         lp.run(Round.converging(effort, 0.6), lower);
       }
-      lp.run(Round.converging(effort, 0.85), lower);
+      lp.run(Round.retrying(effort), lower);
     }
   }
 

@@ -54,6 +54,10 @@ public final class RadiusSearch {
 
   private static final double LAST_CHANGE_SHARE = 0.6;
 
+  /// A brief search waits longer for cached hulls. On a busy machine, indexing them takes that
+  /// long.
+  private static final double BRIEF_HULL_WAIT_SHARE = 0.55;
+
   /// The work of fetching a cell's hull and indexing it, for a work clock.
   private static final long OPERATIONS_PER_HULL = 1_000;
 
@@ -101,7 +105,10 @@ public final class RadiusSearch {
                           workingSet,
                           incumbent,
                           schedule)));
-      SiteMethod used = run(hulls, nets, scheduler);
+      boolean expected =
+          workingSet.hulls().isCached() && HullSchedule.isBrief(scheduler, problem.k());
+      SiteMethod used =
+          run(hulls, expected ? BRIEF_HULL_WAIT_SHARE : HULL_WAIT_SHARE, nets, scheduler);
       incumbent.awaitAuditOfLargeGain();
       return Optional.of(used.name());
     }
@@ -118,7 +125,10 @@ public final class RadiusSearch {
 
   /// Runs the preferred method if it turns out to exist, and the other at all other times.
   private static SiteMethod run(
-      AsyncCall<Optional<SiteMethod>> preferred, SiteMethod other, Scheduler scheduler) {
+      AsyncCall<Optional<SiteMethod>> preferred,
+      double waitShare,
+      SiteMethod other,
+      Scheduler scheduler) {
     Scheduler early = scheduler.share(LAST_CHANGE_SHARE);
     var chosen = new AtomicReference<SiteMethod>();
     BooleanSupplier choose =
@@ -128,7 +138,7 @@ public final class RadiusSearch {
           }
           return chosen.get() != null;
         };
-    var _ = scheduler.share(HULL_WAIT_SHARE).await(preferred);
+    var _ = scheduler.share(waitShare).await(preferred);
     if (!choose.getAsBoolean()) {
       other.improve(scheduler.until(choose));
     }

@@ -23,9 +23,15 @@ public record Round(
   private static final double MIN_LOSS = 0.0006;
 
   private static final double LOSS_LINES = 0.5;
+  private static final double MIN_COARSE_LOSS = 0.0033;
   private static final double LOSS_PER_OVERLOAD = 0.85;
   private static final double HALF_LOST_OVERLOAD = 0.16;
   private static final double MIN_LOST_SHARE = 0.4;
+
+  /// The last step on a coarse raster, which has only two or three rounds to converge.
+  private static final double LAST_COARSE_STEP = 0.04;
+
+  private static final float RETRY_STEP = 0.015f;
 
   /// What a stage can afford.
   ///
@@ -63,6 +69,10 @@ public record Round(
       return pricingShare < 1 ? 5 : 8;
     }
 
+    boolean isCoarse() {
+      return proofLines < 512;
+    }
+
     /// Balls are widened by half of a raster cell's diagonal, in sides of a tile. So a ball centred
     /// anywhere lies inside one that is centred on the raster. The constant covers floats'
     /// rounding.
@@ -75,7 +85,7 @@ public record Round(
   /// in generation, new rows make up for most of that.
   public double expectedLoss(double meanOverload) {
     return Math.max(MIN_LOST_SHARE, progress)
-        * (MIN_LOSS
+        * ((effort.isCoarse() ? MIN_COARSE_LOSS : MIN_LOSS)
             + LOSS_LINES / effort.proofLines
             + LOSS_PER_OVERLOAD * meanOverload / (1 + meanOverload / HALF_LOST_OVERLOAD));
   }
@@ -90,7 +100,7 @@ public record Round(
         between(0.005, 0.002, progress),
         lines,
         8,
-        effort.proofLines < 512 ? 16 : 12);
+        effort.isCoarse() ? 16 : 12);
   }
 
   public static Round converging(Effort effort, double progress) {
@@ -102,11 +112,19 @@ public record Round(
         effort,
         false,
         1,
-        effort.proofLines < 512 ? between(1, 0.06, progress) : between(0.6, 0.02, progress),
+        effort.isCoarse() ? between(1, LAST_COARSE_STEP, progress) : between(0.6, 0.02, progress),
         between(0.002, 0.0002, progress),
         lines,
         Math.clamp(effort.proofLines / 32, 8, 32),
         32);
+  }
+
+  /// A round after a proof that left too little weight. Its step is so small that the weights stay
+  /// nearly feasible, and the next proof loses little.
+  public static Round retrying(Effort effort) {
+    Round last = converging(effort, 1);
+    return new Round(
+        effort, false, 1, RETRY_STEP, last.tolerance, last.lines, last.nodes, last.newBalls);
   }
 
   /// Geometric interpolation.

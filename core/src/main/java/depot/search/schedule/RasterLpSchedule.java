@@ -61,7 +61,7 @@ public final class RasterLpSchedule {
   private static final double MIN_CONVERGENCE_PROOFS = 3;
 
   /// The time that is kept for the proof.
-  private static final double RESERVED_PROOFS = 1.3;
+  private static final double RESERVED_PROOFS = 1.7;
 
   /// Without its first proof a plan has a factor of 1.3 to 2. So the first stage may overrun the
   /// span by this long, or by this share of it if that is more. It concludes as soon as it is late.
