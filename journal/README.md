@@ -95,6 +95,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Plans on distributions that the searches were not tuned to](decisions/shapes.md) | Twenty-one terrains; audits look sites up where they outnumber the drops |
 | [Sharing a planner](decisions/sharing-a-planner.md) | Slots with a fixed share of the heap |
 | [Cancelling queries, and sharing a node's cores between them](decisions/sharing-query-cores.md) | A yield point in the segment reader, and fair queueing between plans |
+| [Short searches](decisions/short-searches.md) | One stage for the bound, on tiles that suit the time, and a first proof that may outlast the clock |
 | [Shorter trips](decisions/shorter-trips.md) |  |
 | [A deterministic simulation](decisions/simulation.md) | Real nodes on virtual threads in simulated time; why the JDK is patched; the bugs that it found |
 | [One counter of site ids, and keyed names for series](decisions/site-ids.md) | N6, TL2. Planners lease blocks of ids from the catalog; a restore skips ahead by the clock. |

@@ -32,7 +32,7 @@ The margin on a coarse raster is now 0.27% wider, and a retry has a small step: 
 After that, on a busy machine, two seconds gave 1.078 to 1.081 and ended by 2.02 s, and one second gave 1.094 to 1.121. The quiet machine was not used again.
 
 With eight spinning threads on the same eight cores, ten one-second plans of ten kept their proofs. They proved 1.18 to 1.34, and took 1.1 to 1.7 s.
-Before the last two changes, one of nine had lost its proof in a retry, and three had kept greedy sites because they stopped waiting for cached hulls.
+Before the last two changes, one of nine had lost its proof in a retry, and three had kept greedy sites, probably because they stopped waiting for cached hulls.
 
 k = 20,000 proved 1.117 and 1.116 in 9.7 s, on eight threads with its summaries at hand. The plan that fetched those summaries proved 1.53.
 
