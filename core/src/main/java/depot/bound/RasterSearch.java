@@ -25,7 +25,7 @@ final class RasterSearch {
   private static final double ONE_ROUND_LOSS_FACTOR = 1.5;
 
   /// The same, straight after the programme's first round.
-  private static final double UNPRICED_LOSS_FACTOR = 1.75;
+  private static final double UNPRICED_LOSS_FACTOR = 1.65;
 
   /// One round advances its phase by at least this much.
   private static final double MIN_GENERATION_STRIDE = 1.0 / 400;
