@@ -29,6 +29,7 @@ import java.util.zip.CheckedOutputStream;
 /// ```
 /// file      = "DEPOTMAP" version graph hierarchy crc32c
 /// graph     = maxLegMetres credit:array latitudes:array longitudes:array stops:array arcs
+///             cutOffStops:array
 /// hierarchy = core nodes:array forward:arcs backward:arcs
 /// arcs      = first:array heads:array millis:array
 /// array     = length number*
@@ -108,7 +109,8 @@ final class RoadMapFormat {
     }
     int maxLegMetres = in.number();
     int[] credit = in.array();
-    var graph = new RoadGraph(in.array(), in.array(), in.bits(), in.arcs(), maxLegMetres);
+    var graph =
+        new RoadGraph(in.array(), in.array(), in.bits(), in.arcs(), in.array(), maxLegMetres);
     var hierarchy = new Hierarchy(in.number(), in.array(), in.arcs(), in.arcs());
     if ((int) checked.getChecksum().getValue() != in.number() || checked.read() >= 0) {
       throw new IllegalArgumentException("its checksum does not match");
@@ -131,6 +133,7 @@ final class RoadMapFormat {
       graph.stops().stream().forEach(stop -> bits[stop / Integer.SIZE] |= 1 << stop);
       array(bits);
       arcs(graph.arcs());
+      array(graph.cutOffStops());
     }
 
     void arcs(RoadGraph.Arcs arcs) throws IOException {

@@ -63,7 +63,8 @@ public final class RoadMaps {
     }
 
     /// Leaves out each strongly connected component of fewer vertices, unless none is larger. By
-    /// default all are kept.
+    /// default all are kept. Its stops that are over 1 km from all that are kept are [cut
+    /// off][RoadGraph#cutOffStops()].
     public Builder minComponent(int vertices) {
       if (vertices < 1) {
         throw new IllegalArgumentException(

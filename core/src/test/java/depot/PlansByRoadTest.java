@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -158,6 +159,48 @@ class PlansByRoadTest {
     assertThat(KCenter.verify(plan, DROPS, AT_SEA)).isEmpty();
   }
 
+  /// The plot in the field is 1,112 m from the drop's stop, which takes 200.16 s.
+  @Test
+  void aDepotOrCandidateFarFromTheRoadPaysForItsLeg() {
+    var road = new RoadMaps.Builder();
+    road.addArc(road.addVertex(0, 0.1, true), road.addVertex(0, 0, true), 60_000);
+    ByRoad roads = ByRoad.on(road.build(_ -> {}));
+    Points drop = Points.of(Space.GEO, 0, 0);
+    Points inAField = Points.of(Space.GEO, 0.01, 0);
+    Question one = Question.of(1, 0).withRoads(roads);
+
+    List<Plan> plans =
+        Stream.of(
+                Question.score(inAField).withRoads(roads),
+                one.withCandidates(inAField),
+                one.withCandidates(inAField.concat(Points.of(Space.GEO, 0, 0.1))),
+                one.withFixed(inAField).withCandidates(Points.of(Space.GEO, 0, 0.1)))
+            .map(KCenter.of(drop)::solve)
+            .toList();
+
+    assertThat(plans).map(Plan::radius).containsExactly(200.16, 200.16, 60.0, 60.0);
+    assertThat(plans).map(Plan::lowerBound).containsExactly(0.0, 200.16, 60.0, 60.0);
+    assertThat(plans).flatMap(plan -> KCenter.verify(plan, drop)).isEmpty();
+  }
+
+  /// The car park is 112 m from the road, and the island 2.2 km.
+  @Test
+  void dropsOnAnIslandThatIsLeftOutDoNotSnapAcrossTheWater() {
+    RoadMaps.Builder coast = new RoadMaps.Builder().minComponent(2);
+    coast.addArc(coast.addVertex(0, 0, true), coast.addVertex(0, 0.1, true), 1).addArc(1, 0, 1);
+    coast.addVertex(-0.001, 0, true);
+    coast.addVertex(0.02, 0, true);
+    ByRoad roads = ByRoad.on(coast.build(_ -> {}));
+    Points drops = Points.of(Space.GEO, -0.001, 0, 0.019, 0);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> KCenter.of(drops).solve(Question.of(1, 0).withRoads(roads)))
+        .withMessageContainingAll("1 of the 2 drops", "[0.019, 0.0]", "island", "--min-component");
+    Plan plan = KCenter.of(drops).solve(Question.of(1, 0).withRoads(roads.withOffMapSkipped(true)));
+    assertThat(plan.radius()).isEqualTo(20.16);
+    assertThat(KCenter.verify(plan, drops)).isEmpty();
+  }
+
   /// Two sites leave one of the ring's five vertices two steps away, and the bound must see that.
   @Test
   void aOneWayRingIsMeasuredOneWay() {
@@ -211,15 +254,23 @@ class PlansByRoadTest {
       }
     }
     int[] served = IntStream.range(0, drops.size()).map(_ -> UNREACHABLE).toArray();
-    for (int depot : map.stopIndex().snap(question.fixedIn(Space.GEO))) {
-      served = least(served, times[depot]);
+    for (int[] depot : withLegs(question.fixedIn(Space.GEO), times, snapper)) {
+      served = least(served, depot);
     }
-    int[] allowed =
+    Points allowed =
         question.siting() instanceof Siting.Among among
-            ? map.stopIndex().snap(among.candidates())
-            : map.stopIndex().stops();
-    return enumerate(
-        Arrays.stream(allowed).mapToObj(site -> times[site]).toList(), question.k(), served);
+            ? among.candidates()
+            : map.graph().places(map.stopIndex().stops());
+    return enumerate(withLegs(allowed, times, snapper), question.k(), served);
+  }
+
+  private static List<int[]> withLegs(Points sites, int[][] byStop, StopIndex.Snapper snapper) {
+    return IntStream.range(0, sites.size())
+        .mapToObj(site ->
+            Arrays.stream(byStop[snapper.snap(sites.coordinates(), sites.offset(site))])
+                .map(millis -> millis + snapper.legMillis())
+                .toArray())
+        .toList();
   }
 
   private static int enumerate(List<int[]> sites, int k, int[] served) {

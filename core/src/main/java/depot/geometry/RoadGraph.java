@@ -13,9 +13,17 @@ import java.util.BitSet;
 /// @param longitudes likewise
 /// @param stops the vertices at which a van may halt and a site may stand
 /// @param arcs those that leave each vertex
+/// @param cutOffStops pairs of a latitude and a longitude, on roads that the graph leaves out and
+///   that are far from its own, as on an island without a ferry. A place that is nearer to one of
+///   them than to any stop is off the map
 /// @param maxLegMetres a place with a longer leg is off the map
 public record RoadGraph(
-    int[] latitudes, int[] longitudes, BitSet stops, Arcs arcs, int maxLegMetres) {
+    int[] latitudes,
+    int[] longitudes,
+    BitSet stops,
+    Arcs arcs,
+    int[] cutOffStops,
+    int maxLegMetres) {
   /// Coordinates are whole numbers of these.
   public static final double UNITS_PER_DEGREE = 1e7;
 
@@ -73,6 +81,7 @@ public record RoadGraph(
     int vertices = arcs.vertices();
     if (latitudes.length != vertices
         || longitudes.length != vertices
+        || cutOffStops.length % 2 != 0
         || stops.length() > vertices) {
       throw new IllegalArgumentException(
           "the coordinates and stops are not those of %s vertices".formatted(vertices));

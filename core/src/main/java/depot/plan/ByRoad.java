@@ -5,9 +5,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /// Measures by drive time on a road map. A drop's time is the drive between its stop and that of
-/// the nearest site, plus its [leg][depot.geometry.RoadGraph]. Of equally near sites, the first
-/// serves it. New sites stand at stops, and a given depot or candidate counts as standing at its
-/// own.
+/// the nearest site, plus the [legs][depot.geometry.RoadGraph] of both. Of equally near sites, the
+/// first serves it. New sites stand at stops, unless there are candidates.
 ///
 /// The radius, the lower bound and the distances are then in seconds, exact to the millisecond.
 /// They are exact for the map: one way, without traffic or turn bans.

@@ -17,8 +17,6 @@ import depot.roadsearch.RoadSolution;
 import depot.search.schedule.Scheduler;
 import depot.spatial.Rounding;
 import java.math.BigDecimal;
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Every kind of question [ByRoad]. It asks a cut only for the [SnappedDrops], which say exactly
@@ -56,12 +54,10 @@ final class RoadStrategy implements PlanStrategy {
   @Override
   public SiteEvaluation evaluate(Cut cut) {
     Draft last = draftOn(cut);
-    int[] fixed = last.places.fixed();
     return last.drops
         .evaluate(
             context.fixed().concat(last.places.places(last.sites)),
-            IntStream.concat(Arrays.stream(fixed), Arrays.stream(last.sites)).toArray(),
-            fixed.length,
+            last.places.fixed().size(),
             last.certificate,
             untimed())
         .withLeastSites(last.leastSites);
@@ -75,7 +71,7 @@ final class RoadStrategy implements PlanStrategy {
     }
     var places = new SnappedSites(question, rule);
     SnappedDrops drops =
-        SnappedDrops.of(cut, rule, question.k() + places.fixed().length, untimed());
+        SnappedDrops.of(cut, rule, question.k() + places.fixed().size(), untimed());
     context.timer().charge("summarise");
     if (question.kind() == Question.Kind.SCORE) {
       draft = new Draft(drops, places, new int[0], Certificate.none(Space.GEO), 0);

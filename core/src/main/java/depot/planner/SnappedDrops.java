@@ -13,6 +13,7 @@ import depot.plan.Plan;
 import depot.plan.RoadMap;
 import depot.planner.PlanStrategy.UnanswerableException;
 import depot.query.StopDemandQuery;
+import depot.roads.SnappedPlaces;
 import depot.roads.StopDemand;
 import depot.roadsearch.DriveTimes;
 import depot.search.schedule.Scheduler;
@@ -39,21 +40,37 @@ record SnappedDrops(
       throw new UnanswerableException(
           String.format(
               Locale.ROOT,
-              "%,d of the %,d drops are off the map, over %,d m from its roads, such as [%s, %s] in partition %s. %s",
+              "%,d of the %,d drops are %s, such as [%s, %s] in partition %s. %s",
               inArea.drops() - onMap.drops(),
               inArea.drops(),
-              map.graph().maxLegMetres(),
+              offMap(map),
               example.getValue().latitude(),
               example.getValue().longitude(),
               example.getKey(),
               onMap.drops() == 0
                   ? "Is it the map of another region?"
-                  : "Leave them out with --off-map skip, or import the map with a longer --max-leg"));
+                  : "Leave them out with --off-map skip, or import the map with a longer --max-leg"
+                      + (hasCutOffRoads(map) ? " or a lower --min-component" : "")));
     }
     DriveTimes times =
         threads.compute(loop ->
             new DriveTimes(map.hierarchy(rule.direction()), demand.stops(), expectedSites, loop));
     return new SnappedDrops(rule, cut.coverage(), onMap, demand, times);
+  }
+
+  /// Says why a place may snap to no stop, for a message.
+  static String offMap(RoadMap map) {
+    return String.format(
+        Locale.ROOT,
+        "off the map, over %,d m from its roads%s",
+        map.graph().maxLegMetres(),
+        hasCutOffRoads(map)
+            ? " or by roads that are cut off (as on an island without a ferry)"
+            : "");
+  }
+
+  private static boolean hasCutOffRoads(RoadMap map) {
+    return map.graph().cutOffStops().length > 0;
   }
 
   /// It asks again if so many drops are off the map that too few of the others were sampled.
@@ -83,14 +100,13 @@ record SnappedDrops(
 
   /// The figures of some sites, without the new ones that serve no drop.
   ///
-  /// @param vertices where each of the sites stands
   /// @param fixed how many of them, from the first, are fixed depots
-  SiteEvaluation evaluate(
-      Points sites, int[] vertices, int fixed, Certificate certificate, Scheduler threads) {
-    DriveTimes.Nearest nearest = threads.compute(loop -> times.from(vertices, loop));
-    var drops = new long[vertices.length];
-    var weights = new long[vertices.length];
-    var radii = new int[vertices.length];
+  SiteEvaluation evaluate(Points sites, int fixed, Certificate certificate, Scheduler threads) {
+    SnappedPlaces snapped = rule.requireMap().stopIndex().snapWithLegs(sites);
+    DriveTimes.Nearest nearest = threads.compute(loop -> times.from(snapped, loop));
+    var drops = new long[sites.size()];
+    var weights = new long[sites.size()];
+    var radii = new int[sites.size()];
     int farthest = 0;
     int radius = 0;
     for (int client = 0; client < demand.size(); client++) {

@@ -8,18 +8,19 @@ import depot.plan.RoadMap;
 import depot.plan.Siting;
 import depot.planner.PlanStrategy.UnanswerableException;
 import depot.roads.IntMap;
+import depot.roads.SnappedPlaces;
 import depot.roads.StopIndex;
 import depot.spatial.NearestNeighbourIndex;
 import java.util.Arrays;
-import java.util.Locale;
+import java.util.HashMap;
 import java.util.stream.IntStream;
 
 /// A question's fixed depots and allowed sites, as vertices of a road map.
 final class SnappedSites {
   private final RoadMap map;
   private final Siting siting;
-  private final int[] fixed;
-  private final int[] allowed;
+  private final SnappedPlaces fixed;
+  private final SnappedPlaces allowed;
 
   /// By vertex, the nearest of the candidates that snap to it.
   private final IntMap candidates = new IntMap();
@@ -30,29 +31,30 @@ final class SnappedSites {
     siting = question.siting();
     fixed = snap(question.fixedIn(Space.GEO), "given depot", false);
     if (siting instanceof Siting.Among among) {
-      Points all = among.candidates();
-      int[] stops = snap(all, "candidate site", rule.skipsOffMap());
-      for (int candidate = 0; candidate < stops.length; candidate++) {
-        if (stops[candidate] != StopIndex.OFF_MAP) {
-          Points stop = map.graph().places(stops[candidate]);
-          int entry = candidates.entry(stops[candidate], candidate);
-          if (stop.distance(0, all, candidate) < stop.distance(0, all, candidates.value(entry))) {
+      SnappedPlaces all = snap(among.candidates(), "candidate site", rule.skipsOffMap());
+      for (int candidate = 0; candidate < all.size(); candidate++) {
+        if (all.stops()[candidate] != StopIndex.OFF_MAP) {
+          int entry = candidates.entry(all.stops()[candidate], candidate);
+          if (all.legMillis()[candidate] < all.legMillis()[candidates.value(entry)]) {
             candidates.setValue(entry, candidate);
           }
         }
       }
-      allowed = IntStream.range(0, candidates.size()).map(candidates::key).sorted().toArray();
+      allowed =
+          all.select(
+              candidatesAt(IntStream.range(0, candidates.size()).map(candidates::key).sorted()));
     } else {
-      allowed = map.stopIndex().stops();
+      int[] stops = map.stopIndex().stops();
+      allowed = new SnappedPlaces(stops, new int[stops.length]);
     }
   }
 
-  int[] fixed() {
+  SnappedPlaces fixed() {
     return fixed;
   }
 
-  /// Ascending.
-  int[] allowed() {
+  /// By ascending stop.
+  SnappedPlaces allowed() {
     return allowed;
   }
 
@@ -63,13 +65,12 @@ final class SnappedSites {
   /// Where the sites at some allowed vertices stand.
   Points places(int[] vertices) {
     return siting instanceof Siting.Among among
-        ? among
-            .candidates()
-            .select(Arrays.stream(vertices).map(vertex -> candidates.get(vertex, -1)).toArray())
+        ? among.candidates().select(candidatesAt(Arrays.stream(vertices)))
         : map.graph().places(vertices);
   }
 
-  /// Allowed vertices near some earlier sites, each once, and none that a fixed depot has.
+  /// Allowed vertices near some earlier sites, each once. A site is passed over if a fixed depot is
+  /// as near its stop.
   int[] near(Points earlier) {
     Points moved = earlier;
     if (siting instanceof Siting.Among among) {
@@ -82,26 +83,34 @@ final class SnappedSites {
                       .map(site -> index.to(earlier, site))
                       .toArray());
     }
-    int[] taken = Arrays.stream(fixed).sorted().toArray();
-    return Arrays.stream(map.stopIndex().snap(moved))
-        .filter(vertex -> vertex != StopIndex.OFF_MAP && Arrays.binarySearch(taken, vertex) < 0)
+    var fixedLegs = new HashMap<Integer, Integer>();
+    for (int depot = 0; depot < fixed.size(); depot++) {
+      fixedLegs.merge(fixed.stops()[depot], fixed.legMillis()[depot], Math::min);
+    }
+    SnappedPlaces sites = map.stopIndex().snapWithLegs(moved);
+    return IntStream.range(0, sites.size())
+        .filter(site ->
+            sites.legMillis()[site]
+                < fixedLegs.getOrDefault(sites.stops()[site], Integer.MAX_VALUE))
+        .map(site -> sites.stops()[site])
+        .filter(vertex -> vertex != StopIndex.OFF_MAP)
         .distinct()
         .toArray();
   }
 
-  private int[] snap(Points sites, String kind, boolean mayBeOffMap) {
-    int[] stops = map.stopIndex().snap(sites);
-    for (int site = 0; site < stops.length && !mayBeOffMap; site++) {
-      if (stops[site] == StopIndex.OFF_MAP) {
+  private int[] candidatesAt(IntStream vertices) {
+    return vertices.map(vertex -> candidates.get(vertex, -1)).toArray();
+  }
+
+  private SnappedPlaces snap(Points sites, String kind, boolean mayBeOffMap) {
+    SnappedPlaces snapped = map.stopIndex().snapWithLegs(sites);
+    for (int site = 0; site < snapped.size() && !mayBeOffMap; site++) {
+      if (snapped.stops()[site] == StopIndex.OFF_MAP) {
         throw new UnanswerableException(
-            String.format(
-                Locale.ROOT,
-                "the %s at %s is off the map, over %,d m from its roads. Correct it or remove it",
-                kind,
-                Arrays.toString(sites.at(site)),
-                map.graph().maxLegMetres()));
+            "the %s at %s is %s. Correct it or remove it"
+                .formatted(kind, Arrays.toString(sites.at(site)), SnappedDrops.offMap(map)));
       }
     }
-    return stops;
+    return snapped;
   }
 }

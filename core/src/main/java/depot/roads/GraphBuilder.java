@@ -13,6 +13,10 @@ public final class GraphBuilder {
   public static final int MAX_ARCS = 600_000_000;
   public static final int MAX_ARC_MILLIS = 7 * 86_400_000;
 
+  /// A road that is left out is cut off beyond this distance from those that are kept. Nearer ones
+  /// are mostly car parks and private drives.
+  private static final int CUT_OFF_METRES = 1_000;
+
   private static final int STOPS_PER_TASK = 1 << 14;
 
   /// Latitude and longitude of each vertex.
@@ -71,15 +75,39 @@ public final class GraphBuilder {
             Arrays.stream(kept).parallel().map(vertex -> places[2 * vertex + 1]).toArray(),
             keptStops,
             arcsAmong(kept),
-            maxLegMetres);
-    Arrays.stream(hiddenStops(graph)).forEach(keptStops::clear);
-    return graph;
+            new int[0],
+            CUT_OFF_METRES);
+    var index = new StopIndex(graph);
+    Arrays.stream(hiddenStops(graph, index)).forEach(keptStops::clear);
+    return new RoadGraph(
+        graph.latitudes(),
+        graph.longitudes(),
+        keptStops,
+        graph.arcs(),
+        cutOffStops(kept, index),
+        maxLegMetres);
+  }
+
+  /// The places of the stops that are left out, and snap to nothing in the index.
+  private int[] cutOffStops(int[] kept, StopIndex index) {
+    var leftOut = (BitSet) stops.clone();
+    Arrays.stream(kept).forEach(leftOut::clear);
+    StopIndex.Snapper snapper = index.new Snapper();
+    return Arrays.stream(inHilbertOrder(leftOut.stream().toArray()))
+        .mapToObj(vertex -> Arrays.copyOfRange(places, 2 * vertex, 2 * vertex + 2))
+        .filter(place -> {
+          double[] degrees = {
+            place[0] / RoadGraph.UNITS_PER_DEGREE, place[1] / RoadGraph.UNITS_PER_DEGREE
+          };
+          return snapper.snap(degrees, 0) == StopIndex.OFF_MAP;
+        })
+        .flatMapToInt(Arrays::stream)
+        .toArray();
   }
 
   /// The stops at the very place of an earlier one. A plan gives a site by its place, so none can
   /// stand at these.
-  private static int[] hiddenStops(RoadGraph graph) {
-    var index = new StopIndex(graph);
+  private static int[] hiddenStops(RoadGraph graph, StopIndex index) {
     int[] all = index.stops();
     return IntStream.range(0, Math.ceilDiv(all.length, STOPS_PER_TASK))
         .parallel()

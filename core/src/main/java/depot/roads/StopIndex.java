@@ -15,7 +15,11 @@ public final class StopIndex {
   private static final double RADIUS_CENTIMETRES = Sphere.RADIUS_METRES * 100;
 
   private final int[] stops;
+
+  /// The x, y and z of each stop, and then of each that is cut off.
   private final int[] positions;
+
+  private final int indexed;
   private final int firstLeaf;
 
   /// The least and then the greatest x, y and z under each node. Node i has 2i and 2i + 1 below it.
@@ -25,7 +29,9 @@ public final class StopIndex {
 
   public StopIndex(RoadGraph graph) {
     stops = graph.stops().stream().toArray();
-    positions = new int[Math.multiplyExact(3, stops.length)];
+    int[] cutOff = graph.cutOffStops();
+    indexed = stops.length + cutOff.length / 2;
+    positions = new int[Math.multiplyExact(3, indexed)];
     maxSquare = Math.powExact(100L * graph.maxLegMetres(), 2);
     IntStream.range(0, stops.length)
         .parallel()
@@ -35,7 +41,14 @@ public final class StopIndex {
                 graph.longitudes()[stops[i]] / RoadGraph.UNITS_PER_DEGREE,
                 positions,
                 3 * i));
-    firstLeaf = Integer.highestOneBit(2 * Math.ceilDiv(stops.length, STOPS_PER_LEAF) - 1);
+    for (int at = 0; at < cutOff.length; at += 2) {
+      locate(
+          cutOff[at] / RoadGraph.UNITS_PER_DEGREE,
+          cutOff[at + 1] / RoadGraph.UNITS_PER_DEGREE,
+          positions,
+          3 * (stops.length + at / 2));
+    }
+    firstLeaf = Integer.highestOneBit(2 * Math.ceilDiv(indexed, STOPS_PER_LEAF) - 1);
     boxes = new int[12 * firstLeaf];
     for (int node = 2 * firstLeaf - 1; node > 0; node--) {
       Arrays.fill(boxes, 6 * node, 6 * node + 3, Integer.MAX_VALUE);
@@ -58,10 +71,17 @@ public final class StopIndex {
 
   /// The stop of each place, or [#OFF_MAP].
   public int[] snap(Points places) {
+    return snapWithLegs(places).stops();
+  }
+
+  public SnappedPlaces snapWithLegs(Points places) {
     var snapper = new Snapper();
-    return IntStream.range(0, places.size())
-        .map(place -> snapper.snap(places.coordinates(), places.offset(place)))
-        .toArray();
+    var snapped = new SnappedPlaces(new int[places.size()], new int[places.size()]);
+    for (int place = 0; place < places.size(); place++) {
+      snapped.stops()[place] = snapper.snap(places.coordinates(), places.offset(place));
+      snapped.legMillis()[place] = snapper.legMillis();
+    }
+    return snapped;
   }
 
   private void include(int node, int[] source, int least, int greatest) {
@@ -72,7 +92,7 @@ public final class StopIndex {
   }
 
   private int startOf(int leaf) {
-    return Math.min(stops.length, (leaf - firstLeaf) * STOPS_PER_LEAF);
+    return Math.min(indexed, (leaf - firstLeaf) * STOPS_PER_LEAF);
   }
 
   private static void locate(double latitude, double longitude, int[] target, int at) {
@@ -100,7 +120,7 @@ public final class StopIndex {
       for (; node > 1; node >>= 1) {
         visit(node ^ 1, squareTo(node ^ 1));
       }
-      return nearest == Integer.MAX_VALUE ? OFF_MAP : stops[nearest];
+      return nearest < stops.length ? stops[nearest] : OFF_MAP;
     }
 
     /// The time of the last place's leg.

@@ -3,6 +3,7 @@ package depot.roadsearch;
 import static depot.geometry.RoadGraph.UNREACHABLE;
 
 import depot.roads.Hierarchy;
+import depot.roads.SnappedPlaces;
 import depot.roadsearch.TargetTiles.Tile;
 import depot.search.IntList;
 import depot.search.schedule.ParallelLoop;
@@ -49,8 +50,7 @@ public final class DriveTimes {
         loop);
   }
 
-  /// @param sites vertices
-  public Nearest from(int[] sites, ParallelLoop loop) {
+  public Nearest from(SnappedPlaces sites, ParallelLoop loop) {
     var nearest = new Nearest(new int[stops], new int[stops]);
     var _ =
         sweep(
@@ -91,13 +91,17 @@ public final class DriveTimes {
   /// Returns the labels of the core.
   ///
   /// @param visitors one for each thread. It gets the labels of a tile by position, and its index
-  long[] sweep(int[] sites, ParallelLoop loop, Supplier<ObjIntConsumer<long[]>> visitors) {
-    var spaces = new int[sites.length][];
+  long[] sweep(SnappedPlaces sites, ParallelLoop loop, Supplier<ObjIntConsumer<long[]>> visitors) {
+    var spaces = new int[sites.size()][];
     loop.forEach(
-        sites.length,
+        sites.size(),
         () -> new UpwardSearch(hierarchy.forward()),
         (search, site) ->
-            spaces[site] = search.toCore(hierarchy.nodes()[sites[site]], 0, hierarchy.core()));
+            spaces[site] =
+                search.toCore(
+                    hierarchy.nodes()[sites.stops()[site]],
+                    sites.legMillis()[site],
+                    hierarchy.core()));
     long[] core = labelCore(spaces, loop);
     IntList[] seeds = seedsBelowCore(spaces);
     loop.forEach(

@@ -61,10 +61,12 @@ record GreedySites(RoadContext context) {
             context.goal() instanceof RoadGoal.FewestSites
                 ? radius
                 : Math.min(millis[row], UNREACHABLE - 1);
-        int[] space = search.soonerThan(hierarchy.nodes()[site], horizon, core);
+        int[] space =
+            search.soonerThan(
+                hierarchy.nodes()[site], context.problem().siteLegMillis(site), horizon, core);
         for (int at = 0; at < space.length; at += 2) {
           if (space[at] < core.length) {
-            core[space[at]] = space[at + 1];
+            core[space[at]] = Math.min(core[space[at]], space[at + 1]);
           }
         }
         context

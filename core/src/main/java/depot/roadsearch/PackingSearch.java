@@ -260,7 +260,8 @@ final class PackingSearch {
   /// and returns its weight.
   private double priceAll() {
     List<TripEnd> packing = support(rows);
-    TileSweep sweep = TileSweep.forExcess(siteTiles, packing, (int) radius, context);
+    TileSweep sweep =
+        TileSweep.forExcess(siteTiles, packing, (int) radius, problem.allowedLegMillis(), context);
     sweep.violators().forEach(site -> columns.add(problem.allowed()[site]));
     int[] kept =
         IntStream.range(0, packing.size()).filter(row -> sweep.safeWeight(row) > 0).toArray();
@@ -310,9 +311,12 @@ final class PackingSearch {
           for (int at = 0;
               (bare || row.value > 0) && at < ball.length && ball[at + 1] <= reach;
               at += 2) {
-            if (problem.coreSite(ball[at]) >= 0 && weights.getPlain(ball[at]) > heaviest) {
+            int vertex = problem.coreSite(ball[at]);
+            if (vertex >= 0
+                && weights.getPlain(ball[at]) > heaviest
+                && ball[at + 1] + problem.siteLegMillis(vertex) <= reach) {
               heaviest = weights.getPlain(ball[at]);
-              site = problem.coreSite(ball[at]);
+              site = vertex;
             }
           }
           chosen[index] = site;

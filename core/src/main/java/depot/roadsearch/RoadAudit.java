@@ -25,13 +25,11 @@ record RoadAudit(int[] sites, int radius, List<Outlier> outliers, long[] coreLab
     int[] legs = problem.demand().legMillis();
     var radii = new int[tiles.size()];
     var outliers = new Outlier[tiles.size()][];
-    int[] all = Arrays.copyOf(sites, sites.length + problem.fixed().length);
-    System.arraycopy(problem.fixed(), 0, all, sites.length, problem.fixed().length);
     long[] core =
         problem
             .times()
             .sweep(
-                all,
+                problem.withFixed(sites),
                 loop,
                 () -> {
                   var worst = new long[1 << DriveTimes.ENTRANCE_BITS];

@@ -259,7 +259,7 @@ final class RoadCoverSearch {
 
   /// Adds each site's worst clients as rows, if their time is over this share of the radius.
   private RegionPass prepare(RoadAudit audit, double share) {
-    var added = new int[audit.sites().length + context.problem().fixed().length + 1];
+    var added = new int[audit.sites().length + context.problem().fixed().size() + 1];
     audit.outliers().stream()
         .filter(outlier ->
             outlier.millis() > share * (int) radius && rows.indexOf(outlier.client()) < 0)

@@ -3,6 +3,7 @@ package depot.roadsearch;
 import static depot.geometry.RoadGraph.UNREACHABLE;
 
 import depot.roads.Hierarchy;
+import depot.roads.SnappedPlaces;
 import depot.roads.StopDemand;
 import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
@@ -13,8 +14,8 @@ public final class RoadProblem {
   private final Hierarchy hierarchy;
   private final StopDemand demand;
   private final DriveTimes times;
-  private final int[] allowed;
-  private final int[] fixed;
+  private final SnappedPlaces allowed;
+  private final SnappedPlaces fixed;
 
   /// For each node of the core, its vertex if a site may stand there, and otherwise -1.
   private final int[] coreSites;
@@ -26,15 +27,14 @@ public final class RoadProblem {
   private final int remotestClient;
 
   /// @param times for the stops of the demand
-  /// @param allowed the vertices at which a site may stand, ascending
+  /// @param allowed where a site may stand, by ascending stop, and each stop once
   /// @param allowsEveryStop whether those are all the stops
-  /// @param fixed the vertices of the fixed depots
   public RoadProblem(
       StopDemand demand,
       DriveTimes times,
-      int[] allowed,
+      SnappedPlaces allowed,
       boolean allowsEveryStop,
-      int[] fixed,
+      SnappedPlaces fixed,
       ParallelLoop loop) {
     this.hierarchy = times.hierarchy();
     this.demand = demand;
@@ -42,10 +42,10 @@ public final class RoadProblem {
     this.allowed = allowed;
     this.fixed = fixed;
     fromAllowed = allowsEveryStop ? null : times.from(allowed, loop);
-    fromFixed = fixed.length == 0 ? null : times.from(fixed, loop).millis();
+    fromFixed = fixed.size() == 0 ? null : times.from(fixed, loop).millis();
     coreSites = new int[hierarchy.core()];
     Arrays.fill(coreSites, -1);
-    for (int vertex : allowed) {
+    for (int vertex : allowed.stops()) {
       if (hierarchy.nodes()[vertex] < coreSites.length) {
         coreSites[hierarchy.nodes()[vertex]] = vertex;
       }
@@ -79,7 +79,9 @@ public final class RoadProblem {
 
   /// The vertex at which a new site serves a client best.
   int nearestAllowed(int client) {
-    return fromAllowed == null ? demand.stops()[client] : allowed[fromAllowed.sites()[client]];
+    return fromAllowed == null
+        ? demand.stops()[client]
+        : allowed.stops()[fromAllowed.sites()[client]];
   }
 
   /// The vertex of a node, if it is in the core and a site may stand there; otherwise -1.
@@ -104,7 +106,7 @@ public final class RoadProblem {
     return new TripEnds(
         hierarchy.forward(),
         hierarchy.core(),
-        vertex -> new TripEnd(vertex, hierarchy.nodes()[vertex], 0));
+        vertex -> new TripEnd(vertex, hierarchy.nodes()[vertex], siteLegMillis(vertex)));
   }
 
   Hierarchy hierarchy() {
@@ -120,10 +122,28 @@ public final class RoadProblem {
   }
 
   int[] allowed() {
-    return allowed;
+    return allowed.stops();
   }
 
-  int[] fixed() {
+  /// For each of [#allowed].
+  int[] allowedLegMillis() {
+    return allowed.legMillis();
+  }
+
+  /// The leg of the site at an allowed vertex.
+  int siteLegMillis(int vertex) {
+    return fromAllowed == null
+        ? 0
+        : allowed.legMillis()[Arrays.binarySearch(allowed.stops(), vertex)];
+  }
+
+  /// The sites at some allowed vertices, and then the fixed depots.
+  SnappedPlaces withFixed(int[] vertices) {
+    return new SnappedPlaces(vertices, Arrays.stream(vertices).map(this::siteLegMillis).toArray())
+        .concat(fixed);
+  }
+
+  SnappedPlaces fixed() {
     return fixed;
   }
 }

@@ -88,9 +88,11 @@ final class TileSweep {
   }
 
   /// Seeks the targets at which the balls weigh over [#ONE].
+  ///
+  /// @param legs for each target, a time that is added to its own
   static TileSweep forExcess(
-      TargetTiles tiles, List<TripEnd> balls, int radius, RoadContext context) {
-    return new TileSweep(tiles, balls, radius, true, _ -> 0, context);
+      TargetTiles tiles, List<TripEnd> balls, int radius, int[] legs, RoadContext context) {
+    return new TileSweep(tiles, balls, radius, true, target -> legs[target], context);
   }
 
   /// Seeks the targets at which they weigh less.

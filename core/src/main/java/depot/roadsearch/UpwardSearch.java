@@ -32,8 +32,8 @@ final class UpwardSearch {
   }
 
   /// The space without the nodes of the core that it reaches no sooner than these times.
-  int[] soonerThan(int node, int maxMillis, int[] coreMillis) {
-    return run(node, 0, maxMillis, 0, coreMillis);
+  int[] soonerThan(int node, int startMillis, int maxMillis, int[] coreMillis) {
+    return run(node, startMillis, maxMillis, 0, coreMillis);
   }
 
   private int[] run(int source, int startMillis, int maxMillis, int firstOpenNode, int[] bounds) {

@@ -2,6 +2,7 @@ package depot.verify;
 
 import depot.geometry.RoadGraph;
 import java.util.Arrays;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 
@@ -48,11 +49,11 @@ final class ReferenceDijkstra {
     return new RoadGraph.Arcs(first, tails, millis);
   }
 
-  /// Visits each vertex that is under a time from some source, once.
-  void run(int[] sources, long limitMillis, Visitor visitor) {
+  /// Visits each vertex that is under a time from some source, with that one's leg, once.
+  void run(List<ReferenceStops.Snap> sources, long limitMillis, Visitor visitor) {
     var queue = new PriorityQueue<Arrival>();
-    for (int source = 0; source < sources.length; source++) {
-      queue.add(new Arrival(0, source, sources[source]));
+    for (int source = 0; source < sources.size(); source++) {
+      queue.add(new Arrival(sources.get(source).legMillis(), source, sources.get(source).stop()));
     }
     IntStream.Builder visited = IntStream.builder();
     for (Arrival next = queue.poll();

@@ -18,9 +18,18 @@ final class ReferenceStops {
   private final byte[] axes;
   private final long maxCentimetres;
 
+  /// The stops that are cut off are numbered from this, after all vertices.
+  private final int firstCutOff;
+
   ReferenceStops(RoadGraph graph) {
     maxCentimetres = 100L * graph.maxLegMetres();
-    int[] vertices = graph.stops().stream().toArray();
+    firstCutOff = graph.vertices();
+    int[] cutOff = graph.cutOffStops();
+    int[] vertices =
+        IntStream.concat(
+                graph.stops().stream(),
+                IntStream.range(firstCutOff, firstCutOff + cutOff.length / 2))
+            .toArray();
     axes = new byte[vertices.length];
     for (int axis = 0; axis < 3; axis++) {
       columns[axis] = new int[vertices.length];
@@ -29,8 +38,12 @@ final class ReferenceStops {
     IntStream.range(0, vertices.length)
         .parallel()
         .forEach(i -> {
+          int pair = 2 * (vertices[i] - firstCutOff);
           long[] at =
-              position(graph.latitudes()[vertices[i]] / 1e7, graph.longitudes()[vertices[i]] / 1e7);
+              pair >= 0
+                  ? position(cutOff[pair] / 1e7, cutOff[pair + 1] / 1e7)
+                  : position(
+                      graph.latitudes()[vertices[i]] / 1e7, graph.longitudes()[vertices[i]] / 1e7);
           for (int axis = 0; axis < 3; axis++) {
             columns[axis][i] = (int) at[axis];
           }
@@ -46,7 +59,7 @@ final class ReferenceStops {
       metres++;
     }
     return new Snap(
-        best[1] == Long.MAX_VALUE ? -1 : (int) best[1], metres * RoadGraph.LEG_MILLIS_PER_METRE);
+        best[1] >= firstCutOff ? -1 : (int) best[1], metres * RoadGraph.LEG_MILLIS_PER_METRE);
   }
 
   private static long[] position(double latitude, double longitude) {

@@ -10,9 +10,11 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /// Checks a certificate by drive time, with one search backwards from each row.
@@ -51,67 +53,73 @@ record RoadCertificateCheck(
     if (!weighable) {
       return;
     }
-    AtomicLongArray reached = weightsReached(Math.min(limit, RoadGraph.UNREACHABLE), threads);
-    stopsOf(plan.question().fixedIn(plan.space())).stream()
-        .filter(stop -> reached.get(stop) > 0)
-        .forEach(stop ->
-            errors.require(
-                false,
-                "the fixed depot by %s reaches a row of the certificate too soon",
-                text(stop)));
+    Points fixed = plan.question().fixedIn(plan.space());
+    Siting siting = plan.question().siting();
+    Points given = siting instanceof Siting.Among among ? fixed.concat(among.candidates()) : fixed;
+    Reached reached = weightsReached(given, Math.min(limit, RoadGraph.UNREACHABLE), threads);
+    for (int depot = 0; depot < fixed.size(); depot++) {
+      errors.require(
+          reached.byGiven.get(depot) == 0,
+          "the fixed depot at %s reaches a row of the certificate too soon",
+          Verifier.text(fixed, depot));
+    }
     long heaviest = k == 0 ? Long.MAX_VALUE : (total.longValue() - 1) / k;
-    BitSet allowed =
-        plan.question().siting() instanceof Siting.Among among
-            ? stopsOf(among.candidates())
-            : graph.stops();
-    allowed.stream()
-        .filter(stop -> reached.get(stop) > heaviest)
-        .forEach(stop ->
+    boolean atStops = !(siting instanceof Siting.Among);
+    AtomicLongArray weights = atStops ? reached.byVertex : reached.byGiven;
+    (atStops ? graph.stops().stream() : IntStream.range(fixed.size(), given.size()))
+        .filter(site -> weights.get(site) > heaviest)
+        .forEach(site ->
             errors.require(
                 false,
                 "a site at %s reaches rows that weigh %s in under %s s, which is not less than %s / %s",
-                text(stop),
-                reached.get(stop),
+                atStops ? Verifier.text(graph.places(site), 0) : Verifier.text(given, site),
+                weights.get(site),
                 (double) limit / 1000,
                 total,
                 k));
   }
 
-  /// For each vertex, the weight of the rows that a site there reaches in under a time. A row that
-  /// is off the map is no covered drop, and is reported as such.
-  private AtomicLongArray weightsReached(long limit, int threads) {
+  /// The weight of the rows that are reached from each vertex, and from each given place.
+  private record Reached(AtomicLongArray byVertex, AtomicLongArray byGiven) {}
+
+  /// Counts the trips of under a time. A row that is off the map is no covered drop, and is
+  /// reported as such.
+  private Reached weightsReached(Points given, long limit, int threads) {
     Points rows = plan.certificate().rows();
-    var reached = new AtomicLongArray(graph.vertices());
+    List<ReferenceStops.Snap> snaps =
+        IntStream.range(0, given.size()).mapToObj(place -> snap(given, place)).toList();
+    Map<Integer, List<Integer>> givenAt =
+        IntStream.range(0, given.size())
+            .boxed()
+            .collect(Collectors.groupingBy(place -> snaps.get(place).stop()));
+    var reached =
+        new Reached(new AtomicLongArray(graph.vertices()), new AtomicLongArray(given.size()));
     var next = new AtomicInteger();
     IntStream.range(0, threads)
         .parallel()
         .forEach(_ -> {
           var search = new ReferenceDijkstra(towardsSites);
           for (int row = next.getAndIncrement(); row < rows.size(); row = next.getAndIncrement()) {
-            ReferenceStops.Snap snap = stops.snap(rows.coordinate(row, 0), rows.coordinate(row, 1));
+            ReferenceStops.Snap snap = snap(rows, row);
             long weight = plan.certificate().weights()[row];
-            if (snap.stop() >= 0) {
-              search.run(
-                  new int[] {snap.stop()},
-                  limit - snap.legMillis(),
-                  (vertex, _, _) -> reached.addAndGet(vertex, weight));
-            }
+            search.run(
+                snap.stop() < 0 ? List.of() : List.of(snap),
+                limit,
+                (vertex, millis, _) -> {
+                  reached.byVertex.addAndGet(vertex, weight);
+                  for (int place : givenAt.getOrDefault(vertex, List.of())) {
+                    if (millis + snaps.get(place).legMillis() < limit) {
+                      reached.byGiven.addAndGet(place, weight);
+                    }
+                  }
+                });
           }
         });
     return reached;
   }
 
-  private BitSet stopsOf(Points places) {
-    var found = new BitSet();
-    IntStream.range(0, places.size())
-        .map(place -> stops.snap(places.coordinate(place, 0), places.coordinate(place, 1)).stop())
-        .filter(stop -> stop >= 0)
-        .forEach(found::set);
-    return found;
-  }
-
-  private String text(int vertex) {
-    return Verifier.text(graph.places(vertex), 0);
+  private ReferenceStops.Snap snap(Points places, int place) {
+    return stops.snap(places.coordinate(place, 0), places.coordinate(place, 1));
   }
 
   private static long millis(double seconds, RoundingMode rounding) {

@@ -18,7 +18,7 @@ final class RoadCheck implements RuleCheck {
   private final ByRoad rule;
   private final RoadGraph graph;
   private final ReferenceStops stops;
-  private final int[] siteStops;
+  private final List<ReferenceStops.Snap> siteStops;
 
   /// For each vertex, the time of the drive with its site, and that site.
   private final int[] driveMillis;
@@ -36,13 +36,11 @@ final class RoadCheck implements RuleCheck {
     graph = rule.requireMap().graph();
     stops = new ReferenceStops(graph);
     siteStops =
-        IntStream.range(0, plan.sites().size())
-            .map(site -> snap(plan.sites(), site).stop())
-            .toArray();
+        IntStream.range(0, plan.sites().size()).mapToObj(site -> snap(plan.sites(), site)).toList();
     driveMillis = new int[graph.vertices()];
     siteOf = new int[graph.vertices()];
     Arrays.fill(driveMillis, RoadGraph.UNREACHABLE);
-    if (Arrays.stream(siteStops).allMatch(stop -> stop >= 0)) {
+    if (siteStops.stream().allMatch(site -> site.stop() >= 0)) {
       new ReferenceDijkstra(arcs(ByRoad.Direction.FROM))
           .run(
               siteStops,
@@ -52,7 +50,7 @@ final class RoadCheck implements RuleCheck {
                 siteOf[vertex] = site;
               });
     }
-    served = new NearestSiteCounts(Math.max(1, siteStops.length));
+    served = new NearestSiteCounts(Math.max(1, siteStops.size()));
     rows = new ClaimedDrops(plan.certificate().rows());
     distances = new DistancesCheck(plan);
     Plan.SiteStatistics statistics = plan.statistics();
@@ -108,9 +106,11 @@ final class RoadCheck implements RuleCheck {
 
   @Override
   public void report(VerificationErrors errors) {
-    for (int site = 0; site < siteStops.length; site++) {
+    for (int site = 0; site < siteStops.size(); site++) {
       errors.require(
-          siteStops[site] >= 0, "the site at %s is off the map", Verifier.text(plan.sites(), site));
+          siteStops.get(site).stop() >= 0,
+          "the site at %s is off the map",
+          Verifier.text(plan.sites(), site));
     }
     var actual =
         new ByRoad.MapUse(
@@ -129,7 +129,7 @@ final class RoadCheck implements RuleCheck {
         radius());
     Plan.SiteStatistics statistics = plan.statistics();
     errors.require(statistics != null, "a plan by road must give the figures of its sites");
-    if (statistics != null && siteStops.length > 0) {
+    if (statistics != null && siteStops.size() > 0) {
       checkStatistics(statistics, errors);
     }
     rows.unmatched()

@@ -17,6 +17,6 @@ class OsmRoadsTest {
     OsmRoads.read(examples.resolve("andorra.osm.pbf"), roads);
 
     assertThat(roads.build(_ -> {}).hash())
-        .isEqualTo("8f448abce066aa1ffc5b7ea42661eedf4f4e17b55e41d81e63c4dc1cc8ae2c69");
+        .isEqualTo("662f0c1cea78ebbc79b04571f4d05551e2dc944f7415010dc6a034eb0c5250f8");
   }
 }

@@ -4,6 +4,7 @@ import depot.formats.BadInputException;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Weights;
+import depot.plan.ByRoad;
 import depot.plan.Demand;
 import depot.plan.Distances;
 import depot.plan.MisplacedDepot;
@@ -214,14 +215,16 @@ public final class PlanSummaryText {
       lines.add("WINDOW: " + scope.window());
     }
     if (scope.filters()) {
+      // A partition's count includes its drops that are off a road map.
+      long offMap = plan.details(ByRoad.MapUse.class).map(ByRoad.MapUse::offMap).orElse(0L);
       lines.add(
-          "LEFT OUT by the %s: %s in %s"
+          "LEFT OUT by the %s: %s%s"
               .formatted(
                   !scope.hasArea()
                       ? "window"
                       : scope.window().filters() ? "window and the polygons" : "polygons",
-                  count(plan.dropsLeftOut(), "drop"),
-                  count(plan.leftOut().size(), "partition")));
+                  count(plan.dropsLeftOut() - offMap, "drop"),
+                  offMap > 0 ? "" : " in " + count(plan.leftOut().size(), "partition")));
     }
     return lines;
   }

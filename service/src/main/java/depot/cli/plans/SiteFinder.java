@@ -6,6 +6,7 @@ import depot.geometry.RoadGraph;
 import depot.plan.ByRoad;
 import depot.plan.Plan;
 import depot.plan.RoadMap;
+import depot.roads.SnappedPlaces;
 import depot.roads.StopIndex;
 import depot.roadsearch.DriveTimes;
 import depot.search.schedule.Scheduler;
@@ -40,8 +41,8 @@ interface SiteFinder {
   private static SiteFinder byRoad(Points sites, ByRoad rule, int threads) {
     RoadMap map = rule.requireMap();
     int[] stops = map.stopIndex().stops();
-    int[] vertices = map.stopIndex().snap(sites);
-    if (Arrays.stream(vertices).anyMatch(vertex -> vertex == StopIndex.OFF_MAP)) {
+    SnappedPlaces snapped = map.stopIndex().snapWithLegs(sites);
+    if (Arrays.stream(snapped.stops()).anyMatch(vertex -> vertex == StopIndex.OFF_MAP)) {
       throw new IllegalArgumentException(
           "a site of the plan is off its road map; see 'depot verify'");
     }
@@ -49,7 +50,7 @@ interface SiteFinder {
         Scheduler.unlimited(threads, 0)
             .compute(loop ->
                 new DriveTimes(map.hierarchy(rule.direction()), stops, 1, loop)
-                    .from(vertices, loop));
+                    .from(snapped, loop));
     StopIndex.Snapper snapper = map.stopIndex().new Snapper();
     return (places, place) -> {
       int stop =

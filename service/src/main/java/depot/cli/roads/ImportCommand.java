@@ -103,6 +103,15 @@ final class ImportCommand implements Callable<Integer> {
             "LEFT OUT: %,d vertices, in groups of under %,d that cannot be both reached and left. Drops there snap to the nearest road that is kept; see --min-component"
                 .formatted(builder.vertices() - graph.vertices(), least));
       }
+      int[] cutOff = graph.cutOffStops();
+      if (cutOff.length > 0) {
+        terminal.result(
+            "CUT OFF: %,d of those are far from every road that is kept, such as [%s, %s]. Drops by them are off the map instead"
+                .formatted(
+                    cutOff.length / 2,
+                    cutOff[0] / RoadGraph.UNITS_PER_DEGREE,
+                    cutOff[1] / RoadGraph.UNITS_PER_DEGREE));
+      }
       if (!map.credit().isEmpty()) {
         terminal.result("Roads " + map.credit());
       }

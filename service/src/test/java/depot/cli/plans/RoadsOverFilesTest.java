@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,9 @@ class RoadsOverFilesTest {
     assertThat(byRoad("assign", out(), drops, "--out", assigned).exits(0).out())
         .contains("No site serves 1 more");
     Plan plan = PlanFiles.read(out());
+    assertThat(said)
+        .contains(
+            String.format(Locale.ROOT, "the polygons: %,d drops", 2_000 - plan.coverage().drops()));
     Plan.SiteStatistics statistics = plan.details(Plan.SiteStatistics.class).orElseThrow();
     List<String[]> table =
         Files.readAllLines(assigned).stream().map(row -> row.split(",", -1)).toList();
