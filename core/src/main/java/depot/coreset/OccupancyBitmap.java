@@ -150,6 +150,32 @@ public record OccupancyBitmap(int level, Map<Long, Page> pages) {
     return List.copyOf(keys);
   }
 
+  /// The keys of all pages that meet a cell of a net, whose cells are no larger than a page.
+  public static List<Long> pagesMeeting(Net net, int level) {
+    var keys = new LinkedHashSet<Long>();
+    for (int point = 0; point < net.size(); point++) {
+      for (long row : edgeAndMiddle(net, point, 0, level)) {
+        for (long column : edgeAndMiddle(net, point, 1, level)) {
+          if (Math.abs(row) < MAX_CELL_INDEX && Math.abs(column) < MAX_CELL_INDEX) {
+            keys.add(pageKey(row >> BLOCK_SHIFT, column >> BLOCK_SHIFT));
+          }
+        }
+      }
+    }
+    return List.copyOf(keys);
+  }
+
+  /// A net's cell includes its edge towards zero, and a page its lower edge. So below zero, that
+  /// edge may be in another page than the rest of the cell.
+  private static long[] edgeAndMiddle(Net net, int point, int axis, int level) {
+    double side = NestedGrid.side(net.level(), axis, 2);
+    double cellsPerUnit = 1 / NestedGrid.side(level, axis, 2);
+    double coordinate = net.points().coordinate(point, axis);
+    double edge = coordinate - coordinate % side;
+    double middle = coordinate < 0 ? edge - side / 2 : edge + side / 2;
+    return new long[] {cellIndex(edge, cellsPerUnit), cellIndex(middle, cellsPerUnit)};
+  }
+
   /// Exact, because the scale is a power of two. It saturates at [#MAX_CELL_INDEX].
   static long cellIndex(double coordinate, double cellsPerUnit) {
     return Math.clamp(

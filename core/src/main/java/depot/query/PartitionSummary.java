@@ -88,11 +88,10 @@ public record PartitionSummary(Coverage.Entry of, List<Part> parts) {
     } else if (kind.type() == QueryType.HULLS) {
       return List.of(new HullQuery(space, kind.scale(), HullExtractor.ALL_SLICES, Coverage.NONE));
     }
-    // A net and a bitmap may put a drop on a page's edge on different sides of it. A finer net
-    // shows a page unless all its drops are that near its edge, and a bitmap without it is true.
+    // No page may be left out: after a removal, a planner keeps those in which this had no drop.
     int level = Math.max(0, kind.scale() - LEVELS_IN_PAGE + 6);
     Net net = new NetQuery(space, level, MAX_NET_CELLS).answer(snapshot);
-    List<Long> keys = OccupancyBitmap.pagesOf(net.points(), kind.scale());
+    List<Long> keys = OccupancyBitmap.pagesMeeting(net, kind.scale());
     return net.level() < level || keys.size() > MAX_PAGES
         ? List.of()
         : keys.stream()

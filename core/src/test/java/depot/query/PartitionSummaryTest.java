@@ -59,6 +59,20 @@ class PartitionSummaryTest {
     assertThat(kept.answer(coarser, drops.latest(0))).contains(coarser.answer(drops.latest(0)));
   }
 
+  /// A planner keeps a page after a removal if the partition says that it had no drop there.
+  @Test
+  void aBitmapHasThePagesWhoseOnlyDropsAreOnTheirEdges() {
+    double near = -3.000001;
+    Points corner = Points.of(PLANE, -3, -3, -3, near, near, -3, near, near);
+    drops.save(0, corner);
+    List<Long> pages = OccupancyBitmap.pagesOf(corner, BITMAP_LEVEL);
+    var query = new OccupancyQuery(PLANE, BITMAP_LEVEL, pages, Coverage.NONE);
+
+    OccupancyBitmap found = summaryFor(query).answer(query, drops.latest(0)).orElseThrow();
+
+    assertThat(found.pages().keySet()).hasSize(4).hasSameElementsAs(pages);
+  }
+
   @Test
   void theSlicesOfACoarserNetAddUpToIt() {
     PartitionSummary kept = summaryFor(new NetQuery(PLANE, NET_LEVEL, 1));
