@@ -134,7 +134,7 @@ public record Cut(
 
   /// Those of some earlier cuts whose drops are all in this one. Only the partitions that have
   /// changed since are asked, and about each earlier cut only once.
-  List<Coverage> ancestors(List<Coverage> earlier) {
+  public List<Coverage> ancestors(List<Coverage> earlier) {
     List<Coverage> candidates = earlier.stream().distinct().filter(coverage::isNotBehind).toList();
     List<Coverage> unknown = candidates.stream().filter(cut -> !ancestry.containsKey(cut)).toList();
     List<Coverage> differences = unknown.stream().map(cut -> cut.differingFrom(coverage)).toList();

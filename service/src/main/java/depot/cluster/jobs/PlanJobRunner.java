@@ -10,6 +10,8 @@ import depot.cluster.partition.PurgePoint;
 import depot.cluster.rpc.Peers;
 import depot.cluster.tree.AggregationTree;
 import depot.cluster.tree.Reach;
+import depot.cut.Cut;
+import depot.query.DropSource;
 import depot.cut.NetCache;
 import depot.cut.RefusalDeadline;
 import depot.formats.PlanSize;
@@ -51,12 +53,16 @@ public final class PlanJobRunner implements PlanJobServer.Work {
 
   private static final double MAX_PARTIAL_WAIT_SECONDS = 5;
 
+  /// A purge forgets the summaries that it cannot confirm in this time.
+  private static final double LOSS_CHECK_SECONDS = 1;
+
   private final PlannerMemory memory = new PlannerMemory();
   private final AtomicInteger planning = new AtomicInteger();
   private final Map<Requester, PlanHeader> lastPlans = new ConcurrentSkipListMap<>();
   private final AggregationTree tree;
   private final PlanArchive archive;
   private final InstantSource calendar;
+  private List<PurgePoint> purgedUpTo = List.of();
 
   public PlanJobRunner(AggregationTree tree, PlanArchive archive, InstantSource calendar) {
     this.tree = tree;
@@ -78,9 +84,16 @@ public final class PlanJobRunner implements PlanJobServer.Work {
         System::nanoTime);
   }
 
-  /// Forgets all that it has kept from before some removals.
-  public void purge(List<PurgePoint> points) {
+  /// Forgets all that it has kept from before some removals, or from before a loss.
+  public synchronized void purge(List<PurgePoint> points) {
     memory.purge(points);
+    // Once for each purge: a pin at every step would displace those of recent plans.
+    if (!points.equals(purgedUpTo)) {
+      DropSource drops = tree.drops();
+      Deadline limit = Deadline.after(LOSS_CHECK_SECONDS, System::nanoTime);
+      memory.forgetLostDrops(() -> new Cut(drops, drops.pin(limit), limit, LOSS_CHECK_SECONDS));
+      purgedUpTo = points;
+    }
   }
 
   /// The last plan of k sites that this planner has published for each kind of requester.

@@ -1,15 +1,18 @@
 package depot.cluster.jobs;
 
 import depot.cluster.partition.PurgePoint;
+import depot.cut.Cut;
 import depot.cut.NetCache;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
 import depot.planner.SearchDraft;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// What a planner keeps from one question to the next. All of it shows drops.
@@ -48,6 +51,23 @@ final class PlannerMemory {
     purges.incrementAndGet();
     prepared = Optional.empty();
     summaries = summaries.retaining(cut -> points.stream().noneMatch(it -> precedes(cut, it)));
+  }
+
+  /// Forgets the summaries whose drops are not all in the cluster now. Versions do not show that
+  /// after a loss, since a summary may be newer than any record, and its versions be made again.
+  ///
+  /// @param pin gives a new cut; it is not called if there is no summary
+  void forgetLostDrops(Supplier<Cut> pin) {
+    var cuts = new HashSet<Coverage>();
+    var _ = summaries().retaining(cuts::add);
+    if (cuts.isEmpty()) {
+      return;
+    }
+    List<Coverage> intact =
+        pin.get().tryFetch(() -> false, now -> now.ancestors(List.copyOf(cuts))).orElse(List.of());
+    synchronized (this) {
+      summaries = summaries.retaining(intact::contains);
+    }
   }
 
   private static boolean precedes(Coverage cut, PurgePoint point) {

@@ -176,6 +176,18 @@ class BackgroundPlannerTest {
     assertThat(prepared()).isPresent();
   }
 
+  @Test
+  void summariesOfLostBatchesAreForgottenThoughTheirVersionIsMadeAgain() throws Exception {
+    settle();
+    memory.forgetLostDrops(cluster::cut);
+    assertThat(cachedCells()).isPositive();
+    cluster.digest++;
+
+    memory.forgetLostDrops(cluster::cut);
+
+    assertThat(new NetFetcher(cluster.first, memory.summaries(), 1).cachedCells()).isZero();
+  }
+
   private void settle() throws InterruptedException {
     cluster.save(DROPS);
     cluster.first = cluster.cut();
@@ -202,6 +214,7 @@ class BackgroundPlannerTest {
   private static final class OnePartition implements BackgroundPlanner.Cluster {
     private final List<PartitionSnapshot.Layer> layers = new ArrayList<>();
     long version;
+    long digest;
     private long lastRemoval;
     Cut first = cut();
     int surveys;
@@ -221,7 +234,8 @@ class BackgroundPlannerTest {
     }
 
     Cut cut() {
-      var snapshot = new PartitionSnapshot(0, version, layers, _ -> 0, lastRemoval);
+      long history = digest;
+      var snapshot = new PartitionSnapshot(0, version, layers, _ -> history, lastRemoval);
       var drops = new LocalDropSource(PLANE, List.of(snapshot), ForkJoinPool.commonPool());
       Deadline never = Deadline.after(1, () -> 0);
       return new Cut(drops, drops.pin(never), never, 1);
