@@ -223,6 +223,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [An interrupted demo left its nodes running (OP12)](bugs/interrupted-demo.md) | OP12 |
 | [A call of the library could not be stopped](bugs/interrupting-the-library.md) | KL26 |
 | [A later plan kept a site on a removed drop](bugs/kept-sites.md) | ST3 |
+| [Kept summaries outlived their drops](bugs/kept-summaries.md) | A bitmap's page could keep removed drops, and a planner could keep lost ones past a purge |
 | [TLS key updates silenced a node](bugs/key-updates.md) | KL27 |
 | [Large TLS hellos stayed in the heap](bugs/large-hellos.md) | KL27 |
 | [A question could end all three planners (SE3)](bugs/last-planner.md) | SE3 |
