@@ -40,9 +40,9 @@ public final class DateFormat {
   private static final Pattern YEAR_LAST = withTime("(\\d\\d?)([-/.]) ?(\\d\\d?)\\2 ?(\\d{4})");
   private static final String WEEKDAY = "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?";
   private static final Pattern DAY_AND_NAME =
-      withTime(WEEKDAY + "(\\d\\d?)[- /]?([a-z]{3,9})[- /]?(\\d{4}|\\d\\d)");
+      withTime(WEEKDAY + "(\\d\\d?)[- /]?([a-z]{3,9})[- /]?(\\d{4}|(?<! )\\d\\d|\\d\\d(?!:))");
   private static final Pattern NAME_AND_DAY =
-      withTime(WEEKDAY + "([a-z]{3,9})\\.? (\\d\\d?),? (\\d{4})");
+      withTime(WEEKDAY + "([a-z]{3,9})\\.? +(\\d\\d?),? (\\d{4})");
 
   /// A year of two digits, or a number of days or seconds since some day.
   private static final Pattern UNDECIDABLE =
@@ -51,6 +51,9 @@ public final class DateFormat {
   private static final int ISO_CHARS = "2026-03-04".length();
   private static final int MAX_CHARS = 80;
   private static final int EXCEL_DAY_OF_1970 = 25_569;
+
+  /// A year of two digits is in the 1900s from this one on.
+  private static final int PIVOT_YEAR = 70;
 
   /// The formats that are numbers, each with its units in a day.
   private static final Map<String, Double> UNITS_PER_DAY =
@@ -113,27 +116,29 @@ public final class DateFormat {
     throw refusal;
   }
 
-  /// SQL and spreadsheets write `DD/MM/YYYY` or `dd/mm/yyyy`, which mean other things to Java.
+  /// SQL and spreadsheets write `DD/MM/YYYY` or `dd/mm/yyyy`, which mean other things to Java. In
+  /// either case, `mm` is the minutes after an hour, and otherwise the month.
   private static String inJavaLetters(String pattern) {
     char[] letters =
         Pattern.compile("%-?(.)")
             .matcher(pattern)
             .replaceAll(code -> STRFTIME.getOrDefault(code.group(1), "#"))
             .toCharArray();
-    boolean hasMonth = new String(letters).contains("M");
     boolean quoted = false;
-    boolean inTime = false;
+    char previous = ' ';
     for (int at = 0; at < letters.length; at++) {
       quoted ^= letters[at] == '\'';
-      if (!quoted) {
-        inTime |= letters[at] == 'H' || letters[at] == 'h';
+      if (!quoted && Character.isLetter(letters[at])) {
+        boolean minutes = previous == 'H' || previous == 'h' || (at > 0 && letters[at - 1] == 'm');
         letters[at] =
             switch (letters[at]) {
               case 'Y', 'y' -> 'u';
               case 'D' -> 'd';
-              case 'm' -> hasMonth || inTime ? 'm' : 'M';
+              case 'h' -> pattern.contains("a") ? 'h' : 'H';
+              case 'M', 'm' -> minutes ? 'm' : 'M';
               default -> letters[at];
             };
+        previous = letters[at];
       }
     }
     return new String(letters);
@@ -145,12 +150,16 @@ public final class DateFormat {
     Order shown =
         dates
             .map(text -> YEAR_LAST.matcher(text.strip()))
-            .filter(Matcher::matches)
+            .filter(date -> date.matches() && !isDotted(date))
             .map(DateFormat::orderOf)
             .filter(it -> it != Order.UNKNOWN)
             .findFirst()
             .orElse(Order.UNKNOWN);
     return new DateFormat(name, formatter, shown);
+  }
+
+  private static boolean isDotted(Matcher yearLast) {
+    return yearLast.group(2).equals(".");
   }
 
   private static Order orderOf(Matcher yearLast) {
@@ -215,6 +224,9 @@ public final class DateFormat {
     try {
       var end = new ParsePosition(0);
       LocalDate date = LocalDate.from(formatter.parse(text, end));
+      if (date.getYear() >= 2000 + PIVOT_YEAR && !text.contains(String.valueOf(date.getYear()))) {
+        date = date.minusYears(100);
+      }
       return ONLY_TIME.matcher(text.substring(end.getIndex())).matches()
           ? checked(date.toEpochDay())
           : BAD;
@@ -233,7 +245,7 @@ public final class DateFormat {
       return dayOf(number(date, 1), number(date, 2), number(date, 3));
     } else if (date.usePattern(DAY_AND_NAME).matches()) {
       int year = number(date, 3);
-      int century = date.group(3).length() > 2 ? 0 : year < 70 ? 2000 : 1900;
+      int century = date.group(3).length() > 2 ? 0 : year < PIVOT_YEAR ? 2000 : 1900;
       return dayOf(century + year, monthNamed(date.group(2)), number(date, 1));
     } else if (date.usePattern(NAME_AND_DAY).matches()) {
       return dayOf(number(date, 3), monthNamed(date.group(1)), number(date, 2));
@@ -244,7 +256,10 @@ public final class DateFormat {
   /// No country that writes dots puts the month first.
   private int byOrder(Matcher date) {
     Order own = orderOf(date);
-    Order expected = order == Order.UNKNOWN && date.group(2).equals(".") ? Order.DAY_FIRST : order;
+    if (isDotted(date) && order == Order.MONTH_FIRST) {
+      return AMBIGUOUS;
+    }
+    Order expected = isDotted(date) ? Order.DAY_FIRST : order;
     int dayFirst = dayOf(number(date, 4), number(date, 3), number(date, 1));
     int monthFirst = dayOf(number(date, 4), number(date, 1), number(date, 3));
     if (own != Order.UNKNOWN && expected != Order.UNKNOWN && own != expected) {

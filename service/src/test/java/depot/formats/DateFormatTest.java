@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.geometry.Days;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +32,7 @@ class DateFormatTest {
         "04-MAR-26 11.30.00.000000 PM",
         "04MAR2026:23:30:00",
         "4 March 2026",
+        "Mar  4 2026 11:30PM",
         "Mar 4, 2026, 11:30\u202fPM",
         "Wednesday, March 4, 2026",
         "Wed, 04 Mar 2026 23:30:00 GMT"
@@ -50,6 +54,9 @@ class DateFormatTest {
           3/4/26                | MM/dd/yy
           3/4/2026 11:30:00 PM  | M/d/yyyy
           03/04/2026 23:30      | MM/dd/yyyy HH:mm
+          04/03/2026 08:05      | dd/mm/yyyy HH:MM
+          04/03/2026 08:05:09   | DD/MM/YYYY HH:MM:SS
+          04/03/2026 23:30      | dd/mm/yyyy hh:mm
           04.03.26              | %d.%m.%y
           46085,99              | excel
           20516                 | epoch-days
@@ -73,11 +80,31 @@ class DateFormatTest {
         "2026-03-045",
         "31/31/2026",
         "today",
+        "4 Mar 20:26",
         "0"
       })
   void otherTextIsNoDate(String text) {
     assertThat(DateFormat.USUAL.parse(text.toCharArray(), 0, text.length()))
         .isEqualTo(DateFormat.BAD);
+  }
+
+  @Test
+  void aYearOfTwoDigitsIsTheSameWithAFormatAndWithout() {
+    DateFormat format = DateFormat.of("MM/dd/yy");
+    assertThat(format.parse("03/04/99")).isEqualTo(DateFormat.USUAL.parse("04-MAR-99"));
+    assertThat(format.parse("01/01/70")).isEqualTo(DateFormat.BAD);
+    assertThat(Days.text(format.parse("03/04/2071"))).isEqualTo("2071-03-04");
+  }
+
+  /// A German spreadsheet turns those American dates that it can read into dotted ones.
+  @Test
+  void otherRowsNeverTurnADottedDateRoundNorDoesItTurnThem() {
+    assertThat(
+            List.of(
+                DateFormat.USUAL.seeing(Stream.of("03.13.2026")).parse("03.13.2026"),
+                DateFormat.USUAL.seeing(Stream.of("03/13/2026")).parse("03.04.2026"),
+                DateFormat.USUAL.seeing(Stream.of("13.03.2026")).parse("03/04/2026")))
+        .containsOnly(DateFormat.AMBIGUOUS);
   }
 
   @ParameterizedTest
