@@ -15,7 +15,7 @@ import java.util.Arrays;
 ///
 /// Entries have weights if the tree has. `gamma` is Elias's code, so a lone drop takes six bits.
 final class DayColumn {
-  private static final int BLOCK_BYTES = 4_096;
+  static final int BLOCK_BYTES = 4_096;
   private static final int DROPS_BEFORE_OFFSET = 4;
   private static final int ENTRIES_OFFSET = 12;
   private static final int HEADER_BYTES = 14;

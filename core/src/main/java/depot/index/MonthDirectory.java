@@ -23,8 +23,8 @@ import java.util.List;
 /// @param allTime the tree of all the drops
 /// @param months those that have drops; none if no drop has a date
 record MonthDirectory(MemorySegment allTime, List<SegmentMonth> months) {
-  private static final int ENTRY_BYTES = 32;
-  private static final int SIZE_BYTES = 8;
+  static final int ENTRY_BYTES = 32;
+  static final int SIZE_BYTES = 8;
   private static final int LAST_MONTH = Days.monthOf(Days.LAST);
 
   /// A month that has been written. Removals may have left it with no drops.

@@ -18,6 +18,7 @@ import java.lang.foreign.MemorySegment;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -166,6 +167,35 @@ class DatedSegmentTest {
               () -> Segment.difference(PLANE, held, List.of(Segment.of(other)), new HeapSink()))
           .hasMessageContaining("more drops are taken");
     }
+  }
+
+  /// Disks hold these bytes, so they must never change.
+  @Test
+  void theBytesOfADatedSegmentAreFixed() {
+    LocalDate day = LocalDate.of(2026, 1, 5);
+    Drops drops =
+        Drops.of(Points.of(Space.GEO, 1, 2, 1, 2, 3, 4, 3, 4))
+            .dated(day, day.plusDays(26), day.plusDays(27), null);
+    byte[] sample =
+        HexFormat.of()
+            .parseHex(
+                """
+                7635f684090701030100000000000000000000000000000000000000000008400000000000001040
+                000000000000084000000000000010402c146db644534547010001cddc93fe090701030200000000
+                00000052d016a0ffffffff000000000000f03f0000000000000040000000000000f03f0000000000
+                0000402d146db6445345470100dfd2d60000000000000000000200a40f7635f68409070103010000
+                00000000000000000000000000000000000000084000000000000010400000000000000840000000
+                00000010402c146db6445345470100000000005a62020000006889597a74cfc17600020304000000
+                0000000014cf9c5a00000000000000000000f03f0000000000000040000000000000084000000000
+                0000104039146db6445345470100e019b0fa00000000010000000100000000000000420000000000
+                00000000000000000000a00200001000004002000000000000004300000000000000100000000000
+                0000a10200000100000001000000000000004200000000000000000000000000000088c4452a0300
+                0000ac242891445345470300
+                """
+                    .replace("\n", ""));
+
+    assertThat(Segment.of(drops).bytes().toArray(JAVA_BYTE)).isEqualTo(sample);
+    assertSame(List.of(Segment.open(MemorySegment.ofArray(sample))), drops);
   }
 
   @Test

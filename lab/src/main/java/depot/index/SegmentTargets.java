@@ -33,7 +33,8 @@ public final class SegmentTargets {
         over("segment", SegmentTargets::merge),
         over("segment-net", SegmentTargets::nets),
         over("segment-audit", SegmentTargets::audits),
-        over("segment-area", SegmentTargets::areas));
+        over("segment-area", SegmentTargets::areas),
+        DatedSegmentTarget.create());
   }
 
   /// Makes the checksums of the segment in `[from, to)` right, whatever it holds.
@@ -140,7 +141,7 @@ public final class SegmentTargets {
     }
   }
 
-  private static void seal(byte[] segment, int from, int to) {
+  static void seal(byte[] segment, int from, int to) {
     int checksum = SegmentFormat.checksum(segment, from + Integer.BYTES, to) + from;
     ByteBuffer.wrap(segment).order(LITTLE_ENDIAN).putInt(from, checksum);
   }
