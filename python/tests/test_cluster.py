@@ -102,6 +102,34 @@ class ClusterTest(unittest.TestCase):
             with self.assertRaises(ValueError):
                 self.cluster.ingest([[1.0, 2.0]], 0, dates=bad)
 
+    def test_a_zoned_column_of_arrow_keeps_its_own_day(self):
+        late = pandas.Timestamp("2026-03-04 23:30-08:00")
+
+        class ArrowColumn(list):
+            """Like pyarrow's, it has its zone in `type`, and gives numpy the times in UTC."""
+
+            type = pandas.DatetimeTZDtype(tz=late.tz)
+
+            def __array__(self, dtype=None, copy=None):
+                return np.array([late.to_datetime64()])
+
+        self.assertEqual(list(depot._points.to_days(None, ArrowColumn([late]), 1)), [20516])
+
+    def test_an_expired_date_or_a_taken_period_opens_no_load(self):
+        subprocess.check_output([*DEPOT, "expire", "--before=1980-02", "--url", URL])
+        drops, dates = random_drops(2, seed=11), ["1980-02-01", "1980-01-31"]
+        with self.assertRaisesRegex(depot.DepotError, "1980-01-31.*nothing was sent"):
+            self.cluster.ingest(drops, 0, load="refused", dates=dates)
+        period = "1980-02-01..1980-02-29"
+        with self.assertRaisesRegex(ValueError, "row 1 is outside"):
+            self.cluster.ingest(drops, 0, load="refused", dates=dates, period=period)
+        self.assertEqual(self.cluster.ingest(drops, 0, dates=dates[0], period=period), 2)
+        with self.assertRaisesRegex(depot.DepotError, "overlaps"):
+            self.cluster.ingest(drops[:1], 0, load="refused", dates=dates[0], period=period)
+        subprocess.check_output([*DEPOT, "expire", "--before=1980-03", "--url", URL])
+        self.assertEqual(self.cluster.ingest(drops, 0, dates=dates[0], period=period), 0)
+        self.assertNotIn("refused", subprocess.check_output([*DEPOT, "loads", "--all", "--url", URL], text=True))
+
     def test_a_large_float_weighs_its_shortest_decimal(self):
         for column in (np.float32([1048576.1]), pandas.Series([1048576.1], dtype="float32")):
             self.assertEqual(list(depot._points.to_thousandths(None, column, 1)), [1048576100])

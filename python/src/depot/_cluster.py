@@ -100,6 +100,8 @@ class Cluster:
             manifest["period"] = period
         if _points.is_weighted(thousandths) or days.any() or period is not None:
             self._require_columns()
+        if days.any():
+            self._require_unexpired(partition, load, sha256, _points.first_date(days))
         own = {"partition": partition, "id": load, "rows": len(array), "savedRows": int}
         opened = self._connection.json("PUT", path, manifest, expect=own)
         if opened["savedRows"] == len(array):
@@ -143,6 +145,16 @@ class Cluster:
             detail = (
                 f"dates and weights need format level {_LEVEL_OF_COLUMNS}, and the cluster is below it;"
                 " nothing was sent. Upgrade or remove the nodes that 'depot status' shows at a lower level"
+            )
+            raise DepotError(detail, 409, {"detail": detail})
+
+    def _require_unexpired(self, partition: int, load: str, sha256: str, first_date: str) -> None:
+        """Otherwise the batches with no expired date would be saved, and the load never finish."""
+        expiry = self._connection.json("GET", f"/v1/partitions/{partition:d}/expiry", expect={"partition": partition})
+        if first_date < expiry.get("before", "") and not self._has_load(partition, load, sha256):
+            detail = (
+                f"a row is of {first_date}, and the drops of partition {partition} before {expiry['before']}"
+                " have expired; nothing was sent. Leave those rows out"
             )
             raise DepotError(detail, 409, {"detail": detail})
 

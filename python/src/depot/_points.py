@@ -156,7 +156,7 @@ def to_days(drops: Any, dates: Any, rows: int) -> np.ndarray:
     elif np.ndim(dates) == 0:
         return np.broadcast_to(to_days(drops, [dates], 1), rows)
     # A day is that of the timestamp's own zone, and numpy would take the day in UTC.
-    dtype = getattr(dates, "dtype", None)
+    dtype = getattr(dates, "dtype", getattr(dates, "type", None))
     zoned = getattr(dtype, "tz", None) or getattr(dtype, "time_zone", None)
     given = np.asarray(list(dates), dtype=object) if zoned or np.ma.isMaskedArray(dates) else np.asarray(dates)
     if given.shape != (rows,):
@@ -170,6 +170,10 @@ def to_days(drops: Any, dates: Any, rows: int) -> np.ndarray:
         row = int(np.argmin(allowed))
         raise ValueError(f"the date of row {row}, {given[row]}, is not from 1971 to 2099")
     return days
+
+
+def first_date(days: np.ndarray) -> str:
+    return (_EPOCH + datetime.timedelta(days=int(days[days != 0].min()))).isoformat()
 
 
 def require_in_period(days: np.ndarray, period: str) -> None:

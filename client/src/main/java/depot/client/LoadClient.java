@@ -30,7 +30,7 @@ public final class LoadClient {
   /// The partition reads all its receipts before a restore ends.
   private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(2);
 
-  /// A load and each of its senders are one record.
+  /// See [Load#records].
   private static final int MIN_RECORDS_OF_A_FULL_PAGE = 500;
 
   private final ClusterConnection connection;
@@ -201,8 +201,7 @@ public final class LoadClient {
 
   /// False only for the last page of a list. No node ends a page early before it is this long.
   public static boolean mayHaveNextPage(List<Load> page) {
-    return page.stream().mapToInt(load -> 1 + load.rowsBySender().size()).sum()
-        >= MIN_RECORDS_OF_A_FULL_PAGE;
+    return page.stream().mapToInt(Load::records).sum() >= MIN_RECORDS_OF_A_FULL_PAGE;
   }
 
   private static String listPath(String query) {

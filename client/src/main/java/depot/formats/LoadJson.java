@@ -28,6 +28,9 @@ public final class LoadJson {
         .put("sha256", manifest.sha256())
         .put("restore", manifest.restore());
     manifest.period().ifPresent(period -> json.put("period", period.toString()));
+    if (!manifest.parts().isEmpty()) {
+      manifest.parts().forEach(json.putArray("parts")::add);
+    }
     return json;
   }
 
@@ -70,6 +73,7 @@ public final class LoadJson {
         json.path("restore").asBoolean(false),
         json.hasNonNull("period")
             ? Optional.of(LoadPeriod.parse(json.path("period").asString("")))
-            : Optional.empty());
+            : Optional.empty(),
+        json.path("parts").valueStream().map(part -> part.asString("")).toList());
   }
 }

@@ -71,18 +71,27 @@ public record Load(
     return isOpen() || (state == State.RETRACTED && savedRows > 0);
   }
 
-  /// Why another load of its partition may not be opened, if their periods overlap. One that has
-  /// ended with no rows claims no days.
+  /// Why another load of its partition may not be opened, if their periods overlap or it is a part
+  /// of this one. One that has ended with no rows claims nothing.
   public Optional<String> overlapWith(LoadManifest other) {
+    if ((!isOpen() && savedRows == 0) || id().equals(other.id())) {
+      return Optional.empty();
+    } else if (manifest.parts().contains(other.id())) {
+      return Optional.of(
+          "these rows are a part of load '%s' of partition %s, so they would count twice. To send that load again, give all its files and --period %s; if these are new deliveries, give a new id with --load"
+              .formatted(id(), partition, manifest.period().orElseThrow()));
+    }
     return manifest
         .period()
-        .filter(own ->
-            (isOpen() || savedRows > 0)
-                && !id().equals(other.id())
-                && other.period().filter(own::overlaps).isPresent())
+        .filter(own -> other.period().filter(own::overlaps).isPresent())
         .map(own ->
             "the period %s overlaps %s, which is that of load '%s' of partition %s. Retract that load to replace it, or send late rows in a load with no period"
                 .formatted(other.period().orElseThrow(), own, id(), partition));
+  }
+
+  /// A measure of its size: the load, each of its senders and each of its parts count as one.
+  public int records() {
+    return 1 + rowsBySender.size() + manifest.parts().size();
   }
 
   public boolean hasAllRows() {

@@ -1,5 +1,6 @@
 package depot.load;
 
+import java.util.List;
 import java.util.Optional;
 
 /// What a load holds, declared before any of it is sent. Batch `n` of a load is always its rows
@@ -11,13 +12,17 @@ import java.util.Optional;
 ///   it is closed, and until then the partition takes nothing else
 /// @param period if it states one, it has no row outside it, and no other load of its partition
 ///   states any of those days
+/// @param parts if it joins several files, the id that each would have by default as a load of its
+///   own. No such load opens while this one has rows
 public record LoadManifest(
     String id,
     long rows,
     int batchRows,
     String sha256,
     boolean restore,
-    Optional<LoadPeriod> period) {
+    Optional<LoadPeriod> period,
+    List<String> parts) {
+  public static final int MAX_PARTS = 10_000;
   public static final int MAX_ID_CHARS = 128;
   public static final int MAX_BATCH_ROWS = 65_536;
   public static final int MAX_BATCHES = 1 << 18;
@@ -40,11 +45,21 @@ public record LoadManifest(
     if (!sha256.matches("[0-9a-f]{64}")) {
       throw new IllegalArgumentException("sha256 is 64 hexadecimal digits in lower case");
     }
+    parts = List.copyOf(parts);
+    if (parts.size() > MAX_PARTS) {
+      throw new IllegalArgumentException(
+          "a load has at most %s parts, not %s; split the export into shorter periods"
+              .formatted(MAX_PARTS, parts.size()));
+    }
+    if (!parts.stream().allMatch(part -> period.isPresent() && part.matches("[0-9a-f]{32}"))) {
+      throw new IllegalArgumentException(
+          "parts need a period, and each is 32 hexadecimal digits in lower case");
+    }
   }
 
   /// A load that states no period.
   public LoadManifest(String id, long rows, int batchRows, String sha256, boolean restore) {
-    this(id, rows, batchRows, sha256, restore, Optional.empty());
+    this(id, rows, batchRows, sha256, restore, Optional.empty(), List.of());
   }
 
   /// @throws IllegalArgumentException if the text cannot be the id of a load

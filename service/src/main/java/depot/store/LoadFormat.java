@@ -17,8 +17,10 @@ import java.util.Optional;
 ///
 /// ```
 /// loads    = count:4 (partition:4 manifest state:1 savedRows:8 count:1 (sender:text rows:8)*)*
-/// manifest = id:text rows:8 batchRows:4 sha256:32 (restore + 2·hasPeriod):1 period?
+/// manifest = id:text rows:8 batchRows:4 sha256:32 (restore + 2·hasPeriod + 4·hasParts):1
+///            period? parts?
 /// period   = first:4 last:4
+/// parts    = count:2 id:16*
 /// state    = 'O' (open) | 'C' (complete) | 'R' (retracted) | 'P' (retracted in part)
 /// text     = length:2 UTF-8
 /// ```
@@ -26,8 +28,10 @@ import java.util.Optional;
 /// Readers throw [IllegalArgumentException] or [java.nio.BufferUnderflowException] at other bytes.
 public final class LoadFormat {
   private static final int SHA256_BYTES = 32;
+  private static final int PART_BYTES = 16;
   private static final int RESTORE = 1;
   private static final int HAS_PERIOD = 2;
+  private static final int HAS_PARTS = 4;
 
   private LoadFormat() {}
 
@@ -83,8 +87,13 @@ public final class LoadFormat {
         .put(
             (byte)
                 ((manifest.restore() ? RESTORE : 0)
-                    | (manifest.period().isPresent() ? HAS_PERIOD : 0)));
+                    | (manifest.period().isPresent() ? HAS_PERIOD : 0)
+                    | (manifest.parts().isEmpty() ? 0 : HAS_PARTS)));
     manifest.period().ifPresent(period -> bytes.putInt(period.first()).putInt(period.last()));
+    if (!manifest.parts().isEmpty()) {
+      bytes.putShort((short) manifest.parts().size());
+      manifest.parts().forEach(part -> bytes.put(HexFormat.of().parseHex(part)));
+    }
     return bytes.array();
   }
 
@@ -103,7 +112,18 @@ public final class LoadFormat {
         (flags & RESTORE) != 0,
         (flags & HAS_PERIOD) == 0
             ? Optional.empty()
-            : Optional.of(new LoadPeriod(bytes.getInt(), bytes.getInt())));
+            : Optional.of(new LoadPeriod(bytes.getInt(), bytes.getInt())),
+        (flags & HAS_PARTS) == 0 ? List.of() : readParts(bytes));
+  }
+
+  private static List<String> readParts(ByteBuffer bytes) {
+    var parts = new ArrayList<String>();
+    var id = new byte[PART_BYTES];
+    for (int left = Short.toUnsignedInt(bytes.getShort()); left > 0; left--) {
+      bytes.get(id);
+      parts.add(HexFormat.of().formatHex(id));
+    }
+    return parts;
   }
 
   public static byte[] encode(String text) {
@@ -134,6 +154,7 @@ public final class LoadFormat {
         + Integer.BYTES
         + SHA256_BYTES
         + 1
-        + (manifest.period().isPresent() ? 2 * Integer.BYTES : 0);
+        + (manifest.period().isPresent() ? 2 * Integer.BYTES : 0)
+        + (manifest.parts().isEmpty() ? 0 : Short.BYTES + PART_BYTES * manifest.parts().size());
   }
 }

@@ -23,7 +23,7 @@ final class LoadTable {
 
   private static final int MAX_SENDERS = 32;
 
-  /// Loads are on the heap for ever. A load and each of its senders count as one record.
+  /// Loads are on the heap for ever. See [Load#records].
   static final int MAX_RECORDS = 1 << 17;
 
   private final int partition;
@@ -31,6 +31,8 @@ final class LoadTable {
 
   /// The [unfinished][Load#isUnfinished] ones, so that pins and the status pass over no other.
   private final NavigableMap<String, Load> open = new TreeMap<>();
+
+  private final NavigableMap<String, Load> withPeriod = new TreeMap<>();
 
   private Optional<String> openRestore = Optional.empty();
   private boolean anyRestore;
@@ -127,14 +129,12 @@ final class LoadTable {
   }
 
   private void requireNoOverlap(LoadManifest manifest) {
-    if (manifest.period().isPresent()) {
-      for (Load other : all.values()) {
-        other
-            .overlapWith(manifest)
-            .ifPresent(reason -> {
-              throw new RefusedException(reason);
-            });
-      }
+    for (Load other : withPeriod.values()) {
+      other
+          .overlapWith(manifest)
+          .ifPresent(reason -> {
+            throw new RefusedException(reason);
+          });
     }
   }
 
@@ -160,6 +160,14 @@ final class LoadTable {
       }
     }
     return load.isRetracted() ? load : put(inState(load, State.COMPLETE));
+  }
+
+  /// For a load that can never finish. One that has saved rows stays open, so that plans report it.
+  void closeIfEmpty(String id) {
+    Load load = require(id);
+    if (load.savedRows() == 0 && !load.manifest().restore()) {
+      put(inState(load, State.COMPLETE));
+    }
   }
 
   void requireNotRetracted(String id) {
@@ -272,8 +280,10 @@ final class LoadTable {
 
   private Load put(Load load) {
     Load before = all.put(load.id(), load);
-    records =
-        records + load.rowsBySender().size() - (before == null ? -1 : before.rowsBySender().size());
+    records = records + load.records() - (before == null ? 0 : before.records());
+    if (load.manifest().period().isPresent()) {
+      withPeriod.put(load.id(), load);
+    }
     recordsOnceComplete =
         recordsOnceComplete + mostRecordsOf(load) - (before == null ? 0 : mostRecordsOf(before));
     anyRestore |= load.manifest().restore();
@@ -293,6 +303,7 @@ final class LoadTable {
 
   private static int mostRecordsOf(Load load) {
     return 1
+        + load.manifest().parts().size()
         + (load.isOpen()
             ? Math.min(MAX_SENDERS, load.manifest().batches())
             : load.rowsBySender().size());

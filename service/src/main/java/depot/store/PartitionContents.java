@@ -134,7 +134,8 @@ final class PartitionContents {
     }
     loads.admit(inLoad);
     inLoad.ifPresent(position -> loads.requireInPeriod(position.loadId(), drops));
-    SaveResult result = part.count() == 1 ? append(batch, drops) : savePart(part, drops);
+    SaveResult result =
+        part.count() == 1 ? append(batch, inLoad, drops) : savePart(part, inLoad, drops);
     if (result instanceof SaveResult.Saved) {
       inLoad.ifPresent(loads::count);
     }
@@ -344,17 +345,20 @@ final class PartitionContents {
   }
 
   /// @param months those of a new batch's drops
-  private void requireUnexpired(IntStream months) {
+  private void requireUnexpired(Optional<LoadBatch> inLoad, IntStream months) {
     if (expiredBefore != Days.NONE
         && months.anyMatch(month -> month != Days.NONE && month < expiredBefore)) {
+      inLoad.map(LoadBatch::loadId).ifPresent(loads::closeIfEmpty);
       throw new RefusedException(
           "the drops of partition %s before %s have expired, and this batch has such dates, so it was not saved. Leave those rows out"
               .formatted(partition, Days.yearMonth(expiredBefore)));
     }
   }
 
-  private SaveResult append(BatchKey batch, Drops drops) throws IOException {
-    requireUnexpired(IntStream.range(0, drops.size()).map(row -> Days.monthOf(drops.day(row))));
+  private SaveResult append(BatchKey batch, Optional<LoadBatch> inLoad, Drops drops)
+      throws IOException {
+    requireUnexpired(
+        inLoad, IntStream.range(0, drops.size()).map(row -> Days.monthOf(drops.day(row))));
     requireRoomFor(drops.weight());
     var receipt = new BatchReceipt(batch, version() + 1, drops.size());
     append(receipt, drops);
@@ -374,13 +378,14 @@ final class PartitionContents {
     }
   }
 
-  private SaveResult savePart(BatchPart part, Drops drops) throws IOException {
+  private SaveResult savePart(BatchPart part, Optional<LoadBatch> inLoad, Drops drops)
+      throws IOException {
     Optional<List<Segment>> parts = gather(part, drops);
     if (parts.isEmpty()) {
       return new SaveResult.Incomplete();
     }
     requireUnexpired(
-        DatedSegments.dropsByMonth(parts.get()).keySet().stream().mapToInt(month -> month));
+        inLoad, DatedSegments.dropsByMonth(parts.get()).keySet().stream().mapToInt(month -> month));
     requireRoomFor(
         parts.get().stream()
             .mapToLong(Segment::weight)

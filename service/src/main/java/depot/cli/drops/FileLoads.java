@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -54,6 +55,9 @@ final class FileLoads {
 
   /// The position of each part of an export; empty if the files are no such parts.
   private final Map<DropFile, Integer> positions = new HashMap<>();
+
+  /// By partition, the default ids of the parts that have rows there.
+  private final Map<Integer, Set<String>> partIds = new HashMap<>();
 
   private final LiteralLoads earlier;
   private final FileOptions reading;
@@ -118,6 +122,11 @@ final class FileLoads {
     }
     terminal.note(
         "The %s files are the parts of one load, and count as one file".formatted(all().size()));
+    for (FilePart part : manifests.keySet()) {
+      partIds
+          .computeIfAbsent(part.partition(), _ -> new TreeSet<>())
+          .add(Objects.requireNonNull(scans.get(part.file())).defaultId());
+    }
     files = files.asOne();
     files.byPartition().forEach((position, file) -> positions.put(file, position));
     scan();
@@ -327,7 +336,7 @@ final class FileLoads {
     for (DropFile file : files.byPartition().values()) {
       Map<Integer, LoadManifest> ofFile =
           Optional.ofNullable(scans.get(file))
-              .map(it -> it.finish(givenId, period()))
+              .map(it -> it.finish(givenId, period(), partIds))
               .orElseGet(TreeMap::new);
       ofFile.forEach((partition, manifest) -> {
         var part = new FilePart(file, partition);

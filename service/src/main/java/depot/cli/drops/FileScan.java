@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -40,6 +41,7 @@ final class FileScan {
 
   private final Map<Integer, Integer> firstDayByPartition = new HashMap<>();
   private volatile boolean hasColumns;
+  private String defaultId = "";
 
   FileScan(DropFile file) {
     this.file = file;
@@ -82,20 +84,37 @@ final class FileScan {
   /// @param givenId by default a hash of the whole file's rows, so that two files are not mistaken
   ///   for one load because they have the same few rows in some partition. It leaves weights and
   ///   dates out, so that a file which is sent again with them, or without, cannot count twice
-  SortedMap<Integer, LoadManifest> finish(Optional<String> givenId, Optional<LoadPeriod> period) {
+  /// @param parts by partition, if the rows are those of several files
+  SortedMap<Integer, LoadManifest> finish(
+      Optional<String> givenId, Optional<LoadPeriod> period, Map<Integer, Set<String>> parts) {
     var hashes = new TreeMap<Integer, RowHasher.Hashes>();
     hashers.forEach((partition, hasher) -> hashes.put(partition, hasher.finishBoth()));
-    String id = givenId.orElseGet(() -> defaultId(hashes));
+    defaultId = idOf(hashes);
+    String id = givenId.orElse(defaultId);
     var manifests = new TreeMap<Integer, LoadManifest>();
     hashes.forEach((partition, hash) -> {
       long rows = Objects.requireNonNull(hashers.get(partition)).rows();
       long wanted =
           Math.max(MAX_BUFFERED_ROWS / hashes.size(), Math.ceilDiv(rows, LoadManifest.MAX_BATCHES));
       int batchRows = Math.clamp(wanted, MIN_BATCH_ROWS, LoadManifest.MAX_BATCH_ROWS);
-      manifests.put(partition, new LoadManifest(id, rows, batchRows, hash.whole(), false, period));
+      manifests.put(
+          partition,
+          new LoadManifest(
+              id,
+              rows,
+              batchRows,
+              hash.whole(),
+              false,
+              period,
+              List.copyOf(parts.getOrDefault(partition, Set.of()))));
     });
     hashers.clear();
     return manifests;
+  }
+
+  /// The id of its loads if none is given. It is known after [#finish].
+  String defaultId() {
+    return defaultId;
   }
 
   /// Checks a chunk of a later reading, before any of it is sent under the first reading's hash.
@@ -111,7 +130,7 @@ final class FileScan {
         "it changed while it was being read, so its load is still open; run the command again once the file is finished");
   }
 
-  private static String defaultId(SortedMap<Integer, RowHasher.Hashes> hashes) {
+  private static String idOf(SortedMap<Integer, RowHasher.Hashes> hashes) {
     if (hashes.size() == 1) {
       return hashes.firstEntry().getValue().ofPlaces().substring(0, LoadManifest.PLACES_HEX_DIGITS);
     }

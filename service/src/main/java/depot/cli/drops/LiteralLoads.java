@@ -36,7 +36,7 @@ record LiteralLoads(
     for (DropFile file : candidates) {
       var scan = new FileScan(file);
       if (read(file, threads, scan::add)
-          && isSaved(scan.finish(givenId, Optional.empty()), client)) {
+          && isSaved(scan.finish(givenId, Optional.empty(), Map.of()), client)) {
         saved.add(file);
       }
     }

@@ -38,14 +38,14 @@ import tools.jackson.databind.json.JsonMapper;
 /// `/v1/loads`, and the loads of one partition: opening, filling, closing and restoring them.
 public final class LoadRoutes {
 
-  private static final int MAX_MANIFEST_BYTES = 4 << 10;
+  private static final int MAX_MANIFEST_BYTES = 512 << 10;
   private static final int MAX_RESTORE_BYTES = 1 << 20;
   private static final int PARTITIONS_AT_ONCE = 32;
 
   /// A page of the list ends with the partition that takes it to this many loads.
   private static final int MAX_LISTED_LOADS = 10_000;
 
-  /// Or to this many records: a load and each of its senders are one.
+  /// Or to this many records: see [Load#records].
   private static final int MAX_LISTED_RECORDS = 20_000;
 
   private static final int MAX_RECORDS_OF_A_PARTITION = 2_000;
@@ -221,7 +221,7 @@ public final class LoadRoutes {
       while (!more && pages.hasNext()) {
         Page page = pages.next();
         listed.addAll(page.loads());
-        records += page.loads().stream().mapToInt(LoadRoutes::recordsOf).sum();
+        records += page.loads().stream().mapToInt(Load::records).sum();
         more = page.more() || listed.size() >= MAX_LISTED_LOADS || records >= MAX_LISTED_RECORDS;
       }
     }
@@ -231,15 +231,11 @@ public final class LoadRoutes {
   private static Page shortened(List<Load> loads) {
     int kept = 0;
     for (int records = 0; kept < loads.size() && records < MAX_RECORDS_OF_A_PARTITION; kept++) {
-      records += recordsOf(loads.get(kept));
+      records += loads.get(kept).records();
     }
     return new Page(
         List.copyOf(loads.subList(0, kept)),
         kept < loads.size() || kept == LoadQuery.MAX_LOADS_PER_PAGE);
-  }
-
-  private static int recordsOf(Load load) {
-    return 1 + load.rowsBySender().size();
   }
 
   private static LoadQuery query(HttpCall call, String afterId) {

@@ -199,7 +199,10 @@ class DatesIT {
           .contains("b.csv:2", "outside the period");
       assertThat(run(cluster, "ingest", a, b, region, DAY, january)).contains("3 new rows");
       assertThat(run(cluster, "ingest", b, a, region, DAY, january)).contains("0 new rows");
-      assertThat(refusal(cluster, "ingest", b, region, DAY, "--period=2024-01-31..2024-02-29"))
+      assertThat(refusal(cluster, "ingest", a, b, region, DAY))
+          .contains("a.csv", "b.csv", "would count twice");
+      assertThat(refusal(cluster, "ingest", b, region)).contains("would count twice");
+      assertThat(refusal(cluster, "ingest", late, region, DAY, "--period=2024-01-31..2024-02-29"))
           .contains("overlaps 2024-01-01..2024-01-31");
       assertThat(run(cluster, "ingest", late, region, DAY)).contains("1 new row");
 
@@ -219,6 +222,11 @@ class DatesIT {
       assertThat(run(cluster, "ingest", a, b, region, DAY, january, "--load=again"))
           .contains("3 new rows");
       assertThat(verified(cluster).coverage().drops()).isEqualTo(4);
+      run(cluster, "backup", "--out", directory.resolve("backup"));
+    }
+    try (var fresh = TestCluster.up(directory.resolve("new"), 1, 2, "--single-copy")) {
+      run(fresh, "restore", directory.resolve("backup"));
+      assertThat(refusal(fresh, "ingest", a, region, DAY)).contains("a part of load 'again'");
     }
   }
 
@@ -240,6 +248,13 @@ class DatesIT {
       assertThat(run(old, "expire", "--before=2020-02")).contains("Expired 1 drop");
       assertThat(run(old, "ingest", file, DAY)).contains("0 new rows");
       assertThat(verified(old).coverage().drops()).isEqualTo(3);
+      send(
+          old, "PUT", "0/loads/stale", "", "{\"rows\": 1, \"sha256\": \"" + "0".repeat(64) + "\"}");
+      assertThat(run(old, "loads")).contains("stale");
+      assertThat(
+              send(old, "PUT", "0/loads/stale/batches/0?date=2020-01-01", "json", "[[1,1]]").body())
+          .contains("have expired");
+      assertThat(run(old, "loads")).doesNotContain("stale");
       run(old, "backup", "--out", backup);
     }
     try (var fresh =
