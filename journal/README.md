@@ -154,6 +154,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A planner that cannot reach the data blamed the partitions](bugs/cut-off-planner.md) | N5 |
 | [Replicas that were cut off counted as ready and healthy](bugs/cut-off-replicas.md) | TR5, KL11 in part |
 | [A damaged AOT cache ran unchecked (OP8)](bugs/damaged-aot-cache.md) | OP8 |
+| [Misread dates, and parts that counted twice](bugs/dates-misread-and-parts.md) |  |
 | [A death just after the first placement stopped its partitions](bugs/death-before-founding.md) | KL24, in part |
 | [Numbers were a thousand times too small (IN12, KN8)](bugs/decimal-marks.md) | IN12, KN8 |
 | [A deleted plan was made again (KL15)](bugs/deleted-plan-made-again.md) | KL15 |
