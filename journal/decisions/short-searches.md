@@ -29,12 +29,20 @@ The final audit takes a quarter of a second of the same cores. The cubes, of 10 
 
 **The late plans** had light proofs, as local runs showed. The margin had been fitted on large tiles, whose overloads are larger, and each retry took so large a step that the overloads came back.
 The margin on a coarse raster is now 0.27% wider, and a retry has a small step: five proofs that were made light on purpose all passed at the next attempt.
-After that, on a busy machine, two seconds gave 1.078 to 1.081 and ended by 2.02 s, and one second gave 1.094 to 1.121. The quiet machine was not used again.
+After that, on a busy machine, two seconds gave 1.078 to 1.081 and ended by 2.02 s, and one second gave 1.094 to 1.121.
 
 With eight spinning threads on the same eight cores, ten one-second plans of ten kept their proofs. They proved 1.18 to 1.34, and took 1.1 to 1.7 s.
 Before the last two changes, one of nine had lost its proof in a retry, and three had kept greedy sites, probably because they stopped waiting for cached hulls.
 
 k = 20,000 proved 1.117 and 1.116 in 9.7 s, on eight threads with its summaries at hand. The plan that fetched those summaries proved 1.53.
+
+On a cluster under traffic, on the quiet machine, the two versions ran in turn only twice each. Every plan was verified. The later commit also has other work, such as kept summaries and a quicker final audit.
+
+| Factor, and the wait in seconds | 4f7f67f5 | ce60d4a6 |
+|---|---|---|
+| 10 s, the cluster's first plan | 1.078 (9.85), 1.066 (9.68) | 1.058 (9.07), 1.065 (9.11) |
+| 2 s | 1.122 (2.07), 1.106 (2.06) | 1.086 (1.97), 1.082 (1.90) |
+| 1 s | 1.765 (1.30), 1.156 (1.12) | 1.136 (0.97), 1.111 (1.04) |
 
 ## Each change by itself
 
@@ -59,6 +67,7 @@ Fixed rounds on a busy machine. Twice the time is worth about 2.7% of the bound 
 - *Remembering the tiles and the hulls' index* was not built. Under traffic the summaries change with every plan, and a what-if has another k. Set-up still takes about 15% of a one-second search, and the greedy start 10%.
 - *The idle last second* of a ten-second plan is worth about 0.0004 of the factor. At that length both searches have levelled off, and faster kernels gain little.
 - *Tuning the annealer.* Of 25 constants in 680 runs, none gained over 0.4% in the shortest search, or 0.1% in a longer one. We changed four.
+- *Leaving out all pricing in a late stage* proved only 1.08 to 1.11 times the witnesses' bound on a small square, and its test failed 5 runs of 20. A round of pricing that takes under 0.1 s is now always run.
 - *A test that passes by luck.* A warm plan on a square frees two sites with at most 15 moves for 6 seeds of 24, both before and after this work; for most others it lays a new lattice. `HullMethodTest` has a lucky seed, and failed at one step on the way.
 
 **Open.** Weights on drops alone, and the proofs in a volume, still get only 6% of overtime. So a cold plan, or a short one on sparser drops, can still end with a packing.

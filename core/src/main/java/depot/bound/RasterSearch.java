@@ -119,8 +119,11 @@ final class RasterSearch {
       var next = Round.generating(effort, start + (1 - start) * progress);
       play(lp, next, 1);
       double roundsLeft = schedule.generationRoundsLeft();
-      // A first round of pricing gains more than a second one of convergence.
-      if (progress == 1 || roundsLeft < (lp.rounds() == 1 ? -1 : MIN_GENERATION_ROUNDS_LEFT)) {
+      boolean fits =
+          lp.rounds() == 1
+              ? schedule.hasTimeForFirstPricing()
+              : roundsLeft >= MIN_GENERATION_ROUNDS_LEFT;
+      if (progress == 1 || !fits) {
         return;
       }
       progress = advance(progress, roundsLeft, MIN_GENERATION_STRIDE);

@@ -203,6 +203,12 @@ public final class RasterLpSchedule {
     return (stage.secondsLeft() - convergence - RESERVED_PROOFS * proofSeconds) / roundSeconds;
   }
 
+  /// The first round that prices rows gains about 4% of the bound. So it may take a round's time
+  /// from convergence, and one that is too short to matter to the plan is never left out.
+  public boolean hasTimeForFirstPricing() {
+    return generationRoundsLeft() >= -1 || roundSeconds < MIN_OVERTIME_SECONDS;
+  }
+
   /// From here on, any stage may run into overtime.
   public void beginConvergence() {
     converging = true;
