@@ -549,6 +549,8 @@ class AppendEntriesHandlerTest {
     var closing =
         new FutureTask<>(() -> {
           try (var _ = log.writeLock()) {
+            // The thread asks for the lock only if a closed file is in the cache, as after this.
+            assertThat(log.get(1)).isNotNull();
             TestGroup.eventually(() -> {
               Stalls.signalEviction(replica);
               return Thread.getAllStackTraces().keySet().stream()
