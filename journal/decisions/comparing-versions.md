@@ -25,6 +25,7 @@ One of 20 runs of the new tests failed in their fixture: the differing replica w
 
 **The catalog** has a version for each plan: its id, with the time of its publication for a digest (`TableVersions`). That is 16 bytes a plan, shows no drop, and begins at level 5.
 Plans are what the catalog confirms as saved, so a replica with a plan that its peers lack is set aside with its files, however old the difference.
+A checkpoint of level 5 from before this list lacks the deleted plans, while a replica that replays an older checkpoint has them, and was outvoted. So ids that are missing when the list begins have an unknown digest, which is compared with none.
 
 ## Options that were not taken
 

@@ -4,4 +4,7 @@ package depot.store;
 public record VersionDigest(long version, long digest) {
   /// Before the first change.
   public static final VersionDigest INITIAL = new VersionDigest(0, 0);
+
+  /// Of a version that was made, if at all, before digests were kept. It is compared with none.
+  public static final long UNKNOWN_DIGEST = Long.MIN_VALUE;
 }

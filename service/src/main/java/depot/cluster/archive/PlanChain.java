@@ -228,9 +228,15 @@ public final class PlanChain implements CatalogTable {
     return Numbering.first(seriesKey, newestId > 0);
   }
 
+  /// A replica that began at an earlier checkpoint may know of plans that are no longer listed.
   private void beginPublications() {
-    publications = new TableVersions();
-    listings.values().forEach(this::recordPublication);
+    var begun = new TableVersions();
+    publications = begun;
+    for (PlanListing listing : listings.values()) {
+      begun.addUnknownUpTo(listing.id() - 1);
+      recordPublication(listing);
+    }
+    begun.addUnknownUpTo(newestId);
   }
 
   private void recordPublication(PlanListing listing) {
@@ -538,7 +544,7 @@ public final class PlanChain implements CatalogTable {
                 numbering,
                 versions()
                     .map(TableVersions::stored)
-                    .filter(all -> all.versions().length > listings.size())
+                    .filter(all -> all.countKnown() > listings.size())
                     .orElse(null)));
   }
 

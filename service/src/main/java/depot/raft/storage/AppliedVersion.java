@@ -21,8 +21,11 @@ public record AppliedVersion(LogPosition position, long version, long digest) {
   ///
   /// @param other its latest version that is not above this one
   public boolean isExcludedBy(AppliedVersion other) {
+    if (digest == VersionDigest.UNKNOWN_DIGEST) {
+      return false;
+    }
     return other.version == version
-        ? other.digest != digest
+        ? other.digest != digest && other.digest != VersionDigest.UNKNOWN_DIGEST
         : other.position.index() >= position.index();
   }
 

@@ -21,6 +21,8 @@ import depot.planner.Planner;
 import depot.planner.SiteIdRequest;
 import depot.query.LocalDropSource;
 import depot.query.PartitionSnapshot;
+import depot.raft.storage.AppliedVersion;
+import depot.raft.storage.LogPosition;
 import depot.search.Deadline;
 import depot.store.VersionDigest;
 import java.io.IOException;
@@ -116,6 +118,30 @@ class SiteIdsTest {
 
     assertThat(own.version()).isOne().isEqualTo(other.version());
     assertThat(own.digest()).isNotEqualTo(other.digest());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 3})
+  void aCheckpointThatLacksTheDeletedPlansDiffersFromNoReplica(long deleted) throws IOException {
+    for (int partition = 0; partition < 3; partition++) {
+      plan(0, only(partition));
+    }
+    archives.getFirst().delete(deleted);
+    String whole = catalog.checkpoint();
+    String lacking = whole.replaceFirst(",\"publications\":\\{[^}]*}", "");
+    assertThat(lacking).isNotEqualTo(whole);
+
+    assertThat(versionIn(whole, deleted).isExcludedBy(versionIn(lacking, deleted))).isFalse();
+    assertThat(versionIn(lacking, deleted).isExcludedBy(versionIn(whole, deleted))).isFalse();
+    assertThat(versionIn(lacking, 2)).isEqualTo(versionIn(whole, 2));
+  }
+
+  /// As of the checkpoint that follows this one.
+  private static AppliedVersion versionIn(String checkpoint, long limit) {
+    var chain = new PlanChain();
+    chain.restore(checkpoint.getBytes(UTF_8));
+    chain.restore(chain.save());
+    return new AppliedVersion(LogPosition.GENESIS, chain.versions().orElseThrow().upTo(limit));
   }
 
   private VersionDigest versionOfADeletedPlan() throws IOException {
