@@ -140,7 +140,8 @@ def build_shim():
 def found(launcher, folder):
     """Has `depot up` found a cluster, and stops it. Returns its nodes as cluster.json has them."""
     options = ["--space", ARGS.space, "--nodes", ARGS.nodes, "--zones", ARGS.zones, "--partitions", ARGS.partitions,
-               "--port", ARGS.port, "--", "--repair-after", ARGS.repair_after, *["--zone-repair-after", ARGS.repair_after] * (ARGS.zones > 1),
+               "--port", ARGS.port, "--", "--repair-after", ARGS.repair_after,
+               *["--zone-repair-after", ARGS.repair_after] * (ARGS.zones > 1 and launcher != ARGS.old),
                *["--plan-retention-days", ARGS.retention / 86400] * bool(ARGS.retention),
                *SETUP.node_options]
     try:

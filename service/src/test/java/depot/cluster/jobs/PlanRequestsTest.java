@@ -520,13 +520,17 @@ class PlanRequestsTest {
 
   @Test
   void aRequestThatWasToldToTryAgainIsTriedAgain() throws Exception {
-    network.dead.addAll(List.of("n1", "n2"));
     for (RequestState end :
         List.of(
-            new RequestState.Busy("no slot"),
             new RequestState.Unanswerable("no drops yet"),
             new RequestState.Unavailable("gone", List.of(2)),
+            new RequestState.Busy("no slot"),
             PUBLISHED)) {
+      network.dead.clear();
+      if (end instanceof RequestState.Busy) {
+        // Only this refusal moves a request to another planner.
+        network.dead.addAll(List.of("n1", "n2"));
+      }
       var answer = new FutureTask<>(() -> answer(4, "a", () -> false));
       Thread.startVirtualThread(answer);
       job("a on n0");

@@ -53,6 +53,33 @@ class RestartGateTest {
         .isEqualTo(unlisted);
   }
 
+  @Test
+  void aStartMissesAMemberOnlyInItsFirstRunAndIfEveryOtherVouches() {
+    PeerState sound = switched(LAST, List.of());
+    PeerState damaged = switched(new LogPosition(TERM, LAST.index() + 1), List.of());
+    PeerState shrinking =
+        switched(LAST, List.of(new GroupMembers(9, members("abc"), members("abcd"))));
+
+    assertThat(awaited(Map.of("b", sound, "d", sound), true)).isEmpty();
+    assertThat(awaited(Map.of("b", sound, "d", sound), false)).containsExactly("c");
+    assertThat(awaited(Map.of("b", sound), true)).containsExactly("c", "d");
+    assertThat(awaited(Map.of("b", shrinking, "d", shrinking), true)).containsExactly("c");
+    assertThat(List.of(damaged, sound.withStartsUnsynced(), answer(list("abcd"), true)))
+        .allSatisfy(
+            other -> assertThat(awaited(Map.of("b", sound, "d", other), true)).containsExactly("c"));
+  }
+
+  private static List<String> awaited(Map<String, PeerState> answers, boolean firstRun) {
+    List<RaftMember> known = members("abcd");
+    PeerState own = PeerState.withNothing(PeerState.Kind.BLANK, known);
+    return new RestartGate("a", known, own, answers, _ -> false, Optional.empty(), Map.of(), firstRun)
+        .awaited();
+  }
+
+  private static PeerState switched(LogPosition reached, List<GroupMembers> changes) {
+    return PeerState.holding(TERM, LAST, reached, list("abcd"), changes, -1, false, true);
+  }
+
   private static RestartGate gate(Map<String, PeerState> answers, Optional<FenceRecord> record) {
     PeerState own = PeerState.withNothing(PeerState.Kind.ELSEWHERE, members("bc"));
     return new RestartGate("a", members("bc"), own, answers, _ -> false, record);
