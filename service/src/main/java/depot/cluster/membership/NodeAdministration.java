@@ -32,6 +32,13 @@ public final class NodeAdministration {
 
   /// What declaring these nodes lost puts at risk, and in which groups.
   public static String riskOfLosing(List<String> nodes, ClusterStatus status) {
+    for (String node : nodes) {
+      if (status.nodes().stream().noneMatch(it -> it.id().equals(node))
+          && !status.removed().contains(node)) {
+        throw new IllegalArgumentException(
+            "there is no node '%s': see 'depot status'".formatted(node));
+      }
+    }
     List<Group> held =
         nodes.stream().flatMap(node -> status.groupsOf(node).stream()).distinct().toList();
     List<Group> atRisk =
@@ -42,12 +49,22 @@ public final class NodeAdministration {
                         .count()
                     > 1)
             .toList();
+    String withIntactDisks =
+        nodes.size() == 1
+            ? "If the other disks are intact, nothing is lost"
+            : "One that only these nodes held is lost in any case. They have most of the copies of: "
+                + names(held.stream().filter(group -> isMostlyOn(nodes, group)).toList());
     return ("Replicas that restarted are waiting to hear from %1$s what they must hold, and will stop"
             + " waiting. A batch or plan that only %1$s and one other node held is lost without notice"
-            + " if that other node's disk has since been emptied, damaged or restored from a copy. If"
-            + " the other disks are intact, nothing is lost. If %1$s can be started again, do that"
+            + " if that other node's disk has since been emptied, damaged or restored from a copy."
+            + " %4$s. If %1$s can be started again, do that"
             + " instead. It holds: %2$s. At risk, because another replica is waiting or down: %3$s.")
-        .formatted(String.join(" or ", nodes), names(held), names(atRisk));
+        .formatted(String.join(" or ", nodes), names(held), names(atRisk), withIntactDisks);
+  }
+
+  private static boolean isMostlyOn(List<String> nodes, Group group) {
+    return 2 * group.replicas().stream().filter(it -> nodes.contains(it.node())).count()
+        > group.replicas().stream().filter(it -> !it.move().equals(Optional.of("joining"))).count();
   }
 
   private static String names(List<Group> groups) {

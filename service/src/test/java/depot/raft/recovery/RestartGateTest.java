@@ -65,14 +65,15 @@ class RestartGateTest {
     assertThat(awaited(Map.of("b", sound), true)).containsExactly("c", "d");
     assertThat(awaited(Map.of("b", shrinking, "d", shrinking), true)).containsExactly("c");
     assertThat(List.of(damaged, sound.withStartsUnsynced(), answer(list("abcd"), true)))
-        .allSatisfy(
-            other -> assertThat(awaited(Map.of("b", sound, "d", other), true)).containsExactly("c"));
+        .allSatisfy(other ->
+            assertThat(awaited(Map.of("b", sound, "d", other), true)).containsExactly("c"));
   }
 
   private static List<String> awaited(Map<String, PeerState> answers, boolean firstRun) {
     List<RaftMember> known = members("abcd");
     PeerState own = PeerState.withNothing(PeerState.Kind.BLANK, known);
-    return new RestartGate("a", known, own, answers, _ -> false, Optional.empty(), Map.of(), firstRun)
+    return new RestartGate(
+            "a", known, own, answers, _ -> false, Optional.empty(), Map.of(), firstRun)
         .awaited();
   }
 
