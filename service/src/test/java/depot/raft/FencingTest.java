@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -215,6 +216,23 @@ class FencingTest {
     d.replication().declareLost("a");
     e.replication().declareLost("a");
     group.assertNothingLost(List.of(d, e));
+  }
+
+  @Test
+  void aChangeThatCannotCommitLeavesTheFenceForTheOtherHoldersStart() throws Exception {
+    c.stop();
+    awaitFence();
+    group.makeLeader(a);
+    var done = new CompletableFuture<Void>();
+    Stalls.keepLeading(Stalls.running(a), done);
+    b.stop();
+
+    a.replica().changeMembers(TestGroup.peers(List.of(a, b)), Duration.ofSeconds(2)).join();
+    done.complete(null);
+
+    assertThat(registry.record().fences("c")).isTrue();
+    b.start();
+    group.assertNothingLost(List.of(a, b));
   }
 
   @Test

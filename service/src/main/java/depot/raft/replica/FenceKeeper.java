@@ -226,6 +226,10 @@ final class FenceKeeper {
   ///
   /// @param change must not complete while Ratis may still append the new list
   RaftReply unfenced(Supplier<CompletableFuture<RaftReply>> change) {
+    // The other holder may be restarting, and could not run once the fence was gone.
+    if (promise.exists() && !commitEntry()) {
+      return new RaftReply.Unavailable("the other holder of the fence does not answer");
+    }
     promise.beginChangeOfMembers();
     try {
       Optional<FenceRecord> record = submit(new FenceCommand.Read());
