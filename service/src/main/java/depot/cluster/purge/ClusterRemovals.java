@@ -8,6 +8,7 @@ import depot.store.RemovedPlaces;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -44,12 +45,15 @@ final class ClusterRemovals {
     return erasedAt.keySet();
   }
 
-  /// Whether a cut has the latest erasure of a polygon, in the partitions that it covers.
+  /// Whether a cut has the latest erasure of a polygon, in the partitions that it covers. A cut
+  /// that covers none of those which date the erasure may be older.
   boolean isErasedIn(Coverage cut, Polygon polygon) {
-    return erasedAt.getOrDefault(polygon, Map.of()).entrySet().stream()
-        .allMatch(erased ->
-            cut.entryOf(erased.getKey()).stream()
-                .allMatch(entry -> entry.version() >= erased.getValue()));
+    Map<Integer, Long> versions = erasedAt.getOrDefault(polygon, Map.of());
+    List<Coverage.Entry> dating =
+        versions.keySet().stream().flatMap(partition -> cut.entryOf(partition).stream()).toList();
+    return !dating.isEmpty()
+        && dating.stream()
+            .allMatch(entry -> entry.version() >= versions.getOrDefault(entry.partition(), 0L));
   }
 
   static boolean anyMayContain(Collection<PlaceFilter> filters, Points places, int place) {
