@@ -507,6 +507,21 @@ The search of the disks finds a drop in a packed file only on the edge of a boun
 
 `procedures` and `secured` did not run, and still have their own recorder. The other scenarios did not run either.
 
+### With kept summaries and the early cut
+
+Promises 312 to 320 were added, with `summaries`. The runs again had four cores, shared with builds, on a machine whose load was 35 to 226. None lost a batch or published a false plan.
+
+| Commit | Scenario and seed | Result |
+|---|---|---|
+| a623b218 | `mixed` 5201 | **Promise 308** (IC18). **Promise 71:** a recovery took 143 s, while `summaries` ran on the same cores. **Promise 58:** three reads took 3.0 to 3.9 s |
+| a623b218 | `summaries` 5202, before and after it got a limit on moves | Held, in 12 and 15 plans |
+| 7739d800 | `removals` 5201 | **Promise 20:** a purge did not end, as in IC16. **Promise 74:** a question for eight k was refused. **Promise 58:** two reads took 3.3 s. All were in the cluster's first 90 s |
+
+We suspect starvation for those of 20, 58, 71 and 74, but have not shown it.
+
+**IC18: a plan of other partitions.** A purge spares a site in a polygon that has drops again, if the plan came after the erasure. It compared the plan's versions with the erasure's, so a plan that covered none of those partitions always passed.
+Such a plan now counts as older. Test: `ClusterRemovalsTest`.
+
 ## The check's own mistakes
 
 - The rounds that damage a plan's file took any file in `plans/`, and so could demand the repair of one that no plan lists ([IC12](#ic12-was-no-bug)).
