@@ -516,6 +516,7 @@ Promises 312 to 320 were added, with `summaries`. The runs again had four cores,
 | a623b218 | `mixed` 5201 | **Promise 308** (IC18). **Promise 71:** a recovery took 143 s, while `summaries` ran on the same cores. **Promise 58:** three reads took 3.0 to 3.9 s |
 | a623b218 | `summaries` 5202, before and after it got a limit on moves | Held, in 12 and 15 plans |
 | 7739d800 | `removals` 5201 | **Promise 20:** a purge did not end, as in IC16. **Promise 74:** a question for eight k was refused. **Promise 58:** two reads took 3.3 s. All were in the cluster's first 90 s |
+| 7739d800 | `upgrade` 5201 from f974dc70 | Held |
 
 We suspect starvation for those of 20, 58, 71 and 74, but have not shown it.
 
