@@ -46,3 +46,13 @@ overflows with it, and solid discs get holes.
 
 Rows limit the bound, and the largest message limits the rows: 800,000 take 38 MB.
 With little to leave out the ordinary searches are better: on 100,000 clean drops, k = 50 and 3 s, they give 276.8 km and a factor of 1.047, and `--leave-out 5` the same radius and 1.086.
+
+## The independent check
+
+`independent-check/cover.py` and `depot verify` both accepted 636 plans over files of 16 degenerate shapes. Of 869 altered plans both rejected 647 and accepted 220, which still
+held by the manual's rules; `depot verify` alone rejected two whose boxes passed 1e18.
+
+- With `--seconds 0`, four of those plans had a factor of 16. The bound of last resort tried a half of the radius, and then a sixteenth. It now bisects between the two.
+- Poor sites in tiny cases come mostly from the test's 0.02 s. Of about 560 cases, 24 were over 4% above the optimum. With 0.2 s four of those were, and with 2 s three, the worst by 12%.
+  Starting each run at a random smaller radius gained nothing: 25 for 24.
+- The test of forgeries passed with four of eight unsound changes to the verifier, such as a box without its reach, or D without its last part. Hand-made certificates now stop those.

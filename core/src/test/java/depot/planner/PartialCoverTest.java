@@ -69,6 +69,14 @@ class PartialCoverTest {
   }
 
   @Test
+  void aBoundOfLastResortComesNearWhatItsWeightsProve() {
+    Points drops = Points.of(PLANE, 0, 0, 0, 0, 100, 0, 100, 0);
+    Question atDrops = Question.of(1, 0).withSiting(Siting.AT_DROPS).withLeaveOut(1);
+
+    assertThat(solve(atDrops, drops).lowerBound()).isBetween(40.0, 50.0);
+  }
+
+  @Test
   void aShareIsComputedExactly() {
     Points line =
         new Points(
@@ -237,6 +245,25 @@ class PartialCoverTest {
   }
 
   @Test
+  void forgedBoundsThatOneStepOfTheProofStopsAreRejected() {
+    Points near = Points.of(PLANE, 0, 0, 1, 0);
+    Points far = Points.of(PLANE, 0, 0, 100, 0);
+    Points three = Points.of(PLANE, 0, 0, 100, 0, 1, 0);
+    long[] even = {1_000, 1_000};
+
+    // The second box has its middle far away, and its drop near.
+    assertOneSiteBeats(near, 0, Certificate.ofBoxes(near, even, 10, new RowBoxes(far, even)));
+    // A demand of exactly z can be left out, and a ball then touches exactly the rest.
+    assertOneSiteBeats(far, 1, Certificate.ofBoxes(far, even, 10, new RowBoxes(far, even)));
+    // The second box does not fit beside the dearest, but weighs more.
+    assertOneSiteBeats(
+        three.select(0, 1, 1, 2, 2, 2),
+        2,
+        Certificate.ofBoxes(
+            three, new long[] {3, 4, 5}, 10, new RowBoxes(three, new long[] {1_000, 2_000, 3_000})));
+  }
+
+  @Test
   void whatIsNotBuiltIsRefusedByName() {
     Question question = Question.of(2, 0).withCover(0.9);
 
@@ -247,6 +274,12 @@ class PartialCoverTest {
         .hasMessageContainingAll("cover", "shortenTrips");
     assertThatThrownBy(() -> solve(question, Points.of(Space.EUCLIDEAN_3, 1, 2, 3)))
         .hasMessageContainingAll("cover", "euclidean:3");
+  }
+
+  private static void assertOneSiteBeats(Points drops, double leaveOut, Certificate forged) {
+    Plan plan = solve(Question.of(1, 0).withLeaveOut(leaveOut), drops);
+    assertThat(KCenter.verify(plan.toBuilder().certificate(forged).build(), drops))
+        .anyMatch(fault -> fault.contains("touches boxes"));
   }
 
   private static void assertRejected(Plan plan, Certificate forged, String reason) {

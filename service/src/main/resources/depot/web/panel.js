@@ -77,6 +77,7 @@ function describeComparison(plan, other, moves, goTo) {
   fillTable('comparison-table', ['', titleOf(plan), titleOf(other)], [
     row('Depots', (it) => count(it.sites.length)),
     row('Radius', (it) => length(it.space, it.radius)),
+    ...(plan.cover || other.cover ? [row('Drops beyond it', (it) => count(it.cover?.beyond.drops ?? 0))] : []),
     row('Factor', (it) => factorText(it.factor)),
     row('Mean distance', (it) => (it.distances ? length(it.space, it.distances.mean.value) : '–')),
     row('Greatest demand', (it) => (it.demand ? count(it.demand.greatest) : '–')),

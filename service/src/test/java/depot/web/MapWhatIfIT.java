@@ -43,6 +43,26 @@ class MapWhatIfIT {
   }
 
   @Test
+  void aCoverIsAskedByTheFormAndComparedWithWhatItLeavesOut() throws IOException {
+    visit(
+        "#plan=1",
+        page -> {
+          assertThat(page.locator("#headline")).containsText("Every one of 6 drops");
+          page.locator("[name=cover]").fill("60%");
+          ask(page, 2, 0);
+          assertThat(page.locator("#headline")).containsText("All but 2 of 6 drops are within");
+          click(page, "compare");
+          assertThat(page.locator("#comparison-table tr").nth(3)).hasText("Drops beyond it20");
+
+          page.locator("[name=cover]").fill("");
+          page.locator("[name=leaveOut]").fill("4");
+          ask(page, 2, 0);
+          assertThat(page.locator("#headline")).containsText("All but 4 of 6 drops are within 0 m");
+        },
+        "{\"k\": 2, \"seconds\": 0}");
+  }
+
+  @Test
   void theHeadlineAndTheArchiveSayWhatTheQuestionRuledOut() throws IOException {
     String kept = "{\"k\": 1, \"seconds\": 0, \"fixed\": [[40.7, -74]], \"sites\": \"drops\"}";
     String west =

@@ -73,6 +73,7 @@ public final class BoxBoundSearch {
   private static final double RADIUS_EXPONENT = 0.5;
 
   private static final int MAX_HALVINGS = 12;
+  private static final double ANY_RADIUS_PRECISION = 1.1;
   private static final double RESOLUTION_TO_PROVE_AGAIN = 0.002;
   private static final List<Double> RADII_TO_PROVE_AGAIN = List.of(1.0, 0.99, 0.95, 0.8);
 
@@ -125,8 +126,13 @@ public final class BoxBoundSearch {
   /// weighs as its drops do, up to the weight of the next heaviest.
   public void proveAnyRadius(double radius, ParallelLoop loop) {
     double[] toFixed = cells.chordsTo(problem.fixed(), loop);
-    for (int trial = 1; trial <= MAX_HALVINGS; trial++) {
-      double tried = Math.scalb(radius, -trial * trial);
+    double proved = 0;
+    double failed = radius;
+    for (int trial = 1;
+        proved == 0 ? trial <= MAX_HALVINGS : failed > ANY_RADIUS_PRECISION * proved;
+        trial++) {
+      double tried =
+          proved == 0 ? Math.scalb(radius, -trial * trial) : Math.sqrt(proved) * Math.sqrt(failed);
       IntPredicate served = nearFixed(cells, toFixed, tried);
       double[] demands =
           IntStream.range(0, cells.size())
@@ -136,7 +142,9 @@ public final class BoxBoundSearch {
       double full = sorted.length == 0 ? 1 : sorted[Math.max(0, sorted.length - 1 - problem.k())];
       double[] weights = Arrays.stream(demands).map(demand -> Math.min(1, demand / full)).toArray();
       if (prove(cells, weights, tried, FIRST_RESOLUTION, loop).sites() > problem.k()) {
-        return;
+        proved = tried;
+      } else {
+        failed = tried;
       }
     }
   }

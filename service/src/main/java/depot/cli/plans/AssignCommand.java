@@ -21,6 +21,7 @@ import depot.geometry.Days;
 import depot.geometry.Points;
 import depot.plan.ByRoad;
 import depot.plan.DateWindow;
+import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.Scope;
 import depot.plan.SiteLabel;
@@ -241,8 +242,12 @@ public final class AssignCommand implements Callable<Integer> {
               PlanSummaryText.count(assigned, "row"),
               beyondRadius == 0
                   ? ""
-                  : ", of which %,d are beyond the plan's radius, as it was not made for them"
-                      .formatted(beyondRadius),
+                  : ", of which %,d are beyond the plan's radius%s"
+                      .formatted(
+                          beyondRadius,
+                          plan.details(PartialCover.Outcome.class).isPresent()
+                              ? ""
+                              : ", as it was not made for them"),
               leftOut == 0 ? "" : ", and left out %,d, as the plan did".formatted(leftOut),
               unreachable == 0
                   ? ""

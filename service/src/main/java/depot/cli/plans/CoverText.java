@@ -45,9 +45,7 @@ final class CoverText {
                       .formatted(
                           amount(plan, near.drops(), near.weight()),
                           plan.labels().get(near.site()).id(),
-                          plan.space() == Space.GEO
-                              ? ", near " + Gazetteer.nearest(plan.sites(), near.site()).name()
-                              : ""))
+                          plan.space() == Space.GEO ? whereIs(plan, near.site()) : ""))
               .forEach(lines::add);
         });
     return lines;
@@ -58,6 +56,12 @@ final class CoverText {
     long beyond =
         plan.details(PartialCover.Outcome.class).map(it -> it.beyond().drops()).orElse(0L);
     return beyond == 0 ? "each" : String.format(Locale.ROOT, "except for %,d, each", beyond);
+  }
+
+  private static String whereIs(Plan plan, int site) {
+    Gazetteer.NearestTown town = Gazetteer.nearest(plan.sites(), site);
+    return ", which is %s from %s"
+        .formatted(PlanSummaryText.radius(Space.GEO, town.distance()), town.name());
   }
 
   private static String amount(Plan plan, long drops, BigDecimal weight) {

@@ -70,6 +70,20 @@ class CoverIT {
   }
 
   @Test
+  void whatIsSaidOfTheDropsBeyondTheRadiusIsTrue() throws IOException {
+    Path drops = Files.writeString(directory.resolve("0.csv"), "lat,lon\n0,1\n0,2\n");
+    Path atSea = Files.writeString(directory.resolve("depots.csv"), "lat,lon\n0,0\n");
+    Path out = directory.resolve("plan");
+
+    assertThat(depot("score", atSea, drops, "--leave-out=1", "--out", out).exits(0).out())
+        .containsPattern("1 drop nearest to site 0, which is 57\\d\\.\\d+ km from ");
+    var assigned = depot("assign", out, drops, "--out", directory.resolve("rows.csv")).exits(0);
+    assertThat(assigned.out() + assigned.err())
+        .contains("beyond the plan's radius")
+        .doesNotContain("not made for them");
+  }
+
+  @Test
   void aBadShareOrWeightIsNamed() throws IOException {
     Path drops = drops();
     Path out = directory.resolve("plan");
