@@ -260,7 +260,10 @@ class PartialCoverTest {
         three.select(0, 1, 1, 2, 2, 2),
         2,
         Certificate.ofBoxes(
-            three, new long[] {3, 4, 5}, 10, new RowBoxes(three, new long[] {1_000, 2_000, 3_000})));
+            three,
+            new long[] {3, 4, 5},
+            10,
+            new RowBoxes(three, new long[] {1_000, 2_000, 3_000})));
   }
 
   @Test
