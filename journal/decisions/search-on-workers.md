@@ -60,6 +60,14 @@ The second series ran in that order while the cluster was still warming, so its 
 - Sending the hulls to 24 workers, and the rounds, made 68 MB in a two-second plan, which takes the planner's cores from the bound.
 - Sharded proofs often ended just below k, despite a margin of 0.07%, and had to be repeated.
 
+## Under faults
+
+Two planners and three data nodes shared four cores, with 2.1 million drops, k = 300 and small writes. Workers were paused singly and together, killed, and asked for by both planners at once.
+The independent check's prover confirmed all 24 plans, of which 22 had used workers and 14 had solid discs. With a quarter of the drops, neither search called a worker.
+
+Once, with one of three data nodes paused for 2.5 s, a five-second plan took 14.6 s and a write 9.6 s. The cause is unknown. In 34 more such pauses, 6 of them with workers in use,
+the slowest plan took 5.7 s and the slowest write that we saw 2.6 s.
+
 ## The question for separate machines
 
 Does a shard take a thirtieth of a round's processor time there? If so, the estimates above should hold. Compare a shard's processor time with its wall time first.

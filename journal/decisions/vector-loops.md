@@ -16,7 +16,7 @@
   A library user who leaves out that option has no such guard.
 - *The AOT cache* cannot be recorded with a module that was loaded late: the training run failed. It now runs with `-Ddepot.plainLoops=true`, and a JVM that uses the cache loads the module as any other does.
 
-With `-XX:UseAVX=2` all three sets of twins took over too. No ARM processor was tried.
+With `-XX:UseAVX=2` all three sets of twins took over too. With `-XX:UseAVX=0` none did, and their rehearsals had used 10 processor seconds when we stopped them. No ARM processor was tried.
 
 ## Each change
 
