@@ -63,7 +63,7 @@ The second series ran in that order while the cluster was still warming, so its 
 ## Under faults
 
 Two planners and three data nodes shared four cores, with 2.1 million drops, k = 300 and small writes. Workers were paused singly and together, killed, and asked for by both planners at once.
-The independent check's prover confirmed all 24 plans, of which 22 had used workers and 14 had solid discs. With a quarter of the drops, neither search called a worker.
+The independent check's prover confirmed all 24 plans, of which 20 had used workers and 14 had solid discs. With a fifth of the drops, neither search called a worker.
 
 Once, with one of three data nodes paused for 2.5 s, a five-second plan took 14.6 s and a write 9.6 s. The cause is unknown. In 34 more such pauses, 6 of them with workers in use,
 the slowest plan took 5.7 s and the slowest write that we saw 2.6 s.
