@@ -104,6 +104,7 @@ public final class RoadTables {
             .max(Comparator.comparingLong(mark -> header.chars().filter(it -> it == mark).count()))
             .orElseThrow();
     List<String> names = List.of();
+    var decimalMarks = new HashMap<String, Character>();
     long rows = 0;
     for (CsvRecord record :
         CsvReader.builder()
@@ -119,7 +120,7 @@ public final class RoadTables {
           names = names(fields, required);
           continue;
         }
-        sink.accept(new Row(names, fields, separator != ','));
+        sink.accept(new Row(names, fields, separator != ',', decimalMarks));
       } catch (IllegalArgumentException e) {
         throw new BadInputException(
             source,
@@ -153,7 +154,8 @@ public final class RoadTables {
     return start;
   }
 
-  private record Row(List<String> names, List<String> fields, boolean allowsDecimalComma) {
+  /// @param decimalMarks by column, that of the rows so far
+  private record Row(List<String> names, List<String> fields, boolean allowsDecimalComma, Map<String, Character> decimalMarks) {
     Row {
       if (fields.size() != names.size()) {
         throw new IllegalArgumentException(
@@ -174,6 +176,10 @@ public final class RoadTables {
       double value = CsvRowParser.parseDecimal(text, 0, text.length);
       if (!Double.isFinite(value)) {
         throw fault(name, "is not a number");
+      }
+      char mark = text(name).contains(",") ? ',' : '.';
+      if (text(name).indexOf(mark) >= 0 && decimalMarks.computeIfAbsent(name, _ -> mark) != mark) {
+        throw fault(name, "has another decimal mark than an earlier row. Save numbers without thousands separators");
       }
       return value;
     }

@@ -6,13 +6,17 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import org.openstreetmap.osmosis.osmbinary.Fileformat;
 
 /// Checks that a PBF file is a whole number of blocks. GraphHopper takes a file that ends inside a
-/// block's length for a complete one, and would give a map with roads missing.
+/// block's length for a complete one, and skips a block whose type is damaged, which no checksum
+/// covers. Either would give a map with roads missing.
 final class PbfFraming {
   /// The format's own limit.
   private static final int MAX_HEADER_BYTES = 64 * 1024;
+
+  private static final Set<String> BLOCK_TYPES = Set.of("OSMHeader", "OSMData");
 
   private PbfFraming() {}
 
@@ -37,7 +41,11 @@ final class PbfFraming {
       for (int header = in.readInt();
           header > 0 && header <= MAX_HEADER_BYTES;
           header = in.readInt()) {
-        int body = Fileformat.BlobHeader.parseFrom(in.readNBytes(header)).getDatasize();
+        var block = Fileformat.BlobHeader.parseFrom(in.readNBytes(header));
+        if (!BLOCK_TYPES.contains(block.getType())) {
+          break;
+        }
+        int body = block.getDatasize();
         in.skipNBytes(body);
         whole += (long) Integer.BYTES + header + body;
       }

@@ -1,6 +1,7 @@
 package depot.cli.roads;
 
 import static depot.cli.CommandRun.depot;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,10 +42,13 @@ class ImportCommandTest {
     byte[] whole = Files.readAllBytes(ANDORRA);
     byte[] flipped = whole.clone();
     flipped[whole.length / 2] ^= 1;
+    byte[] mistyped = whole.clone();
+    mistyped[new String(whole, ISO_8859_1).indexOf("OSMData", 100_000)] ^= 1;
     Path damaged = directory.resolve("damaged.osm.pbf");
     for (byte[] bytes :
         new byte[][] {
           flipped,
+          mistyped,
           Arrays.copyOf(whole, whole.length - 9),
           Arrays.copyOf(whole, whole.length + 2),
           {},
@@ -91,6 +95,8 @@ class ImportCommandTest {
     tables(VERTICES, ARCS + "c,b,1e9\n").complains("a.csv:5", "a week");
     tables(VERTICES, ARCS + "c,b,NaN\n").complains("a.csv:5", "not a number");
     tables(VERTICES, ARCS + "c,b,1,5\n").complains("a.csv:5", "4 fields");
+    tables(VERTICES, "from;to;seconds\nb;c;1.250\nc;b;2,5\n")
+        .complains("a.csv:3", "'2,5'", "thousands");
     tables(VERTICES, "").complains("a.csv", "from,to,seconds");
     assertThat(out()).doesNotExist();
   }
