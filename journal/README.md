@@ -331,6 +331,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A version was used again, and the status was healthy](bugs/reused-versions.md) | KL4 |
 | [A partition was called missing while a removal was rewritten](bugs/rewrite-taken-for-a-hang.md) | TK2 |
 | [The library took a ring that was open by a hair](bugs/ring-open-by-a-hair.md) |  |
+| [Plans by road that ignored a gap](bugs/roads-that-were-not-there.md) |  |
 | [Quick requests pushed out the note of one that was still running (KL19)](bugs/running-request-forgotten.md) | KL19 |
 | [Damage that the page cache hid (KL6)](bugs/scrub-reads-the-disk.md) | KL6 |
 | [A second faulty disk that shows no damage (KL1)](bugs/second-faulty-disk.md) | KL1 |
