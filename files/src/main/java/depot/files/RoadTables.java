@@ -155,7 +155,11 @@ public final class RoadTables {
   }
 
   /// @param decimalMarks by column, that of the rows so far
-  private record Row(List<String> names, List<String> fields, boolean allowsDecimalComma, Map<String, Character> decimalMarks) {
+  private record Row(
+      List<String> names,
+      List<String> fields,
+      boolean allowsDecimalComma,
+      Map<String, Character> decimalMarks) {
     Row {
       if (fields.size() != names.size()) {
         throw new IllegalArgumentException(
@@ -179,7 +183,9 @@ public final class RoadTables {
       }
       char mark = text(name).contains(",") ? ',' : '.';
       if (text(name).indexOf(mark) >= 0 && decimalMarks.computeIfAbsent(name, _ -> mark) != mark) {
-        throw fault(name, "has another decimal mark than an earlier row. Save numbers without thousands separators");
+        throw fault(
+            name,
+            "has another decimal mark than an earlier row. Save numbers without thousands separators");
       }
       return value;
     }
