@@ -15,4 +15,9 @@ Each of these gave a plan that `depot verify` accepted, since the verifier has t
 - **Call every such drop off the map.** That refuses the 360 that are not on Comino too.
 - **Only beyond a gap.** At 250 m that is 80 buildings on Malta and 25 on Prince Edward Island; at 500 m, 70 and 13; at 1 km, just Comino's 70. We took 1 km.
 
+## A search that gave up while it was gaining
+
+One site for four drops on Prince Edward Island's map, from a start 25 hours away, was refused at a factor of 12. A proof had lowered the trial radius from 763 s to 31 s, where the optimum is 144 s,
+and each of the twelve late stages raised it by at most 10%. Now only the stages that gain under 1% count.
+
 `independent-check/roads` confirms radii, demand and certificates with SciPy's Dijkstra, and on small maps each refusal with an integer programme.

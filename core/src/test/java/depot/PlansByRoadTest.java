@@ -201,6 +201,28 @@ class PlansByRoadTest {
     assertThat(KCenter.verify(plan, drops)).isEmpty();
   }
 
+  @Test
+  void aStartFarFromTheDropsStillProvesTheGuarantee() {
+    for (int seed = 0; seed < 150; seed++) {
+      var random = new SplittableRandom(seed);
+      var road = new RoadMaps.Builder();
+      road.addVertex(0, 0, true);
+      for (int vertex = 1; vertex <= 40; vertex++) {
+        long millis = random.nextLong(1, vertex < 40 ? 60_000 : 100_000_000);
+        road.addVertex(0, vertex, true);
+        road.addArc(vertex - 1, vertex, millis).addArc(vertex, vertex - 1, millis);
+      }
+      int first = random.nextInt(30);
+      Points drops = Points.of(Space.GEO, 0, first, 0, first + 1, 0, first + 3, 0, first + 6);
+      Question far = Question.of(1, 0).withFrom(Points.of(Space.GEO, 0, 40));
+      ByRoad roads = ByRoad.on(road.build(_ -> {}));
+
+      Plan plan = KCenter.of(drops).reproducible(seed).solve(far.withRoads(roads));
+
+      assertThat(plan.factor()).as("seed %s", seed).isLessThanOrEqualTo(2.1);
+    }
+  }
+
   /// Two sites leave one of the ring's five vertices two steps away, and the bound must see that.
   @Test
   void aOneWayRingIsMeasuredOneWay() {

@@ -20,8 +20,10 @@ public final class RoadSearch {
   private static final double PACKING_SHARE = 0.55;
 
   /// One-way streets can put the best packing far below the best plan, so the guarantee may never
-  /// be proved.
+  /// be proved. A late stage counts only if it lowers the factor by less than [#MIN_LATE_GAIN].
   private static final int MAX_LATE_STAGES = 12;
+
+  private static final double MIN_LATE_GAIN = 0.01;
 
   private static final int TIPS_PER_SITE = 100;
   private static final int MIN_SITES_TO_SPREAD = 64;
@@ -158,13 +160,19 @@ public final class RoadSearch {
     packing.estimate();
     var cover = new RoadCoverSearch(context, packing, start, QUICK_COVER_RADII * packing.radius());
     cover.closeQuickly();
-    for (int late = 0; late < MAX_LATE_STAGES; late += time.isOver() ? 1 : 0) {
+    for (int late = 0; late < MAX_LATE_STAGES; ) {
+      double before = factor();
       double share = STAGE_GROWTH * time.progress() / Math.max(1e-9, 1 - time.progress());
       boolean leavesSome = best.expectedSites() < MAX_FEW_SITES && time.progress() < 0.6;
       Scheduler stage = time.share(share < 1 / STAGE_GROWTH ? share : leavesSome ? 0.6 : 1);
       packing.improve(stage.share(PACKING_SHARE));
       cover.learnFrom(packing);
       cover.improve(stage.share(1), STAGE_COVER_RADII * packing.radius());
+      late += time.isOver() && factor() >= (1 - MIN_LATE_GAIN) * before ? 1 : 0;
     }
+  }
+
+  private double factor() {
+    return (double) best.get().radius() / Math.max(1, best.get().packing().bound());
   }
 }
