@@ -72,6 +72,38 @@ public final class PartitionClient {
     return new Shape(Space.named(shape.path("space").asString()), shape.path("partitions").asInt());
   }
 
+  /// The numbers of partitions, as the catalog has confirmed them.
+  ///
+  /// @param open those that take batches
+  /// @param planned those and the ones that are being added
+  public record Counts(int open, int planned) {}
+
+  /// Counts every partition that was added before the call. Unlike [#shape], it fails while the
+  /// catalog does not answer.
+  public Counts confirmedCounts() throws IOException {
+    JsonNode shape =
+        ClusterConnection.json(
+            connection.send(ApiRequest.get("/v1/partitions?confirmed=true")),
+            "space",
+            "partitions");
+    int open = shape.path("partitions").asInt();
+    return new Counts(open, shape.path("planned").asInt(open));
+  }
+
+  /// The number of partitions when the plan with this id was published. For 0, which is no
+  /// published plan, it is the present number.
+  public int partitionsAt(long plan) throws IOException {
+    JsonNode shape = shapeJson();
+    return shape
+        .path("earlier")
+        .valueStream()
+        .filter(earlier -> plan > 0 && plan <= earlier.path("lastPlan").asLong())
+        .findFirst()
+        .orElse(shape)
+        .path("partitions")
+        .asInt();
+  }
+
   /// Where a drop must be for its batch to be saved, if the cluster has such a limit.
   public Optional<Area> allowedArea() throws IOException {
     JsonNode shape = shapeJson();

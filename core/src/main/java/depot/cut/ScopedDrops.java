@@ -23,8 +23,9 @@ import java.util.stream.Stream;
 /// The drops of a [Scope]. The planner sees no others, so none can become a site or a row of a
 /// certificate. Coverages still count all of a partition, which is how lost drops would show.
 ///
+/// @param only empty for all partitions, including any that are added later
 /// @param filters every query is asked through these, the first innermost
-public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, List<DropFilter> filters)
+public record ScopedDrops(DropSource all, SortedSet<Integer> only, List<DropFilter> filters)
     implements DropSource {
   public ScopedDrops {
     filters = List.copyOf(filters);
@@ -38,15 +39,14 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, List<Dr
     if (scope.window().filters()) {
       filters.add(DayFilter.of(all.space(), scope.window()));
     }
-    return new ScopedDrops(
-        all, scope.hasAllPartitions() ? all.partitions() : new TreeSet<>(scope.only()), filters);
+    return new ScopedDrops(all, new TreeSet<>(scope.only()), filters);
   }
 
   /// With the drops that have no date, in place of those of its window.
   ScopedDrops onlyUndated() {
     return new ScopedDrops(
         all,
-        partitions,
+        only,
         filters.stream()
             .map(filter -> filter instanceof DayFilter ? DayFilter.onlyUndated(space()) : filter)
             .toList());
@@ -63,7 +63,7 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, List<Dr
   ScopedDrops withArea(Area area) {
     Stream<DropFilter> others = filters.stream().filter(filter -> !(filter instanceof AreaFilter));
     return new ScopedDrops(
-        all, partitions, Stream.concat(Stream.of(new AreaFilter(area)), others).toList());
+        all, only, Stream.concat(Stream.of(new AreaFilter(area)), others).toList());
   }
 
   @Override
@@ -82,14 +82,19 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, List<Dr
   }
 
   @Override
+  public SortedSet<Integer> partitions() {
+    return only.isEmpty() ? all.partitions() : only;
+  }
+
+  @Override
   public Coverage pin(Deadline deadline) {
-    return all.pin(partitions, deadline);
+    return only.isEmpty() ? all.pin(deadline) : all.pin(only, deadline);
   }
 
   @Override
   public Coverage pin(SortedSet<Integer> wanted, Deadline deadline) {
     var inScope = new TreeSet<>(wanted);
-    inScope.retainAll(partitions);
+    inScope.retainAll(partitions());
     return all.pin(inScope, deadline);
   }
 

@@ -77,7 +77,7 @@ public record Planner(
       Consumer<PlanProgress> progress,
       DraftHandover handover) {
     Question question = asked.askedOn(LocalDate.ofInstant(wallClock.instant(), ZoneOffset.UTC));
-    question.requireCompatible(drops.space(), drops.partitions());
+    question.requireCompatible(drops.space(), drops.partitionsExpecting(question.scope().only()));
     Plan start = earlier == null ? null : usablePart(earlier, question);
     if (question.maxMoved() < question.k() && start == null && question.from() == null) {
       return () ->

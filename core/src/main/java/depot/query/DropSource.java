@@ -5,6 +5,7 @@ import depot.plan.Coverage;
 import depot.plan.FormatLevel;
 import depot.plan.Plan;
 import depot.search.Deadline;
+import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
@@ -19,6 +20,17 @@ public interface DropSource {
 
   /// Every partition that a complete plan must cover.
   SortedSet<Integer> partitions();
+
+  /// Tries to learn of partitions that have been added, which may take a call.
+  default void refreshPartitions() {}
+
+  /// The partitions, refreshed first if they lack any of these.
+  default SortedSet<Integer> partitionsExpecting(Collection<Integer> expected) {
+    if (!partitions().containsAll(expected)) {
+      refreshPartitions();
+    }
+    return partitions();
+  }
 
   /// Whether a later cut may hold drops that an earlier one lacks.
   default boolean acceptsWrites() {

@@ -3,11 +3,11 @@ package depot.server;
 import depot.cluster.archive.LossCheck;
 import depot.cluster.archive.PlanChain;
 import depot.cluster.archive.RecordAdministration;
-import depot.cluster.catalog.Catalog;
+import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogTable;
 import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.FenceTable;
-import depot.cluster.catalog.Topology;
+import depot.cluster.catalog.MapCache;
 import depot.cluster.jobs.NightlySchedule;
 import depot.cluster.jobs.NightlyScheduler;
 import depot.cluster.membership.MissingPartitions;
@@ -16,6 +16,7 @@ import depot.cluster.membership.PartitionLifecycle.Contents;
 import depot.cluster.membership.PlanCopies;
 import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionHost;
+import depot.cluster.partition.PartitionOpener;
 import depot.cluster.purge.NodePurge;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
@@ -23,8 +24,10 @@ import depot.cluster.workers.WorkerHost;
 import depot.raft.Replica;
 import depot.raft.StateMachine;
 import depot.runtime.PeriodicTask;
+import depot.runtime.Timing;
 import depot.server.api.ApiDescription;
 import depot.server.api.ExpiryRoutes;
+import depot.server.api.GrowthRoutes;
 import depot.server.api.LoadRoutes;
 import depot.server.api.PartitionRoutes;
 import depot.server.api.ProbeRoutes;
@@ -59,16 +62,18 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final ExpiryRoutes expiryRoutes;
   private final PlanningServices planning;
   private final RecordRoutes recordRoutes;
+  private final GrowthRoutes growthRoutes;
+  private final PeriodicTask opening;
   private final JitWarmUp warmUp;
   private final WorkerHost worker;
   private final PeriodicTask workerUpkeep;
   private final String allowedAreaDigest;
 
   NodeServices(
-      Topology topology,
+      MapCache topology,
       Peers peers,
       Function<RpcEndpoint, String> urls,
-      Catalog catalog,
+      CatalogClient catalog,
       Supplier<Optional<Replica>> catalogReplica,
       Path directory,
       DataPolicy policy)
@@ -106,6 +111,12 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             directory.resolve(NodeDirectory.FOREIGN));
     removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes, purge);
     expiryRoutes = new ExpiryRoutes(partitions, partitionRoutes, InstantSource.system());
+    growthRoutes = new GrowthRoutes(catalog);
+    opening =
+        new PeriodicTask(
+            "opening-partitions",
+            Timing.Membership.RECONCILE_PERIOD,
+            new PartitionOpener(topology, catalog, catalogReplica, partitions)::openIfDue);
     warmUp = new JitWarmUp(topology, partitions, planning);
     worker = new WorkerHost(topology, peers);
     workerUpkeep =
@@ -124,6 +135,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     partitionRoutes.addTo(router);
     loadRoutes.addTo(router);
     recordRoutes.addTo(router);
+    growthRoutes.addTo(router);
     removalRoutes.addTo(router);
     expiryRoutes.addTo(router);
     planning.addTo(router, maxSeconds);
@@ -193,6 +205,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   @Override
   public void close() {
     warmUp.close();
+    opening.close();
     workerUpkeep.close();
     worker.close();
     planning.close();

@@ -311,7 +311,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
 
   /// Starts to expire the dated drops that are older than so many months before the current one.
   void expireOldDrops(Topology topology, PartitionHost partitions, int months) {
-    var retention = new DropRetention(months, tree::drops, partitions);
+    var retention = new DropRetention(months, tree::drops, partitions, topology);
     dropExpiry =
         Optional.of(
             PeriodicTask.withFixedDelay(

@@ -57,7 +57,8 @@ public final class FakeNetwork implements ClusterMap {
   public final AtomicInteger underWay = new AtomicInteger();
 
   private final List<Member> members;
-  private final int partitions;
+  private volatile int partitions;
+  private volatile int partitionsInCatalog;
   private final Map<String, RpcTransport.Handler<byte[], byte[]>> handlers =
       new ConcurrentHashMap<>();
   private volatile int copiesToSave = 2;
@@ -95,6 +96,11 @@ public final class FakeNetwork implements ClusterMap {
 
       @Override
       public void doubt() {}
+
+      @Override
+      public void refreshPartitions() {
+        partitions = Math.max(partitions, partitionsInCatalog);
+      }
     };
   }
 
@@ -200,6 +206,11 @@ public final class FakeNetwork implements ClusterMap {
   @Override
   public int copiesToSave() {
     return copiesToSave;
+  }
+
+  /// The map shows them only once a node has refreshed it.
+  public void growUnnoticedTo(int count) {
+    partitionsInCatalog = count;
   }
 
   public void keepSingleCopies() {

@@ -245,6 +245,9 @@ class ApiIT {
     call(409, "POST", node + "/drain", "");
     call(400, "POST", node + "/lost", "");
     call(404, "POST", "/v1/admin/nodes/nobody/remove", "");
+    call(400, "POST", "/v1/admin/partitions", "");
+    call(409, "POST", "/v1/admin/partitions?total=1", "");
+    call(202, "POST", "/v1/admin/partitions?total=2", "");
     call(400, "POST", "/v1/admin/losses/accept", "{\"partitions\": [0]}");
     call(400, "POST", "/v1/admin/losses/accept?acceptRisk=true", "{\"partitions\": [99999]}");
     call(200, "POST", "/v1/admin/losses/accept?acceptRisk=true", "{\"partitions\": [0]}");

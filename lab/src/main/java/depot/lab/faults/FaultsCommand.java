@@ -120,7 +120,7 @@ public final class FaultsCommand implements Callable<Integer> {
   }
 
   /// The mixed trial, and then the standalone and the unattended schedule whose turn it is. After
-  /// the last standalone one come storms over dated drops.
+  /// the last standalone one come storms over dated drops, and after the first, added partitions.
   List<FaultTrial> trialsOf(long own) {
     if (rounds != null) {
       return List.of(trial(own, rounds));
@@ -132,6 +132,11 @@ public final class FaultsCommand implements Callable<Integer> {
     if (turn == standalone.size() - 1) {
       trials.add(
           trial(own, List.of(FaultSchedule.DATES, FaultSchedule.STORM, FaultSchedule.STORM)));
+    } else if (turn == 0) {
+      trials.add(
+          trial(
+              own,
+              List.of(FaultSchedule.GROWTH, FaultSchedule.GROWTH_POWER_LOSS, FaultSchedule.STORM)));
     }
     List<FaultSchedule> unattended = FaultSchedule.unattended();
     trials.add(trial(own, List.of(unattended.get(Math.floorMod(own, unattended.size())))));

@@ -30,6 +30,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -123,7 +124,7 @@ public final class BackupCommand implements Callable<Integer> {
         Terminal terminal = Terminal.of(command)) {
       PartitionClient.Shape shape = new PartitionClient(connection).shape();
       Collection<Copy> copies;
-      List<Integer> partitions = IntStream.range(0, shape.partitions()).boxed().toList();
+      var partitions = new ArrayList<>(IntStream.range(0, shape.partitions()).boxed().toList());
       try {
         copies = copyAll(connection, shape.space(), partitions, terminal);
         for (int partition : partitions) {
@@ -153,6 +154,8 @@ public final class BackupCommand implements Callable<Integer> {
 
   /// Every file gets the same columns, so that one `--weight-column` reads them all. Those that
   /// were written before a column was first seen are copied again.
+  ///
+  /// @param partitions gains any that the catalog turns out to have added
   private Collection<Copy> copyAll(
       ClusterConnection connection, Space space, List<Integer> partitions, Terminal terminal)
       throws IOException {
@@ -165,6 +168,12 @@ public final class BackupCommand implements Callable<Integer> {
               "Copied %s of %s partitions".formatted(copies.size(), partitions.size()));
         };
     ParallelTasks.forEach(partitions, PARTITIONS_AT_ONCE, copyOne);
+    if (copies.values().stream().noneMatch(Copy::unchecked)) {
+      int confirmed = new PartitionClient(connection).confirmedCounts().open();
+      List<Integer> added = IntStream.range(partitions.size(), confirmed).boxed().toList();
+      partitions.addAll(added);
+      ParallelTasks.forEach(added, PARTITIONS_AT_ONCE, copyOne);
+    }
     copies.values().removeIf(copy -> !copy.layout().equals(widest.get()));
     ParallelTasks.forEach(
         partitions.stream().filter(partition -> !copies.containsKey(partition)).toList(),

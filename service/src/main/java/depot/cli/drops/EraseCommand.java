@@ -6,6 +6,7 @@ import depot.cli.common.PolygonFiles;
 import depot.cli.common.TargetSpace;
 import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
+import depot.client.PartitionClient;
 import depot.geometry.Polygon;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -61,7 +62,8 @@ public final class EraseCommand implements Callable<Integer> {
     try (Terminal terminal = Terminal.of(spec);
         ClusterConnection connection = cluster.connect()) {
       String what =
-          new RemovalEverywhere("erasure", "run it again with --id " + id, dryRun)
+          new RemovalEverywhere(
+                  "erasure", "run it again with --id " + id, PartitionClient.Counts::open, dryRun)
               .run(
                   connection,
                   terminal,

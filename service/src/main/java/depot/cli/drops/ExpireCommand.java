@@ -48,7 +48,7 @@ public final class ExpireCommand implements Callable<Integer> {
         ClusterConnection connection = cluster.connect()) {
       new PartitionClient(connection).requireColumns();
       String what =
-          new RemovalEverywhere("expiry", "run it again", dryRun)
+          new RemovalEverywhere("expiry", "run it again", PartitionClient.Counts::planned, dryRun)
               .run(connection, terminal, (client, partition) -> client.expire(partition, month));
       terminal.result(
           dryRun ? "Would expire %s; nothing was changed".formatted(what) : "Expired " + what);

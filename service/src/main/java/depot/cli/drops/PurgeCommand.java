@@ -108,7 +108,9 @@ public final class PurgeCommand implements Callable<Integer> {
   private static List<PurgePoint> begin(ClusterConnection connection) throws IOException {
     var points = new ConcurrentLinkedQueue<PurgePoint>();
     ParallelTasks.forEach(
-        IntStream.range(0, new PartitionClient(connection).shape().partitions()).boxed().toList(),
+        IntStream.range(0, new PartitionClient(connection).confirmedCounts().open())
+            .boxed()
+            .toList(),
         CALLS_AT_ONCE,
         partition ->
             points.add(post(connection, "partitions/" + partition, new byte[0], PurgePoint.class)));

@@ -9,13 +9,16 @@ import depot.client.RemovalAcknowledgment;
 import depot.client.RemovalClient;
 import java.io.IOException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /// One removal in every partition of a cluster.
 ///
 /// @param name such as "erasure"
 /// @param advice what to do if only some partitions have confirmed it
-record RemovalEverywhere(String name, String advice, boolean dryRun) {
+/// @param reach the number of partitions that it must reach
+record RemovalEverywhere(
+    String name, String advice, ToIntFunction<PartitionClient.Counts> reach, boolean dryRun) {
   private static final int PARTITIONS_AT_ONCE = 16;
 
   interface Removal {
@@ -28,18 +31,27 @@ record RemovalEverywhere(String name, String advice, boolean dryRun) {
     var client = new RemovalClient(connection, dryRun);
     var answers = new ConcurrentLinkedQueue<RemovalAcknowledgment>();
     try {
-      ParallelTasks.forEach(
-          IntStream.range(0, partitions).boxed().toList(),
-          PARTITIONS_AT_ONCE,
-          partition -> {
-            answers.add(removal.in(client, partition));
-            terminal.progress("%s of %s partitions".formatted(answers.size(), partitions));
-          });
+      // The catalog is asked afterwards, so the known partitions lose their drops even if it is
+      // down.
+      while (answers.size() < partitions) {
+        int known = partitions;
+        ParallelTasks.forEach(
+            IntStream.range(answers.size(), known).boxed().toList(),
+            PARTITIONS_AT_ONCE,
+            partition -> {
+              answers.add(removal.in(client, partition));
+              terminal.progress("%s of %s partitions".formatted(answers.size(), known));
+            });
+        partitions = reach.applyAsInt(new PartitionClient(connection).confirmedCounts());
+      }
     } catch (IOException failure) {
       if (!dryRun && !answers.isEmpty()) {
         terminal.warn(
-            "only %s of %s partitions have confirmed the %s; %s"
-                .formatted(answers.size(), partitions, name, advice));
+            answers.size() == partitions
+                ? "%s partitions have confirmed the %s, but there may be more; %s"
+                    .formatted(partitions, name, advice)
+                : "only %s of %s partitions have confirmed the %s; %s"
+                    .formatted(answers.size(), partitions, name, advice));
       }
       throw failure;
     }

@@ -5,6 +5,7 @@ import depot.cli.common.ExitCode;
 import depot.cli.common.PartitionRanges;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
+import depot.client.PartitionClient;
 import depot.cluster.membership.ClusterStatus;
 import depot.cluster.membership.MissingPartitions;
 import depot.cluster.membership.NodeAdministration;
@@ -14,6 +15,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,11 +32,12 @@ import tools.jackson.databind.json.JsonMapper;
 @Command(
     name = "admin",
     description =
-        "Drains, removes or reactivates a node, or declares it lost; adding one needs no command. Also lets plans go on after a loss or an unfinished restore.",
+        "Drains, removes or reactivates a node, or declares it lost; adding one needs no command. Also adds partitions, and lets plans go on after a loss or an unfinished restore.",
     mixinStandardHelpOptions = true,
     sortOptions = false)
 public final class AdminCommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofSeconds(1);
+  private static final int POLLS_PER_STATUS = 5;
 
   @Spec private CommandSpec spec;
 
@@ -46,6 +49,7 @@ public final class AdminCommand implements Callable<Integer> {
         "remove: drains it, then ends its membership.",
         "activate: undoes any of the others.",
         "lost: restarted replicas stop waiting for it. Risky.",
+        "add-partitions: adds N, numbered after the last, and waits. It cannot be undone.",
         "accept-loss: takes the partitions that have lost saved changes as they stand. Risky.",
         "abandon-restore: takes those that a restore has not finished as they stand. Risky."
       })
@@ -58,6 +62,7 @@ public final class AdminCommand implements Callable<Integer> {
       description = {
         "Its id, as 'depot status' shows it.",
         "For lost, one or several, such as node-01,node-04.",
+        "For add-partitions, how many to add instead.",
         "For accept-loss, optionally the only partitions to accept instead, such as 3,10-19."
       })
   private String subject = "";
@@ -91,6 +96,9 @@ public final class AdminCommand implements Callable<Integer> {
     } else if (!subject.isEmpty() && action.equals("abandon-restore")) {
       throw new IllegalArgumentException(
           "a restore is abandoned as a whole, so leave out '%s'".formatted(subject));
+    } else if (action.equals("add-partitions") && !subject.matches("[1-9]\\d{0,7}")) {
+      throw new IllegalArgumentException(
+          "'add-partitions' needs how many to add, such as 100, not '%s'".formatted(subject));
     }
     try (ClusterConnection connection = cluster.connect(Duration.ofSeconds(30))) {
       switch (action) {
@@ -113,6 +121,9 @@ public final class AdminCommand implements Callable<Integer> {
           }
           post(connection, "lost?acceptRisk=true");
         }
+        case "add-partitions" -> {
+          return addPartitions(connection, Integer.parseInt(subject));
+        }
         case "accept-loss" -> {
           return acceptLoss(connection);
         }
@@ -121,11 +132,38 @@ public final class AdminCommand implements Callable<Integer> {
         }
         default ->
             throw new IllegalArgumentException(
-                "unknown action '%s'; expected drain, remove, activate, lost, accept-loss or abandon-restore"
+                "unknown action '%s'; expected drain, remove, activate, lost, add-partitions, accept-loss or abandon-restore"
                     .formatted(action));
       }
     }
     return ExitCode.DONE;
+  }
+
+  /// It counts from the open partitions, so a run after one that was interrupted adds no more while
+  /// those are on their way.
+  private int addPartitions(ClusterConnection connection, int added)
+      throws IOException, InterruptedException {
+    var client = new PartitionClient(connection);
+    int first = client.confirmedCounts().open();
+    int total = first + added;
+    var request =
+        ApiRequest.of(
+            "POST", "/v1/admin/partitions?total=" + total, "application/json", new byte[0]);
+    ClusterConnection.json(connection.send(request), "planned");
+    note(
+        "Adding partitions %s to %s; that goes on even if this command is stopped"
+            .formatted(first, total - 1));
+    var noted = new HashSet<String>();
+    for (int poll = 1; client.shape().partitions() < total; poll++) {
+      Thread.sleep(POLL);
+      if (poll % POLLS_PER_STATUS == 0) {
+        ClusterStatus.fetch(connection).problems().stream()
+            .limit(1)
+            .filter(noted::add)
+            .forEach(this::note);
+      }
+    }
+    return done("Added partitions %s to %s; the cluster has %s".formatted(first, total - 1, total));
   }
 
   private String nodesOfZone(ClusterStatus status) {

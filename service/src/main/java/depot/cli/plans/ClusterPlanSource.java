@@ -115,7 +115,7 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
   @Override
   public Set<Integer> feed(Plan plan, Verifier verifier) throws IOException {
     var client = new PartitionClient(connection);
-    int partitions = client.shape().partitions();
+    int partitions = client.partitionsAt(plan.id());
     LongConsumer meter =
         terminal.meter("Verifying", plan.coverage().drops() + plan.dropsLeftOut(), "drops");
     List<Coverage.Entry> entries =

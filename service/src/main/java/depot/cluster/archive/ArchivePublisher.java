@@ -300,7 +300,7 @@ public final class ArchivePublisher implements PlanPublisher {
               header,
               requester,
               current,
-              versionsOf(plan.coverage()),
+              versionsOf(plan.coverage(), plan.missing()),
               holders,
               newestSeen,
               unnamedLimitBytes,
@@ -366,7 +366,12 @@ public final class ArchivePublisher implements PlanPublisher {
 
   /// By partition, with -1 for one that is not covered.
   static long[] versionsOf(Coverage cut) {
-    var versions = new long[cut.entries().getLast().partition() + 1];
+    return versionsOf(cut, List.of());
+  }
+
+  private static long[] versionsOf(Coverage cut, List<Integer> missing) {
+    int last = missing.stream().reduce(cut.entries().getLast().partition(), Math::max);
+    var versions = new long[last + 1];
     Arrays.fill(versions, -1);
     cut.entries().forEach(entry -> versions[entry.partition()] = entry.version());
     return versions;
@@ -391,6 +396,10 @@ public final class ArchivePublisher implements PlanPublisher {
         return failForGood(
             "the name '%s' is reserved for the schedule and for administrators; choose another"
                 .formatted(name));
+      }
+      if (drops != null) {
+        // The reason may be partitions that this node has not heard of.
+        drops.refreshPartitions();
       }
       return refused(publish.ticket(), reply);
     }

@@ -39,6 +39,10 @@ public final class CheckedDrops implements DropSource {
 
   private final RecordCheck records;
   private final DropSource drops;
+
+  /// Never grows between a pin and its plan, which would then be partial without leave.
+  private volatile SortedSet<Integer> partitions;
+
   private volatile boolean pinsWait;
   private volatile boolean mustRestart;
   private volatile @Nullable Check last;
@@ -49,10 +53,12 @@ public final class CheckedDrops implements DropSource {
   public CheckedDrops(RecordCheck records, DropSource drops) {
     this.records = records;
     this.drops = drops;
+    this.partitions = drops.partitions();
   }
 
   @Override
   public Coverage pin(Deadline deadline) {
+    partitions = drops.partitions();
     return pin(partitions(), deadline);
   }
 
@@ -146,11 +152,16 @@ public final class CheckedDrops implements DropSource {
   }
 
   /// Whether to ask the planner again. It may have found no answer, such as no drop at all, before
-  /// its cut had been compared.
+  /// its cut had been compared, or without partitions that have been added.
   public boolean restartsAfter(PlanOutcome outcome) {
     Check check = last;
     if (outcome instanceof PlanOutcome.Unanswerable && check != null) {
       await(check, Timeouts.CALL).ifPresent(this::restartIfMissing);
+      int seen = partitions.size();
+      refreshPartitions();
+      if (partitions.size() > seen) {
+        mustRestart = true;
+      }
     }
     return takeRestart() && !(outcome instanceof PlanOutcome.Issued);
   }
@@ -194,7 +205,13 @@ public final class CheckedDrops implements DropSource {
 
   @Override
   public SortedSet<Integer> partitions() {
-    return drops.partitions();
+    return new TreeSet<>(partitions);
+  }
+
+  @Override
+  public void refreshPartitions() {
+    drops.refreshPartitions();
+    partitions = drops.partitions();
   }
 
   @Override

@@ -107,6 +107,9 @@ public final class PlanChain implements CatalogTable {
   /// Each partition's greatest version in any plan so far, whether partial or expired.
   private long[] floors = {};
 
+  /// A plan for all partitions must cover, or list as missing, this many. 0 until some are added.
+  private int requiredPartitions;
+
   private PartitionRecords records = new PartitionRecords(null);
 
   /// Absent until the first [PlanChainCommand.TakeSiteIds].
@@ -275,6 +278,16 @@ public final class PlanChain implements CatalogTable {
     queue.clear();
   }
 
+  @Override
+  public void partitionsAdded(int partitions) {
+    requiredPartitions = partitions;
+  }
+
+  @Override
+  public long newestPlanId() {
+    return newestId;
+  }
+
   private PlanChainReply page(long before, int limit, Predicate<PlanListing> wanted) {
     return found(
         listings.headMap(before, false).reversed().values().stream().filter(wanted).limit(limit));
@@ -336,6 +349,7 @@ public final class PlanChain implements CatalogTable {
         && !notes.mayBeClosed(header.request(), askedAtNanos)
         && !(publish.requester() == Requester.USER && isReserved(header.name()))
         && (numbering == null || PlanSeries.isName(header.subject()))
+        && (header.scoped() || publish.versions().length >= requiredPartitions)
         && !lowersAVersion(publish.versions())
         && records.admits(publish.compared(), publish.versions())
         && !mayBeSwept(publish.newestSeen(), newestId);

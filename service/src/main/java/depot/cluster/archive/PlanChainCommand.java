@@ -25,7 +25,8 @@ sealed interface PlanChainCommand {
   /// plan. One with a reservation may first wait in the [PublicationQueue], and is then appended
   /// during a later command.
   ///
-  /// @param versions by partition, and -1 for one that is not covered; 20,000 fit in a command
+  /// @param versions by partition, up to the last that is covered or listed as missing, and -1 for
+  ///   one that is not covered; 20,000 fit in a command
   /// @param newestSeen the newest plan from before the body was saved; see [PlanChain#MAX_LAG]
   /// @param unnamedLimitBytes comes with the command so that every replica expires the same plans
   /// @param requestAgeNanos how long ago the request was asked; see [RequestNotes]

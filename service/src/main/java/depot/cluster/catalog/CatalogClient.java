@@ -13,6 +13,7 @@ import depot.raft.RaftMember;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus;
+import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,6 +38,8 @@ public final class CatalogClient implements Catalog {
 
   private static final RpcMethod<RpcMethod.Empty, Answer> RELAY_READ_CLOCK =
       RpcMethod.of("catalog.relay-read-clock", Answer.class);
+
+  private static final MapChange NO_CHANGE = new MapChange.Founded(List.of());
 
   /// How a [MapChange] ended.
   public sealed interface Outcome {
@@ -88,6 +91,7 @@ public final class CatalogClient implements Catalog {
     peers.serve(READ_CLOCK, (_, _) -> readClock(local.get().map(Replica::status)));
     peers.serve(RELAY_SUBMIT, (command, deadline) -> relay(SUBMIT, command, deadline));
     peers.serve(RELAY_READ_CLOCK, (empty, deadline) -> relay(READ_CLOCK, empty, deadline));
+    cache.confirmBy(() -> confirmAndRefresh(NO_CHANGE, Timing.CLIENT_READ));
   }
 
   /// Makes one attempt, and none on a suspected leader, so that the caller is free to find the

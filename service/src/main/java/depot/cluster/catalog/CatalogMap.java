@@ -1,5 +1,6 @@
 package depot.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.geometry.Space;
 import java.util.Collection;
 import java.util.Collections;
@@ -10,6 +11,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// The whole [ClusterMap], as the catalog keeps it.
 ///
@@ -21,6 +24,7 @@ public final class CatalogMap implements ClusterMap {
   /// @param charter the configuration that was fixed when the cluster was founded
   /// @param enrolments the nodes' records
   /// @param identity drawn at random when the cluster was founded
+  /// @param growth absent until partitions are added, which needs format level 5
   public record Update(
       String identity,
       ClusterConfig charter,
@@ -28,10 +32,12 @@ public final class CatalogMap implements ClusterMap {
       long since,
       long epoch,
       List<NodeRecord> enrolments,
-      List<GroupAssignment> assignments) {}
+      List<GroupAssignment> assignments,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PartitionGrowth growth) {}
 
   private final String identity;
   private final ClusterConfig config;
+  private final @Nullable PartitionGrowth growth;
   private final int formatLevel;
   private final long epoch;
   private final SortedMap<String, NodeRecord> nodeRecords;
@@ -43,6 +49,7 @@ public final class CatalogMap implements ClusterMap {
       SortedMap<Integer, GroupAssignment> assignments) {
     this.identity = update.identity();
     this.config = update.charter();
+    this.growth = update.growth();
     this.formatLevel = update.formatLevel();
     this.epoch = update.epoch();
     this.nodeRecords = new TreeMap<>(nodeRecords);
@@ -50,7 +57,7 @@ public final class CatalogMap implements ClusterMap {
     update.enrolments().forEach(record -> this.nodeRecords.put(record.member().id(), record));
     update.assignments().forEach(record -> this.assignments.put(record.group(), record));
     for (GroupAssignment record : update.assignments()) {
-      if (record.group() >= config.partitions()
+      if (record.group() >= plannedPartitions()
           || !this.nodeRecords.keySet().containsAll(record.hosts())) {
         throw new IllegalArgumentException(
             "%s names a group or a node that is not on the map".formatted(record));
@@ -80,7 +87,8 @@ public final class CatalogMap implements ClusterMap {
         known,
         epoch,
         nodeRecords.values().stream().filter(record -> record.epoch() > known).toList(),
-        assignments.values().stream().filter(record -> record.epoch() > known).toList());
+        assignments.values().stream().filter(record -> record.epoch() > known).toList(),
+        growth);
   }
 
   /// The next epoch's map, with records that carry that epoch; or this one if there are none.
@@ -91,7 +99,8 @@ public final class CatalogMap implements ClusterMap {
       return this;
     }
     CatalogMap next =
-        updatedBy(new Update(identity, config, formatLevel, epoch, epoch + 1, records, assigned));
+        updatedBy(
+            new Update(identity, config, formatLevel, epoch, epoch + 1, records, assigned, growth));
     assigned.forEach(next::requireDistinctMachines);
     records.forEach(
         record -> assignmentsOf(record.member().id()).forEach(next::requireDistinctMachines));
@@ -132,7 +141,14 @@ public final class CatalogMap implements ClusterMap {
 
   /// The next epoch's map, at another format level.
   CatalogMap atFormatLevel(int level) {
-    return updatedBy(new Update(identity, config, level, epoch, epoch + 1, List.of(), List.of()));
+    return updatedBy(
+        new Update(identity, config, level, epoch, epoch + 1, List.of(), List.of(), growth));
+  }
+
+  /// The next epoch's map, with more partitions planned or open.
+  CatalogMap with(PartitionGrowth grown) {
+    return updatedBy(
+        new Update(identity, config, formatLevel, epoch, epoch + 1, List.of(), List.of(), grown));
   }
 
   @Override
@@ -148,9 +164,17 @@ public final class CatalogMap implements ClusterMap {
     return config;
   }
 
-  /// Whether every partition has been placed.
+  /// Whether every partition that the cluster was founded with has been placed.
   public boolean formed() {
-    return assignments.size() == config.partitions() + 1;
+    return assignments.size() > config.partitions();
+  }
+
+  /// The planned partitions that have not had a leader yet, whether placed or not.
+  public List<Integer> unfoundedAdditions() {
+    return IntStream.range(partitions(), plannedPartitions())
+        .filter(partition -> assignment(partition).filter(GroupAssignment::founded).isEmpty())
+        .boxed()
+        .toList();
   }
 
   /// The records of all nodes, including removed ones.
@@ -200,7 +224,12 @@ public final class CatalogMap implements ClusterMap {
 
   @Override
   public int partitions() {
-    return config.partitions();
+    return growth == null ? config.partitions() : growth.open();
+  }
+
+  @Override
+  public PartitionGrowth growth() {
+    return growth == null ? ClusterMap.super.growth() : growth;
   }
 
   @Override

@@ -108,7 +108,8 @@ public final class CatalogState implements StateMachine {
     if (map == null && change instanceof MapChange.Found found) {
       adopt(found.firstMap());
     }
-    adopt(change.applyTo(mapOf(command.identity())));
+    long lastPlan = tables.values().stream().mapToLong(CatalogTable::newestPlanId).max().orElse(0);
+    adopt(change.applyTo(mapOf(command.identity()), lastPlan));
     if (change instanceof MapChange.SetNodeState set && set.standing() == NodeState.LOST) {
       tables.values().forEach(CatalogTable::nodeDeclaredLost);
     }
@@ -133,6 +134,9 @@ public final class CatalogState implements StateMachine {
 
   private void adopt(CatalogMap next) {
     map = next;
+    if (next.partitions() > next.config().partitions()) {
+      tables.values().forEach(table -> table.partitionsAdded(next.partitions()));
+    }
     onChange.accept(next);
   }
 

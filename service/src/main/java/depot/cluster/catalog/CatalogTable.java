@@ -22,6 +22,15 @@ public interface CatalogTable {
   /// Called when a command has declared a node lost, after which saved batches may be gone.
   default void nodeDeclaredLost() {}
 
+  /// Gives the number of partitions, once some have been added. It is called again after each
+  /// [#restore].
+  default void partitionsAdded(int partitions) {}
+
+  /// The id of the newest plan. Only one table has any.
+  default long newestPlanId() {
+    return 0;
+  }
+
   /// Those by which the catalog's replicas are compared. Only one table has any.
   default Optional<TableVersions> versions() {
     return Optional.empty();

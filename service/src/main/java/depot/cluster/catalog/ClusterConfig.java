@@ -4,6 +4,7 @@ import depot.geometry.Space;
 
 /// What is fixed when a cluster is founded.
 ///
+/// @param partitions without those of any [PartitionGrowth]
 /// @param replicas of each partition: 3, or 1 where the operator gave up the two-machine promise
 /// @param nodesToForm partitions are first placed once this many data nodes have joined
 public record ClusterConfig(Space space, int partitions, int replicas, int nodesToForm) {
@@ -21,8 +22,12 @@ public record ClusterConfig(Space space, int partitions, int replicas, int nodes
     }
   }
 
-  /// Whether a node started with the other configuration may serve in this cluster.
-  public boolean admits(ClusterConfig other) {
-    return space == other.space && partitions == other.partitions && replicas == other.replicas;
+  /// Whether a node started with the other configuration may serve in this cluster. Its command
+  /// need not change when partitions are added, and may.
+  public boolean admits(ClusterConfig other, int plannedPartitions) {
+    return space == other.space
+        && partitions <= other.partitions
+        && other.partitions <= plannedPartitions
+        && replicas == other.replicas;
   }
 }

@@ -5,8 +5,7 @@ import java.util.List;
 import java.util.Optional;
 
 /// The cluster's nodes and the placement of its replicas, at one epoch. Immutable. A node's copy
-/// may be behind the catalog's, so use it for routing only. Only the space and the number of
-/// partitions never change.
+/// may be behind the catalog's, so use it for routing only. Only the space never changes.
 public interface ClusterMap {
   /// Rises with every change.
   long epoch();
@@ -17,8 +16,18 @@ public interface ClusterMap {
 
   Space space();
 
-  /// Partitions are numbered from 0 up to this, exclusive.
+  /// Partitions are numbered from 0 up to this, exclusive. It may have risen: see
+  /// [Topology#confirmPartitions].
   int partitions();
+
+  default PartitionGrowth growth() {
+    return new PartitionGrowth(partitions(), partitions(), List.of());
+  }
+
+  /// Also counts the partitions that are being added.
+  default int plannedPartitions() {
+    return growth().planned();
+  }
 
   /// The number of machines on which something must be before it counts as saved: 2, or 1 in a
   /// cluster whose operator gave up that promise.

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,8 @@ public final class MapCache implements Topology {
   private final AtomicBoolean refreshRequested = new AtomicBoolean(true);
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private long savedEpoch;
+  private volatile MapConfirmation confirmation =
+      new MapConfirmation(() -> false, System::nanoTime);
 
   public MapCache(Member self, RpcTransport transport, Path file) {
     this.self = self;
@@ -107,6 +110,21 @@ public final class MapCache implements Topology {
   @Override
   public void doubt() {
     refreshRequested.set(true);
+  }
+
+  /// The catalog's client needs this cache, and so is made after it.
+  void confirmBy(BooleanSupplier commit) {
+    confirmation = new MapConfirmation(commit, System::nanoTime);
+  }
+
+  @Override
+  public boolean confirmPartitions() {
+    return confirmation.confirm();
+  }
+
+  @Override
+  public void refreshPartitions() {
+    confirmation.confirmUnlessFailing();
   }
 
   /// The listener runs after each change, on any thread, and must not block.

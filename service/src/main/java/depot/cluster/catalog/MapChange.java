@@ -12,6 +12,11 @@ public sealed interface MapChange {
   /// @throws IllegalArgumentException if the change is refused, with the reason
   CatalogMap applyTo(CatalogMap map);
 
+  /// @param lastPlan the id of the newest plan at this place in the catalog's log
+  default CatalogMap applyTo(CatalogMap map, long lastPlan) {
+    return applyTo(map);
+  }
+
   /// The [format level][FormatLevels] that introduced it. It is not appended below that level.
   default int formatLevel() {
     return FormatLevels.FIRST;
@@ -29,7 +34,7 @@ public sealed interface MapChange {
       var catalog = new GroupAssignment(GroupAssignment.CATALOG, ids, ids, true, 1);
       int level = FormatLevels.newestCommonTo(founders);
       return CatalogMap.of(
-          new CatalogMap.Update(identity, charter, level, 0, 1, records, List.of(catalog)));
+          new CatalogMap.Update(identity, charter, level, 0, 1, records, List.of(catalog), null));
     }
 
     @Override
@@ -129,7 +134,7 @@ public sealed interface MapChange {
             .anyMatch(node -> !known(map, node).standing().member() && !hosts.contains(node))) {
           continue;
         }
-        if (current.isEmpty() && step.group() < map.partitions()) {
+        if (current.isEmpty() && step.group() < map.plannedPartitions()) {
           assigned.add(new GroupAssignment(step.group(), step.target(), step.target(), false, now));
         } else if (current.isPresent() && current.get().epoch() == step.seenEpoch()) {
           assigned.add(current.get().withTarget(step.target(), now));
@@ -214,6 +219,62 @@ public sealed interface MapChange {
       return level > map.formatLevel()
           && (level < FormatLevels.FULLER_RECORDS
               || map.assignments().stream().allMatch(GroupAssignment::founded));
+    }
+  }
+
+  /// The operator asks for this many partitions in all.
+  @JsonTypeName("plan-partitions")
+  record PlanPartitions(int partitions) implements MapChange {
+    /// Partitions cannot be taken away again, so a mistyped number must not overwhelm the nodes.
+    private static final int MAX_MEAN_REPLICAS_PER_NODE = 2_000;
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_2;
+    }
+
+    @Override
+    public CatalogMap applyTo(CatalogMap map) {
+      if (partitions == map.plannedPartitions()) {
+        return map;
+      } else if (partitions < map.plannedPartitions()) {
+        throw new IllegalArgumentException(
+            "the cluster has or is getting %s partitions, and that number cannot fall to %s"
+                .formatted(map.plannedPartitions(), partitions));
+      } else if (!map.formed()) {
+        throw new IllegalArgumentException("the cluster is still forming: see 'depot status'");
+      }
+      var growth = new PartitionGrowth(partitions, map.partitions(), map.growth().earlier());
+      long nodes = map.members().stream().filter(node -> node.has(NodeRole.DATA)).count();
+      if ((long) partitions * map.config().replicas() > nodes * MAX_MEAN_REPLICAS_PER_NODE) {
+        throw new IllegalArgumentException(
+            "%s partitions would give each of the %s data nodes over %s replicas: add nodes first"
+                .formatted(partitions, nodes, MAX_MEAN_REPLICAS_PER_NODE));
+      }
+      return map.with(growth);
+    }
+  }
+
+  /// Opens the planned partitions, if this many are still planned and all have been founded.
+  @JsonTypeName("open-partitions")
+  record OpenPartitions(int partitions) implements MapChange {
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_2;
+    }
+
+    @Override
+    public CatalogMap applyTo(CatalogMap map) {
+      return applyTo(map, 0);
+    }
+
+    @Override
+    public CatalogMap applyTo(CatalogMap map, long lastPlan) {
+      boolean due =
+          partitions > map.partitions()
+              && partitions == map.plannedPartitions()
+              && map.unfoundedAdditions().isEmpty();
+      return due ? map.with(map.growth().openedAfter(lastPlan)) : map;
     }
   }
 

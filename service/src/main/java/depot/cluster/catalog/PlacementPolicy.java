@@ -50,7 +50,16 @@ public final class PlacementPolicy {
     boolean enough =
         joined >= map.config().nodesToForm()
             && nodes.stream().map(Member::machine).distinct().count() >= map.config().replicas();
-    return enough ? initialPlacement(map) : List.of();
+    return enough ? initialPlacement(map, new ReplicaCounts(map)) : List.of();
+  }
+
+  /// Places the partitions that are being added. None while too few machines can take them.
+  ///
+  /// @param silent nodes that are left out, though they are not marked away
+  public static List<Step> ofAdded(CatalogMap map, Set<String> silent) {
+    var counts = new ReplicaCounts(map, silent);
+    long machines = counts.candidates(0).stream().map(Member::machine).distinct().count();
+    return machines >= map.config().replicas() ? initialPlacement(map, counts) : List.of();
   }
 
   /// The node to take the place of a member that the catalog has dropped, if any can without harm
@@ -117,10 +126,9 @@ public final class PlacementPolicy {
   /// Assigns every partition its leader before any gets a follower, so leaders are spread as evenly
   /// as replicas. In each round the partitions with home nodes are assigned first, so that the
   /// others can restore the balance.
-  private static List<Step> initialPlacement(CatalogMap map) {
-    var counts = new ReplicaCounts(map);
+  private static List<Step> initialPlacement(CatalogMap map, ReplicaCounts counts) {
     Map<Integer, List<String>> assigned = new TreeMap<>();
-    for (int partition = 0; partition < map.partitions(); partition++) {
+    for (int partition = 0; partition < map.plannedPartitions(); partition++) {
       if (map.assignment(partition).isEmpty()) {
         assigned.put(partition, new ArrayList<>());
       }

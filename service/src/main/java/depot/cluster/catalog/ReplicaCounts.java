@@ -53,7 +53,8 @@ final class ReplicaCounts {
             .toList();
     this.dataNodes =
         catalogNodes.stream().filter(node -> node.has(NodeRole.DATA) && hasRoom(node)).toList();
-    int mean = Math.ceilDiv(map.partitions() * map.config().replicas(), Math.max(1, usable.size()));
+    int mean =
+        Math.ceilDiv(map.plannedPartitions() * map.config().replicas(), Math.max(1, usable.size()));
     this.maxHeld = Math.max(ALWAYS_ALLOWED_REPLICAS, MAX_TIMES_MEAN_HELD * mean);
     this.suspectMachines =
         map.nodeRecords().stream()

@@ -4,7 +4,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/// This node, and its cached map of the cluster. Needs neither the catalog nor the network.
+/// This node, and its cached map of the cluster. Only confirming the number of partitions needs the
+/// network.
 public interface Topology {
   Member self();
 
@@ -14,6 +15,17 @@ public interface Topology {
   /// Reports that the map looks out of date, as when no replica that it names holds the partition.
   /// Returns at once; a newer map is fetched in the background, at a bounded rate.
   void doubt();
+
+  /// Brings the map up to the catalog's. Whatever acts on *every* partition calls this first.
+  ///
+  /// @return whether the map now has every partition that was planned or opened before the call
+  default boolean confirmPartitions() {
+    return true;
+  }
+
+  /// The same for work that goes on without a catalog. It does not wait for one that has just
+  /// failed to answer.
+  default void refreshPartitions() {}
 
   /// Why something that needs this format level is refused, if the cluster has not reached it. The
   /// map may only be old, so a newer one is then asked for.

@@ -278,7 +278,9 @@ public final class Bootstrap {
     }
     self.formatLevels().require(cache.map().formatLevel(), self.id());
     ClusterConfig actual = cache.map().config();
-    if (config.filter(given -> !actual.admits(given)).isPresent()) {
+    if (config
+        .filter(given -> !actual.admits(given, cache.map().plannedPartitions()))
+        .isPresent()) {
       throw new IllegalArgumentException(
           "the cluster has %s, but this node was given %s".formatted(actual, config.get()));
     }

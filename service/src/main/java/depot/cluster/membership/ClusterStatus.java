@@ -280,6 +280,7 @@ public record ClusterStatus(
                     .formatted(lost.size(), lost.getFirst()));
     return Stream.of(
             lostPlans,
+            growth(map),
             ofNodes.limit(MAX_PROBLEMS / 2),
             noPlanner(map),
             stuckNewcomers(copies),
@@ -289,6 +290,27 @@ public record ClusterStatus(
         .flatMap(Function.identity())
         .limit(MAX_PROBLEMS)
         .toList();
+  }
+
+  private static Stream<String> growth(CatalogMap map) {
+    if (map.plannedPartitions() == map.partitions()) {
+      return Stream.empty();
+    }
+    String awaited =
+        map.unfoundedAdditions().stream()
+            .findFirst()
+            .map(partition ->
+                map.assignment(partition)
+                    .map(group ->
+                        "partition %s needs all of %s to start"
+                            .formatted(partition, group.replicas()))
+                    .orElse(
+                        "they need %s running machines with free disk space"
+                            .formatted(map.config().replicas())))
+            .orElse("they open once the others have told their latest expiry");
+    return Stream.of(
+        "partitions %s to %s are being added: %s"
+            .formatted(map.partitions(), map.plannedPartitions() - 1, awaited));
   }
 
   private static Stream<String> noPlanner(CatalogMap map) {
@@ -355,10 +377,15 @@ public record ClusterStatus(
   }
 
   private static String state(CatalogMap map, List<Group> groups, List<String> problems) {
-    if (!map.formed() || !map.assignments().stream().allMatch(GroupAssignment::founded)) {
+    if (!map.formed()
+        || map.assignments().stream()
+            .anyMatch(it -> it.group() < map.partitions() && !it.founded())) {
       return "forming";
     }
-    if (groups.stream().anyMatch(group -> group.state().equals(UNAVAILABLE))) {
+    // The catalog comes first, and the partitions that are being added last.
+    if (groups.stream()
+        .limit(map.partitions() + 1L)
+        .anyMatch(group -> group.state().equals(UNAVAILABLE))) {
       return UNAVAILABLE;
     }
     return problems.isEmpty() ? HEALTHY : DEGRADED;

@@ -19,6 +19,7 @@ import depot.raft.ReplicaStatus.Phase;
 import depot.runtime.Timing;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -93,7 +94,7 @@ final class PlacementDriver {
       return;
     }
     Set<String> stuck = stuckNewcomers.nodes();
-    if (substituteInCatalog(map, leading.get(), stuck)) {
+    if (substituteInCatalog(map, leading.get(), stuck) || placeAddedPartitions(map, stuck)) {
       return;
     }
     Set<String> awaited = zoneOutages.awaitedNodes(map);
@@ -149,6 +150,21 @@ final class PlacementDriver {
       commit(map, List.of(step.get()));
     }
     return step.isPresent();
+  }
+
+  /// A partition is founded by all its first members together, so only nodes that answer get one.
+  /// Returns whether it has taken a step.
+  private boolean placeAddedPartitions(CatalogMap map, Set<String> stuck) {
+    if (map.unfoundedAdditions().stream().allMatch(it -> map.assignment(it).isPresent())) {
+      return false;
+    }
+    var avoided = new HashSet<>(stuck);
+    reports.silent(map.membersWith(NodeRole.DATA)).forEach(node -> avoided.add(node.id()));
+    List<Step> steps = PlacementPolicy.ofAdded(map, avoided);
+    if (!steps.isEmpty()) {
+      commit(map, steps);
+    }
+    return !steps.isEmpty();
   }
 
   private void commit(CatalogMap map, List<Step> steps) {

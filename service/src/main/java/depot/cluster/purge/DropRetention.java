@@ -1,6 +1,7 @@
 package depot.cluster.purge;
 
 import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionReply;
 import depot.cluster.rpc.Timeouts;
@@ -34,6 +35,7 @@ public final class DropRetention {
   private final int months;
   private final Supplier<DropSource> drops;
   private final PartitionHost partitions;
+  private final Topology topology;
 
   /// The month before which every partition has confirmed an expiry.
   private int expiredBefore = Days.NONE;
@@ -42,7 +44,9 @@ public final class DropRetention {
   private int callsInMonth;
 
   /// @param months how many are kept before the current one
-  public DropRetention(int months, Supplier<DropSource> drops, PartitionHost partitions) {
+  public DropRetention(
+      int months, Supplier<DropSource> drops, PartitionHost partitions, Topology topology) {
+    this.topology = topology;
     this.months = months;
     this.drops = drops;
     this.partitions = partitions;
@@ -74,7 +78,7 @@ public final class DropRetention {
           partitions.expire(partition, Days.yearMonth(before), false, Timing.CLIENT_COMMIT);
       confirmed += reply.kind() == PartitionReply.Kind.DONE ? 1 : 0;
     }
-    if (confirmed == source.partitions().size()) {
+    if (topology.confirmPartitions() && confirmed == topology.map().plannedPartitions()) {
       log.info("The drops before {} have expired", Days.yearMonth(before));
       expiredBefore = before;
     }

@@ -46,8 +46,13 @@ final class PartitionRemovals implements PlanPurge.Removals {
 
   @Override
   public List<Long> seal(ClusterRemovals found) throws IOException {
+    if (!topology.confirmPartitions()) {
+      throw new IOException("the catalog does not answer; see 'depot status'");
+    }
     List<Long> seals =
-        ofEachPartition(partition -> partitions.sealRemovedPlaces(partition, Timing.CLIENT_COMMIT));
+        ofEachPartition(
+            topology.map().partitions(),
+            partition -> partitions.sealRemovedPlaces(partition, Timing.CLIENT_COMMIT));
     // One at a time, since each may be megabytes.
     for (int partition = 0; partition < seals.size(); partition++) {
       found.add(partition, read(new Request(partition, seals.get(partition))));
@@ -58,8 +63,11 @@ final class PartitionRemovals implements PlanPurge.Removals {
   @Override
   public void forget(List<Long> seals) throws IOException {
     var _ =
-        ofEachPartition(partition ->
-            partitions.forgetRemovedPlaces(partition, seals.get(partition), Timing.CLIENT_COMMIT));
+        ofEachPartition(
+            seals.size(),
+            partition ->
+                partitions.forgetRemovedPlaces(
+                    partition, seals.get(partition), Timing.CLIENT_COMMIT));
   }
 
   private RemovedPlaces read(Request request) throws IOException {
@@ -70,10 +78,10 @@ final class PartitionRemovals implements PlanPurge.Removals {
         .orElseThrow(() -> unavailable(request.partition()));
   }
 
-  private List<Long> ofEachPartition(IntFunction<Optional<Long>> step) throws IOException {
+  private static List<Long> ofEachPartition(int count, IntFunction<Optional<Long>> step)
+      throws IOException {
     List<Optional<Long>> replies =
-        BoundedFanOut.map(
-            IntStream.range(0, topology.map().partitions()).boxed().toList(), step::apply);
+        BoundedFanOut.map(IntStream.range(0, count).boxed().toList(), step::apply);
     if (replies.contains(Optional.<Long>empty())) {
       throw unavailable(replies.indexOf(Optional.<Long>empty()));
     }

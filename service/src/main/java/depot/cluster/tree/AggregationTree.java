@@ -341,6 +341,11 @@ public final class AggregationTree {
     }
 
     @Override
+    public void refreshPartitions() {
+      topology.refreshPartitions();
+    }
+
+    @Override
     public Coverage pin(Deadline deadline) {
       return pin(partitions(), deadline);
     }

@@ -37,7 +37,7 @@ public record ExpiryRoutes(PartitionHost host, PartitionRoutes batches, InstantS
   }
 
   private HttpReply expire(HttpCall call) throws InterruptedException {
-    int partition = batches.partition(call);
+    int partition = batches.plannedPartition(call.path("p"));
     boolean dryRun = RemovalRoutes.isDryRun(call, "dryRun");
     YearMonth before;
     try {

@@ -194,6 +194,9 @@ public final class LoadRoutes {
     String afterId = cursor.length > 1 ? cursor[1] : "";
     LoadQuery firstQuery = query(call, afterId);
     LoadQuery laterQuery = query(call, "");
+    if (only.isEmpty()) {
+      topology.refreshPartitions();
+    }
     int end = only.map(partition -> partition + 1).orElse(topology.map().partitions());
     Page page =
         gather(

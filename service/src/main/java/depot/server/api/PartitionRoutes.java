@@ -3,6 +3,7 @@ package depot.server.api;
 import depot.client.BatchAcknowledgment;
 import depot.client.PartitionClient;
 import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Batch;
@@ -90,19 +91,32 @@ public final class PartitionRoutes {
 
   public void addTo(Router router) {
     router
-        .get("/v1/partitions", _ -> shape())
+        .get("/v1/partitions", this::shape)
         .put("/v1/partitions/{p}/batches/{id}", this::save)
         .get("/v1/partitions/{p}/receipts", this::receipts)
         .get("/v1/partitions/{p}/drops", this::export)
         .get("/v1/partitions/{p}/versions/{version}", this::describeVersion);
   }
 
-  private HttpReply shape() {
+  private HttpReply shape(HttpCall call) {
+    if (!call.query("confirmed").equals(Optional.of("true"))) {
+      topology.refreshPartitions();
+    } else if (!topology.confirmPartitions()) {
+      throw new ProblemException(
+          503,
+          "the catalog does not answer, so partitions may have been added that this node does not know. See 'depot status'");
+    }
     var map = topology.map();
     var shape =
         new TreeMap<String, Object>(
             Map.of("space", map.space().toString(), "partitions", map.partitions()));
     shape.put("formatLevel", map.formatLevel());
+    if (map.plannedPartitions() > map.partitions()) {
+      shape.put("planned", map.plannedPartitions());
+    }
+    if (!map.growth().earlier().isEmpty()) {
+      shape.put("earlier", map.growth().earlier());
+    }
     allowedArea.ifPresent(area -> shape.put("allowedArea", GeoJsonPolygons.toTree(area.within())));
     return HttpReply.json(200, shape);
   }
@@ -400,12 +414,32 @@ public final class PartitionRoutes {
   }
 
   int partition(String name) {
-    int partitions = topology.map().partitions();
-    if (!NUMBER.matcher(name).matches() || Integer.parseInt(name) >= partitions) {
+    int partition = plannedPartition(name);
+    if (partition >= topology.map().partitions()) {
       throw new ProblemException(
-          404, "there is no partition '%s'; they go from 0 to %s".formatted(name, partitions - 1));
+          503, "partition %s is being added: see 'depot status'".formatted(partition));
     }
-    return Integer.parseInt(name);
+    return partition;
+  }
+
+  /// Also admits a partition that is being added.
+  int plannedPartition(String name) {
+    int partition = NUMBER.matcher(name).matches() ? Integer.parseInt(name) : Integer.MAX_VALUE;
+    if (partition >= topology.map().partitions()
+        && partition < ClusterConfig.MAX_PARTITIONS
+        && !topology.confirmPartitions()) {
+      throw new ProblemException(
+          503,
+          "this node knows no partition %s, and the catalog does not answer whether it has been added. See 'depot status'"
+              .formatted(partition));
+    }
+    var map = topology.map();
+    if (partition >= map.plannedPartitions()) {
+      throw new ProblemException(
+          404,
+          "there is no partition '%s'; they go from 0 to %s".formatted(name, map.partitions() - 1));
+    }
+    return partition;
   }
 
   private static long version(String text) {

@@ -98,6 +98,7 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
   }
 
   private List<Integer> partitionsIn(HttpCall call) {
+    topology.refreshPartitions();
     int count = topology.map().partitions();
     var refusal =
         new ProblemException(

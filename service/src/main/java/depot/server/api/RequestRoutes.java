@@ -179,7 +179,7 @@ public record RequestRoutes(
   private Question question(byte[] body) throws InterruptedException {
     try {
       Question question = PARSING.parse(body, json -> parse(json, drops.space()));
-      question.requireCompatible(drops.space(), drops.partitions());
+      question.requireCompatible(drops.space(), drops.partitionsExpecting(question.scope().only()));
       if (question.seconds() > maxSeconds) {
         throw new IllegalArgumentException(
             "seconds must be at most %s, not %s. An operator can raise the limit with --max-seconds"

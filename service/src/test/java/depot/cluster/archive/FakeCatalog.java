@@ -19,6 +19,7 @@ public final class FakeCatalog implements Catalog {
   private long term = 1;
   private String process = "leader";
   private long nanos;
+  private int grownTo;
   private Instant timeOfDay = Instant.parse("2027-01-04T02:00:00Z");
 
   @Override
@@ -28,6 +29,7 @@ public final class FakeCatalog implements Catalog {
     byte[] saved = chain.save();
     chain = new PlanChain();
     chain.restore(saved);
+    chain.partitionsAdded(grownTo);
     return Optional.of(chain.apply(command, now()));
   }
 
@@ -56,6 +58,11 @@ public final class FakeCatalog implements Catalog {
   public synchronized void advance(Duration time) {
     nanos += time.toNanos();
     timeOfDay = timeOfDay.plus(time);
+  }
+
+  public synchronized void growTo(int partitions) {
+    grownTo = partitions;
+    chain.partitionsAdded(partitions);
   }
 
   synchronized String checkpoint() {

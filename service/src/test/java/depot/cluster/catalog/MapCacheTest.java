@@ -99,7 +99,8 @@ class MapCacheTest {
   void anUpdateThatLeavesAGapOrIsForeignIsIgnored() {
     CatalogMap map = TestClusterMaps.formed(TestClusterMaps.nodes(4), 2);
     CatalogMap later = TestClusterMaps.away(TestClusterMaps.away(map, "n0"), "n1");
-    var foreign = new CatalogMap.Update("other", map.config(), 1, 0, 99, List.of(), List.of());
+    var foreign =
+        new CatalogMap.Update("other", map.config(), 1, 0, 99, List.of(), List.of(), null);
 
     assertThat(map.updatedBy(later.since(map.epoch() + 1))).isSameAs(map);
     assertThat(map.updatedBy(foreign)).isSameAs(map);

@@ -109,7 +109,8 @@ class LostNodesTest {
         new GroupAssignment(0, List.of(replicas.split(" ")), List.of(target.split(" ")), true, 1);
     var config = new ClusterConfig(Space.GEO, 1, 3, 3);
     var map =
-        CatalogMap.of(new CatalogMap.Update("identity", config, 1, 0, 1, nodes, List.of(group)));
+        CatalogMap.of(
+            new CatalogMap.Update("identity", config, 1, 0, 1, nodes, List.of(group), null));
 
     assertThat(LostNodes.witnesses(map, 0, "n0"))
         .extracting(RaftMember::id)

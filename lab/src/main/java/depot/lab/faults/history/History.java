@@ -6,9 +6,11 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /// All that clients saw of a cluster that began empty.
 ///
+/// @param partitions those that it began with
 /// @param began the time of day at microsecond 0
 /// @param drift of the time of day since then; null in a file from before it was recorded
 /// @param wrongClocks when some node's time of day could not be trusted
@@ -20,6 +22,9 @@ public record History(
     List<Span> wrongClocks,
     List<HttpExchangeRecord> exchanges) {
 
+  /// Followed by the number of partitions that is asked for.
+  public static final String GROWTH_TARGET = "/v1/admin/partitions?total=";
+
   public record Span(long fromMicros, long toMicros) {}
 
   public History {
@@ -29,6 +34,15 @@ public record History(
         exchanges.stream()
             .sorted(Comparator.comparingLong(HttpExchangeRecord::sentMicros))
             .toList();
+  }
+
+  /// The numbers of partitions that the cluster may have had by some time.
+  IntStream partitionCountsBy(long micros) {
+    return IntStream.concat(
+        IntStream.of(partitions),
+        exchanges.stream()
+            .filter(it -> it.target().startsWith(GROWTH_TARGET) && it.sentMicros() <= micros)
+            .mapToInt(it -> Integer.parseInt(it.target().substring(GROWTH_TARGET.length()))));
   }
 
   boolean clocksWereRight(long fromMicros, long toMicros) {

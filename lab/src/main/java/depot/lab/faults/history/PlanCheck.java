@@ -136,12 +136,18 @@ final class PlanCheck {
     List<Integer> covered = plan.entries().stream().map(ObservedPlan.Entry::partition).toList();
     List<Integer> named =
         Stream.concat(covered.stream(), plan.missing().stream()).sorted().toList();
-    if (!named.equals(plan.only().orElse(IntStream.range(0, history.partitions()).boxed().toList()))
+    boolean namesAll =
+        named.equals(IntStream.range(0, named.size()).boxed().toList())
+            && history
+                .partitionCountsBy(firstSeen.endedMicros())
+                .anyMatch(count -> count == named.size())
+            && !saved.anyAcknowledgedFrom(named.size(), Math.max(askedMicros, lastAbsentMicros));
+    if (!plan.only().map(named::equals).orElse(namesAll)
         || plan.complete() != plan.missing().isEmpty()) {
       violations.add(
           NOTHING_OMITTED.broken(
-              "%s covers %s and misses %s of %d partitions, and says complete: %s",
-              plan, covered, plan.missing(), history.partitions(), plan.complete()));
+              "%s covers %s and misses %s, and says complete: %s",
+              plan, covered, plan.missing(), plan.complete()));
     }
   }
 

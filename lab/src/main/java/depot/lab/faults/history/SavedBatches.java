@@ -54,7 +54,8 @@ final class SavedBatches {
   SavedBatches(History history, Consumer<Violation> report) {
     this.space = history.space();
     this.report = report;
-    for (int partition = 0; partition < history.partitions(); partition++) {
+    int partitions = history.partitionCountsBy(Long.MAX_VALUE).max().orElseThrow();
+    for (int partition = 0; partition < partitions; partition++) {
       byPartition.add(new TreeMap<>());
     }
     history.exchanges().stream()
@@ -65,11 +66,19 @@ final class SavedBatches {
         .values()
         .forEach(this::add);
     byPartition.forEach(this::checkOrder);
-    IntStream.range(0, history.partitions()).forEach(this::checkRemovedCounts);
+    IntStream.range(0, partitions).forEach(this::checkRemovedCounts);
   }
 
   int count() {
     return byPartition.stream().mapToInt(NavigableMap::size).sum();
+  }
+
+  /// Whether any partition from `first` on had acknowledged a change before some time.
+  boolean anyAcknowledgedFrom(int first, long micros) {
+    return byPartition.stream()
+        .skip(first)
+        .flatMap(versions -> versions.values().stream())
+        .anyMatch(batch -> batch.acknowledgment.endedMicros() < micros);
   }
 
   Collection<Batch> upTo(int partition, long version) {

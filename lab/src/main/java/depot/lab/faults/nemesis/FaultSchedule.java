@@ -60,6 +60,9 @@ public enum FaultSchedule {
   BACKUP_AND_RESTORE(Procedures::backupAndRestore),
   // It changes the traffic of later rounds, and so has a trial of its own, with storms.
   DATES(RemovalSchedules::dates),
+  // So do these two.
+  GROWTH(GrowthSchedules::pastAPausedPlanner),
+  GROWTH_POWER_LOSS(GrowthSchedules::throughAPowerLoss),
   // From here on, each has a cluster of its own.
   STALLED_LINKS(StalledLinkSchedules::recoverInTurn),
   NEWCOMER_DIES(StuckMoveSchedules::newcomerDies),
@@ -123,6 +126,9 @@ public enum FaultSchedule {
     }
     if (EnumSet.range(NEWCOMER_DIES, STALE_MAP).contains(this)) {
       return StuckMoveSchedules.MIN_MACHINES;
+    }
+    if (this == GROWTH) {
+      return GrowthSchedules.MIN_MACHINES;
     }
     return EnumSet.range(RESTART_BESIDE_DEAD_NODE, TWO_DEATHS_IN_TURN).contains(this)
         ? FencingSchedules.MIN_MACHINES

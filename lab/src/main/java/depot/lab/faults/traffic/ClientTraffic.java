@@ -32,6 +32,7 @@ public final class ClientTraffic implements AutoCloseable {
   private static final double REMOVAL_SEQUENCES_PER_SECOND = 1.5;
   private static final int MAX_REMOVAL_SEQUENCES_AT_ONCE = 6;
   private static final double NIGHTS_PER_SECOND = 3;
+  private static final double ADDED_BATCHES_PER_SECOND = 1;
 
   private interface ClientAction {
     void run(long number, SplittableRandom random) throws InterruptedException;
@@ -101,6 +102,30 @@ public final class ClientTraffic implements AutoCloseable {
       var dated = new DatedTraffic(clients, writers, whatIfPlanners, workload);
       repeat(NIGHTS_PER_SECOND, 1, (_, random) -> dated.nextNight(random));
     }
+  }
+
+  /// Asks for more partitions, and from now on writes remote drops to those as well. Until they are
+  /// open, such a batch is sent again and again.
+  public HttpExchangeRecord addPartitions(int first, int total) throws InterruptedException {
+    SplittableRandom nodes = nextRandom();
+    HttpExchangeRecord answer =
+        clients.sendUntilAnswered(
+            new Request("POST", History.GROWTH_TARGET + total, "", WriteTraffic.ATTEMPT_TIMEOUT),
+            () -> clients.answeringNode(nodes));
+    if (answer.succeeded()) {
+      repeat(
+          ADDED_BATCHES_PER_SECOND,
+          REPEATS_AT_ONCE,
+          (_, random) ->
+              clients.sendUntilAnswered(
+                  writers.remote(random.nextInt(first, total)), () -> clients.anyNode(random)));
+    }
+    return answer;
+  }
+
+  /// Writes a remote drop, and says whether it was acknowledged in time.
+  public boolean writeRemote(int partition, Duration timeout) throws InterruptedException {
+    return sendAllUntilAnswered(List.of(writers.remote(partition)), timeout).isEmpty();
   }
 
   /// Asks any node, once, for a complete plan.

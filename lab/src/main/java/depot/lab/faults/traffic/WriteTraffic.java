@@ -84,6 +84,13 @@ final class WriteTraffic {
     return request;
   }
 
+  /// A new batch of one drop, far from all others.
+  Request remote(int partition) {
+    Request request = put(partition, "extra-" + extras.incrementAndGet(), farDrops.plant());
+    sent.add(request);
+    return request;
+  }
+
   /// Adds another client's batch or removal to those that are [#sent].
   void remember(Request request) {
     sent.add(request);
