@@ -33,6 +33,11 @@ public final class PartitionClient {
   /// On the first page of an export: the catalog did not answer, so a loss would go unnoticed.
   public static final String UNCHECKED_HEADER = "Depot-Unchecked";
 
+  /// How many drops come before a page that was asked for with `skip`.
+  public static final String SKIPPED_HEADER = "Depot-Skipped";
+
+  private static final long MAX_SKIP = 999_999_999_999_999_999L;
+
   /// On a batch: the space of its drops, which the binary form does not tell.
   public static final String SPACE_HEADER = "Depot-Space";
 
@@ -174,6 +179,55 @@ public final class PartitionClient {
         export("/v1/partitions/%s/drops?version=%s".formatted(partition, version), pages, () -> {});
   }
 
+  /// The same for the rows whose first drop is numbered from `from`, and below `to`, in the order
+  /// of the pages. Ranges that adjoin have each row once.
+  public void export(int partition, long version, long from, long to, Consumer<Drops> rows)
+      throws IOException {
+    HttpResponse<byte[]> page = connection.send(skipping(partition, version, from));
+    long passed = page.headers().firstValueAsLong(SKIPPED_HEADER).orElse(0);
+    while (true) {
+      Drops all = Segment.open(MemorySegment.ofArray(page.body())).toDrops();
+      int first = 0;
+      int end = 0;
+      while (end < all.size() && passed < to) {
+        first += passed < from ? 1 : 0;
+        passed += all.count(end++);
+      }
+      rows.accept(end - first == all.size() ? all : all.slice(first, end));
+      Optional<String> next = nextPage(page);
+      if (next.isEmpty()) {
+        requireLast(page, all.size());
+      }
+      if (next.isEmpty() || passed >= to) {
+        return;
+      }
+      page = connection.send(pageRequest(next.get()));
+    }
+  }
+
+  /// Has a partition's replicas keep a version as if it had just been read.
+  public void renew(int partition, long version) throws IOException {
+    var _ = connection.send(skipping(partition, version, MAX_SKIP));
+  }
+
+  private static ApiRequest skipping(int partition, long version, long drops) {
+    return pageRequest(
+        "/v1/partitions/%s/drops?version=%s%s"
+            .formatted(partition, version, drops == 0 ? "" : "&skip=" + Math.min(drops, MAX_SKIP)));
+  }
+
+  private static ApiRequest pageRequest(String path) {
+    return ApiRequest.get(path).withHeader("Accept", SEGMENT_MEDIA_TYPE);
+  }
+
+  private static void requireLast(HttpResponse<byte[]> page, int rows) throws IOException {
+    if (page.headers().firstValue("Depot-Version").isEmpty() || rows >= PAGE_PLACES) {
+      throw new IOException(
+          "the page of drops from %s lacks a node's headers, so it may not be the last. Any proxy must pass on Link and Depot-Version"
+              .formatted(page.uri().getAuthority()));
+    }
+  }
+
   /// Passes on the drops of a partition, with every batch acknowledged before this call, and
   /// returns their version.
   public long exportCurrent(int partition, Consumer<Segment> pages) throws IOException {
@@ -192,17 +246,14 @@ public final class PartitionClient {
     long version = 0;
     var next = Optional.of(firstPage);
     while (next.isPresent()) {
-      HttpResponse<byte[]> page =
-          connection.send(ApiRequest.get(next.get()).withHeader("Accept", SEGMENT_MEDIA_TYPE));
+      HttpResponse<byte[]> page = connection.send(pageRequest(next.get()));
       Segment places = Segment.open(MemorySegment.ofArray(page.body()));
       page.headers().firstValue(UNCHECKED_HEADER).ifPresent(_ -> onUnchecked.run());
       pages.accept(places);
       next = nextPage(page);
       version = page.headers().firstValueAsLong("Depot-Version").orElse(-1);
-      if (next.isEmpty() && (version < 0 || places.toDrops().size() >= PAGE_PLACES)) {
-        throw new IOException(
-            "the page of drops from %s lacks a node's headers, so it may not be the last. Any proxy must pass on Link and Depot-Version"
-                .formatted(page.uri().getAuthority()));
+      if (next.isEmpty()) {
+        requireLast(page, places.toDrops().size());
       }
     }
     return version;

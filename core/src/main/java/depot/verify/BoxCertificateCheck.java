@@ -6,6 +6,9 @@ import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.RowBoxes;
 import depot.plan.Siting;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
@@ -38,6 +41,14 @@ final class BoxCertificateCheck {
 
   void accept(RuleCheck.DropsInScope drops) {
     demands.add(drops.places(), drops.weights());
+  }
+
+  void writeShare(DataOutput out) throws IOException {
+    demands.writeShare(out);
+  }
+
+  void readShare(DataInput in) throws IOException {
+    demands.readShare(in);
   }
 
   /// @param allowed z, in thousandths

@@ -1,6 +1,9 @@
 package depot.verify;
 
 import depot.geometry.Points;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -39,6 +42,22 @@ final class BoxDemands {
       if (box >= 0) {
         seen.addAndGet(box, weights[place]);
       }
+    }
+  }
+
+  void writeShare(DataOutput out) throws IOException {
+    for (int box = 0; box < seen.length(); box++) {
+      if (seen.get(box) > 0) {
+        out.writeInt(box);
+        out.writeLong(seen.get(box));
+      }
+    }
+    out.writeInt(-1);
+  }
+
+  void readShare(DataInput in) throws IOException {
+    for (int box = in.readInt(); box >= 0; box = in.readInt()) {
+      seen.addAndGet(box, in.readLong());
     }
   }
 

@@ -5,6 +5,9 @@ import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.Siting;
 import depot.verify.ScaledDiscs.InvalidDiscException;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -106,7 +109,7 @@ public final class CertificateCheck {
       ballsAtDrops
           .findOverweightBall(drops, 1)
           .map(this::describe)
-          .ifPresent(this::acceptOverweightBall);
+          .ifPresent(ball -> overweightBallAtDrop = ball);
     }
   }
 
@@ -121,14 +124,26 @@ public final class CertificateCheck {
     }
   }
 
-  /// An overweight ball centred at a drop seen so far, to pass to a check of other drops.
-  @Nullable String overweightBallAtDrop() {
-    return overweightBallAtDrop;
+  /// Null unless it has discs, and they are well formed.
+  @Nullable DiscSolidityCheck solidity() {
+    return solidity;
   }
 
-  void acceptOverweightBall(@Nullable String description) {
-    if (description != null) {
-      overweightBallAtDrop = description;
+  void writeShare(DataOutput out) throws IOException {
+    String ball = overweightBallAtDrop;
+    out.writeUTF(ball == null ? "" : ball);
+    if (solidity != null) {
+      solidity.writeShare(out);
+    }
+  }
+
+  void readShare(DataInput in) throws IOException {
+    String ball = in.readUTF();
+    if (!ball.isEmpty()) {
+      overweightBallAtDrop = ball;
+    }
+    if (solidity != null) {
+      solidity.readShare(in);
     }
   }
 

@@ -1,7 +1,9 @@
 package depot.verify;
 
 import depot.geometry.Points;
-import java.util.BitSet;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -54,17 +56,20 @@ final class ClaimedDrops {
     }
   }
 
-  /// A bit for each point, set if some drop has matched it.
-  byte[] matched() {
-    var matched = new BitSet();
-    matched.set(0, points.size());
-    unmatched().forEach(matched::clear);
-    return matched.toByteArray();
+  /// Writes the indices of the points that some drop has matched.
+  void writeShare(DataOutput out) throws IOException {
+    for (int point = 0; point < points.size(); point++) {
+      if (!unseen.contains(Place.of(points, point))) {
+        out.writeInt(point);
+      }
+    }
+    out.writeInt(-1);
   }
 
-  /// Marks the points that another instance has [#matched].
-  void markSeen(byte[] matched) {
-    BitSet.valueOf(matched).stream().forEach(point -> unseen.remove(Place.of(points, point)));
+  void readShare(DataInput in) throws IOException {
+    for (int point = in.readInt(); point >= 0; point = in.readInt()) {
+      unseen.remove(Place.of(points, point));
+    }
   }
 
   /// The indices of the points that no drop has matched.

@@ -2,6 +2,9 @@ package depot.verify;
 
 import depot.plan.Coverage;
 import depot.plan.Plan;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -39,8 +42,21 @@ final class CoverageCheck {
     return Map.copyOf(dropsByPartition);
   }
 
-  Map<Integer, Long> leftOutCounts() {
-    return Map.copyOf(leftOutByPartition);
+  void writeShare(DataOutput out) throws IOException {
+    out.writeInt(dropsByPartition.size());
+    for (Map.Entry<Integer, Long> drops : dropsByPartition.entrySet()) {
+      out.writeInt(drops.getKey());
+      out.writeLong(drops.getValue());
+      out.writeLong(leftOutByPartition.getOrDefault(drops.getKey(), 0L));
+    }
+  }
+
+  void readShare(DataInput in) throws IOException {
+    for (int left = in.readInt(); left > 0; left--) {
+      int partition = in.readInt();
+      addDrops(partition, in.readLong());
+      addLeftOut(partition, in.readLong());
+    }
   }
 
   void report(Set<Integer> partitions, VerificationErrors errors) {

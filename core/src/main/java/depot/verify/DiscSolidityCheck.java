@@ -1,12 +1,17 @@
 package depot.verify;
 
 import depot.geometry.Space;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -27,7 +32,13 @@ import org.jspecify.annotations.Nullable;
 /// regions are *deferred* to [another pass][#beginAnotherPass] over the drops. The first open leaf
 /// never is, so every pass settles some of the area. Nor may one leaf outgrow it: that leaf is
 /// halved, and keeps its drops for one half only.
+///
+/// A share of the drops fills only some of the area. It passes on those [FilledRegions], and its
+/// *border drops*: enough to reach every other point that any of its drops reaches. So the check
+/// that joins the shares has the verdict of one that saw all the drops.
 final class DiscSolidityCheck {
+  private static final String CHANGED = "the drops changed between two passes over them";
+
   private static final int LEAF_CAPACITY = 256;
 
   /// Halving a leaf that is this many times narrower than its hole would leave most of its drops in
@@ -54,8 +65,14 @@ final class DiscSolidityCheck {
   /// One leaf may take this fraction of the memory. To thin it out takes twice as much again.
   private static final int LEAF_MEMORY_DIVISOR = 8;
 
+  /// The edge of what a share's drops reach is traced by regions this many times narrower than the
+  /// hole. Any number is exact; a greater one takes longer and leaves fewer border drops.
+  private static final double EDGE_REGIONS_PER_HOLE = 32;
+
+  private record BorderDrop(double x, double y, double z) {}
+
   /// The regions about one origin, to which the vectors of its discs and drops are relative.
-  private record Tree(double[] origin, RegionNode root) {}
+  private record Tree(double[] origin, RegionNode root, FilledRegions filledByShares) {}
 
   private final ScaledDiscs discs;
   private final ReferenceGeometry geometry;
@@ -82,6 +99,9 @@ final class DiscSolidityCheck {
 
   private @Nullable Long firstChecksum;
 
+  /// In a share: for each pass so far, what it filled of each tree.
+  private final List<FilledRegions> filledByPass = new ArrayList<>();
+
   DiscSolidityCheck(ScaledDiscs discs, double lowerBound) {
     this(discs, lowerBound, Long.MAX_VALUE);
   }
@@ -101,8 +121,7 @@ final class DiscSolidityCheck {
     holeChords = IntStream.of(all).mapToDouble(it -> geometry.chord(discs.hole(it))).toArray();
     minRegionRadius = MIN_REGION_PER_BOUND * lowerBound;
     if (geometry.space() == Space.GEO) {
-      var globe = new RegionNode(new RegionClaims(LatLonRectangle.globe(0), all));
-      trees.add(new Tree(new double[2], globe));
+      addTree(new double[2], LatLonRectangle.globe(0), all);
       return;
     }
     // A power of two, so that the origins are exact, and so is a step from one to anything near it.
@@ -124,12 +143,18 @@ final class DiscSolidityCheck {
     }
     double halfWidth =
         Arrays.stream(centres).map(Math::abs).max().orElse(0) + discs.maxSupportRadius();
-    discsByOrigin.forEach((origin, own) -> {
-      var claims =
-          new RegionClaims(
-              EuclideanBox.aboutOrigin(halfWidth, 0), own.stream().mapToInt(it -> it).toArray());
-      trees.add(new Tree(new double[] {origin.get(0), origin.get(1)}, new RegionNode(claims)));
-    });
+    discsByOrigin.forEach((origin, own) ->
+        addTree(
+            new double[] {origin.get(0), origin.get(1)},
+            EuclideanBox.aboutOrigin(halfWidth, 0),
+            own.stream().mapToInt(it -> it).toArray()));
+  }
+
+  private void addTree(double[] origin, CentreRegion region, int[] ownDiscs) {
+    var filled = new FilledRegions();
+    trees.add(
+        new Tree(
+            origin, new RegionNode(new RegionClaims(region, ownDiscs, filled, false)), filled));
   }
 
   /// Takes the vectors of some drops.
@@ -178,6 +203,64 @@ final class DiscSolidityCheck {
     return true;
   }
 
+  /// Ends a share's pass, and says whether deferred regions need another.
+  ///
+  /// @param wasRead false if this pass was made only for the discs of other plans
+  boolean writeBorderDrops(boolean wasRead, DataOutput out) throws IOException {
+    if (wasRead) {
+      if (firstChecksum != null && firstChecksum != checksum.get()) {
+        throw new IOException(CHANGED + "; run this share again");
+      }
+      firstChecksum = checksum.getAndSet(0);
+      bytes.set(0);
+      for (Tree tree : trees) {
+        Set<BorderDrop> border = ConcurrentHashMap.newKeySet();
+        FilledRegions filled = tree.root.passOn(border);
+        filledByPass.add(filled == null ? new FilledRegions() : filled);
+        out.writeInt(border.size());
+        for (BorderDrop drop : border) {
+          out.writeDouble(drop.x + tree.origin[0]);
+          out.writeDouble(drop.y + tree.origin[1]);
+          out.writeDouble(drop.z);
+        }
+      }
+    }
+    out.writeInt(-1);
+    return trees.stream().anyMatch(tree -> !tree.root.passedOn);
+  }
+
+  /// Reads what one pass of a share has written.
+  void readBorderDrops(boolean needed, DataInput in) throws IOException {
+    for (int count = in.readInt(); count >= 0; count = in.readInt()) {
+      for (int left = count; left > 0; left -= DROPS_PER_MEMORY_CHECK) {
+        var vectors = new double[Math.min(left, DROPS_PER_MEMORY_CHECK) * ReferenceGeometry.STRIDE];
+        for (int at = 0; at < vectors.length; at += ReferenceGeometry.STRIDE) {
+          vectors[at] = in.readDouble();
+          vectors[at + 1] = in.readDouble();
+          vectors[at + 2] = in.readDouble();
+        }
+        if (needed) {
+          accept(vectors);
+        }
+      }
+    }
+  }
+
+  void writeShare(DataOutput out) throws IOException {
+    out.writeInt(filledByPass.size() / trees.size());
+    for (FilledRegions filled : filledByPass) {
+      filled.write(out);
+    }
+  }
+
+  void readShare(DataInput in) throws IOException {
+    for (int passes = in.readInt(); passes > 0; passes--) {
+      for (Tree tree : trees) {
+        tree.filledByShares.read(in);
+      }
+    }
+  }
+
   /// A disc that the drops do not fill, once all of them have been seen.
   Optional<String> objection() {
     return objectionOfThisPass()
@@ -193,7 +276,7 @@ final class DiscSolidityCheck {
 
   private Optional<String> objectionOfThisPass() {
     if (firstChecksum != null && firstChecksum != checksum.get()) {
-      return Optional.of("the drops changed between two passes over them");
+      return Optional.of(CHANGED);
     }
     for (Tree tree : trees) {
       RegionClaims gap = tree.root.findGap();
@@ -258,8 +341,18 @@ final class DiscSolidityCheck {
 
     final double maxHole;
 
-    RegionClaims(CentreRegion region, int[] candidates) {
+    /// The parts of the region that need no drops, since a share has filled them.
+    final @Nullable FilledRegions filled;
+
+    /// Which half of its parent it is.
+    final boolean isUpper;
+
+    RegionClaims(
+        CentreRegion region, int[] parentDiscs, @Nullable FilledRegions filled, boolean isUpper) {
       this.region = region;
+      this.filled = filled;
+      this.isUpper = isUpper;
+      int[] candidates = filled != null && filled.isWhole() ? new int[0] : parentDiscs;
       middle = region.middle();
       boundingRadius =
           region.boundingRadius() * (1 + ReferenceGeometry.RELATIVE_ERROR) + geometry.chordError();
@@ -295,7 +388,8 @@ final class DiscSolidityCheck {
     }
 
     RegionClaims half(boolean upper) {
-      return new RegionClaims(region.half(upper), discs);
+      return new RegionClaims(
+          region.half(upper), discs, filled == null ? null : filled.half(upper), upper);
     }
 
     /// Whether halving the region would gain nothing, or could not be done exactly.
@@ -323,26 +417,103 @@ final class DiscSolidityCheck {
       if (discs.length == 0) {
         return null;
       }
-      double square = Double.POSITIVE_INFINITY;
-      for (int drop : drops) {
-        square = Math.min(square, squaredChordToMiddle(vectors, drop));
-      }
-      double nearest = Math.sqrt(square) * (1 + ReferenceGeometry.RELATIVE_ERROR);
-      if (nearest + boundingRadius <= minHole * (1 - ReferenceGeometry.RELATIVE_ERROR)) {
+      double nearest = nearestChord(vectors, drops);
+      if (isFilledFrom(nearest)) {
         return null;
       }
-      for (int disc : discs) {
-        if (nearest > holeChords[disc] && chordToMiddle(centres, disc) <= solidChords[disc]) {
-          return new RegionClaims(region, new int[] {disc});
+      if (filled == null || filled.isEmpty()) {
+        for (int disc : discs) {
+          if (nearest > holeChords[disc] && chordToMiddle(centres, disc) <= solidChords[disc]) {
+            return new RegionClaims(region, new int[] {disc}, null, isUpper);
+          }
         }
-      }
-      if (isIndivisible()) {
-        return this;
+        if (isIndivisible()) {
+          return this;
+        }
       }
       // The nearest drop of any point of the region is among these.
       int[] near = within(nearest + 2 * boundingRadius, vectors, drops);
       RegionClaims gap = half(false).findGap(vectors, near);
       return gap != null ? gap : half(true).findGap(vectors, near);
+    }
+
+    /// The parts of the region that these drops fill, down to the size of a hole. It marks the
+    /// border drops of the rest.
+    @Nullable FilledRegions findFilled(double[] vectors, int[] drops, boolean[] isBorder) {
+      int[] near = within(maxHole + boundingRadius, vectors, drops);
+      if (near.length == 0 || discs.length == 0) {
+        return discs.length == 0 ? FilledRegions.whole() : null;
+      }
+      if (findGap(vectors, near) == null) {
+        return FilledRegions.whole();
+      }
+      if (boundingRadius <= maxHole || isIndivisible()) {
+        markBorderDrops(vectors, near, isBorder);
+        return null;
+      }
+      return FilledRegions.of(
+          half(false).findFilled(vectors, near, isBorder),
+          half(true).findFilled(vectors, near, isBorder));
+    }
+
+    /// Marks drops until every point of the region has either one of them within its hole, or its
+    /// nearest drop among them, or no drop within its hole at all.
+    private void markBorderDrops(double[] vectors, int[] drops, boolean[] isBorder) {
+      if (discs.length == 0) {
+        return;
+      }
+      int nearestDrop = -1;
+      double square = Double.POSITIVE_INFINITY;
+      double markedSquare = Double.POSITIVE_INFINITY;
+      int unmarked = 0;
+      for (int drop : drops) {
+        double own = squaredChordToMiddle(vectors, drop);
+        if (own < square) {
+          square = own;
+          nearestDrop = drop;
+        }
+        if (isBorder[drop]) {
+          markedSquare = Math.min(markedSquare, own);
+        } else {
+          unmarked++;
+        }
+      }
+      if (unmarked == 0 || isFilledFrom(widenedRoot(markedSquare))) {
+        return;
+      }
+      double nearest = widenedRoot(square);
+      if (isFilledFrom(nearest)) {
+        isBorder[nearestDrop] = true;
+        return;
+      }
+      int[] near =
+          within(Math.min(nearest + 2 * boundingRadius, maxHole + boundingRadius), vectors, drops);
+      if (near.length <= 1 || boundingRadius * EDGE_REGIONS_PER_HOLE < maxHole || isIndivisible()) {
+        for (int drop : near) {
+          isBorder[drop] = true;
+        }
+        return;
+      }
+      half(false).markBorderDrops(vectors, near, isBorder);
+      half(true).markBorderDrops(vectors, near, isBorder);
+    }
+
+    /// Whether a drop this far from the middle fills the whole region.
+    private boolean isFilledFrom(double chord) {
+      return chord + boundingRadius <= minHole * (1 - ReferenceGeometry.RELATIVE_ERROR);
+    }
+
+    private double nearestChord(double[] vectors, int[] drops) {
+      double square = Double.POSITIVE_INFINITY;
+      for (int drop : drops) {
+        double own = squaredChordToMiddle(vectors, drop);
+        square = own < square ? own : square;
+      }
+      return widenedRoot(square);
+    }
+
+    private static double widenedRoot(double square) {
+      return Math.sqrt(square) * (1 + ReferenceGeometry.RELATIVE_ERROR);
     }
 
     private double chordToMiddle(double[] vectors, int index) {
@@ -371,6 +542,9 @@ final class DiscSolidityCheck {
     /// It then has no halves either, but is not closed.
     private boolean deferred;
 
+    /// The same, in a share that has passed on all that it knows of the region.
+    private boolean passedOn;
+
     RegionNode(RegionClaims claims) {
       this.claims = claims;
       children = claims.discs.length == 0 ? List.of() : null;
@@ -379,7 +553,7 @@ final class DiscSolidityCheck {
 
     boolean isClosed() {
       List<RegionNode> halves = children;
-      return halves != null && halves.isEmpty() && !deferred;
+      return halves != null && halves.isEmpty() && !deferred && !passedOn;
     }
 
     boolean hasDeferred() {
@@ -391,7 +565,7 @@ final class DiscSolidityCheck {
     /// quarters of the limit. Each stands for its own node and one parent.
     void keepWhileThereIsRoom() {
       List<RegionNode> halves = children;
-      if (isClosed() || deferred) {
+      if (isClosed() || deferred || passedOn) {
         return;
       }
       if (bytes.get() > maxBytes / 4 * 3) {
@@ -415,6 +589,47 @@ final class DiscSolidityCheck {
       }
     }
 
+    /// Ends a share's pass: collects the leaves' border drops, returns what was filled, and makes a
+    /// leaf of each deferred region.
+    @Nullable FilledRegions passOn(Set<BorderDrop> border) {
+      if (deferred) {
+        deferred = false;
+        clear(null);
+        return null;
+      }
+      if (passedOn) {
+        return null;
+      }
+      List<RegionNode> halves = children;
+      FilledRegions filled = halves == null ? passOnLeaf(border) : passOnHalves(halves, border);
+      if (halves == null || halves.stream().allMatch(half -> half.passedOn)) {
+        passedOn = true;
+        clear(List.of());
+      }
+      return filled;
+    }
+
+    /// A half that is not listed was closed.
+    private static @Nullable FilledRegions passOnHalves(
+        List<RegionNode> halves, Set<BorderDrop> border) {
+      @Nullable FilledRegions[] filled = {FilledRegions.whole(), FilledRegions.whole()};
+      halves.parallelStream()
+          .forEach(half -> filled[half.claims.isUpper ? 1 : 0] = half.passOn(border));
+      return FilledRegions.of(filled[0], filled[1]);
+    }
+
+    private @Nullable FilledRegions passOnLeaf(Set<BorderDrop> border) {
+      var isBorder = new boolean[heldCount];
+      FilledRegions filled = claims.findFilled(held, allHeld(), isBorder);
+      for (int drop = 0; drop < heldCount; drop++) {
+        if (isBorder[drop]) {
+          int at = drop * ReferenceGeometry.STRIDE;
+          border.add(new BorderDrop(held[at], held[at + 1], held[at + 2]));
+        }
+      }
+      return filled;
+    }
+
     private void defer() {
       deferred = true;
       clear(List.of());
@@ -428,7 +643,7 @@ final class DiscSolidityCheck {
     }
 
     void add(double[] vectors, int[] drops) {
-      if (isClosed() || deferred) {
+      if (isClosed() || deferred || passedOn) {
         return;
       }
       int[] near = claims.within(claims.maxHole + claims.boundingRadius, vectors, drops);

@@ -2,6 +2,9 @@ package depot.verify;
 
 import depot.plan.Distances;
 import depot.plan.Plan;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,18 +51,28 @@ final class DistancesCheck {
         nearer[end] += distances[place] < ends[end] ? counts[place] : 0;
       }
     }
-    add(new PartialVerification.DistanceCounts(total, nearer));
+    add(total, nearer);
   }
 
-  synchronized void add(PartialVerification.DistanceCounts more) {
-    sum += more.sum();
+  private synchronized void add(double total, long[] nearer) {
+    sum += total;
     for (int end = 0; end < ends.length; end++) {
-      below[end] += more.below()[end];
+      below[end] += nearer[end];
     }
   }
 
-  synchronized PartialVerification.DistanceCounts counts() {
-    return new PartialVerification.DistanceCounts(sum, below.clone());
+  synchronized void writeShare(DataOutput out) throws IOException {
+    out.writeDouble(sum);
+    for (long count : below) {
+      out.writeLong(count);
+    }
+  }
+
+  synchronized void readShare(DataInput in) throws IOException {
+    sum += in.readDouble();
+    for (int end = 0; end < ends.length; end++) {
+      below[end] += in.readLong();
+    }
   }
 
   synchronized void report(long drops, VerificationErrors errors) {

@@ -2,6 +2,9 @@ package depot.verify;
 
 import depot.geometry.Points;
 import depot.plan.Plan;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,8 +55,7 @@ final class NearestSiteCheck implements RuleCheck {
   void accept(DropsInScope drops, Listener listener) {
     Points places = drops.places();
     long[] counts = drops.counts();
-    NearestSiteCounts idle = idleCounters.poll();
-    NearestSiteCounts counter = idle == null ? new NearestSiteCounts(plan.sites().size()) : idle;
+    NearestSiteCounts counter = takeCounter();
     VantagePointTree.Search search = sites.new Search(drops.vectors());
     var toSite = new double[places.size()];
     for (int place = 0; place < places.size(); place++) {
@@ -71,33 +73,24 @@ final class NearestSiteCheck implements RuleCheck {
   }
 
   @Override
-  public void acceptShare(PartialVerification share) {
-    var counter = new NearestSiteCounts(plan.sites().size());
-    share.served().forEach(counter::add);
+  public void writeShare(DataOutput out) throws IOException {
+    NearestSiteCounts.write(groups(), out);
+    farthestDrop.writeShare(out);
+    distances.writeShare(out);
+  }
+
+  @Override
+  public void readShare(DataInput in) throws IOException {
+    NearestSiteCounts counter = takeCounter();
+    counter.readShare(in);
     idleCounters.add(counter);
-    farthestDrop.markSeen(share.farthestSeen());
-    distances.add(share.distances());
+    farthestDrop.readShare(in);
+    distances.readShare(in);
   }
 
-  /// Its part of a [PartialVerification], with the next two.
-  List<PartialVerification.NearestSiteGroup> served() {
-    return groups().entrySet().stream()
-        .map(it ->
-            new PartialVerification.NearestSiteGroup(
-                it.getKey(),
-                it.getValue().drops(),
-                it.getValue().weight(),
-                it.getValue().radius(),
-                it.getValue().nearest()))
-        .toList();
-  }
-
-  ClaimedDrops farthestDrop() {
-    return farthestDrop;
-  }
-
-  DistancesCheck distances() {
-    return distances;
+  private NearestSiteCounts takeCounter() {
+    NearestSiteCounts idle = idleCounters.poll();
+    return idle == null ? new NearestSiteCounts(plan.sites().size()) : idle;
   }
 
   @Override

@@ -1,5 +1,9 @@
 package depot.verify;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -48,11 +52,35 @@ final class NearestSiteCounts {
     }
   }
 
-  void add(PartialVerification.NearestSiteGroup served) {
-    ties.merge(
-        served.sites(),
-        new Group(served.drops(), served.weight(), served.radius(), served.nearest()),
-        Group::plus);
+  void writeShare(DataOutput out) throws IOException {
+    var groups = new HashMap<List<Integer>, Group>();
+    addTo(groups);
+    write(groups, out);
+  }
+
+  static void write(Map<List<Integer>, Group> groups, DataOutput out) throws IOException {
+    out.writeInt(groups.size());
+    for (Map.Entry<List<Integer>, Group> group : groups.entrySet()) {
+      out.writeInt(group.getKey().size());
+      for (int site : group.getKey()) {
+        out.writeInt(site);
+      }
+      out.writeLong(group.getValue().drops);
+      out.writeLong(group.getValue().weight);
+      out.writeDouble(group.getValue().radius);
+      out.writeDouble(group.getValue().nearest);
+    }
+  }
+
+  void readShare(DataInput in) throws IOException {
+    for (int left = in.readInt(); left > 0; left--) {
+      var sites = new ArrayList<Integer>();
+      for (int count = in.readInt(); count > 0; count--) {
+        sites.add(in.readInt());
+      }
+      var group = new Group(in.readLong(), in.readLong(), in.readDouble(), in.readDouble());
+      ties.merge(List.copyOf(sites), group, Group::plus);
+    }
   }
 
   void addTo(Map<List<Integer>, Group> groups) {

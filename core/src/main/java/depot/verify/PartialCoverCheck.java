@@ -3,6 +3,9 @@ package depot.verify;
 import depot.geometry.Weights;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
@@ -64,6 +67,26 @@ final class PartialCoverCheck implements RuleCheck {
       orCovered[sites.length] = plan.sites().size();
       beyond.add(orCovered, distance, count, weight);
     }
+  }
+
+  @Override
+  public synchronized void writeShare(DataOutput out) throws IOException {
+    nearest.writeShare(out);
+    certificate.writeShare(out);
+    beyond.writeShare(out);
+    out.writeLong(total.sum());
+    out.writeLong(atOrBeyond.sum());
+    out.writeDouble(farthestCovered);
+  }
+
+  @Override
+  public synchronized void readShare(DataInput in) throws IOException {
+    nearest.readShare(in);
+    certificate.readShare(in);
+    beyond.readShare(in);
+    total.add(in.readLong());
+    atOrBeyond.add(in.readLong());
+    farthestCovered = Math.max(farthestCovered, in.readDouble());
   }
 
   @Override

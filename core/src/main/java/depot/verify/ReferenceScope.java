@@ -6,6 +6,9 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.DateWindow;
 import depot.plan.Scope;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.time.LocalDate;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -28,6 +31,14 @@ final class ReferenceScope {
     return IntStream.range(0, rows.size())
         .filter(row -> isInArea(rows.places(), row) && isInWindow(rows.day(row)))
         .toArray();
+  }
+
+  void writeShare(DataOutput out) throws IOException {
+    out.writeLong(undecided.sum());
+  }
+
+  void readShare(DataInput in) throws IOException {
+    undecided.add(in.readLong());
   }
 
   void report(VerificationErrors errors) {

@@ -4,6 +4,9 @@ import depot.geometry.Points;
 import depot.geometry.RoadGraph;
 import depot.plan.ByRoad;
 import depot.plan.Plan;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -92,6 +95,24 @@ final class RoadCheck implements RuleCheck {
     if (statistics != null && statistics.farthestPartition() == drops.partition()) {
       farthestDrop.markSeen(drops.places());
     }
+  }
+
+  @Override
+  public void writeShare(DataOutput out) throws IOException {
+    served.writeShare(out);
+    distances.writeShare(out);
+    farthestDrop.writeShare(out);
+    rows.writeShare(out);
+    out.writeLong(offMap.sum());
+  }
+
+  @Override
+  public void readShare(DataInput in) throws IOException {
+    served.readShare(in);
+    distances.readShare(in);
+    farthestDrop.readShare(in);
+    rows.readShare(in);
+    offMap.add(in.readLong());
   }
 
   @Override

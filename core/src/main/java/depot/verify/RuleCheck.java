@@ -7,6 +7,9 @@ import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.ServiceRule;
 import depot.plan.ShorterTrips;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 
 /// Checks what a plan says under one of its question's [ServiceRule]s, with none of the planner's
 /// code.
@@ -28,7 +31,10 @@ interface RuleCheck {
     public void accept(DropsInScope drops) {}
 
     @Override
-    public void acceptShare(PartialVerification share) {}
+    public void writeShare(DataOutput out) {}
+
+    @Override
+    public void readShare(DataInput in) {}
 
     @Override
     public void report(VerificationErrors errors) {}
@@ -51,9 +57,14 @@ interface RuleCheck {
   /// Gets every drop once, in any order and from several threads at once.
   void accept(DropsInScope drops);
 
-  /// Takes what another verifier has seen. A check that has no part in a [PartialVerification]
-  /// refuses, since it would pass without having seen those drops.
-  default void acceptShare(PartialVerification share) {
+  /// Writes all that it has learnt from the drops. A check that cannot do so refuses, since the
+  /// joined shares would pass without it having seen their drops.
+  default void writeShare(DataOutput out) throws IOException {
+    throw new IllegalArgumentException(NO_SHARES);
+  }
+
+  /// Adds what the same check of other drops has written.
+  default void readShare(DataInput in) throws IOException {
     throw new IllegalArgumentException(NO_SHARES);
   }
 

@@ -7,23 +7,30 @@ import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Siting;
 import depot.plan.SuspectSite;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// Checks every statement of a plan against the raw drops, of which it keeps few. That includes the
 /// plans for any smaller values of k. The drops cannot show how a plan was made: its id, times,
 /// steps and versions, its sites' labels, or the sites of an earlier plan.
 ///
 /// Give it all the drops, in any order and from any number of threads, and then call [#finish].
+///
+/// Several verifiers of one plan can each take a *share* of the drops. Each ends its passes with
+/// [#writeBorderDrops], and then calls [#writeShare]. One more joins them: it reads every share,
+/// then every share's border drops, once for each of its own passes, and finishes.
 public final class Verifier {
   /// A closed ball lies in any larger open one. This factor is far above the rounding error.
   private static final double OPEN_BALL_FACTOR = 1 + 1e-9;
 
   private final Plan plan;
-  private final boolean checksDiscs;
   private final ReferenceGeometry geometry;
   private final ReferenceScope scope;
   private final ClaimedDrops certificateRows;
@@ -34,8 +41,7 @@ public final class Verifier {
   /// One for each of the question's rules, in their order.
   private final List<RuleCheck> rules;
 
-  /// One for each of the plan's smaller values of k. They see only the drops that are given as
-  /// such, and no [PartialVerification].
+  /// One for each of the plan's smaller values of k.
   private final List<Verifier> smaller;
 
   private boolean inFirstPass = true;
@@ -52,25 +58,19 @@ public final class Verifier {
   /// A verifier that keeps about this many bytes of drops at most, and so may need [more
   /// passes][#beginAnotherPass].
   public Verifier(Plan plan, long maxDiscBytes) {
-    this(plan, true, maxDiscBytes / Math.max(1, plansWithDiscs(plan)));
+    this(plan, maxDiscBytes, Math.max(1, plansWithDiscs(plan)));
   }
 
   private static long plansWithDiscs(Plan plan) {
     return plan.forEachK().stream().filter(one -> !one.certificate().discs().isEmpty()).count();
   }
 
-  /// A verifier for one share of the drops, of which only the [#evidence] is wanted. It keeps no
-  /// drops for solid discs.
-  public static Verifier forShare(Plan plan) {
-    return new Verifier(plan, false, Long.MAX_VALUE);
-  }
-
-  private Verifier(Plan plan, boolean checksDiscs, long maxDiscBytes) {
+  private Verifier(Plan plan, long allDiscBytes, long plansWithDiscs) {
     this.plan = plan;
-    this.checksDiscs = checksDiscs;
+    long maxDiscBytes = allDiscBytes / plansWithDiscs;
     smaller =
         plan.smallerPlans().stream()
-            .map(one -> new Verifier(one, checksDiscs, maxDiscBytes))
+            .map(one -> new Verifier(one, allDiscBytes, plansWithDiscs))
             .toList();
     geometry = new ReferenceGeometry(plan.space());
     coverage = new CoverageCheck(plan);
@@ -123,32 +123,6 @@ public final class Verifier {
             partition, selected, geometry.vectors(selected), counts, weights));
   }
 
-  /// Takes the drops that another verifier of the same plan has seen. They do not count towards
-  /// filling solid discs: for those, see [#acceptForDiscs].
-  public void accept(PartialVerification other) {
-    rules.forEach(rule -> rule.acceptShare(other));
-    other.drops().forEach(coverage::addDrops);
-    other.leftOut().forEach(coverage::addLeftOut);
-    certificateRows.markSeen(other.rowsSeen());
-    sitesAtDrops.markSeen(other.sitesSeen());
-    certificate.acceptOverweightBall(other.heavyBall());
-  }
-
-  /// Takes drops only to fill the certificate's solid discs, which one verifier must see for
-  /// itself. They are not counted, so they must also arrive in a [PartialVerification].
-  public void acceptForDiscs(int partition, Points drops) {
-    acceptForDiscs(partition, Drops.of(drops));
-  }
-
-  /// The same for drops that may have dates.
-  public void acceptForDiscs(int partition, Drops rows) {
-    Points drops = rows.places();
-    // Counted drops of a partition that the plan does not list would show in the counts.
-    if (includes(partition, drops) && plan.coverage().partitions().contains(partition)) {
-      certificate.acceptForDiscs(geometry.vectors(drops.select(scope.select(rows))));
-    }
-  }
-
   /// After a pass over all the drops, says whether to give them all again before [#finish]. They
   /// are not counted again, and only fill the discs for which there was no room.
   public boolean beginAnotherPass() {
@@ -161,20 +135,67 @@ public final class Verifier {
     return needed;
   }
 
-  /// What has been seen so far, for another verifier to finish with.
-  public PartialVerification evidence() {
-    if (!(rules.getFirst() instanceof NearestSiteCheck nearest)) {
-      throw new IllegalArgumentException(RuleCheck.NO_SHARES);
+  /// Ends a share's pass, in place of [#beginAnotherPass], and says whether it needs another. It
+  /// writes the drops that may fill some part of a solid disc only together with those of other
+  /// shares. All passes must write to the same output.
+  public boolean writeBorderDrops(DataOutput out) throws IOException {
+    boolean needed = false;
+    for (Verifier one : forEachK()) {
+      DiscSolidityCheck discs = one.certificate.solidity();
+      if (discs != null) {
+        boolean wasRead = one.inFirstPass || one.discsNeedPass;
+        one.discsNeedPass = discs.writeBorderDrops(wasRead, out);
+      }
+      one.inFirstPass = false;
+      needed |= one.discsNeedPass;
     }
-    return new PartialVerification(
-        nearest.served(),
-        coverage.dropCounts(),
-        coverage.leftOutCounts(),
-        certificateRows.matched(),
-        sitesAtDrops.matched(),
-        nearest.farthestDrop().matched(),
-        certificate.overweightBallAtDrop(),
-        nearest.distances().counts());
+    out.writeBoolean(needed);
+    return needed;
+  }
+
+  /// After a share's last pass, writes all else that it has learnt from its drops.
+  public void writeShare(DataOutput out) throws IOException {
+    for (Verifier one : forEachK()) {
+      one.scope.writeShare(out);
+      one.coverage.writeShare(out);
+      one.certificateRows.writeShare(out);
+      one.sitesAtDrops.writeShare(out);
+      one.certificate.writeShare(out);
+      for (RuleCheck rule : one.rules) {
+        rule.writeShare(out);
+      }
+    }
+  }
+
+  /// Adds a share of the same plan. Call it from one thread, and before giving any drops.
+  public void readShare(DataInput in) throws IOException {
+    for (Verifier one : forEachK()) {
+      one.scope.readShare(in);
+      one.coverage.readShare(in);
+      one.certificateRows.readShare(in);
+      one.sitesAtDrops.readShare(in);
+      one.certificate.readShare(in);
+      for (RuleCheck rule : one.rules) {
+        rule.readShare(in);
+      }
+    }
+  }
+
+  /// Takes the border drops of all of a share's passes. Safe for any number of threads.
+  public void readBorderDrops(DataInput in) throws IOException {
+    do {
+      for (Verifier one : forEachK()) {
+        DiscSolidityCheck discs = one.certificate.solidity();
+        if (discs != null) {
+          discs.readBorderDrops(one.inFirstPass || one.discsNeedPass, in);
+        }
+      }
+    } while (in.readBoolean());
+  }
+
+  private List<Verifier> forEachK() {
+    return Stream.concat(Stream.of(this), smaller.stream().flatMap(one -> one.forEachK().stream()))
+        .toList();
   }
 
   /// @param partitions all that exist, empty or not; the plan must cover each in its scope, or say
@@ -250,9 +271,7 @@ public final class Verifier {
 
   private void acceptInScope(RuleCheck.DropsInScope drops) {
     certificate.acceptAsCentres(drops.places());
-    if (checksDiscs) {
-      certificate.acceptForDiscs(drops.vectors());
-    }
+    certificate.acceptForDiscs(drops.vectors());
     rules.forEach(rule -> rule.accept(drops));
     certificateRows.markSeen(drops.places());
     sitesAtDrops.markSeen(drops.places());

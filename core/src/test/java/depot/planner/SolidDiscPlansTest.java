@@ -33,6 +33,7 @@ import depot.search.schedule.WorkClock;
 import depot.search.workingset.WorkingSet;
 import depot.verify.CertificateCheck;
 import depot.verify.Verifier;
+import depot.verify.WrittenShare;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -115,20 +116,16 @@ class SolidDiscPlansTest {
   }
 
   @Test
-  void aVerifierThatJoinsSharesMustSeeEveryPartitionForTheDiscs() {
+  void sharesFillTheDiscsOnlyTogether() {
     Plan plan = withDiscs(plan(QUESTION, null));
-    var share = Verifier.forShare(plan);
-    share.accept(0, FRAME);
-    share.accept(1, PATCH);
-    var joined = new Verifier(plan);
-    joined.accept(share.evidence());
-    joined.acceptForDiscs(0, FRAME);
-    joined.acceptForDiscs(2, PATCH);
-    assertThat(joined.finish(Set.of(), 2).faults()).singleElement().asString().contains("solid");
+    int bytes = 200_000;
+    WrittenShare frame = WrittenShare.of(plan, bytes, share -> share.accept(0, FRAME));
+    WrittenShare patch = WrittenShare.of(plan, bytes, share -> share.accept(1, PATCH));
 
-    joined.acceptForDiscs(1, PATCH);
-
-    assertThat(joined.finish(Set.of(), 2).faults()).isEmpty();
+    assertThat(WrittenShare.join(plan, bytes, List.of(frame)).finish(Set.of(), 2).faults())
+        .anyMatch(fault -> fault.contains("not solid"));
+    assertThat(WrittenShare.join(plan, bytes, List.of(frame, patch)).finish(Set.of(), 2).faults())
+        .isEmpty();
   }
 
   @Test

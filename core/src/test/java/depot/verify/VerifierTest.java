@@ -217,16 +217,17 @@ class VerifierTest {
     change.accept(draft);
     var whole = new Verifier(draft.plan());
     IntStream.range(0, 3).parallel().forEach(p -> whole.accept(p, draft.partitions.get(p)));
-    var joined = new Verifier(draft.plan());
+    var shares = new ArrayList<WrittenShare>();
     for (int partition = 0; partition < draft.partitions.size(); partition++) {
       Points drops = draft.partitions.get(partition);
 
       for (int drop = 0; drop < drops.size(); drop++) {
-        var share = Verifier.forShare(draft.plan());
-        share.accept(partition, drops.select(new int[] {drop}));
-        joined.accept(share.evidence());
+        int own = partition;
+        Points one = drops.select(new int[] {drop});
+        shares.add(WrittenShare.of(draft.plan(), Long.MAX_VALUE, share -> share.accept(own, one)));
       }
     }
+    Verifier joined = WrittenShare.join(draft.plan(), Long.MAX_VALUE, shares);
     var partitions = Set.of(0, 1, 2);
     List<String> faults = whole.finish(partitions, 2).faults();
     assertThat(joined.finish(partitions, 1).faults()).containsExactlyInAnyOrderElementsOf(faults);

@@ -126,7 +126,7 @@ public record DropFile(Path path, Path content) {
   }
 
   /// 0 for a pipe.
-  long bytes() {
+  public long bytes() {
     return isPipe() ? 0 : content.toFile().length();
   }
 

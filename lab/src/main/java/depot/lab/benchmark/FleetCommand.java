@@ -1,7 +1,10 @@
 package depot.lab.benchmark;
 
+import depot.cli.plans.Share;
+import depot.cluster.rpc.JsonCodec;
 import depot.formats.PlanFiles;
 import depot.geometry.Points;
+import depot.lab.benchmark.FleetPlansCommand.TrafficRecord;
 import depot.plan.Plan;
 import depot.workload.Workload;
 import java.io.IOException;
@@ -9,7 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,9 +52,13 @@ public final class FleetCommand {
     return Workload.named(workload, points, partitions, seed);
   }
 
+  String workloadName() {
+    return "%s --points %s --partitions %s --seed %s".formatted(workload, points, partitions, seed);
+  }
+
   /// Makes one share of the drops again, on all cores, and gives each chunk with its partition.
   /// Shares are equal however uneven the partitions, and each spans few sites.
-  void forEachChunk(int share, int shares, BiConsumer<Integer, Points> action) {
+  void forEachChunk(Share share, BiConsumer<Integer, Points> action) {
     record Chunk(int partition, int number) {}
     Workload drops = workload();
     List<Chunk> all =
@@ -57,8 +66,7 @@ public final class FleetCommand {
             .boxed()
             .flatMap(p -> IntStream.range(0, drops.chunkCount(p)).mapToObj(i -> new Chunk(p, i)))
             .toList();
-    long size = all.size();
-    all.subList((int) (size * share / shares), (int) (size * (share + 1) / shares)).parallelStream()
+    all.subList((int) share.start(all.size()), (int) share.end(all.size())).parallelStream()
         .forEach(it -> action.accept(it.partition(), drops.chunk(it.partition(), it.number())));
   }
 
@@ -70,6 +78,20 @@ public final class FleetCommand {
     }
     plans.sort(Comparator.comparingLong(Plan::id));
     return plans;
+  }
+
+  List<TrafficRecord> trafficRecords() throws IOException {
+    var records = new ArrayList<TrafficRecord>();
+    for (Path file : filesNamed(TrafficRecord.ENDING, record)) {
+      records.add(JsonCodec.decode(Files.readAllBytes(file), TrafficRecord.class));
+    }
+    return records;
+  }
+
+  static Map<Integer, Long> versionsOf(Plan plan) {
+    var versions = new HashMap<Integer, Long>();
+    plan.coverage().entries().forEach(entry -> versions.put(entry.partition(), entry.version()));
+    return versions;
   }
 
   static List<Path> filesNamed(String ending, Path directory) throws IOException {

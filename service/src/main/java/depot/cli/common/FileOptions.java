@@ -442,6 +442,17 @@ public final class FileOptions {
     return rejects == null ? OptionalLong.empty() : OptionalLong.of(tally.total().rejected());
   }
 
+  public boolean statesRows() {
+    return limits.statesRows();
+  }
+
+  /// Holds rows that other processes have read to `--rows`, and says whether few are bad.
+  public boolean allows(long rows, long rejected) {
+    var count = new RowTally.Count(rows, rejected, Optional.empty(), false);
+    limits.requireStatedRows(count);
+    return limits.allowsRejects(count);
+  }
+
   public boolean hasFewRejects() {
     return limits.allowsRejects(tally.total());
   }

@@ -3,30 +3,27 @@ package depot.cli.plans;
 import static java.util.stream.Collectors.toSet;
 
 import depot.cli.common.Measure;
-import depot.cli.common.ParallelTasks;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.common.ShutdownCleanup;
 import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
 import depot.client.PlanClient;
+import depot.geometry.Drops;
 import depot.geometry.Space;
-import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.SiteCodes;
 import depot.plan.SiteColumns;
 import depot.planner.PlanOutcome;
-import depot.verify.Verifier;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +33,9 @@ import tools.jackson.databind.node.NullNode;
 /// The drops of a running cluster.
 public record ClusterPlanSource(ClusterConnection connection, int threads, Terminal terminal)
     implements PlanSource {
+  /// For [ShareFile.Reading#source]. The plan's digests say which drops those are.
+  static final String SOURCE = "cluster";
+
   /// Leaves room in a question for the most depots and vertices.
   private static final int MAX_COLUMN_VALUES = 300_000;
 
@@ -113,27 +113,18 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
 
   /// Fetches each partition at exactly the version that the plan names.
   @Override
-  public Set<Integer> feed(Plan plan, Verifier verifier) throws IOException {
+  public ShareFile.Reading feed(
+      Plan plan, Share share, String work, BiConsumer<Integer, Drops> sink) throws IOException {
     var client = new PartitionClient(connection);
     int partitions = client.shape().partitions();
-    LongConsumer meter =
-        terminal.meter("Verifying", plan.coverage().drops() + plan.dropsLeftOut(), "drops");
-    List<Coverage.Entry> entries =
-        plan.coverage().entries().stream()
-            .filter(entry -> entry.version() > 0 && entry.partition() < partitions)
-            .toList();
-    ParallelTasks.forEach(
-        entries,
-        threads,
-        entry ->
-            client.export(
-                entry.partition(),
-                entry.version(),
-                page -> {
-                  verifier.accept(entry.partition(), page.toDrops());
-                  meter.accept(page.drops());
-                }));
-    return IntStream.range(0, partitions).boxed().collect(toSet());
+    new ClusterDrops(client, threads, terminal).read(plan, share, work, sink);
+    return new ShareFile.Reading(
+        SOURCE, IntStream.range(0, partitions).boxed().collect(toSet()), 0, 0);
+  }
+
+  @Override
+  public String fingerprint() {
+    return SOURCE;
   }
 
   @Override

@@ -1,13 +1,17 @@
 package depot.cli.plans;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import depot.cli.common.FileOptions;
 import depot.cli.common.Measure;
 import depot.cli.common.PlanSummaryText;
+import depot.cli.common.RowTally;
 import depot.cli.common.Terminal;
 import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.formats.BadInputException;
 import depot.formats.Gazetteer;
+import depot.formats.RequestIntegrity;
 import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.plan.Plan;
@@ -20,7 +24,6 @@ import depot.query.LocalDropSource;
 import depot.query.PartitionSnapshot;
 import depot.runtime.Threads;
 import depot.search.Deadline;
-import depot.verify.Verifier;
 import depot.web.MapPage;
 import java.io.IOException;
 import java.time.LocalDate;
@@ -29,6 +32,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
@@ -52,7 +57,7 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
     Space space =
         read(
             "Reading",
-            scope,
+            within(scope),
             (partition, drops) -> {
               checkSpace.accept(drops.space());
               question.requireCompatible(drops.space(), expected);
@@ -117,12 +122,7 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
         .build();
   }
 
-  /// Call it after [#feed]. A plan that states no count is held to `--max-rejects` instead.
-  List<String> falseRejectedRows(Plan plan) {
-    long found = reading.rejectedRows().orElse(0);
-    if (plan.rejectedRows().isEmpty()) {
-      reading.requireFewRejects(_ -> true);
-    }
+  static List<String> falseRejectedRows(Plan plan, long found) {
     return plan.forEachK().stream()
         .flatMapToLong(one -> one.rejectedRows().stream())
         .distinct()
@@ -134,20 +134,58 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
   }
 
   @Override
-  public Set<Integer> feed(Plan plan, Verifier verifier) throws IOException {
+  public ShareFile.Reading feed(
+      Plan plan, Share share, String work, BiConsumer<Integer, Drops> sink) throws IOException {
     Scope scope = plan.question().scope();
     var asked = Set.copyOf(scope.only());
     Set<Integer> seen = ConcurrentHashMap.newKeySet();
+    Set<Integer> partitions = hasPartitionColumn() ? seen : files.partitions();
+    SortedMap<Integer, DropFile> own = filesOf(share, within(scope));
+    if (own.isEmpty()) {
+      return new ShareFile.Reading(fingerprint(), partitions, 0, 0);
+    }
     read(
-        "Verifying",
-        scope,
+        work,
+        new DropFiles(own, files.columns()),
         (partition, drops) -> {
           seen.add(partition);
           if (asked.isEmpty() || asked.contains(partition)) {
-            verifier.accept(partition, drops);
+            sink.accept(partition, drops);
           }
         });
-    return hasPartitionColumn() ? seen : files.partitions();
+    RowTally.Count rows = reading.tally().total();
+    return new ShareFile.Reading(fingerprint(), partitions, rows.rows(), rows.rejected());
+  }
+
+  /// With the files laid end to end, each goes to the share that has its middle byte.
+  private static SortedMap<Integer, DropFile> filesOf(Share share, DropFiles all) {
+    var sizes = new TreeMap<Integer, Long>();
+    all.byPartition().forEach((number, file) -> sizes.put(number, file.bytes() + 1));
+    long total = sizes.values().stream().mapToLong(size -> size).sum();
+    var own = new TreeMap<>(all.byPartition());
+    long before = 0;
+    for (Map.Entry<Integer, Long> size : sizes.entrySet()) {
+      long middle = before + size.getValue() / 2;
+      if (middle < share.start(total) || middle >= share.end(total)) {
+        own.remove(size.getKey());
+      }
+      before += size.getValue();
+    }
+    return own;
+  }
+
+  /// Of the files' partitions, names and sizes, wherever they are mounted, and of their columns.
+  @Override
+  public String fingerprint() {
+    var text = new StringBuilder(files.columns().toString());
+    files
+        .byPartition()
+        .forEach((number, file) ->
+            text.append(
+                "\n%s %s %s %s"
+                    .formatted(
+                        number, file.partitionInName(), file.path().getFileName(), file.bytes())));
+    return RequestIntegrity.digest(text.toString().getBytes(UTF_8));
   }
 
   @Override
@@ -175,10 +213,10 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
     }
   }
 
-  private Space read(String work, Scope scope, BiConsumer<Integer, Drops> sink) throws IOException {
+  private Space read(String work, DropFiles some, BiConsumer<Integer, Drops> sink)
+      throws IOException {
     Space space =
-        reading.scan(
-            within(scope), threads, work, terminal, chunk -> chunk.byPartition().forEach(sink));
+        reading.scan(some, threads, work, terminal, chunk -> chunk.byPartition().forEach(sink));
     reading.report(terminal);
     return space;
   }

@@ -15,9 +15,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -44,6 +46,19 @@ record PlanFreshnessCheck(List<String> faults, List<String> notes) {
     check.compareWithArchive(plan, connection, !lagByPartition.isEmpty());
     check.describeLags(plan, lagByPartition);
     return check;
+  }
+
+  /// For one share: why the partitions that it reads are not those that the plan was made for.
+  static List<String> faultsOf(Share share, Plan plan, ClusterConnection connection, int threads)
+      throws IOException {
+    var faultByPartition = new ConcurrentSkipListMap<Integer, String>();
+    var client = new PartitionClient(connection);
+    Set<Integer> own = ClusterDrops.partitionsOf(share, plan);
+    ParallelTasks.forEach(
+        plan.coverage().entries().stream().filter(it -> own.contains(it.partition())).toList(),
+        threads,
+        entry -> checkVersion(client, entry, faultByPartition, new HashMap<>()));
+    return List.copyOf(faultByPartition.values());
   }
 
   private static void checkVersion(

@@ -3,15 +3,15 @@ package depot.cli.plans;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.FileOptions;
 import depot.cli.common.Terminal;
+import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.planner.PlanOutcome;
-import depot.verify.Verifier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -42,8 +42,15 @@ sealed interface PlanSource extends AutoCloseable permits FilePlanSource, Cluste
   /// @param checkSpace receives the drops' space as soon as it is known, and may throw
   Answer answer(Question question, Consumer<Space> checkSpace) throws IOException;
 
-  /// Gives the verifier every drop that a plan should cover, and returns all the partitions.
-  Set<Integer> feed(Plan plan, Verifier verifier) throws IOException;
+  /// Passes on a share of the drops that a plan should cover, with their partitions, from many
+  /// threads.
+  ///
+  /// @param work names it in the progress line
+  ShareFile.Reading feed(Plan plan, Share share, String work, BiConsumer<Integer, Drops> sink)
+      throws IOException;
+
+  /// The same for every share of these drops.
+  String fingerprint();
 
   /// Throws if [#feed] works only once.
   default void requireRereadable() {}

@@ -18,13 +18,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -34,6 +35,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Checks a plan against the raw drops, with none of the planner's code.",
       "With --url, also against the cluster's archive and the digests of its versions, and says how far each version lags.",
+      "To spread the work over N machines, run it with --share 1/N to --share N/N, and then once with --join.",
       "Exits with 0 if all that the plan says is true, with 3 if it is true but partial, and with 1 if not."
     },
     mixinStandardHelpOptions = true,
@@ -41,6 +43,13 @@ import picocli.CommandLine.Spec;
 public final class VerifyCommand implements Callable<Integer> {
   /// A certificate with fewer rows is checked too quickly to need a progress message.
   private static final int MIN_ROWS_TO_ANNOUNCE = 10_000;
+
+  /// The drops, or what the shares found in them.
+  private interface Evidence {
+    /// @return null if it has none to give; it has then added the reasons to the faults
+    ShareFile.@Nullable Reading give(Plan plan, Verifier verifier, List<String> faults)
+        throws IOException;
+  }
 
   @Spec private CommandSpec spec;
 
@@ -53,6 +62,25 @@ public final class VerifyCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false)
   private @Nullable ClusterOptions cluster;
 
+  @Option(
+      names = "--share",
+      paramLabel = "I/N",
+      description =
+          "Read only share I of the drops, from 1 to N, and save the findings for --join. Give every share the same files or cluster.")
+  private @Nullable String share;
+
+  @Option(
+      names = "--join",
+      description =
+          "Judge the plan by the findings of all its shares. It reads no drops, and needs no FILE.")
+  private boolean join;
+
+  @Option(
+      names = "--shares",
+      paramLabel = "DIR",
+      description = "Where the shares' findings are (default: 'shares' in the plan's directory).")
+  private @Nullable Path shares;
+
   @Mixin private ExpectedQuestion expected;
 
   @Mixin private FileOptions reading;
@@ -61,12 +89,34 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Share own = share == null ? null : Share.parse(share);
+    if (own != null && (join || reading.statesRows())) {
+      throw new IllegalArgumentException(
+          "--share reads only some of the drops; give --join and --rows after all the shares");
+    } else if (shares != null && own == null && !join) {
+      throw new IllegalArgumentException("--shares is a directory for --share I/N or --join");
+    }
+    Path findings = Objects.requireNonNullElse(shares, directory.resolve("shares"));
     try (Terminal terminal = Terminal.of(spec)) {
       reading.restoreColumns(files, directory, terminal);
-
       expected.readFiles(reading);
-      try (PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
-        return verify(directory, expected, source, threads.here(), terminal);
+      try (PlanSource source =
+          join && files.isEmpty() && cluster == null
+              ? null
+              : PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
+        if (source == null || join) {
+          return verify(
+              directory, expected, source, joining(findings, source), threads.here(), terminal);
+        }
+        return own != null
+            ? verifyShare(own, source, findings, terminal)
+            : verify(
+                directory,
+                expected,
+                source,
+                readingAll(source, terminal),
+                threads.here(),
+                terminal);
       }
     }
   }
@@ -74,11 +124,98 @@ public final class VerifyCommand implements Callable<Integer> {
   /// Says what it found, and returns the exit code.
   public static int verify(Path directory, PlanSource source, int threads, Terminal terminal)
       throws IOException {
-    return verify(directory, new ExpectedQuestion(), source, threads, terminal);
+    return verify(
+        directory, new ExpectedQuestion(), source, readingAll(source, terminal), threads, terminal);
+  }
+
+  private int verifyShare(Share own, PlanSource source, Path findings, Terminal terminal)
+      throws IOException {
+    Plan plan;
+    try {
+      plan = PlanFiles.read(directory);
+    } catch (BadInputException malformed) {
+      return reject(List.of(String.valueOf(malformed.getMessage())), terminal);
+    }
+    var faults = new ArrayList<>(expected.differencesFrom(plan));
+    if (source instanceof ClusterPlanSource live) {
+      faults.addAll(PlanFreshnessCheck.faultsOf(own, plan, live.connection(), threads.here()));
+    }
+    if (!faults.isEmpty()) {
+      return reject(faults, terminal);
+    }
+    Path file =
+        ShareFile.write(
+            expected.withRoads(plan),
+            own,
+            maxDiscBytes(),
+            pass(plan, own, source, terminal),
+            findings);
+    terminal.result(
+        "Share %s is in %s. Nothing is verified until 'depot verify --join' has all the shares"
+            .formatted(own, file));
+    return ExitCode.DONE;
+  }
+
+  private static ShareFile.Pass pass(Plan plan, Share own, PlanSource source, Terminal terminal) {
+    return (verifier, isFirst) -> {
+      if (!isFirst) {
+        source.requireRereadable();
+        terminal.note("Reading the drops again, for discs that did not fit in memory");
+      }
+      return source.feed(plan, own, "Verifying", verifier::accept);
+    };
+  }
+
+  private static Evidence readingAll(PlanSource source, Terminal terminal) {
+    return (plan, verifier, _) -> {
+      ShareFile.Pass pass = pass(plan, Share.ALL, source, terminal);
+      ShareFile.Reading read = pass.feed(verifier, true);
+      while (verifier.beginAnotherPass()) {
+        var _ = pass.feed(verifier, false);
+      }
+      if (source instanceof FilePlanSource drops && plan.rejectedRows().isEmpty()) {
+        drops.reading().requireFewRejects(_ -> true);
+      }
+      return read;
+    };
+  }
+
+  private Evidence joining(Path findings, @Nullable PlanSource source) {
+    return (plan, verifier, faults) -> {
+      ShareJoin all = ShareJoin.of(plan, findings, threads.here());
+      if (faults.addAll(all.faults())) {
+        return null;
+      }
+      ShareFile.Reading read = all.reading();
+      if (source == null && read.source().equals(ClusterPlanSource.SOURCE)) {
+        throw new IllegalArgumentException(
+            "these shares read a cluster, so --join needs its --url, to check the plan against the archive");
+      } else if (source != null && !read.source().equals(source.fingerprint())) {
+        faults.add(
+            "the shares in %s read other drops, or other columns, than these".formatted(findings));
+        return null;
+      }
+      if (!reading.allows(read.rows(), read.badRows()) && plan.rejectedRows().isEmpty()) {
+        throw new IllegalArgumentException(
+            "the shares set aside %,d of %s; correct them, or allow them with --max-rejects"
+                .formatted(read.badRows(), PlanSummaryText.count(read.rows(), "row")));
+      }
+      all.feed(verifier, threads.here());
+      return read;
+    };
+  }
+
+  private static long maxDiscBytes() {
+    return Runtime.getRuntime().maxMemory() / 2;
   }
 
   private static int verify(
-      Path directory, ExpectedQuestion expected, PlanSource source, int threads, Terminal terminal)
+      Path directory,
+      ExpectedQuestion expected,
+      @Nullable PlanSource source,
+      Evidence evidence,
+      int threads,
+      Terminal terminal)
       throws IOException {
     Plan plan;
     List<String> falseFields;
@@ -100,22 +237,21 @@ public final class VerifyCommand implements Callable<Integer> {
     if (!faults.isEmpty()) {
       return reject(faults, terminal);
     }
-    var verifier = new Verifier(expected.withRoads(plan), Runtime.getRuntime().maxMemory() / 2);
-    Set<Integer> partitions = source.feed(plan, verifier);
-    while (verifier.beginAnotherPass()) {
-      source.requireRereadable();
-      terminal.note("Reading the drops again, for discs that did not fit in memory");
-      var _ = source.feed(plan, verifier);
+    var verifier = new Verifier(expected.withRoads(plan), maxDiscBytes());
+    ShareFile.Reading read = evidence.give(plan, verifier, faults);
+    if (read == null) {
+      return reject(faults, terminal);
     }
     int rows = plan.certificate().rows().size();
     if (rows >= MIN_ROWS_TO_ANNOUNCE) {
       terminal.note("Checking a certificate of " + PlanSummaryText.count(rows, "row"));
     }
-    VerificationResult verdict = verifier.finish(partitions, threads);
+    VerificationResult verdict = verifier.finish(read.partitions(), threads);
     faults.addAll(verdict.faults());
     faults.addAll(falseFields);
-    if (source instanceof FilePlanSource read) {
-      faults.addAll(read.falseRejectedRows(plan));
+    boolean overFiles = !(source instanceof ClusterPlanSource);
+    if (overFiles) {
+      faults.addAll(FilePlanSource.falseRejectedRows(plan, read.badRows()));
     }
     for (String file : PlanFiles.mismatchedSiteFiles(plan, directory)) {
       faults.add("%s does not agree with %s".formatted(file, PlanFiles.PLAN));
@@ -153,7 +289,7 @@ public final class VerifyCommand implements Callable<Integer> {
             terminal.result(
                 "SET ASIDE: the plan says nothing of " + PlanSummaryText.count(bad, "bad row")));
     notes.forEach(terminal::result);
-    if (source instanceof FilePlanSource) {
+    if (overFiles) {
       terminal.result(
           "Not checked: what files of drops cannot show, which is the plan's id, options, times, steps,"
               + " versions and loads, the exact size of any sample, and its sites' ids and names"

@@ -2,6 +2,7 @@ package depot.cluster.partition;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.client.PartitionClient;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.HeaderAndPayload;
@@ -11,6 +12,7 @@ import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.index.SkippedDrops;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
 import depot.search.Deadline;
@@ -53,6 +55,8 @@ public final class DropExporter {
           MessageCodec.packed(ReadStatus.class));
   private static final RpcMethod<DigestRequest, DigestReply> READ_DIGEST =
       RpcMethod.of("partition.digest", DigestRequest.class, DigestReply.class);
+  private static final RpcMethod<SkipRequest, SkipReply> SKIP =
+      RpcMethod.of("partition.skip", SkipRequest.class, SkipReply.class);
 
   /// A page, or why there is none.
   public sealed interface Outcome {
@@ -70,6 +74,11 @@ public final class DropExporter {
   record PageRequest(int partition, long version, double[] after) {}
 
   record ReceiptsRequest(int partition, long version, Optional<Digest> after) {}
+
+  record SkipRequest(int partition, long version, long maxDrops) {}
+
+  /// @param skipped empty if the replica cannot serve the version
+  record SkipReply(Optional<SkippedDrops> skipped) {}
 
   record DigestRequest(int partition, long pinned, long version) {}
 
@@ -102,6 +111,7 @@ public final class DropExporter {
     peers.serve(
         READ_ERASURES, (it, _) -> served(host.erasures(it.partition(), it.version(), it.after())));
     peers.serve(READ_DIGEST, (request, _) -> serveDigest(request));
+    peers.serve(SKIP, (request, _) -> serveSkip(request));
   }
 
   /// @param after the coordinates of the last place of the page before; none for the first page
@@ -120,6 +130,27 @@ public final class DropExporter {
         replies.size() == replicas.size()
             && replies.stream().allMatch(reply -> reply.header() == ReadStatus.COMPACTED);
     return gone ? new Outcome.Gone() : new Outcome.Unavailable();
+  }
+
+  /// Up to so many of a partition's first drops: none, unless a replica can count them. Every
+  /// replica is told that the version is in use, so that any can serve the pages that follow.
+  public SkippedDrops skip(int partition, long version, long maxDrops) {
+    if (topology.map().formatLevel() < FormatLevels.RELEASE_0_2) {
+      return SkippedDrops.NONE;
+    }
+    List<String> replicas = replicasOf(partition);
+    var use = new SkipRequest(partition, version, 0);
+    for (String node : replicas) {
+      Threads.virtual("renewal")
+          .start(() -> {
+            var _ = peers.tryCall(node, SKIP, use, Timing.CLIENT_READ);
+          });
+    }
+    var request = new SkipRequest(partition, version, maxDrops);
+    return ask(replicas, SKIP, request, reply -> reply.skipped().isPresent()).stream()
+        .flatMap(reply -> reply.skipped().stream())
+        .findFirst()
+        .orElse(SkippedDrops.NONE);
   }
 
   /// The digest of a partition's history up to a version, even if that version has been compacted
@@ -229,6 +260,14 @@ public final class DropExporter {
     return receipts
         .map(page -> HeaderAndPayload.of(ReadStatus.FOUND, BackupReceipt.encode(page)))
         .orElseGet(() -> noPage(ReadStatus.UNAVAILABLE));
+  }
+
+  private SkipReply serveSkip(SkipRequest request) {
+    return new SkipReply(
+        host.read(
+            request.partition(),
+            request.version(),
+            snapshot -> SkippedDrops.atMost(request.maxDrops(), snapshot.segments())));
   }
 
   private DigestReply serveDigest(DigestRequest request) {

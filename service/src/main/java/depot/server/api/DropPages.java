@@ -52,6 +52,13 @@ final class DropPages {
     }
   }
 
+  static long dropsToSkip(String text, double[] after) {
+    if (!text.matches("\\d{1,18}") || after.length > 0) {
+      throw new ProblemException(400, "skip is a number of drops, and cannot go with after");
+    }
+    return Long.parseLong(text);
+  }
+
   private static byte[] csv(Drops page) {
     var text = new StringBuilder(String.join(",", page.space().axisNames())).append(",drops");
     text.append(page.isWeighted() ? ",weight" : "").append(page.isDated() ? ",date\n" : "\n");

@@ -17,6 +17,7 @@ import depot.formats.RequestIntegrity;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.index.SkippedDrops;
 import depot.plan.Coverage;
 import depot.runtime.Timing;
 import depot.server.http.HttpCall;
@@ -347,10 +348,19 @@ public final class PartitionRoutes {
         call.query("version")
             .map(PartitionRoutes::version)
             .orElseGet(() -> pinWhole(partition, () -> unchecked.set(true)));
-    return switch (exporter.page(partition, version, after)) {
+    Optional<SkippedDrops> skipped =
+        call.query("skip")
+            .map(text -> exporter.skip(partition, version, DropPages.dropsToSkip(text, after)));
+    return switch (exporter.page(
+        partition, version, skipped.map(SkippedDrops::last).orElse(after))) {
       case DropExporter.Outcome.Page(Segment page) -> {
         HttpReply reply =
             DropPages.reply(partition, version, page, call.header("Accept").orElse(""));
+        if (skipped.isPresent()) {
+          reply =
+              reply.withHeader(
+                  PartitionClient.SKIPPED_HEADER, Long.toString(skipped.get().drops()));
+        }
         yield unchecked.get() ? reply.withHeader(PartitionClient.UNCHECKED_HEADER, "true") : reply;
       }
       case DropExporter.Outcome.Gone() ->

@@ -76,6 +76,21 @@ class VerifyOnClusterIT {
     edit(out, plan -> ((ObjectNode) plan.at("/partitions/1")).put("digest", "deadbeefdeadbeef"));
 
     assertThat(verify(out).exits(1).out()).contains("partition 1 has the digest");
+    assertThat(verify(out, "--share", "2/2").exits(1).out()).contains("partition 1 has the digest");
+  }
+
+  @Test
+  void sharesThatDivideThePartitionsAreJoined() throws IOException {
+    Path out = plan();
+    for (int number = 1; number <= 5; number++) {
+      assertThat(verify(out, "--join").exits(1).out()).contains("share");
+      verify(out, "--share", number + "/5").exits(0);
+    }
+
+    assertThat(verify(out, "--join").exits(0).out()).isEqualTo(verify(out).exits(0).out());
+    assertThat(depot("verify", out, "--join").exits(2).err()).contains("needs its --url");
+    var page = cluster.send("node-00", "GET", "/v1/partitions/0/drops?skip=2", "");
+    assertThat(page.headers().firstValue("Depot-Skipped")).hasValue("2");
   }
 
   @Test
