@@ -318,4 +318,9 @@ public final class DateFormat {
   public int hashCode() {
     return name.hashCode();
   }
+
+  @Override
+  public String toString() {
+    return name;
+  }
 }

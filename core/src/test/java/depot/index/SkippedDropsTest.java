@@ -31,7 +31,8 @@ class SkippedDropsTest {
       SkippedDrops skipped = SkippedDrops.atMost(limit, parts);
 
       assertThat(skipped.drops()).isEqualTo(drops);
-      assertThat(skipped.last()).isEqualTo(places == 0 ? new double[0] : merged.places().at(places - 1));
+      assertThat(skipped.last())
+          .isEqualTo(places == 0 ? new double[0] : merged.places().at(places - 1));
     }
   }
 }

@@ -44,6 +44,7 @@ public record ShareJoin(List<ShareFile> shares, List<String> faults) {
     for (ShareFile file : opened.values()) {
       ShareFile.Label label = file.label();
       ShareFile first = byNumber.isEmpty() ? file : byNumber.firstEntry().getValue();
+      ShareFile same = byNumber.get(label.number());
       String fault;
       if (!Release.VERSION.equals(label.release())) {
         fault = "is from depot %s, not %s".formatted(label.release(), Release.VERSION);
@@ -55,9 +56,10 @@ public record ShareJoin(List<ShareFile> shares, List<String> faults) {
                 .formatted(label.count(), first.path(), first.label().count());
       } else if (!label.reading().source().equals(first.label().reading().source())) {
         fault = "is a share of other drops, or of other columns, than " + first.path();
-      } else if (byNumber.putIfAbsent(label.number(), file) instanceof ShareFile same) {
+      } else if (same != null) {
         fault = "is the same share as " + same.path();
       } else {
+        byNumber.put(label.number(), file);
         continue;
       }
       faultByFile.put(file.path(), "%s %s; remove it".formatted(file.path(), fault));

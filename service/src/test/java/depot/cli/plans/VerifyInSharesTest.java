@@ -122,7 +122,10 @@ class VerifyInSharesTest {
             IntStream.rangeClosed(1, 3)
                 .mapToObj(number -> ClusterDrops.ranges(whole, new Share(number, 3), 3))
                 .flatMap(List::stream)
-                .map(it -> "%s:%s-%s".formatted(it.partition(), it.from(), it.to() == Long.MAX_VALUE ? "" : it.to())))
+                .map(it ->
+                    "%s:%s-%s"
+                        .formatted(
+                            it.partition(), it.from(), it.to() == Long.MAX_VALUE ? "" : it.to())))
         .containsExactly("0:0-3", "0:3-4", "0:4-7", "0:7-8", "0:8-", "7:0-");
   }
 
