@@ -177,12 +177,18 @@ class RepairIT {
           assertThat(status.problems())
               .anyMatch(it -> it.startsWith("the catalog") && it.contains("needs 3 of " + four)));
 
+      // The catalog commits on three of its four disks, so only the partition awaits the dead node.
       cluster.wipe(rest.get(2));
       cluster.start(rest.get(2));
       cluster.awaitStatus(status ->
           assertThat(status.catalog().replicas())
+              .filteredOn(Copy::caughtUp)
+              .map(Copy::node)
+              .contains(rest.get(0), rest.get(2), dropped[1]));
+      cluster.awaitStatus(status ->
+          assertThat(status.partitions().getFirst().replicas())
               .filteredOn(copy -> copy.node().equals(rest.get(2)))
-              .allMatch(copy -> copy.detail().orElse("").contains(rest.get(1))));
+              .anyMatch(copy -> copy.detail().orElse("").contains(rest.get(1))));
       succeed("admin", "lost", rest.get(1), "--accept-risk", "--url", cluster.url().toString());
 
       cluster.awaitStatus(
