@@ -27,8 +27,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <ratis.version>3.3.0</ratis.version>
     <prometheus.version>1.10.0</prometheus.version>
-    <!-- One test JVM for every eight cores. -->
-    <test.forks>0.125C</test.forks>
+    <!-- One test JVM for every five cores. -->
+    <test.forks>0.2C</test.forks>
   </properties>
 
   <dependencies>
@@ -104,6 +104,8 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- The longest classes, those of the command line, then come first. -->
+          <runOrder>alphabetical</runOrder>
           <forkCount>${test.forks}</forkCount>
           <systemPropertyVariables>
             <depot.root>${maven.multiModuleProjectDirectory}</depot.root>
