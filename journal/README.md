@@ -315,6 +315,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Declared reference systems were ignored (IN14)](bugs/reference-systems.md) | IN14 |
 | [A refusal kept an erased drop in the catalog (ST4)](bugs/refusal-names-drop.md) | ST4 |
 | [A request that is refused twice is forgotten (IC1)](bugs/refused-twice.md) | IC1 |
+| [A request was refused although it had a plan](bugs/refused-with-a-plan.md) |  |
 | [Reinstalled seeds took over the whole cluster](bugs/reinstalled-seeds.md) | RA7 |
 | [`up` from another directory read other files (TL5)](bugs/relative-node-options.md) | TL5 |
 | [A repair went on though its node had returned](bugs/repair-of-returned-node.md) | KN1 |

@@ -90,6 +90,7 @@ public final class ArchivePublisher implements PlanPublisher {
   private int savedBodies;
   private volatile PlanBodyClient.Staging staged = PlanBodyClient.Staging.NONE;
   private volatile boolean closed;
+  private volatile @Nullable PlanListing found;
   private volatile @Nullable PlanOutcome finalRefusal;
   private String lastFailure = NO_CATALOG;
   private boolean duplicate;
@@ -340,14 +341,18 @@ public final class ArchivePublisher implements PlanPublisher {
     return Optional.ofNullable(finalRefusal);
   }
 
-  /// Asks the catalog whether the request is closed. Any thread may call it.
+  /// Asks the catalog whether the request is closed or has a plan. Any thread may call it.
   public void checkIfClosed() {
-    if (archive
-        .tryTrace(request, Timing.CLIENT_READ)
-        .filter(ArchivePublisher::isClosedWithoutPlan)
-        .isPresent()) {
+    Optional<PlanChainReply> trace = archive.tryTrace(request, Timing.CLIENT_READ);
+    trace.flatMap(PlanChainReply::first).ifPresent(plan -> found = plan);
+    if (trace.filter(ArchivePublisher::isClosedWithoutPlan).isPresent()) {
       closed = true;
     }
+  }
+
+  /// The request's plan, if [#checkIfClosed] has seen one. Another planner may have published it.
+  public Optional<PlanListing> foundPlan() {
+    return Optional.ofNullable(found);
   }
 
   private static boolean isClosedWithoutPlan(PlanChainReply reply) {

@@ -101,7 +101,11 @@ final class PlanJobClient {
 
   /// Whether a planner that this client has given up may yet publish a plan.
   boolean mayHaveStrayPlanner() {
-    return (moved || !lost.isEmpty()) && !RefusalDeadline.of(deadline, question.seconds()).passed();
+    return hasGivenUpAPlanner() && !RefusalDeadline.of(deadline, question.seconds()).passed();
+  }
+
+  boolean hasGivenUpAPlanner() {
+    return moved || !lost.isEmpty();
   }
 
   Deadline replyLimit() {

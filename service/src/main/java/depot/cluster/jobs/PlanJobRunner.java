@@ -4,6 +4,7 @@ import depot.cluster.archive.ArchivePublisher;
 import depot.cluster.archive.CheckedDrops;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanHeader;
+import depot.cluster.archive.PlanListing;
 import depot.cluster.archive.Requester;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PurgePoint;
@@ -145,7 +146,9 @@ public final class PlanJobRunner implements PlanJobServer.Work {
         archive.publisherFor(
             request, requester, RefusalDeadline.of(deadline, question.seconds()).deadline());
     Deadline open =
-        deadline.orWhen(() -> publication.isClosed() || publication.finalRefusal().isPresent());
+        deadline
+            .orWhen(() -> publication.isClosed() || publication.finalRefusal().isPresent())
+            .orWhen(() -> publication.foundPlan().isPresent());
     var start = new EarlierPlanLookup(archive, question, publication);
     var drops =
         new CheckedDrops(
@@ -216,6 +219,10 @@ public final class PlanJobRunner implements PlanJobServer.Work {
       Question question,
       Deadline deadline,
       ArchivePublisher publication) {
+    Optional<PlanListing> found = publication.foundPlan();
+    if (found.isPresent() && !publication.isClosed() && !(outcome instanceof PlanOutcome.Issued)) {
+      return new RequestState.Published(found.get(), true);
+    }
     if (publication.finalRefusal().isPresent()) {
       outcome = publication.finalRefusal().get();
     } else if (publication.isClosed() && !(outcome instanceof PlanOutcome.Issued)) {

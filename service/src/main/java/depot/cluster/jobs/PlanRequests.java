@@ -249,6 +249,15 @@ public final class PlanRequests {
             RequestNotes.stateIn(closed)
                 .filter(last -> !isTriedAfresh(last) && !(last instanceof RequestState.Working))
                 .orElse(end);
+      } else if (isTriedAfresh(end) && client.hasGivenUpAPlanner()) {
+        // The catalog takes no plan any more, but that planner's may have come in time.
+        Duration wait = Timeouts.within(client.replyLimit(), Timing.CLIENT_READ);
+        end =
+            archive
+                .tryTrace(submission.id(), wait.multipliedBy(3).dividedBy(4))
+                .flatMap(PlanChainReply::first)
+                .<RequestState>map(RequestState.Published::new)
+                .orElse(end);
       }
       boolean duplicate = end instanceof RequestState.Published published && published.duplicate();
       return new SubmissionResult(

@@ -136,6 +136,14 @@ class PlanJobRunnerTest {
   }
 
   @Test
+  void aSuccessorThatCannotPublishGivesThePlanOfTheFirstPlanner() throws Exception {
+    long first = planOf(answer("a", QUICK)).id();
+    log = command -> is("trace-request", command) ? commit(command) : Optional.empty();
+
+    assertThat(planOf(answer("a", QUICK)).id()).isEqualTo(first);
+  }
+
+  @Test
   void aPlanUnderANameThatWasReservedMeanwhileIsTriedOnce() throws Exception {
     archives.getFirst().reserveName("nightly");
 

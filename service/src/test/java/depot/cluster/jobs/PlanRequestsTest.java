@@ -483,6 +483,24 @@ class PlanRequestsTest {
   }
 
   @Test
+  void thePlanOfAPlannerThatWasGivenUpIsHandedOverThoughItsSuccessorRanOutOfTime()
+      throws Exception {
+    var answer = inBackground(() -> answer(4, "a", () -> false));
+    job("a on n0");
+    network.paused.add("n0");
+    Job successors = job("a on n1");
+    PlanPublisher publisher = archives.get(2).publisherFor("a", USER);
+    assertThat(publisher.publish(SamplePlans.issuedBy(publisher, SamplePlans.at(null, 1))))
+        .isPresent();
+    skippedNanos = Duration.ofMillis(609_701).toNanos();
+    successors.outcome().complete(new RequestState.Unavailable("late", List.of()));
+
+    assertThat(answer.get()).isInstanceOf(RequestState.Published.class);
+    network.members().forEach(member -> network.dead.add(member.id()));
+    await().until(() -> network.underWay.get() == 0);
+  }
+
+  @Test
   void aPlannerThatMissedAWithdrawalPublishesNothing() throws Exception {
     start(3, "a", LONG);
     job("a on n0");
