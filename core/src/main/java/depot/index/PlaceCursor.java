@@ -8,7 +8,8 @@ public final class PlaceCursor {
   private final SegmentReader reader;
   private final int axes;
   private final ArrayDeque<SegmentNode> unread = new ArrayDeque<>();
-  private SegmentLeaf leaf;
+  private final double[] box;
+private SegmentLeaf leaf;
   private int place;
 
   PlaceCursor(SegmentReader reader, int axes) {
@@ -16,6 +17,7 @@ public final class PlaceCursor {
     this.axes = axes;
     this.leaf = new SegmentLeaf(axes);
     reader.root().ifPresent(unread::push);
+this.box = unread.isEmpty() ? new double[2 * axes] : unread.getFirst().box();
   }
 
   /// Moves on, and says whether there is a place to read.
@@ -53,7 +55,14 @@ public final class PlaceCursor {
     return false;
   }
 
-  /// Holds the current place at [#offset], until the next move.
+  /// Around all its places.
+double[] box() { return box; }
+
+int indexInLeaf() { return place; }
+
+int leafSize() { return leaf.size(); }
+
+/// Holds the current place at [#offset], until the next move.
   public double[] coordinates() {
     return leaf.coordinates();
   }

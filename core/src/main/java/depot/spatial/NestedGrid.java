@@ -124,7 +124,7 @@ public final class NestedGrid {
     return Math.scalb(1.0, SIGN_EXPONENT + 1 - halvings);
   }
 
-  private static int firstDifferingDigit(double x, double y) {
+  static int firstDifferingDigit(double x, double y) {
     if (x < 0 != y < 0) {
       return SIGN_EXPONENT;
     }

@@ -98,13 +98,15 @@ public final class ZOrder {
       double value = coordinates[point * axes + axis];
       long ascending =
           sharedHalvings == 0 ? (value < 0 ? 0 : 1) : ascendingDigits(value, lastExponent);
-      key = key << 1 | Long.expand(ascending & ((1L << digits) - 1), LANES[axes - 2]);
+      key = key << 1 | Long.expand(ascending & ((1L << digits) - 1), laneOfLastAxis(axes));
     }
     return key;
   }
 
-  /// The low bits of ⌊|value| / 2^exponent⌋, inverted below zero, where sizes run backwards.
-  private static long ascendingDigits(double value, int exponent) {
+  static long laneOfLastAxis(int axes) { return LANES[axes - 2]; }
+
+/// The low bits of ⌊|value| / 2^exponent⌋, inverted below zero, where sizes run backwards.
+  static long ascendingDigits(double value, int exponent) {
     long mantissa = (Double.doubleToRawLongBits(value) & ((1L << 52) - 1)) | 1L << 52;
     int shift = Math.getExponent(value) - 52 - exponent;
     long digits =
