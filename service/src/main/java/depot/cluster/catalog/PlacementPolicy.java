@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /// Where replicas should be: a group's replicas on different machines and spread over zones, each
-/// partition on its home nodes, and replicas and leaders spread evenly over the nodes. A pure
+/// partition on its home nodes, and [weights][PartitionWeights] and leaders spread evenly over the nodes. A pure
 /// function of the map, which the catalog's leader evaluates outside the log, so that the policy
 /// can change without changing how old entries replay.
 public final class PlacementPolicy {
@@ -40,9 +40,10 @@ public final class PlacementPolicy {
       Set<String> silent,
       Set<String> stuck,
       Set<String> flapping,
-      Set<String> awaited) {
-    if (map.formed()) {
-      return new ReplicaMovePlanner(map, silent, stuck, flapping, awaited).plan();
+      Set<String> awaited) { return next(map, silent, stuck, flapping, awaited, PartitionWeights.EQUAL); }
+
+public static List<Step> next(CatalogMap map, Set<String> silent, Set<String> stuck, Set<String> flapping, Set<String> awaited, PartitionWeights weights) { if (map.formed()) {
+      return new ReplicaMovePlanner(map, silent, stuck, flapping, awaited, weights).plan();
     }
     List<Member> nodes = map.membersWith(NodeRole.DATA);
     // A node that has joined and died counts, or the cluster would wait for it for ever.
@@ -56,8 +57,7 @@ public final class PlacementPolicy {
   /// Places the partitions that are being added. None while too few machines can take them.
   ///
   /// @param silent nodes that are left out, though they are not marked away
-  public static List<Step> ofAdded(CatalogMap map, Set<String> silent) {
-    var counts = new ReplicaCounts(map, silent);
+  public static List<Step> ofAdded(CatalogMap map, Set<String> silent, PartitionWeights weights) { var counts = new ReplicaCounts(map, silent, weights);
     long machines = counts.candidates(0).stream().map(Member::machine).distinct().count();
     return machines >= map.config().replicas() ? initialPlacement(map, counts) : List.of();
   }
@@ -154,7 +154,7 @@ public final class PlacementPolicy {
       String holder = nodes.get(place);
       List<String> others = nodes.stream().filter(node -> !node.equals(holder)).toList();
       Optional<String> emptier =
-          counts.choose(partition, others, node -> counts.held(node) + 2 <= counts.held(holder));
+          counts.choose(partition, others, counts.held(holder) - 2, _ -> true);
       if (emptier.isPresent() && !counts.isHome(partition, holder)) {
         counts.count(partition, nodes, -1);
         nodes.set(place, emptier.get());

@@ -40,7 +40,8 @@ final class ReplicaMovePlanner {
   private final Set<String> stuckNewcomers;
   private final Set<String> flapping;
   private final Set<String> awaited;
-  private final long spreadLimit;
+  private final PartitionWeights weights;
+private final long spreadLimit;
   private final ReplicaCounts counts;
   private final Map<String, Integer> leastHeldByZone;
   private final ZoneSpread dataZones;
@@ -53,14 +54,14 @@ final class ReplicaMovePlanner {
       Set<String> silent,
       Set<String> stuckNewcomers,
       Set<String> flapping,
-      Set<String> awaited) {
+      Set<String> awaited, PartitionWeights weights) { this.weights = weights;
     this.awaited = awaited;
     this.map = map;
     this.stuckNewcomers = stuckNewcomers;
     this.flapping = flapping;
     var avoided = new HashSet<>(silent);
     avoided.addAll(stuckNewcomers);
-    this.counts = new ReplicaCounts(map, avoided);
+    this.counts = new ReplicaCounts(map, avoided, weights);
     this.leastHeldByZone = counts.leastHeldByZone();
     this.dataZones = new ZoneSpread(counts.candidates(0));
     this.spreadLimit =
@@ -73,7 +74,7 @@ final class ReplicaMovePlanner {
     // A group without a majority cannot change its members, so it must not count against the limits
     // on concurrent copies.
     List<GroupAssignment> withQuorum =
-        map.assignments().stream().filter(group -> group.founded() && hasMajority(group)).toList();
+        map.assignments().stream().filter(group -> group.founded() && hasMajority(map, group)).toList();
     withQuorum.forEach(group -> countCopy(group.replicas(), group.target()));
     forEach(withQuorum, this::cancelStuckMove);
     forEach(withQuorum, this::cancelNeedlessMove);
@@ -94,7 +95,7 @@ final class ReplicaMovePlanner {
         stationary.stream().filter(group -> unusableReplica(group).isEmpty()).toList(),
         this::spreadOverZones);
     forEach(healthy, this::moveToHomeNode);
-    forEach(healthy, this::rebalance);
+    if (weights.complete()) { forEach(healthy, this::rebalance); }
     forEach(healthy, this::spreadLeaders);
     return steps.values().stream().sorted(Comparator.comparingInt(Step::group)).toList();
   }
@@ -145,7 +146,7 @@ final class ReplicaMovePlanner {
   }
 
   /// The catalog has one whenever a step can be committed, since it drops silent members itself.
-  private boolean hasMajority(GroupAssignment group) {
+  static boolean hasMajority(CatalogMap map, GroupAssignment group) {
     long present = group.replicas().stream().filter(node -> !map.requireNode(node).away()).count();
     return group.group() == GroupAssignment.CATALOG || 2 * present > group.replicas().size();
   }
@@ -328,15 +329,13 @@ final class ReplicaMovePlanner {
     return Optional.empty();
   }
 
-  /// Moves a replica only if the counts differ by two or more, so the sum of the squared counts
-  /// falls and rebalancing terminates.
-  private Optional<List<String>> rebalance(GroupAssignment group) {
+  private Optional<List<String>> rebalance(GroupAssignment group) { int difference = weights.differenceToMove(group.group());
     for (String leaving : replicasAwayFromHome(group)) {
-      if (counts.held(leaving) >= leastHeldInPlaceOf(group, leaving) + 2
+      if (counts.held(leaving) >= leastHeldInPlaceOf(group, leaving) + difference
           && canCopy(leaving, MAX_REBALANCES_PER_NODE)) {
         Optional<String> joining =
             chooseReplacement(group, leaving, Integer.MAX_VALUE)
-                .filter(node -> counts.held(leaving) >= counts.held(node) + 2)
+                .filter(node -> counts.held(leaving) >= counts.held(node) + difference)
                 .filter(node -> addedCrowding(group.replicas(), replace(group, leaving, node)) <= 0)
                 .filter(node -> canCopy(node, MAX_REBALANCES_PER_NODE));
         if (joining.isPresent()) {
@@ -347,7 +346,7 @@ final class ReplicaMovePlanner {
     return Optional.empty();
   }
 
-  /// The replicas on the emptiest node of the zones to which this one could move without harm.
+  /// The weight on the emptiest node of the zones to which this one could move without harm.
   private long leastHeldInPlaceOf(GroupAssignment group, String leaving) {
     List<Member> staying = map.requireMembers(without(group, leaving));
     int beside = ZoneSpread.countIn(member(leaving).zone(), staying);

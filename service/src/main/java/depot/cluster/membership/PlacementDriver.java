@@ -1,5 +1,6 @@
 package depot.cluster.membership;
 
+import depot.cluster.catalog.PartitionWeights;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.FormatLevels;
@@ -47,7 +48,9 @@ final class PlacementDriver {
   private final StuckNewcomers stuckNewcomers;
   private final FlappingNodes flappingNodes;
   private final ZoneOutages zoneOutages;
-  private long settledEpoch;
+  private final SizeSurvey sizes;
+private PartitionWeights weights = PartitionWeights.UNKNOWN;
+private long settledEpoch;
   private final Duration repairDelay;
 
   /// On starved machines members are dropped all the time, and moves would add to the load.
@@ -77,6 +80,7 @@ final class PlacementDriver {
     this.flappingNodes = new FlappingNodes(repairDelay, nanoClock);
     this.zoneOutages = new ZoneOutages(reports::silent, repairDelay, zoneRepairDelay, nanoClock);
     this.nanoClock = nanoClock;
+this.sizes = new SizeSurvey(reports::of, nanoClock);
     this.repairDelay = repairDelay;
     this.nextSubstitutionNanos = nanoClock.getAsLong();
   }
@@ -90,9 +94,9 @@ final class PlacementDriver {
             .filter(it -> it.phase() == Phase.LEADING);
     if (leading.isEmpty()) {
       silentSinceNanos.clear();
-      zoneOutages.forget();
-      return;
-    }
+      zoneOutages.forget(); sizes.forget(); return; }
+PartitionWeights measured = sizes.current(map);
+if (!measured.equals(weights)) { weights = measured; settledEpoch = 0; }
     Set<String> stuck = stuckNewcomers.nodes();
     if (substituteInCatalog(map, leading.get(), stuck) || placeAddedPartitions(map, stuck)) {
       return;
@@ -114,10 +118,10 @@ final class PlacementDriver {
         return;
       }
     }
-    List<Step> steps = PlacementPolicy.next(map, Set.of(), stuck, flappingNodes.current(), awaited);
+    List<Step> steps = PlacementPolicy.next(map, Set.of(), stuck, flappingNodes.current(), awaited, weights);
     if (zoneOutages.discover(map, steps)) {
       awaited = zoneOutages.awaitedNodes(map);
-      steps = PlacementPolicy.next(map, Set.of(), stuck, flappingNodes.current(), awaited);
+      steps = PlacementPolicy.next(map, Set.of(), stuck, flappingNodes.current(), awaited, weights);
     }
     if (steps.isEmpty()) {
       settledEpoch = map.epoch();
@@ -160,7 +164,7 @@ final class PlacementDriver {
     }
     var avoided = new HashSet<>(stuck);
     reports.silent(map.membersWith(NodeRole.DATA)).forEach(node -> avoided.add(node.id()));
-    List<Step> steps = PlacementPolicy.ofAdded(map, avoided);
+    List<Step> steps = PlacementPolicy.ofAdded(map, avoided, weights);
     if (!steps.isEmpty()) {
       commit(map, steps);
     }
@@ -214,7 +218,7 @@ final class PlacementDriver {
     Set<String> silent = findSilent(map, neighbours);
     return silent.isEmpty()
         ? steps
-        : PlacementPolicy.next(map, silent, stuck, flappingNodes.current(), awaited);
+        : PlacementPolicy.next(map, silent, stuck, flappingNodes.current(), awaited, weights);
   }
 
   /// Asks these nodes, and marks away those that have been silent for the repair delay.
