@@ -19,7 +19,6 @@ public final class DatedSegments {
   /// Segments without dates that together have the drops of some days. A whole month costs nothing,
   /// and one that is wanted in part is copied to the heap.
   ///
-  /// @param segment not a clipped one
   /// @param daysOfMonth gives a bit for each wanted day of a month, from the lowest
   public static List<Segment> onDays(Segment segment, IntUnaryOperator daysOfMonth) {
     if (segment.months().stream()
@@ -105,14 +104,13 @@ public final class DatedSegments {
     Points places = rows.places();
     for (Segment part : monthsOf(List.of(segment.unclipped()))) {
       int month = part.month();
-      SegmentReader reader = part.reader();
+      var at = new RankCursor(part.reader());
       var days = new DayColumn.Reader(part.onlyMonth(), part.hasWeights());
       var totals = new DayTotals(month, month);
       for (int row = 0; row < rows.size(); row++) {
         if (Days.monthOf(rows.day(row)) == month) {
-          PlaceRank.find(reader, places.coordinates(), places.offset(row))
-              .ifPresent(at -> days.addTo(totals, at.dropsBefore(), at.count(), at.weight(), 1));
-          counts[row] = totals.count(rows.day(row));
+          if (at.find(places.coordinates(), places.offset(row))) { days.addTo(totals, at.dropsBefore, at.count, at.weight, 1); }
+counts[row] = totals.count(rows.day(row));
           weights[row] = totals.weight(rows.day(row));
           totals.clear();
         }

@@ -61,31 +61,22 @@ final class DayMerge {
     private final int sign;
     private final DayColumn.Reader days;
 
-    /// The column also has the places that an area hides. This passes over them, if there are any.
-    private final @Nullable PlaceCursor unclipped;
+    /// The column also has the places that a region hides. This counts them, if there are any.
+private final @Nullable RankCursor unclipped;
 
-    private long dropsBefore;
+private long dropsBefore;
 
-    Source(Segment month, int sign, PlaceCursor places) {
-      this.places = places;
-      this.sign = sign;
-      this.days = new DayColumn.Reader(month.onlyMonth(), month.hasWeights());
-      this.unclipped = month.drops() == month.onlyMonth().drops ? null : month.unclipped().places();
-      if (unclipped == null) {
-        dropsBefore =
-            PlaceRank.find(month.reader(), places.coordinates(), places.offset())
-                .orElseThrow(() -> new DamagedSegmentException("a place is outside its box"))
-                .dropsBefore();
-      }
-    }
+Source(Segment month, int sign, PlaceCursor places) {
+this.places = places;
+this.sign = sign;
+this.days = new DayColumn.Reader(month.onlyMonth(), month.hasWeights());
+var ranks = new RankCursor(month.unclipped().reader());
+this.unclipped = month.drops() == month.onlyMonth().drops ? null : ranks;
+this.dropsBefore = ranks.rankOf(places.coordinates(), places.offset());
+}
 
-    void addTo(DayTotals totals, double[] place) {
-      while (unclipped != null
-          && unclipped.next()
-          && NestedGrid.compare(unclipped.coordinates(), unclipped.offset(), place, 0, place.length)
-              < 0) {
-        dropsBefore += unclipped.count();
-      }
+void addTo(DayTotals totals, double[] place) {
+if (unclipped != null) { dropsBefore = unclipped.rankOf(place, 0); }
       days.addTo(totals, dropsBefore, places.count(), places.weight(), sign);
       dropsBefore += places.count();
     }

@@ -1,5 +1,6 @@
 package depot.index;
 
+import depot.spatial.Region;
 import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Points;
@@ -34,28 +35,27 @@ public final class Segment {
 
   private final MemorySegment bytes;
   private final MonthDirectory directory;
-  private final @Nullable Area area;
+  private final @Nullable Clipping clipping;
   private final SegmentFormat.Layout layout;
   private final Space space;
   private final long drops;
   private final long weight;
-  private final @Nullable SegmentClipper clipping;
+  private final @Nullable SegmentClipper clipped;
   private final Runnable yieldPoint;
 
   private Segment(
-      MemorySegment bytes, MonthDirectory directory, @Nullable Area area, Runnable yieldPoint) {
+      MemorySegment bytes, MonthDirectory directory, @Nullable Clipping clipping, Runnable yieldPoint) {
     this.bytes = bytes;
     this.directory = directory;
-    this.area = area;
+    this.clipping = clipping;
     this.yieldPoint = yieldPoint;
     this.layout = SegmentFormat.readTrailer(directory.allTime());
-    this.clipping =
-        area == null ? null : new SegmentClipper(directory.allTime(), layout, area, yieldPoint);
+    this.clipped = clipping == null ? null : clipping.of(directory.allTime(), layout, yieldPoint);
     this.space = layout.space();
     Optional<SegmentNode> root = reader().root();
     this.drops = root.map(SegmentNode::drops).orElse(0L);
     this.weight = root.map(SegmentNode::weight).orElse(0L);
-    if (area == null
+    if (clipping == null
         && hasDates()
         && drops != months().stream().mapToLong(month -> month.drops).sum()) {
       throw new DamagedSegmentException("the months do not add up to %s drops".formatted(drops));
@@ -153,7 +153,14 @@ public final class Segment {
     withMonths(space, parts, taken, sink, tree -> subtractTrees(space, parts, taken, tree));
   }
 
-  private static void subtractTrees(
+  /// The same, on the heap.
+public static Segment difference(Space space, List<Segment> parts, List<Segment> taken) {
+var sink = new HeapSink();
+difference(space, parts, taken, sink);
+return sink.segment();
+}
+
+private static void subtractTrees(
       Space space, List<Segment> parts, List<Segment> taken, Sink sink) {
     List<PlaceCursor> cursors = start(space, taken, Optional.empty());
     Set<PlaceCursor> negative = Set.copyOf(cursors);
@@ -278,28 +285,26 @@ public final class Segment {
 
   /// A reader of the tree, for one thread.
   public SegmentReader reader() {
-    return clipping == null
-        ? new SegmentReader(directory.allTime(), layout, yieldPoint)
-        : clipping.reader();
+    return clipped == null ? new SegmentReader(directory.allTime(), layout, yieldPoint)
+        : clipped.reader(yieldPoint);
   }
 
-  /// A view of the drops in an area, for reading: its [#bytes] are still those of the whole.
-  public Segment clippedTo(Area area) {
-    return new Segment(bytes, directory, area, yieldPoint);
+  /// A view of those of its drops that are in a region, for reading: its [#bytes] are still those of the whole.
+  public Segment clippedTo(Region region) { Region both = clipping == null ? region : region.intersection(clipping.region); return new Segment(bytes, directory, new Clipping(both), yieldPoint);
   }
 
   Segment unclipped() {
-    return area == null ? this : new Segment(bytes, directory, null, yieldPoint);
+    return clipping == null ? this : new Segment(bytes, directory, null, yieldPoint);
   }
 
   Segment undated() {
     return viewOf(directory.allTime(), List.of());
   }
 
-  /// Another tree, with this view's area and yield point.
+  /// Another tree, with this view's region and yield point.
   Segment viewOf(MemorySegment tree, List<SegmentMonth> months) {
     MonthDirectory other = MonthDirectory.of(tree, months);
-    return other.equals(directory) ? this : new Segment(bytes, other, area, yieldPoint);
+    return other.equals(directory) ? this : new Segment(bytes, other, clipping, yieldPoint);
   }
 
   /// Those of the whole, even if this view is clipped.
@@ -324,10 +329,7 @@ public final class Segment {
   /// A view whose readers call `yieldPoint` before each small piece of work. It may block to pause
   /// the reading, or throw to end it. Views that are clipped from this one do the same.
   public Segment withYieldPoint(Runnable yieldPoint) {
-    if (clipping != null) {
-      throw new IllegalStateException("a segment takes its yield point before it is clipped");
-    }
-    return new Segment(bytes, directory, null, yieldPoint);
+    return new Segment(bytes, directory, clipping, yieldPoint);
   }
 
   /// Every place, in Z-order.

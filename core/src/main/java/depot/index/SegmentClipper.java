@@ -1,5 +1,6 @@
 package depot.index;
 
+import depot.spatial.Region;
 import depot.spatial.Area;
 import depot.spatial.NestedGrid;
 import java.lang.foreign.MemorySegment;
@@ -7,42 +8,39 @@ import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.Optional;
 
-/// A segment's tree with the places outside an area cut away.
+/// A segment's tree with the places outside a region cut away.
 ///
-/// Only the nodes that the area's edge passes through are visited and replaced. A subtree wholly
-/// inside stays as it is, so every walk skips and counts whole boxes as it does without an area.
+/// Only the nodes that the region's edge passes through are visited and replaced. A subtree wholly
+/// inside stays as it is, so every walk skips and counts whole boxes as it does without a region.
 final class SegmentClipper {
   private record Branch(SegmentNode left, SegmentNode right) {}
 
-  /// @param kept which of the whole leaf's places are in the area
+  /// @param kept which of the whole leaf's places are in the region
   private record ClippedLeaf(SegmentNode whole, BitSet kept) {}
 
   private final MemorySegment bytes;
   private final SegmentFormat.Layout layout;
-  private final Area area;
-  private final Runnable yieldPoint;
+  private final Region region;
   private final IdentityHashMap<SegmentNode, Branch> branches = new IdentityHashMap<>();
   private final IdentityHashMap<SegmentNode, ClippedLeaf> clippedLeaves = new IdentityHashMap<>();
   private final Optional<SegmentNode> root;
 
-  SegmentClipper(MemorySegment bytes, SegmentFormat.Layout layout, Area area, Runnable yieldPoint) {
+  SegmentClipper(MemorySegment bytes, SegmentFormat.Layout layout, Region region, Runnable yieldPoint) {
     this.layout = layout;
     this.bytes = bytes;
-    this.area = area;
-    this.yieldPoint = yieldPoint;
+    this.region = region;
     var reader = new SegmentReader(bytes, layout, yieldPoint);
     this.root = reader.root().flatMap(node -> clip(reader, node));
   }
 
-  SegmentReader reader() {
-    return new Reader();
+  SegmentReader reader(Runnable yieldPoint) { return new Reader(yieldPoint);
   }
 
   private Optional<SegmentNode> clip(SegmentReader reader, SegmentNode node) {
-    return switch (area.overlapWith(node.box())) {
+    return switch (region.overlapWith(node.box())) {
       case NONE -> Optional.empty();
       case ALL -> Optional.of(node);
-      case SOME -> node.isLeaf() ? clipLeaf(reader.places(node), node) : clipHalves(reader, node);
+      case SOME -> node.isLeaf() ? clipLeaf(reader, node) : clipHalves(reader, node);
     };
   }
 
@@ -51,7 +49,7 @@ final class SegmentClipper {
     Optional<SegmentNode> right = clip(reader, reader.right(node));
     if (left.isEmpty() || right.isEmpty()) {
       return left.or(() -> right);
-    }
+    } else if (left.get().drops() + right.get().drops() == node.drops()) { return Optional.of(node); }
     SegmentNode branch =
         replace(
             node,
@@ -63,7 +61,7 @@ final class SegmentClipper {
     return Optional.of(branch);
   }
 
-  private Optional<SegmentNode> clipLeaf(SegmentLeaf leaf, SegmentNode node) {
+  private Optional<SegmentNode> clipLeaf(SegmentReader reader, SegmentNode node) { SegmentLeaf leaf = reader.places(node);
     int axes = node.axes();
     double[] places = leaf.coordinates();
     var kept = new BitSet();
@@ -71,8 +69,7 @@ final class SegmentClipper {
     long weight = 0;
     for (int place = 0; place < leaf.size(); place++) {
       // One place may have to be tested against every edge.
-      yieldPoint.run();
-      if (area.contains(places, place * axes)) {
+      reader.yieldPoint.run(); if (region.contains(places, place * axes)) {
         kept.set(place);
         drops += leaf.count(place);
         weight += leaf.weight(place);
@@ -80,7 +77,7 @@ final class SegmentClipper {
     }
     if (kept.isEmpty()) {
       return Optional.empty();
-    }
+    } else if (drops == node.drops()) { return Optional.of(node); }
     int first = kept.nextSetBit(0) * axes;
     int splitLevel = NestedGrid.splitLevel(places, first, places, (kept.length() - 1) * axes, axes);
     SegmentNode clipped = replace(node, splitLevel, kept.cardinality(), drops, weight);
@@ -96,8 +93,7 @@ final class SegmentClipper {
   }
 
   private final class Reader extends SegmentReader {
-    Reader() {
-      super(bytes, layout, yieldPoint);
+    Reader(Runnable yieldPoint) { super(bytes, layout, yieldPoint);
     }
 
     @Override

@@ -16,7 +16,7 @@ import java.util.Optional;
 public class SegmentReader {
   private final MemorySegment bytes;
   private final Space space;
-  private final Runnable yieldPoint;
+  final Runnable yieldPoint;
   private final byte[] record;
   private final SegmentLeaf leaf;
 

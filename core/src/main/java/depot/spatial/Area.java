@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /// The points that lie in one of some polygons, if any are given, and in none of some others. The
 /// polygons bound longitude and latitude, or x and y. Safe to share between threads.
-public final class Area {
+public final class Area implements Region {
   /// How much of a box is in the area. [#SOME] is also returned when it is not certain.
   public enum Overlap {
     NONE,
@@ -149,7 +149,7 @@ public final class Area {
     return exclude;
   }
 
-  public boolean contains(double[] coordinates, int offset) {
+  @Override public boolean contains(double[] coordinates, int offset) {
     double x = coordinates[offset + xAxis];
     double y = coordinates[offset + yAxis];
     boolean inside = within.isEmpty() || withinEdges.contains(x, y);
@@ -205,8 +205,7 @@ public final class Area {
         .findFirst();
   }
 
-  /// @param box the least coordinate on each axis, then the greatest
-  public Overlap overlapWith(double[] box) {
+  @Override public Overlap overlapWith(double[] box) {
     Overlap in = within.isEmpty() ? Overlap.ALL : overlapWith(box, withinEdges);
     for (int i = 0; in != Overlap.NONE && i < excludeEdges.length; i++) {
       in =

@@ -41,8 +41,8 @@ import org.jspecify.annotations.Nullable;
 /// needs and never holds a merge back. Only a checkpoint survives the process; a log must supply
 /// whatever came after it.
 ///
-/// A [Removal] is recorded at once, and applied by a merge. No reader ever sees a pending one: a
-/// version can be read only after [#applyRemovals], or without the months of a pending [Expiry].
+/// A [Removal] is recorded at once, and applied by a merge. Until then readers see a [RemovalView],
+/// or after a large retraction wait in [#applyRemovals].
 ///
 /// Safe for any number of threads. Whatever reads a file may throw [DamagedSegmentException].
 public final class PartitionStore implements AutoCloseable {
@@ -55,9 +55,6 @@ public final class PartitionStore implements AutoCloseable {
       long retainedBytes,
       List<OpenLoad> openLoads) {}
 
-  /// The drops of a range of versions that no run holds by itself, sorted for a reader.
-  private record CachedSegment(VersionRange range, Segment segment) {}
-
   /// What [#beginPurge] returns if only the log can hold removed drops. No removal has this
   /// version.
   public static final long REMOVED_IN_LOG_ONLY = 1;
@@ -65,21 +62,14 @@ public final class PartitionStore implements AutoCloseable {
   /// A few seconds of work.
   private static final long MAX_ERASURE_EDGE_TESTS = 200_000_000;
 
-  /// Far more often than the progress of a query is sampled.
-  private static final long WAKE_READERS_EVERY_MILLIS = 20;
-
   private final int partition;
   private final Path directory;
   private final InstantSource clock;
   private final PartitionContents contents;
-  private final CompactionPolicy compaction;
+  private final Compactor compaction;
   private final VersionDigests digests;
   private final Remover remover;
-  private volatile @Nullable CachedSegment lastSorted;
-
-  /// Whether a removal is waiting for the merge under way, which then gives up unless it applies
-  /// one itself.
-  private volatile boolean removalWaits;
+  private final SnapshotReader snapshots;
 
   private long purgedRemoval;
   private volatile boolean closed;
@@ -106,9 +96,10 @@ public final class PartitionStore implements AutoCloseable {
       DurableFiles.deleteTree(directory);
       throw failure;
     }
-    this.compaction = new CompactionPolicy(contents, settings, clock);
+    this.compaction = new Compactor(this, contents, directory, settings, clock);
     this.digests = new VersionDigests(this, contents);
     this.remover = new Remover(contents, space);
+this.snapshots = new SnapshotReader(partition, contents, digests, clock);
   }
 
   /// Saves a batch once all its parts have come, unless its id was used before.
@@ -218,12 +209,12 @@ public final class PartitionStore implements AutoCloseable {
   }
 
   private RemovalResult noted(RemovalResult result) {
-    removalWaits |= contents.removals.blocksReading(contents.runs.live());
+    compaction.noteRemoval();
     notifyAll();
     return result;
   }
 
-  /// Makes a version readable, by rewriting the runs that its pending removals take drops from, or
+  /// Makes a version with large pending retractions readable, by rewriting the runs that they take drops from, or
   /// by waiting for the merge that does. Batches and the readers of other versions go on meanwhile.
   ///
   /// @param freeBytes how much more disk it may take
@@ -237,46 +228,9 @@ public final class PartitionStore implements AutoCloseable {
   ///   may block or throw
   public void applyRemovals(long version, LongSupplier freeBytes, Runnable yieldPoint)
       throws IOException, InterruptedException {
-    while (awaitsRemovals(version)) {
-      Optional<RunMerge> merge = beginApplyingRemovalsOrWait(version, freeBytes);
-      if (merge.isPresent()) {
-        var _ = run(merge.get(), () -> closed);
-      } else {
-        yieldPoint.run();
-      }
-    }
-  }
+    compaction.applyRemovals(version, freeBytes, yieldPoint); }
 
-  private synchronized boolean awaitsRemovals(long version) {
-    if (closed || version < 0 || version > contents.version()) {
-      return false;
-    }
-    RunSet.Cover cover = contents.runs.cover(version);
-    return isWhole(cover, version) && contents.removals.blocksReading(cover.whole());
-  }
-
-  @SuppressWarnings("WaitNotInLoop") // The caller's loop yields without the lock.
-  private synchronized Optional<RunMerge> beginApplyingRemovalsOrWait(
-      long version, LongSupplier freeBytes) throws IOException, InterruptedException {
-    if (awaitsRemovals(version)) {
-      RunSet.Cover cover = contents.runs.cover(version);
-      contents.pins.use(version, cover.reach(), clock.millis());
-      if (!compaction.isMerging()) {
-        return Optional.of(
-            compaction
-                .beginApplyingRemovals(cover.whole(), freeBytes)
-                .orElseThrow(() ->
-                    new IOException(
-                        "the disk has no room to rewrite partition %s without its removed drops"
-                            .formatted(partition))));
-      }
-      removalWaits = true;
-      wait();
-    }
-    return Optional.empty();
-  }
-
-  /// Deletes the parts of unfinished batches and retractions, whose senders must start again.
+/// Deletes the parts of unfinished batches and retractions, whose senders must start again.
   /// Returns the version of the latest removal, [#REMOVED_IN_LOG_ONLY], or 0 if there is nothing to
   /// purge.
   public synchronized long beginPurge(EntryRules rules) throws IOException {
@@ -342,14 +296,7 @@ public final class PartitionStore implements AutoCloseable {
 
   /// Whether a version that has been passed can never be read again.
   public synchronized boolean hasMergedAway(long version) {
-    return version < contents.version() && !isWhole(contents.runs.cover(version), version);
-  }
-
-  /// Whether the cover, with the memtable, has every batch up to the version.
-  private boolean isWhole(RunSet.Cover cover, long version) {
-    return cover.partly().isPresent()
-        || cover.reach() == version
-        || cover.reach() == contents.runs.lastVersion();
+    return version < contents.version() && contents.coverOf(version).isEmpty();
   }
 
   /// Begins a load, or resumes the one with its id. This makes no new version.
@@ -487,7 +434,10 @@ public final class PartitionStore implements AutoCloseable {
     return new Coverage.Entry(partition, contents.version(), contents.drops(), digest);
   }
 
-  /// The current version and the loads that are open at it. It pins nothing.
+  /// Pins a version that can still be read, or renews its pin.
+public synchronized void pin(long version) { if (!closed) { var _ = snapshots.pin(version); } }
+
+/// The current version and the loads that are open at it. It pins nothing.
   public synchronized Coverage current() {
     return Coverage.of(
             new Coverage.Entry(partition, contents.version(), contents.drops(), contents.digest()))
@@ -532,55 +482,17 @@ public final class PartitionStore implements AutoCloseable {
     }
   }
 
-  /// Exactly the drops of a version, whose pin this renews. Empty if the version has not been
-  /// reached, has been merged away unpinned, or has a removal that is not yet applied.
-  public Optional<SnapshotHandle> read(long version) {
-    RunSet.Cover cover;
-    Supplier<Drops> rest;
-    long lastRemoval;
-    int expiredBefore;
-    synchronized (this) {
-      if (closed || version < 0 || version > contents.version()) {
-        return Optional.empty();
-      }
-      cover = contents.runs.cover(version);
-      if (!isWhole(cover, version)) {
-        return Optional.empty();
-      }
-      contents.pins.use(version, cover.reach(), clock.millis());
-      if (contents.removals.blocksReading(cover.whole())) {
-        return Optional.empty();
-      }
-      rest =
-          cover.partly().isPresent()
-              ? () -> cover.partly().get().arrivalsUpTo(version)
-              : contents.memtableUpTo(Math.max(version, contents.runs.lastVersion()));
-      lastRemoval = contents.removals.latestUpTo(version);
-      expiredBefore = contents.removals.pendingExpiry(cover.whole());
-      cover.runs().forEach(SortedRun::retain);
-    }
-    try {
-      var layers = new ArrayList<PartitionSnapshot.Layer>();
-      cover
-          .whole()
-          .forEach(run -> layers.add(new PartitionSnapshot.Layer(run.segment(), run.range().to())));
-      if (cover.reach() < version) {
-        layers.add(
-            new PartitionSnapshot.Layer(
-                sortedSegment(new VersionRange(cover.reach(), version), rest), version));
-      }
-      return Optional.of(
-          new SnapshotHandle(
-              new PartitionSnapshot(partition, version, layers, digests::digestAt, lastRemoval)
-                  .splitSegments(run -> DatedSegments.withoutMonthsBefore(run, expiredBefore)),
-              cover.runs()));
-    } catch (RuntimeException | InternalError failure) {
-      cover.runs().forEach(SortedRun::release);
-      throw failure;
-    }
-  }
+  /// Exactly the drops of a version, whose pin this renews. Empty if the version has not been reached, has been merged away unpinned, or needs [#applyRemovals].
+public Optional<SnapshotHandle> read(long version) { return read(version, () -> {}); }
 
-  /// The live runs, whatever version they reach. It pins nothing, so it can be no part of a plan.
+/// @param yieldPoint is run while removed drops are being hidden, and may block or throw
+public Optional<SnapshotHandle> read(long version, Runnable yieldPoint) {
+Optional<SnapshotReader.Retained> retained;
+synchronized (this) { retained = closed ? Optional.empty() : snapshots.retain(version); }
+return retained.map(runs -> snapshots.open(runs, yieldPoint));
+}
+
+/// The live runs, whatever version they reach. It pins nothing, so it can be no part of a plan.
   public synchronized SnapshotHandle peek() {
     List<SortedRun> runs = closed ? List.of() : contents.runs.live();
     runs.forEach(SortedRun::retain);
@@ -608,50 +520,11 @@ public final class PartitionStore implements AutoCloseable {
   /// @param freeBytes how much more disk it may take meanwhile
   /// @param throttle is run every few milliseconds of a merge, and may block
   public boolean compact(LongSupplier freeBytes, Runnable throttle) throws IOException {
-    Optional<RunMerge> merge = beginMerge(freeBytes);
-    if (merge.isEmpty()) {
-      return false;
-    }
-    // Plans may be waiting for a removal, so it is not throttled.
-    boolean applies = merge.get().isUrgent();
-    return run(
-        merge.get(),
-        () -> {
-          if (!applies) {
-            throttle.run();
-          }
-          return closed || (removalWaits && !applies);
-        });
-  }
+    boolean merged = compaction.compact(freeBytes, throttle);
+if (merged) { synchronized (this) { snapshots.forgetDeletedRuns(); } }
+return merged; }
 
-  /// A query that uses no processor time is taken to hang, and its partition to be missing. So a
-  /// merge wakes those that wait for it, and they seem to hang only if it does.
-  private Runnable wakerOfReaders() {
-    var lastPeriod = new long[1];
-    return () -> {
-      long period = clock.millis() / WAKE_READERS_EVERY_MILLIS;
-      if (removalWaits && period != lastPeriod[0]) {
-        lastPeriod[0] = period;
-        synchronized (this) {
-          notifyAll();
-        }
-      }
-    };
-  }
-
-  /// Says whether the merge was finished.
-  private boolean run(RunMerge merge, BooleanSupplier abandoned) throws IOException {
-    try {
-      install(merge.writeInto(directory, abandoned, wakerOfReaders()));
-      return true;
-    } catch (CancellationException _) {
-      return false;
-    } finally {
-      endMerge(merge);
-    }
-  }
-
-  /// Checks one file of a checkpoint against the checksum that it was written with.
+/// Checks one file of a checkpoint against the checksum that it was written with.
   public static void verify(Path file) throws IOException {
     if (DurableFiles.name(file).equals(StoreManifest.FILE_NAME)) {
       var _ = StoreManifest.decode(Files.readAllBytes(file));
@@ -706,43 +579,7 @@ public final class PartitionStore implements AutoCloseable {
       closed = true;
       notifyAll();
       contents.files().forEach(SortedRun::release);
-      if (!compaction.isMerging()) {
-        DurableFiles.deleteTree(directory);
-      }
-    }
-  }
-
-  /// A plan asks many times at one version, so the last segment is cached.
-  private Segment sortedSegment(VersionRange range, Supplier<Drops> drops) {
-    CachedSegment cached = lastSorted;
-    if (cached == null || !cached.range().equals(range)) {
-      cached = new CachedSegment(range, Segment.of(drops.get()));
-      lastSorted = cached;
-    }
-    return cached.segment();
-  }
-
-  private synchronized Optional<RunMerge> beginMerge(LongSupplier freeBytes) throws IOException {
-    removalWaits &= compaction.isMerging();
-    return closed ? Optional.empty() : compaction.begin(freeBytes);
-  }
-
-  private synchronized void install(SortedRun merged) throws IOException {
-    if (closed) {
-      merged.release();
-    } else {
-      compaction.install(merged);
-    }
-  }
-
-  private void endMerge(RunMerge merge) throws IOException {
-    merge.inputs().forEach(SortedRun::release);
-    synchronized (this) {
-      compaction.end();
-      notifyAll();
-      if (closed) {
-        DurableFiles.deleteTree(directory);
-      }
+      compaction.close();
     }
   }
 

@@ -1,5 +1,6 @@
 package depot.store;
 
+import java.util.function.Function;
 import static java.util.stream.Collectors.toSet;
 
 import depot.audit.DropLookup;
@@ -163,10 +164,10 @@ final class RemovalTable {
   /// For each of some consecutive runs, its drops in an area, less those that a pending erasure or
   /// expiry in a later one takes. Each distinct polygon is indexed once.
   List<List<Segment>> clipped(List<SortedRun> runs, Area area) {
-    return clipped(runs, area, () -> {});
+    return clipped(runs, SortedRun::segmentForLookups, area, () -> {});
   }
 
-  List<List<Segment>> clipped(List<SortedRun> runs, Area area, Runnable yieldPoint) {
+  List<List<Segment>> clipped(List<SortedRun> runs, Function<SortedRun, Segment> segmentOf, Area area, Runnable yieldPoint) {
     var clipped = new ArrayList<List<Segment>>();
     int expiredBefore = pendingExpiry(runs);
     var excluded = new HashSet<Polygon>();
@@ -174,7 +175,7 @@ final class RemovalTable {
     for (SortedRun run : runs.reversed()) {
       clipped.add(
           DatedSegments.withoutMonthsBefore(
-              run.segment().withYieldPoint(yieldPoint).clippedTo(left), expiredBefore));
+              segmentOf.apply(run).withYieldPoint(yieldPoint).clippedTo(left), expiredBefore));
       left = left.without(erasedBy(run).stream().filter(excluded::add).toList());
     }
     return clipped.reversed();
@@ -194,12 +195,16 @@ final class RemovalTable {
     return pendingExpiry(List.of(run)) != Days.NONE;
   }
 
-  /// Whether some runs must be merged before they are read. A reader can pass over expired months.
-  boolean blocksReading(List<SortedRun> runs) {
-    return runs.stream().anyMatch(run -> pendingIn(run).isPresent() && !isExpiry(run));
-  }
+  boolean isRetraction(SortedRun run) {
+return pendingIn(run).filter(removal -> removal.erased().isEmpty()).isPresent() && !isExpiry(run);
+}
 
-  private List<Polygon> erasedBy(SortedRun run) {
+/// Whether some runs must be merged before they are read, since no [RemovalView] is made of them.
+boolean blocksReading(List<SortedRun> runs) {
+return runs.stream().filter(this::isRetraction).mapToLong(run -> run.segment().drops()).sum() > RemovalView.MAX_RETRACTED_DROPS;
+}
+
+private List<Polygon> erasedBy(SortedRun run) {
     return pendingIn(run).map(Removal::erased).orElse(List.of());
   }
 

@@ -102,7 +102,7 @@ record RunMerge(List<SortedRun> inputs, List<Removal> removals) {
     var added = new ArrayList<Segment>();
     var retracted = new ArrayList<Segment>();
     List<List<Segment>> left =
-        table.clipped(inputs, new Area(space, List.of(), List.of()), progress);
+        table.clipped(inputs, SortedRun::segment, new Area(space, List.of(), List.of()), progress);
     for (int run = 0; run < inputs.size(); run++) {
       (table.pendingIn(inputs.get(run)).isPresent() ? retracted : added).addAll(left.get(run));
     }

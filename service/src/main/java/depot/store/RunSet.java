@@ -68,7 +68,7 @@ final class RunSet {
 
   Optional<BatchReceipt> find(Digest id) {
     for (SortedRun run : live.reversed()) {
-      Optional<BatchReceipt> receipt = run.receipts().find(id);
+      Optional<BatchReceipt> receipt = run.find(id);
       if (receipt.isPresent()) {
         return receipt;
       }

@@ -1,5 +1,6 @@
 package depot.store;
 
+import java.util.Optional;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import depot.geometry.Drops;
@@ -25,29 +26,23 @@ final class SortedRun {
   private static final int VERIFY_BUFFER_BYTES = 64 << 10;
 
   private final Path path;
-  private final Arena arena;
+  private final MappedFile file;
   private final MemorySegment bytes;
   private final RunFooter footer;
   private final Segment segment;
+private final Segment withoutReadAhead;
   private final AtomicInteger references = new AtomicInteger(1);
 
-  private SortedRun(Path path, Arena arena, MemorySegment bytes) {
+  private SortedRun(Path path, MappedFile file) {
     this.path = path;
-    this.arena = arena;
-    this.bytes = bytes;
+    this.file = file; this.bytes = file.sequential;
     this.footer = RunFooter.read(bytes);
     this.segment = Segment.open(bytes.asSlice(0, footer.segmentBytes()));
+this.withoutReadAhead = file.isMappedTwice() ? Segment.open(file.random.asSlice(0, footer.segmentBytes())) : segment;
   }
 
   /// The caller owns the first reference.
-  @SuppressWarnings("MustBeClosedChecker") // The last release closes the arena.
-  static SortedRun open(Path path) throws IOException {
-    Arena arena = Arena.ofShared();
-    try (var file = FileChannel.open(path)) {
-      return new SortedRun(
-          path, arena, file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena));
-    } catch (IOException | RuntimeException | InternalError failure) {
-      arena.close();
+  static SortedRun open(Path path) throws IOException { var file = new MappedFile(path); try { return new SortedRun(path, file); } catch (RuntimeException | InternalError failure) { file.close();
       throw failure;
     }
   }
@@ -68,8 +63,14 @@ final class SortedRun {
     return segment;
   }
 
-  ReceiptTable receipts() {
-    return new ReceiptTable(bytes.asSlice(footer.segmentBytes(), footer.receiptsBytes()));
+  /// The same, for a reader that skips most of it.
+Segment segmentForLookups() { return file.outgrowsMemory() ? withoutReadAhead : segment; }
+
+Optional<BatchReceipt> find(Digest id) { return receiptsIn(file.outgrowsMemory() ? file.random : bytes).find(id); }
+
+ReceiptTable receipts() { return receiptsIn(bytes); }
+
+private ReceiptTable receiptsIn(MemorySegment mapping) { return new ReceiptTable(mapping.asSlice(footer.segmentBytes(), footer.receiptsBytes()));
   }
 
   /// Whether it can tell its batches apart, and so serve the versions inside its range.
@@ -154,7 +155,7 @@ final class SortedRun {
 
   void release() {
     if (references.decrementAndGet() == 0) {
-      arena.close();
+      file.close();
     }
   }
 

@@ -98,7 +98,8 @@ class StoreLimitsTest {
         pinned = batch == 30 ? rig.store.pin().version() : pinned;
         while (rig.store.compact(() -> 500_000, () -> {})) {}
       }
-      assertThat(rig.read(pinned)).as("a version whose removal is not applied").isEmpty();
+      assertThat(rig.store.purge(2)).as("the removal is applied").isFalse();
+assertThat(rig.read(pinned).orElseThrow()).hasSize(100_000 + 31 * 50);
       assertThat(rig.store.liveRuns()).isLessThan(15);
 
       rig.restore(rig.checkpoint());
@@ -202,7 +203,8 @@ class StoreLimitsTest {
         while (rig.store.compact(() -> freeBytes, () -> {})) {}
       }
 
-      assertThat(rig.read(rig.store.version())).as("the removal still waits").isEmpty();
+      assertThat(rig.store.purge(2)).as("the removal is applied").isFalse();
+assertThat(rig.read(rig.store.version()).orElseThrow()).hasSize(104_000 - (int) erased);
       assertThat(rig.store.liveRuns()).isLessThan(10);
       rig.restore(rig.checkpoint());
       rig.compactFully();

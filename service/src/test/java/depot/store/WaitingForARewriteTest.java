@@ -1,5 +1,6 @@
 package depot.store;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,10 +44,10 @@ class WaitingForARewriteTest {
               }
               return Instant.ofEpochSecond(seconds.incrementAndGet());
             })) {
-      Points drops = Points.of(SPACE, 1, 1, 5, 5);
+      Points drops = RemovalsInStoreTest.largeBatch();
       var _ = store.save(new BatchPart(StoreFixture.key("a", drops), 0, 1), drops);
       var _ =
-          store.erase(StoreFixture.digest("e"), List.of(RemovalsInStoreTest.box(0, 0, 2)), false);
+          store.retract(new BatchPart(StoreFixture.key("a", drops), 0, 1), Optional.empty(), drops, false);
       var query =
           new FutureTask<>(() -> {
             store.applyRemovals(

@@ -291,7 +291,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       case PartitionCommand.Pin _ -> current -> Optional.of(pin(current));
       case PartitionCommand.Retain(int _, long version) ->
           current -> {
-            current.read(version).ifPresent(SnapshotHandle::close);
+            current.pin(version);
             return Optional.of(PartitionReply.of(List.of()));
           };
       case PartitionCommand.Skip(int _, long version) ->
