@@ -109,8 +109,10 @@ public final class DatedSegments {
       var totals = new DayTotals(month, month);
       for (int row = 0; row < rows.size(); row++) {
         if (Days.monthOf(rows.day(row)) == month) {
-          if (at.find(places.coordinates(), places.offset(row))) { days.addTo(totals, at.dropsBefore, at.count, at.weight, 1); }
-counts[row] = totals.count(rows.day(row));
+          if (at.find(places.coordinates(), places.offset(row))) {
+            days.addTo(totals, at.dropsBefore, at.count, at.weight, 1);
+          }
+          counts[row] = totals.count(rows.day(row));
           weights[row] = totals.weight(rows.day(row));
           totals.clear();
         }

@@ -62,21 +62,23 @@ final class DayMerge {
     private final DayColumn.Reader days;
 
     /// The column also has the places that a region hides. This counts them, if there are any.
-private final @Nullable RankCursor unclipped;
+    private final @Nullable RankCursor unclipped;
 
-private long dropsBefore;
+    private long dropsBefore;
 
-Source(Segment month, int sign, PlaceCursor places) {
-this.places = places;
-this.sign = sign;
-this.days = new DayColumn.Reader(month.onlyMonth(), month.hasWeights());
-var ranks = new RankCursor(month.unclipped().reader());
-this.unclipped = month.drops() == month.onlyMonth().drops ? null : ranks;
-this.dropsBefore = ranks.rankOf(places.coordinates(), places.offset());
-}
+    Source(Segment month, int sign, PlaceCursor places) {
+      this.places = places;
+      this.sign = sign;
+      this.days = new DayColumn.Reader(month.onlyMonth(), month.hasWeights());
+      var ranks = new RankCursor(month.unclipped().reader());
+      this.unclipped = month.drops() == month.onlyMonth().drops ? null : ranks;
+      this.dropsBefore = ranks.rankOf(places.coordinates(), places.offset());
+    }
 
-void addTo(DayTotals totals, double[] place) {
-if (unclipped != null) { dropsBefore = unclipped.rankOf(place, 0); }
+    void addTo(DayTotals totals, double[] place) {
+      if (unclipped != null) {
+        dropsBefore = unclipped.rankOf(place, 0);
+      }
       days.addTo(totals, dropsBefore, places.count(), places.weight(), sign);
       dropsBefore += places.count();
     }

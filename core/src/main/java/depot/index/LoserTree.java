@@ -94,7 +94,8 @@ final class LoserTree {
     winner = entry;
     long differing = (entry ^ last) >>> cursorBits;
     if (differing == 0) {
-      splitBefore = NestedGrid.splitLevel(previous, 0, least().coordinates(), least().offset(), axes);
+      splitBefore =
+          NestedGrid.splitLevel(previous, 0, least().coordinates(), least().offset(), axes);
     } else {
       splitBefore = entry == EXHAUSTED ? 0 : coding.splitLevel(differing);
     }
@@ -134,6 +135,8 @@ final class LoserTree {
     }
     PlaceCursor a = cursors[cursorOf(one)];
     PlaceCursor b = cursors[cursorOf(other)];
-    return NestedGrid.compare(a.coordinates(), a.offset(), b.coordinates(), b.offset(), axes) > 0 ? -1 : 0;
+    return NestedGrid.compare(a.coordinates(), a.offset(), b.coordinates(), b.offset(), axes) > 0
+        ? -1
+        : 0;
   }
 }

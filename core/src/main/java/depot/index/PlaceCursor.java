@@ -9,7 +9,7 @@ public final class PlaceCursor {
   private final int axes;
   private final ArrayDeque<SegmentNode> unread = new ArrayDeque<>();
   private final double[] box;
-private SegmentLeaf leaf;
+  private SegmentLeaf leaf;
   private int place;
 
   PlaceCursor(SegmentReader reader, int axes) {
@@ -17,7 +17,7 @@ private SegmentLeaf leaf;
     this.axes = axes;
     this.leaf = new SegmentLeaf(axes);
     reader.root().ifPresent(unread::push);
-this.box = unread.isEmpty() ? new double[2 * axes] : unread.getFirst().box();
+    this.box = unread.isEmpty() ? new double[2 * axes] : unread.getFirst().box();
   }
 
   /// Moves on, and says whether there is a place to read.
@@ -56,13 +56,19 @@ this.box = unread.isEmpty() ? new double[2 * axes] : unread.getFirst().box();
   }
 
   /// Around all its places.
-double[] box() { return box; }
+  double[] box() {
+    return box;
+  }
 
-int indexInLeaf() { return place; }
+  int indexInLeaf() {
+    return place;
+  }
 
-int leafSize() { return leaf.size(); }
+  int leafSize() {
+    return leaf.size();
+  }
 
-/// Holds the current place at [#offset], until the next move.
+  /// Holds the current place at [#offset], until the next move.
   public double[] coordinates() {
     return leaf.coordinates();
   }

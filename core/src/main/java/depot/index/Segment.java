@@ -1,13 +1,12 @@
 package depot.index;
 
-import depot.spatial.Region;
 import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Weights;
-import depot.spatial.Area;
 import depot.spatial.NestedGrid;
+import depot.spatial.Region;
 import depot.spatial.ZOrder;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -44,7 +43,10 @@ public final class Segment {
   private final Runnable yieldPoint;
 
   private Segment(
-      MemorySegment bytes, MonthDirectory directory, @Nullable Clipping clipping, Runnable yieldPoint) {
+      MemorySegment bytes,
+      MonthDirectory directory,
+      @Nullable Clipping clipping,
+      Runnable yieldPoint) {
     this.bytes = bytes;
     this.directory = directory;
     this.clipping = clipping;
@@ -154,13 +156,13 @@ public final class Segment {
   }
 
   /// The same, on the heap.
-public static Segment difference(Space space, List<Segment> parts, List<Segment> taken) {
-var sink = new HeapSink();
-difference(space, parts, taken, sink);
-return sink.segment();
-}
+  public static Segment difference(Space space, List<Segment> parts, List<Segment> taken) {
+    var sink = new HeapSink();
+    difference(space, parts, taken, sink);
+    return sink.segment();
+  }
 
-private static void subtractTrees(
+  private static void subtractTrees(
       Space space, List<Segment> parts, List<Segment> taken, Sink sink) {
     List<PlaceCursor> cursors = start(space, taken, Optional.empty());
     Set<PlaceCursor> negative = Set.copyOf(cursors);
@@ -285,12 +287,16 @@ private static void subtractTrees(
 
   /// A reader of the tree, for one thread.
   public SegmentReader reader() {
-    return clipped == null ? new SegmentReader(directory.allTime(), layout, yieldPoint)
+    return clipped == null
+        ? new SegmentReader(directory.allTime(), layout, yieldPoint)
         : clipped.reader(yieldPoint);
   }
 
-  /// A view of those of its drops that are in a region, for reading: its [#bytes] are still those of the whole.
-  public Segment clippedTo(Region region) { Region both = clipping == null ? region : region.intersection(clipping.region); return new Segment(bytes, directory, new Clipping(both), yieldPoint);
+  /// A view of those of its drops that are in a region, for reading: its [#bytes] are still those
+  /// of the whole.
+  public Segment clippedTo(Region region) {
+    Region both = clipping == null ? region : region.intersection(clipping.region);
+    return new Segment(bytes, directory, new Clipping(both), yieldPoint);
   }
 
   Segment unclipped() {

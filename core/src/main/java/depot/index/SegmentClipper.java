@@ -1,8 +1,7 @@
 package depot.index;
 
-import depot.spatial.Region;
-import depot.spatial.Area;
 import depot.spatial.NestedGrid;
+import depot.spatial.Region;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
@@ -25,7 +24,8 @@ final class SegmentClipper {
   private final IdentityHashMap<SegmentNode, ClippedLeaf> clippedLeaves = new IdentityHashMap<>();
   private final Optional<SegmentNode> root;
 
-  SegmentClipper(MemorySegment bytes, SegmentFormat.Layout layout, Region region, Runnable yieldPoint) {
+  SegmentClipper(
+      MemorySegment bytes, SegmentFormat.Layout layout, Region region, Runnable yieldPoint) {
     this.layout = layout;
     this.bytes = bytes;
     this.region = region;
@@ -33,7 +33,8 @@ final class SegmentClipper {
     this.root = reader.root().flatMap(node -> clip(reader, node));
   }
 
-  SegmentReader reader(Runnable yieldPoint) { return new Reader(yieldPoint);
+  SegmentReader reader(Runnable yieldPoint) {
+    return new Reader(yieldPoint);
   }
 
   private Optional<SegmentNode> clip(SegmentReader reader, SegmentNode node) {
@@ -49,7 +50,9 @@ final class SegmentClipper {
     Optional<SegmentNode> right = clip(reader, reader.right(node));
     if (left.isEmpty() || right.isEmpty()) {
       return left.or(() -> right);
-    } else if (left.get().drops() + right.get().drops() == node.drops()) { return Optional.of(node); }
+    } else if (left.get().drops() + right.get().drops() == node.drops()) {
+      return Optional.of(node);
+    }
     SegmentNode branch =
         replace(
             node,
@@ -61,7 +64,8 @@ final class SegmentClipper {
     return Optional.of(branch);
   }
 
-  private Optional<SegmentNode> clipLeaf(SegmentReader reader, SegmentNode node) { SegmentLeaf leaf = reader.places(node);
+  private Optional<SegmentNode> clipLeaf(SegmentReader reader, SegmentNode node) {
+    SegmentLeaf leaf = reader.places(node);
     int axes = node.axes();
     double[] places = leaf.coordinates();
     var kept = new BitSet();
@@ -69,7 +73,8 @@ final class SegmentClipper {
     long weight = 0;
     for (int place = 0; place < leaf.size(); place++) {
       // One place may have to be tested against every edge.
-      reader.yieldPoint.run(); if (region.contains(places, place * axes)) {
+      reader.yieldPoint.run();
+      if (region.contains(places, place * axes)) {
         kept.set(place);
         drops += leaf.count(place);
         weight += leaf.weight(place);
@@ -77,7 +82,9 @@ final class SegmentClipper {
     }
     if (kept.isEmpty()) {
       return Optional.empty();
-    } else if (drops == node.drops()) { return Optional.of(node); }
+    } else if (drops == node.drops()) {
+      return Optional.of(node);
+    }
     int first = kept.nextSetBit(0) * axes;
     int splitLevel = NestedGrid.splitLevel(places, first, places, (kept.length() - 1) * axes, axes);
     SegmentNode clipped = replace(node, splitLevel, kept.cardinality(), drops, weight);
@@ -93,7 +100,8 @@ final class SegmentClipper {
   }
 
   private final class Reader extends SegmentReader {
-    Reader(Runnable yieldPoint) { super(bytes, layout, yieldPoint);
+    Reader(Runnable yieldPoint) {
+      super(bytes, layout, yieldPoint);
     }
 
     @Override

@@ -149,7 +149,8 @@ public final class Area implements Region {
     return exclude;
   }
 
-  @Override public boolean contains(double[] coordinates, int offset) {
+  @Override
+  public boolean contains(double[] coordinates, int offset) {
     double x = coordinates[offset + xAxis];
     double y = coordinates[offset + yAxis];
     boolean inside = within.isEmpty() || withinEdges.contains(x, y);
@@ -205,7 +206,8 @@ public final class Area implements Region {
         .findFirst();
   }
 
-  @Override public Overlap overlapWith(double[] box) {
+  @Override
+  public Overlap overlapWith(double[] box) {
     Overlap in = within.isEmpty() ? Overlap.ALL : overlapWith(box, withinEdges);
     for (int i = 0; in != Overlap.NONE && i < excludeEdges.length; i++) {
       in =

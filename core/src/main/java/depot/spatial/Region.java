@@ -34,7 +34,11 @@ public interface Region {
     public Overlap overlapWith(double[] box) {
       int axes = sorted.space().axes();
       int first = ZOrder.countBefore(sorted, box, 0);
-      return first < sorted.size() && NestedGrid.compare(sorted.coordinates(), sorted.offset(first), box, axes, axes) <= 0 ? Overlap.SOME : Overlap.NONE;
+      return first < sorted.size()
+              && NestedGrid.compare(sorted.coordinates(), sorted.offset(first), box, axes, axes)
+                  <= 0
+          ? Overlap.SOME
+          : Overlap.NONE;
     }
   }
 

@@ -39,26 +39,31 @@ public final class ZOrder {
 
   /// Where a point stands among sorted ones, or -1.
   public static int search(Points sorted, double[] point, int offset) {
-int at = countBefore(sorted, point, offset);
-return at < sorted.size() && compare(sorted, at, point, offset) == 0 ? at : -1;
-}
+    int at = countBefore(sorted, point, offset);
+    return at < sorted.size() && compare(sorted, at, point, offset) == 0 ? at : -1;
+  }
 
-/// How many of some sorted points come before a point.
-static int countBefore(Points sorted, double[] point, int offset) {
-int low = 0;
-int high = sorted.size();
-while (low < high) {
-int middle = (low + high) >>> 1;
-if (compare(sorted, middle, point, offset) < 0) { low = middle + 1; } else { high = middle; }
-}
-return low;
-}
+  /// How many of some sorted points come before a point.
+  static int countBefore(Points sorted, double[] point, int offset) {
+    int low = 0;
+    int high = sorted.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (compare(sorted, middle, point, offset) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
 
-private static int compare(Points points, int index, double[] point, int offset) {
-return NestedGrid.compare(points.coordinates(), points.offset(index), point, offset, points.space().axes());
-}
+  private static int compare(Points points, int index, double[] point, int offset) {
+    return NestedGrid.compare(
+        points.coordinates(), points.offset(index), point, offset, points.space().axes());
+  }
 
-private boolean isSorted() {
+  private boolean isSorted() {
     for (int offset = axes; offset < coordinates.length; offset += axes) {
       if (NestedGrid.compare(coordinates, offset - axes, coordinates, offset, axes) > 0) {
         return false;
@@ -106,9 +111,11 @@ private boolean isSorted() {
     return key;
   }
 
-  static long laneOfLastAxis(int axes) { return LANES[axes - 2]; }
+  static long laneOfLastAxis(int axes) {
+    return LANES[axes - 2];
+  }
 
-/// The low bits of ⌊|value| / 2^exponent⌋, inverted below zero, where sizes run backwards.
+  /// The low bits of ⌊|value| / 2^exponent⌋, inverted below zero, where sizes run backwards.
   static long ascendingDigits(double value, int exponent) {
     long mantissa = (Double.doubleToRawLongBits(value) & ((1L << 52) - 1)) | 1L << 52;
     int shift = Math.getExponent(value) - 52 - exponent;

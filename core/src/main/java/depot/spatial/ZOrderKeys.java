@@ -42,7 +42,8 @@ public final class ZOrderKeys {
     for (int axis = 0; axis < axes; axis++) {
       for (int point = 0; point < points; point++) {
         double value = coordinates[point * axes + axis];
-        long code = (ZOrder.ascendingDigits(value, lastExponent) & (sign - 1)) | (value < 0 ? 0 : sign);
+        long code =
+            (ZOrder.ascendingDigits(value, lastExponent) & (sign - 1)) | (value < 0 ? 0 : sign);
         keys[point] = keys[point] << 1 | Long.expand(code, lane);
       }
     }

@@ -34,9 +34,11 @@ class ZOrderKeysTest {
       for (int point = 1; point < POINTS; point++) {
         if (keys[point] != keys[0]) {
           differing++;
-          assertThat(Long.compare(keys[0], keys[point])).as("trial %s", trial)
+          assertThat(Long.compare(keys[0], keys[point]))
+              .as("trial %s", trial)
               .isEqualTo(NestedGrid.compare(points, 0, points, point * axes, axes));
-          assertThat(coding.splitLevel(keys[0] ^ keys[point])).as("trial %s", trial)
+          assertThat(coding.splitLevel(keys[0] ^ keys[point]))
+              .as("trial %s", trial)
               .isEqualTo(NestedGrid.splitLevel(points, 0, points, point * axes, axes));
         }
       }

@@ -1,111 +1,120 @@
 package depot.store;
 
-import depot.geometry.Drops;
-import depot.geometry.Points;
-import depot.geometry.Polygon;
-import depot.geometry.Space;
-import depot.index.DatedSegments;
-import depot.index.Segment;
-import depot.load.Load;
-import depot.load.LoadManifest;
-import depot.plan.Coverage;
-import depot.plan.OpenLoad;
-import depot.query.PartitionSnapshot;
-import depot.spatial.Area;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
-import java.util.HexFormat;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /// Runs the merges that a partition's [CompactionPolicy] chooses, outside the store's lock. Readers
 /// that cannot do without one wait here.
 final class Compactor {
-/// Far more often than the progress of a query is sampled.
+  /// Far more often than the progress of a query is sampled.
   private static final long WAKE_READERS_EVERY_MILLIS = 20;
 
-  
-/// No other merge can run beside a long one, and a partition with too many runs refuses batches.
-private static final int MAX_NEW_RUNS_WHILE_THROTTLED = 64;
+  /// No other merge can run beside a long one, and a partition with too many runs refuses batches.
+  private static final int MAX_NEW_RUNS_WHILE_THROTTLED = 64;
 
-private final Object lock;
-private final PartitionContents contents;
-private final Path directory;
-private final InstantSource clock;
-private final CompactionPolicy policy;
+  private final Object lock;
+  private final PartitionContents contents;
+  private final Path directory;
+  private final InstantSource clock;
+  private final CompactionPolicy policy;
 
-/// Whether a removal is waiting for the merge under way, which then gives up unless it applies
+  /// Whether a removal is waiting for the merge under way, which then gives up unless it applies
   /// one itself.
   private volatile boolean removalWaits;
 
   private volatile boolean closed;
 
-/// @param lock the store's. Callers hold it, except for [#compact] and [#applyRemovals]
-Compactor(Object lock, PartitionContents contents, Path directory, StoreSettings settings, InstantSource clock) {
-this.lock = lock; this.contents = contents; this.directory = directory; this.clock = clock;
-this.policy = new CompactionPolicy(contents, settings, clock);
-}
+  /// @param lock the store's. Callers hold it, except for [#compact] and [#applyRemovals]
+  Compactor(
+      Object lock,
+      PartitionContents contents,
+      Path directory,
+      StoreSettings settings,
+      InstantSource clock) {
+    this.lock = lock;
+    this.contents = contents;
+    this.directory = directory;
+    this.clock = clock;
+    this.policy = new CompactionPolicy(contents, settings, clock);
+  }
 
-boolean isMerging() { return policy.isMerging(); }
+  boolean isMerging() {
+    return policy.isMerging();
+  }
 
-boolean wantsCheckpoint() { return policy.wantsCheckpoint(); }
+  boolean wantsCheckpoint() {
+    return policy.wantsCheckpoint();
+  }
 
-void checkpointed() { policy.checkpointed(); }
+  void checkpointed() {
+    policy.checkpointed();
+  }
 
-void noteRemoval() { if (contents.removals.blocksReading(contents.runs.live())) { removalWaits = true; } }
+  void noteRemoval() {
+    if (contents.removals.blocksReading(contents.runs.live())) {
+      removalWaits = true;
+    }
+  }
 
-/// Deletes the working directory, now or when the merge under way has given up.
-void close() throws IOException {
-closed = true;
-if (!policy.isMerging()) { DurableFiles.deleteTree(directory); }
-}
+  /// Deletes the working directory, now or when the merge under way has given up.
+  void close() throws IOException {
+    closed = true;
+    if (!policy.isMerging()) {
+      DurableFiles.deleteTree(directory);
+    }
+  }
 
-/// See [PartitionStore#applyRemovals].
-void applyRemovals(long version, LongSupplier freeBytes, Runnable yieldPoint) throws IOException, InterruptedException {
-while (true) {
-RunMerge merge = null;
-synchronized (lock) {
-RunSet.Cover cover = closed ? null : contents.coverOf(version).orElse(null);
-if (cover == null || !contents.removals.blocksReading(cover.whole())) { return; }
-contents.pins.use(version, cover.reach(), clock.millis());
-if (policy.isMerging()) {
-removalWaits = true;
-lock.wait();
-} else {
-merge = policy.beginApplyingRemovals(cover.whole(), freeBytes).orElseThrow(() -> new IOException("the disk has no room to rewrite %s without its removed drops".formatted(directory)));
-}
-}
-if (merge == null) { yieldPoint.run(); } else { var _ = run(merge, () -> closed); }
-}
-}
+  /// See [PartitionStore#applyRemovals].
+  void applyRemovals(long version, LongSupplier freeBytes, Runnable yieldPoint)
+      throws IOException, InterruptedException {
+    while (true) {
+      RunMerge merge = null;
+      synchronized (lock) {
+        RunSet.Cover cover = closed ? null : contents.coverOf(version).orElse(null);
+        if (cover == null || !contents.removals.blocksReading(cover.whole())) {
+          return;
+        }
+        contents.pins.use(version, cover.reach(), clock.millis());
+        if (policy.isMerging()) {
+          removalWaits = true;
+          lock.wait();
+        } else {
+          merge =
+              policy
+                  .beginApplyingRemovals(cover.whole(), freeBytes)
+                  .orElseThrow(() ->
+                      new IOException(
+                          "the disk has no room to rewrite %s without its removed drops"
+                              .formatted(directory)));
+        }
+      }
+      if (merge == null) {
+        yieldPoint.run();
+      } else {
+        var _ = run(merge, () -> closed);
+      }
+    }
+  }
 
-/// See [PartitionStore#compact].
-boolean compact(LongSupplier freeBytes, Runnable throttle) throws IOException {
-Optional<RunMerge> merge = beginMerge(freeBytes);
+  /// See [PartitionStore#compact].
+  boolean compact(LongSupplier freeBytes, Runnable throttle) throws IOException {
+    Optional<RunMerge> merge = beginMerge(freeBytes);
     if (merge.isEmpty()) {
       return false;
     }
     // Plans may be waiting for a large retraction, so it is not throttled.
     boolean applies = merge.get().isUrgent();
     int runsAtStart = contents.runs.live().size();
-return run(
+    return run(
         merge.get(),
         () -> {
-          if (!applies && contents.runs.live().size() < runsAtStart + MAX_NEW_RUNS_WHILE_THROTTLED) {
+          if (!applies
+              && contents.runs.live().size() < runsAtStart + MAX_NEW_RUNS_WHILE_THROTTLED) {
             throttle.run();
           }
           return closed || (removalWaits && !applies);
@@ -139,24 +148,31 @@ return run(
     }
   }
 
-  
-private Optional<RunMerge> beginMerge(LongSupplier freeBytes) throws IOException {
-synchronized (lock) {
-removalWaits &= policy.isMerging();
-return closed ? Optional.empty() : policy.begin(freeBytes);
-}
-}
+  private Optional<RunMerge> beginMerge(LongSupplier freeBytes) throws IOException {
+    synchronized (lock) {
+      removalWaits &= policy.isMerging();
+      return closed ? Optional.empty() : policy.begin(freeBytes);
+    }
+  }
 
-private void install(SortedRun merged) throws IOException {
-synchronized (lock) { if (closed) { merged.release(); } else { policy.install(merged); } }
-}
+  private void install(SortedRun merged) throws IOException {
+    synchronized (lock) {
+      if (closed) {
+        merged.release();
+      } else {
+        policy.install(merged);
+      }
+    }
+  }
 
-private void endMerge(RunMerge merge) throws IOException {
-merge.inputs().forEach(SortedRun::release);
-synchronized (lock) {
-policy.end();
-lock.notifyAll();
-if (closed) { DurableFiles.deleteTree(directory); }
-}
-}
+  private void endMerge(RunMerge merge) throws IOException {
+    merge.inputs().forEach(SortedRun::release);
+    synchronized (lock) {
+      policy.end();
+      lock.notifyAll();
+      if (closed) {
+        DurableFiles.deleteTree(directory);
+      }
+    }
+  }
 }

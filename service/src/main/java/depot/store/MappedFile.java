@@ -33,7 +33,9 @@ final class MappedFile implements AutoCloseable {
   private static final class PageCache {
     /// Half of what the heap leaves of the machine or the container. Logs and merges need the rest.
     static final long BYTES_FOR_RUNS =
-        (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() - Runtime.getRuntime().maxMemory()) / 2;
+        (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+                - Runtime.getRuntime().maxMemory())
+            / 2;
   }
 
   final MemorySegment sequential;
@@ -45,7 +47,11 @@ final class MappedFile implements AutoCloseable {
     arena = Arena.ofShared();
     try (var file = FileChannel.open(path)) {
       sequential = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
-      random = isMappedTwice() ? withoutReadAhead(file.map(FileChannel.MapMode.READ_ONLY, 0, sequential.byteSize(), arena)) : sequential;
+      random =
+          isMappedTwice()
+              ? withoutReadAhead(
+                  file.map(FileChannel.MapMode.READ_ONLY, 0, sequential.byteSize(), arena))
+              : sequential;
     } catch (IOException | RuntimeException | InternalError failure) {
       arena.close();
       throw failure;
@@ -75,8 +81,12 @@ final class MappedFile implements AutoCloseable {
     MemorySegment madvise = linker.defaultLookup().find("madvise").orElse(null);
     if (madvise != null) {
       try {
-        var _ = (int) linker.downcallHandle(madvise, FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT))
-            .invokeExact(bytes, bytes.byteSize(), MADV_RANDOM);
+        var _ =
+            (int)
+                linker
+                    .downcallHandle(
+                        madvise, FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT))
+                    .invokeExact(bytes, bytes.byteSize(), MADV_RANDOM);
       } catch (Throwable failure) {
         throw new IOException("madvise cannot be called", failure);
       }

@@ -113,13 +113,19 @@ final class PartitionContents {
     return memtable.find(id).or(() -> runs.find(id));
   }
 
-  /// The runs that, with the memtable, have every batch up to a version. Empty if it has not been reached, or has been merged away.
-Optional<RunSet.Cover> coverOf(long version) {
-return version < 0 || version > version() ? Optional.empty() : Optional.of(runs.cover(version))
-.filter(it -> it.partly().isPresent() || it.reach() == version || it.reach() == runs.lastVersion());
-}
+  /// The runs that, with the memtable, have every batch up to a version. Empty if it has not been
+  /// reached, or has been merged away.
+  Optional<RunSet.Cover> coverOf(long version) {
+    return version < 0 || version > version()
+        ? Optional.empty()
+        : Optional.of(runs.cover(version))
+            .filter(it ->
+                it.partly().isPresent()
+                    || it.reach() == version
+                    || it.reach() == runs.lastVersion());
+  }
 
-/// The memtable's batches as they are now, for any thread.
+  /// The memtable's batches as they are now, for any thread.
   Supplier<Drops> memtableUpTo(long version) {
     return memtable.upTo(version);
   }

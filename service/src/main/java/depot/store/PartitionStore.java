@@ -6,7 +6,6 @@ import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
-import depot.index.DatedSegments;
 import depot.index.Segment;
 import depot.load.Load;
 import depot.load.LoadManifest;
@@ -20,19 +19,15 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /// One partition on disk: a multiset of drops, whose version counts its batches and removals.
 ///
@@ -99,7 +94,7 @@ public final class PartitionStore implements AutoCloseable {
     this.compaction = new Compactor(this, contents, directory, settings, clock);
     this.digests = new VersionDigests(this, contents);
     this.remover = new Remover(contents, space);
-this.snapshots = new SnapshotReader(partition, contents, digests, clock);
+    this.snapshots = new SnapshotReader(partition, contents, digests, clock);
   }
 
   /// Saves a batch once all its parts have come, unless its id was used before.
@@ -214,8 +209,9 @@ this.snapshots = new SnapshotReader(partition, contents, digests, clock);
     return result;
   }
 
-  /// Makes a version with large pending retractions readable, by rewriting the runs that they take drops from, or
-  /// by waiting for the merge that does. Batches and the readers of other versions go on meanwhile.
+  /// Makes a version with large pending retractions readable, by rewriting the runs that they take
+  /// drops from, or by waiting for the merge that does. Batches and the readers of other versions
+  /// go on meanwhile.
   ///
   /// @param freeBytes how much more disk it may take
   /// @throws IOException also if that is too little
@@ -228,9 +224,10 @@ this.snapshots = new SnapshotReader(partition, contents, digests, clock);
   ///   may block or throw
   public void applyRemovals(long version, LongSupplier freeBytes, Runnable yieldPoint)
       throws IOException, InterruptedException {
-    compaction.applyRemovals(version, freeBytes, yieldPoint); }
+    compaction.applyRemovals(version, freeBytes, yieldPoint);
+  }
 
-/// Deletes the parts of unfinished batches and retractions, whose senders must start again.
+  /// Deletes the parts of unfinished batches and retractions, whose senders must start again.
   /// Returns the version of the latest removal, [#REMOVED_IN_LOG_ONLY], or 0 if there is nothing to
   /// purge.
   public synchronized long beginPurge(EntryRules rules) throws IOException {
@@ -435,9 +432,13 @@ this.snapshots = new SnapshotReader(partition, contents, digests, clock);
   }
 
   /// Pins a version that can still be read, or renews its pin.
-public synchronized void pin(long version) { if (!closed) { var _ = snapshots.pin(version); } }
+  public synchronized void pin(long version) {
+    if (!closed) {
+      var _ = snapshots.pin(version);
+    }
+  }
 
-/// The current version and the loads that are open at it. It pins nothing.
+  /// The current version and the loads that are open at it. It pins nothing.
   public synchronized Coverage current() {
     return Coverage.of(
             new Coverage.Entry(partition, contents.version(), contents.drops(), contents.digest()))
@@ -482,17 +483,22 @@ public synchronized void pin(long version) { if (!closed) { var _ = snapshots.pi
     }
   }
 
-  /// Exactly the drops of a version, whose pin this renews. Empty if the version has not been reached, has been merged away unpinned, or needs [#applyRemovals].
-public Optional<SnapshotHandle> read(long version) { return read(version, () -> {}); }
+  /// Exactly the drops of a version, whose pin this renews. Empty if the version has not been
+  /// reached, has been merged away unpinned, or needs [#applyRemovals].
+  public Optional<SnapshotHandle> read(long version) {
+    return read(version, () -> {});
+  }
 
-/// @param yieldPoint is run while removed drops are being hidden, and may block or throw
-public Optional<SnapshotHandle> read(long version, Runnable yieldPoint) {
-Optional<SnapshotReader.Retained> retained;
-synchronized (this) { retained = closed ? Optional.empty() : snapshots.retain(version); }
-return retained.map(runs -> snapshots.open(runs, yieldPoint));
-}
+  /// @param yieldPoint is run while removed drops are being hidden, and may block or throw
+  public Optional<SnapshotHandle> read(long version, Runnable yieldPoint) {
+    Optional<SnapshotReader.Retained> retained;
+    synchronized (this) {
+      retained = closed ? Optional.empty() : snapshots.retain(version);
+    }
+    return retained.map(runs -> snapshots.open(runs, yieldPoint));
+  }
 
-/// The live runs, whatever version they reach. It pins nothing, so it can be no part of a plan.
+  /// The live runs, whatever version they reach. It pins nothing, so it can be no part of a plan.
   public synchronized SnapshotHandle peek() {
     List<SortedRun> runs = closed ? List.of() : contents.runs.live();
     runs.forEach(SortedRun::retain);
@@ -521,10 +527,15 @@ return retained.map(runs -> snapshots.open(runs, yieldPoint));
   /// @param throttle is run every few milliseconds of a merge, and may block
   public boolean compact(LongSupplier freeBytes, Runnable throttle) throws IOException {
     boolean merged = compaction.compact(freeBytes, throttle);
-if (merged) { synchronized (this) { snapshots.forgetDeletedRuns(); } }
-return merged; }
+    if (merged) {
+      synchronized (this) {
+        snapshots.forgetDeletedRuns();
+      }
+    }
+    return merged;
+  }
 
-/// Checks one file of a checkpoint against the checksum that it was written with.
+  /// Checks one file of a checkpoint against the checksum that it was written with.
   public static void verify(Path file) throws IOException {
     if (DurableFiles.name(file).equals(StoreManifest.FILE_NAME)) {
       var _ = StoreManifest.decode(Files.readAllBytes(file));

@@ -1,6 +1,5 @@
 package depot.store;
 
-import java.util.function.Function;
 import static java.util.stream.Collectors.toSet;
 
 import depot.audit.DropLookup;
@@ -25,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -167,7 +167,11 @@ final class RemovalTable {
     return clipped(runs, SortedRun::segmentForLookups, area, () -> {});
   }
 
-  List<List<Segment>> clipped(List<SortedRun> runs, Function<SortedRun, Segment> segmentOf, Area area, Runnable yieldPoint) {
+  List<List<Segment>> clipped(
+      List<SortedRun> runs,
+      Function<SortedRun, Segment> segmentOf,
+      Area area,
+      Runnable yieldPoint) {
     var clipped = new ArrayList<List<Segment>>();
     int expiredBefore = pendingExpiry(runs);
     var excluded = new HashSet<Polygon>();
@@ -196,15 +200,17 @@ final class RemovalTable {
   }
 
   boolean isRetraction(SortedRun run) {
-return pendingIn(run).filter(removal -> removal.erased().isEmpty()).isPresent() && !isExpiry(run);
-}
+    return pendingIn(run).filter(removal -> removal.erased().isEmpty()).isPresent()
+        && !isExpiry(run);
+  }
 
-/// Whether some runs must be merged before they are read, since no [RemovalView] is made of them.
-boolean blocksReading(List<SortedRun> runs) {
-return runs.stream().filter(this::isRetraction).mapToLong(run -> run.segment().drops()).sum() > RemovalView.MAX_RETRACTED_DROPS;
-}
+  /// Whether some runs must be merged before they are read, since no [RemovalView] is made of them.
+  boolean blocksReading(List<SortedRun> runs) {
+    return runs.stream().filter(this::isRetraction).mapToLong(run -> run.segment().drops()).sum()
+        > RemovalView.MAX_RETRACTED_DROPS;
+  }
 
-private List<Polygon> erasedBy(SortedRun run) {
+  private List<Polygon> erasedBy(SortedRun run) {
     return pendingIn(run).map(Removal::erased).orElse(List.of());
   }
 

@@ -1,12 +1,12 @@
 package depot.store;
 
-import java.util.Comparator;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.query.PartitionSnapshot.Layer;
 import depot.spatial.Area;
 import depot.spatial.Region;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /// The drops that some runs will have once their pending removals are applied, without that merge.
@@ -24,7 +24,8 @@ record RemovalView(List<SortedRun> runs, List<Layer> layers) {
   static RemovalView of(List<SortedRun> runs, RemovalTable pending, Runnable yieldPoint) {
     Space space = runs.getFirst().segment().space();
     List<List<Segment>> left =
-        pending.clipped(runs, SortedRun::segmentForLookups, new Area(space, List.of(), List.of()), yieldPoint);
+        pending.clipped(
+            runs, SortedRun::segmentForLookups, new Area(space, List.of(), List.of()), yieldPoint);
     var layers = new ArrayList<Layer>();
     var retracted = new ArrayList<Segment>();
     long since = Long.MAX_VALUE;
@@ -39,15 +40,22 @@ record RemovalView(List<SortedRun> runs, List<Layer> layers) {
         left.get(index).forEach(part -> layers.add(new Layer(part, run.range().to())));
       }
     }
-    List<Layer> remaining = retracted.isEmpty() ? layers : without(retracted, new VersionRange(since, lastRetraction), layers);
-    return new RemovalView(List.copyOf(runs),
-        remaining.stream().filter(layer -> layer.segment().drops() > 0)
+    List<Layer> remaining =
+        retracted.isEmpty()
+            ? layers
+            : without(retracted, new VersionRange(since, lastRetraction), layers);
+    return new RemovalView(
+        List.copyOf(runs),
+        remaining.stream()
+            .filter(layer -> layer.segment().drops() > 0)
             .map(layer -> new Layer(layer.segment().withYieldPoint(() -> {}), layer.version()))
-            .sorted(Comparator.comparingLong(Layer::version)).toList());
+            .sorted(Comparator.comparingLong(Layer::version))
+            .toList());
   }
 
   /// @param range the retractions, and the batches that they take from
-  private static List<Layer> without(List<Segment> retracted, VersionRange range, List<Layer> layers) {
+  private static List<Layer> without(
+      List<Segment> retracted, VersionRange range, List<Layer> layers) {
     Space space = retracted.getFirst().space();
     Region places = Region.of(Segment.of(space, retracted).toDrops().places());
     var remaining = new ArrayList<Layer>();

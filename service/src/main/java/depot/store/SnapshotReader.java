@@ -1,122 +1,132 @@
 package depot.store;
 
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import depot.geometry.Drops;
-import depot.geometry.Points;
-import depot.geometry.Polygon;
-import depot.geometry.Space;
-import depot.index.DatedSegments;
 import depot.index.Segment;
-import depot.load.Load;
-import depot.load.LoadManifest;
-import depot.plan.Coverage;
-import depot.plan.OpenLoad;
 import depot.query.PartitionSnapshot;
-import depot.spatial.Area;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CancellationException;
-import java.util.function.BooleanSupplier;
-import java.util.function.IntConsumer;
-import java.util.function.LongSupplier;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Makes the snapshots of a partition's versions: [#retain] under the store's lock, and then
 /// [#open], which may be slow, outside it.
 final class SnapshotReader {
-/// A plan reads the version that it searches on, and its final one.
-private static final int MAX_CACHED_VIEWS = 2;
+  /// A plan reads the version that it searches on, and its final one.
+  private static final int MAX_CACHED_VIEWS = 2;
 
-/// All that a version needs, with a reference to each of its runs.
-///
-/// @param rest the drops after the whole runs
-/// @param pending the removals among those runs
-record Retained(long version, RunSet.Cover cover, Supplier<Drops> rest, List<Removal> pending, long lastRemoval) {}
+  /// All that a version needs, with a reference to each of its runs.
+  ///
+  /// @param rest the drops after the whole runs
+  /// @param pending the removals among those runs
+  record Retained(
+      long version,
+      RunSet.Cover cover,
+      Supplier<Drops> rest,
+      List<Removal> pending,
+      long lastRemoval) {}
 
-/// The drops of a range of versions that no run holds by itself, sorted for a reader.
+  /// The drops of a range of versions that no run holds by itself, sorted for a reader.
   private record CachedSegment(VersionRange range, Segment segment) {}
 
   private final int partition;
-private final PartitionContents contents;
-private final VersionDigests digests;
-private final InstantSource clock;
-private volatile @Nullable CachedSegment lastSorted;
+  private final PartitionContents contents;
+  private final VersionDigests digests;
+  private final InstantSource clock;
+  private volatile @Nullable CachedSegment lastSorted;
 
-/// The newest first.
-private final AtomicReference<List<RemovalView>> views = new AtomicReference<>(List.of());
+  /// The newest first.
+  private final AtomicReference<List<RemovalView>> views = new AtomicReference<>(List.of());
 
-SnapshotReader(int partition, PartitionContents contents, VersionDigests digests, InstantSource clock) {
-this.partition = partition; this.contents = contents; this.digests = digests; this.clock = clock;
-}
+  SnapshotReader(
+      int partition, PartitionContents contents, VersionDigests digests, InstantSource clock) {
+    this.partition = partition;
+    this.contents = contents;
+    this.digests = digests;
+    this.clock = clock;
+  }
 
-/// Empty if the version cannot be pinned any more, or yet.
-Optional<RunSet.Cover> pin(long version) {
-Optional<RunSet.Cover> cover = contents.coverOf(version);
-cover.ifPresent(it -> contents.pins.use(version, it.reach(), clock.millis()));
-return cover;
-}
+  /// Empty if the version cannot be pinned any more, or yet.
+  Optional<RunSet.Cover> pin(long version) {
+    Optional<RunSet.Cover> cover = contents.coverOf(version);
+    cover.ifPresent(it -> contents.pins.use(version, it.reach(), clock.millis()));
+    return cover;
+  }
 
-Optional<Retained> retain(long version) {
-RunSet.Cover cover = pin(version).orElse(null);
-if (cover == null || contents.removals.blocksReading(cover.whole())) { return Optional.empty(); }
-Supplier<Drops> rest = cover.partly().isPresent() ? () -> cover.partly().get().arrivalsUpTo(version)
-: contents.memtableUpTo(Math.max(version, contents.runs.lastVersion()));
-cover.runs().forEach(SortedRun::retain);
-return Optional.of(new Retained(version, cover, rest, contents.removals.pendingAmong(cover.whole()), contents.removals.latestUpTo(version)));
-}
+  Optional<Retained> retain(long version) {
+    RunSet.Cover cover = pin(version).orElse(null);
+    if (cover == null || contents.removals.blocksReading(cover.whole())) {
+      return Optional.empty();
+    }
+    Supplier<Drops> rest =
+        cover.partly().isPresent()
+            ? () -> cover.partly().get().arrivalsUpTo(version)
+            : contents.memtableUpTo(Math.max(version, contents.runs.lastVersion()));
+    cover.runs().forEach(SortedRun::retain);
+    return Optional.of(
+        new Retained(
+            version,
+            cover,
+            rest,
+            contents.removals.pendingAmong(cover.whole()),
+            contents.removals.latestUpTo(version)));
+  }
 
-/// Takes over the references.
-SnapshotHandle open(Retained retained, Runnable yieldPoint) {
-RunSet.Cover cover = retained.cover();
-long version = retained.version();
-try {
-var layers = new ArrayList<PartitionSnapshot.Layer>();
-var pending = new RemovalTable(retained.pending());
-int viewed = pending.endOfPendingIn(cover.whole());
-if (viewed > 0) { layers.addAll(viewOf(cover.whole().subList(0, viewed), pending, yieldPoint).layers()); }
-for (SortedRun run : cover.whole().subList(viewed, cover.whole().size())) {
-layers.add(new PartitionSnapshot.Layer(run.segmentForLookups(), run.range().to()));
-}
-if (cover.reach() < version) {
-layers.add(new PartitionSnapshot.Layer(sortedSegment(new VersionRange(cover.reach(), version), retained.rest()), version));
-}
-return new SnapshotHandle(new PartitionSnapshot(partition, version, layers, digests::digestAt, retained.lastRemoval()), cover.runs());
-} catch (RuntimeException | InternalError failure) {
-cover.runs().forEach(SortedRun::release);
-throw failure;
-}
-}
+  /// Takes over the references.
+  SnapshotHandle open(Retained retained, Runnable yieldPoint) {
+    RunSet.Cover cover = retained.cover();
+    long version = retained.version();
+    try {
+      var layers = new ArrayList<PartitionSnapshot.Layer>();
+      var pending = new RemovalTable(retained.pending());
+      int viewed = pending.endOfPendingIn(cover.whole());
+      if (viewed > 0) {
+        layers.addAll(viewOf(cover.whole().subList(0, viewed), pending, yieldPoint).layers());
+      }
+      for (SortedRun run : cover.whole().subList(viewed, cover.whole().size())) {
+        layers.add(new PartitionSnapshot.Layer(run.segmentForLookups(), run.range().to()));
+      }
+      if (cover.reach() < version) {
+        layers.add(
+            new PartitionSnapshot.Layer(
+                sortedSegment(new VersionRange(cover.reach(), version), retained.rest()), version));
+      }
+      return new SnapshotHandle(
+          new PartitionSnapshot(
+              partition, version, layers, digests::digestAt, retained.lastRemoval()),
+          cover.runs());
+    } catch (RuntimeException | InternalError failure) {
+      cover.runs().forEach(SortedRun::release);
+      throw failure;
+    }
+  }
 
-/// Frees the views that no version can use any more. Call it under the store's lock.
-void forgetDeletedRuns() {
-List<SortedRun> all = contents.runs.all();
-views.updateAndGet(cached -> cached.stream().filter(view -> all.containsAll(view.runs())).toList());
-}
+  /// Frees the views that no version can use any more. Call it under the store's lock.
+  void forgetDeletedRuns() {
+    List<SortedRun> all = contents.runs.all();
+    views.updateAndGet(
+        cached -> cached.stream().filter(view -> all.containsAll(view.runs())).toList());
+  }
 
-private RemovalView viewOf(List<SortedRun> runs, RemovalTable pending, Runnable yieldPoint) {
-for (RemovalView cached : Objects.requireNonNull(views.get())) {
-if (cached.runs().equals(runs)) { return cached; }
-}
-RemovalView view = RemovalView.of(runs, pending, yieldPoint);
-views.updateAndGet(cached -> Stream.concat(Stream.of(view), cached.stream().filter(it -> !it.runs().equals(runs))).limit(MAX_CACHED_VIEWS).toList());
-return view;
-}
+  private RemovalView viewOf(List<SortedRun> runs, RemovalTable pending, Runnable yieldPoint) {
+    for (RemovalView cached : Objects.requireNonNull(views.get())) {
+      if (cached.runs().equals(runs)) {
+        return cached;
+      }
+    }
+    RemovalView view = RemovalView.of(runs, pending, yieldPoint);
+    views.updateAndGet(cached ->
+        Stream.concat(Stream.of(view), cached.stream().filter(it -> !it.runs().equals(runs)))
+            .limit(MAX_CACHED_VIEWS)
+            .toList());
+    return view;
+  }
 
-/// A plan asks many times at one version, so the last segment is cached.
+  /// A plan asks many times at one version, so the last segment is cached.
   private Segment sortedSegment(VersionRange range, Supplier<Drops> drops) {
     CachedSegment cached = lastSorted;
     if (cached == null || !cached.range().equals(range)) {
@@ -125,5 +135,4 @@ return view;
     }
     return cached.segment();
   }
-
-  }
+}

@@ -1,6 +1,5 @@
 package depot.store;
 
-import java.util.Optional;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import depot.geometry.Drops;
@@ -9,12 +8,11 @@ import depot.geometry.Space;
 import depot.index.DamagedSegmentException;
 import depot.index.Segment;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
@@ -30,19 +28,28 @@ final class SortedRun {
   private final MemorySegment bytes;
   private final RunFooter footer;
   private final Segment segment;
-private final Segment withoutReadAhead;
+  private final Segment withoutReadAhead;
   private final AtomicInteger references = new AtomicInteger(1);
 
   private SortedRun(Path path, MappedFile file) {
     this.path = path;
-    this.file = file; this.bytes = file.sequential;
+    this.file = file;
+    this.bytes = file.sequential;
     this.footer = RunFooter.read(bytes);
     this.segment = Segment.open(bytes.asSlice(0, footer.segmentBytes()));
-this.withoutReadAhead = file.isMappedTwice() ? Segment.open(file.random.asSlice(0, footer.segmentBytes())) : segment;
+    this.withoutReadAhead =
+        file.isMappedTwice()
+            ? Segment.open(file.random.asSlice(0, footer.segmentBytes()))
+            : segment;
   }
 
   /// The caller owns the first reference.
-  static SortedRun open(Path path) throws IOException { var file = new MappedFile(path); try { return new SortedRun(path, file); } catch (RuntimeException | InternalError failure) { file.close();
+  static SortedRun open(Path path) throws IOException {
+    var file = new MappedFile(path);
+    try {
+      return new SortedRun(path, file);
+    } catch (RuntimeException | InternalError failure) {
+      file.close();
       throw failure;
     }
   }
@@ -64,13 +71,20 @@ this.withoutReadAhead = file.isMappedTwice() ? Segment.open(file.random.asSlice(
   }
 
   /// The same, for a reader that skips most of it.
-Segment segmentForLookups() { return file.outgrowsMemory() ? withoutReadAhead : segment; }
+  Segment segmentForLookups() {
+    return file.outgrowsMemory() ? withoutReadAhead : segment;
+  }
 
-Optional<BatchReceipt> find(Digest id) { return receiptsIn(file.outgrowsMemory() ? file.random : bytes).find(id); }
+  Optional<BatchReceipt> find(Digest id) {
+    return receiptsIn(file.outgrowsMemory() ? file.random : bytes).find(id);
+  }
 
-ReceiptTable receipts() { return receiptsIn(bytes); }
+  ReceiptTable receipts() {
+    return receiptsIn(bytes);
+  }
 
-private ReceiptTable receiptsIn(MemorySegment mapping) { return new ReceiptTable(mapping.asSlice(footer.segmentBytes(), footer.receiptsBytes()));
+  private ReceiptTable receiptsIn(MemorySegment mapping) {
+    return new ReceiptTable(mapping.asSlice(footer.segmentBytes(), footer.receiptsBytes()));
   }
 
   /// Whether it can tell its batches apart, and so serve the versions inside its range.

@@ -1,6 +1,5 @@
 package depot.store;
 
-import depot.spatial.Area;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.query.PartitionSnapshot;
+import depot.spatial.Area;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -192,7 +192,9 @@ class RemovalsInStoreTest {
           .isEqualTo(new RemovalResult.Removed(2, 1, true));
       assertThat(retract(fixture, "1", first, false))
           .isEqualTo(new RemovalResult.Removed(4, 1, false));
-      assertThat(fixture.read(4)).as("before the removal is applied").contains(Map.of(List.of(1.0, 1.0), 1L, List.of(5.0, 5.0), 1L));
+      assertThat(fixture.read(4))
+          .as("before the removal is applied")
+          .contains(Map.of(List.of(1.0, 1.0), 1L, List.of(5.0, 5.0), 1L));
       fixture.compactFully();
       assertThat(fixture.read(4)).contains(Map.of(List.of(1.0, 1.0), 1L, List.of(5.0, 5.0), 1L));
       assertThat(fixture.offer("1", first))
@@ -217,35 +219,43 @@ class RemovalsInStoreTest {
 
   @Test
   void anErasureAndASmallRetractionAreReadWithoutWritingAnything() throws Exception {
-try (var fixture = new StoreFixture(SPACE, StoreFixture.TINY)) {
-fixture.add(Points.of(SPACE, 1, 1, 5, 5));
-fixture.add(Points.of(SPACE, 1, 1, 5, 5, 7, 7));
-fixture.store.erase(StoreFixture.digest("e"), List.of(box(0, 0, 2)), false);
-retract(fixture, "2", fixture.batches.getLast(), false);
+    try (var fixture = new StoreFixture(SPACE, StoreFixture.TINY)) {
+      fixture.add(Points.of(SPACE, 1, 1, 5, 5));
+      fixture.add(Points.of(SPACE, 1, 1, 5, 5, 7, 7));
+      fixture.store.erase(StoreFixture.digest("e"), List.of(box(0, 0, 2)), false);
+      retract(fixture, "2", fixture.batches.getLast(), false);
 
-fixture.store.applyRemovals(4, () -> 0);
+      fixture.store.applyRemovals(4, () -> 0);
 
-assertThat(fixture.read(4)).contains(Map.of(List.of(5.0, 5.0), 1L));
-try (SnapshotHandle handle = fixture.store.read(3).orElseThrow()) {
-var area = new Area(SPACE, List.of(box(0, 0, 6)), List.of());
-assertThat(StoreFixture.count(handle.snapshot().mapSegments(it -> it.withYieldPoint(() -> {}).clippedTo(area)).segments()))
-.as("within a question's own polygon").isEqualTo(Map.of(List.of(5.0, 5.0), 2L));
-}
-}
-}
+      assertThat(fixture.read(4)).contains(Map.of(List.of(5.0, 5.0), 1L));
+      try (SnapshotHandle handle = fixture.store.read(3).orElseThrow()) {
+        var area = new Area(SPACE, List.of(box(0, 0, 6)), List.of());
+        assertThat(
+                StoreFixture.count(
+                    handle
+                        .snapshot()
+                        .mapSegments(it -> it.withYieldPoint(() -> {}).clippedTo(area))
+                        .segments()))
+            .as("within a question's own polygon")
+            .isEqualTo(Map.of(List.of(5.0, 5.0), 2L));
+      }
+    }
+  }
 
-/// More drops than a reader passes over.
-static Points largeBatch() {
-return new Points(SPACE, new SplittableRandom(1).doubles(2 * (RemovalView.MAX_RETRACTED_DROPS + 1L)).toArray());
-}
+  /// More drops than a reader passes over.
+  static Points largeBatch() {
+    return new Points(
+        SPACE,
+        new SplittableRandom(1).doubles(2 * (RemovalView.MAX_RETRACTED_DROPS + 1L)).toArray());
+  }
 
-@Test
-void aReplicaWithNoRoomToApplyALargeRetractionDoesNotAnswer() throws Exception {
-try (var fixture = new StoreFixture(SPACE, StoreFixture.TINY)) {
-fixture.add(largeBatch());
-retract(fixture, "1", largeBatch(), false);
+  @Test
+  void aReplicaWithNoRoomToApplyALargeRetractionDoesNotAnswer() throws Exception {
+    try (var fixture = new StoreFixture(SPACE, StoreFixture.TINY)) {
+      fixture.add(largeBatch());
+      retract(fixture, "1", largeBatch(), false);
 
-assertThatThrownBy(() -> fixture.store.applyRemovals(2, () -> 0))
+      assertThatThrownBy(() -> fixture.store.applyRemovals(2, () -> 0))
           .hasMessageContaining("no room");
       assertThat(fixture.read(2)).isEmpty();
       assertThat(fixture.store.hasMergedAway(2)).isFalse();

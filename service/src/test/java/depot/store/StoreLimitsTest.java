@@ -99,7 +99,7 @@ class StoreLimitsTest {
         while (rig.store.compact(() -> 500_000, () -> {})) {}
       }
       assertThat(rig.store.purge(2)).as("the removal is applied").isFalse();
-assertThat(rig.read(pinned).orElseThrow()).hasSize(100_000 + 31 * 50);
+      assertThat(rig.read(pinned).orElseThrow()).hasSize(100_000 + 31 * 50);
       assertThat(rig.store.liveRuns()).isLessThan(15);
 
       rig.restore(rig.checkpoint());
@@ -204,7 +204,7 @@ assertThat(rig.read(pinned).orElseThrow()).hasSize(100_000 + 31 * 50);
       }
 
       assertThat(rig.store.purge(2)).as("the removal is applied").isFalse();
-assertThat(rig.read(rig.store.version()).orElseThrow()).hasSize(104_000 - (int) erased);
+      assertThat(rig.read(rig.store.version()).orElseThrow()).hasSize(104_000 - (int) erased);
       assertThat(rig.store.liveRuns()).isLessThan(10);
       rig.restore(rig.checkpoint());
       rig.compactFully();

@@ -1,6 +1,5 @@
 package depot.store;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -47,7 +46,8 @@ class WaitingForARewriteTest {
       Points drops = RemovalsInStoreTest.largeBatch();
       var _ = store.save(new BatchPart(StoreFixture.key("a", drops), 0, 1), drops);
       var _ =
-          store.retract(new BatchPart(StoreFixture.key("a", drops), 0, 1), Optional.empty(), drops, false);
+          store.retract(
+              new BatchPart(StoreFixture.key("a", drops), 0, 1), Optional.empty(), drops, false);
       var query =
           new FutureTask<>(() -> {
             store.applyRemovals(

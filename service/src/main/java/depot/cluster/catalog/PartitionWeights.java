@@ -12,7 +12,7 @@ import java.util.Map;
 public record PartitionWeights(Map<Integer, Integer> measured, boolean complete) {
   public static final PartitionWeights UNKNOWN = new PartitionWeights(Map.of(), false);
 
-  static final PartitionWeights EQUAL = new PartitionWeights(Map.of(), true);
+  public static final PartitionWeights EQUAL = new PartitionWeights(Map.of(), true);
   static final long BYTES_PER_UNIT = 128L << 20;
 
   /// Sizes change with every merge, so a difference of under 1/N is no reason to copy anything.
@@ -26,12 +26,16 @@ public record PartitionWeights(Map<Integer, Integer> measured, boolean complete)
   public PartitionWeights updatedBy(Map<Integer, Long> bytes, CatalogMap map) {
     var next = new HashMap<>(measured);
     bytes.forEach((partition, size) ->
-        next.merge(partition, 1 + (int) (size / BYTES_PER_UNIT),
+        next.merge(
+            partition,
+            1 + (int) (size / BYTES_PER_UNIT),
             (old, now) -> Math.abs(now - old) * TOLERANCE_DIVISOR < old ? old : now));
-    return new PartitionWeights(next,
+    return new PartitionWeights(
+        next,
         map.assignments().stream()
             .filter(it -> it.group() != GroupAssignment.CATALOG && it.group() < map.partitions())
-            .allMatch(it -> next.containsKey(it.group()) || !ReplicaMovePlanner.hasMajority(map, it)));
+            .allMatch(
+                it -> next.containsKey(it.group()) || !ReplicaMovePlanner.hasMajority(map, it)));
   }
 
   int of(int partition) {

@@ -11,9 +11,9 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /// Where replicas should be: a group's replicas on different machines and spread over zones, each
-/// partition on its home nodes, and [weights][PartitionWeights] and leaders spread evenly over the nodes. A pure
-/// function of the map, which the catalog's leader evaluates outside the log, so that the policy
-/// can change without changing how old entries replay.
+/// partition on its home nodes, and [weights][PartitionWeights] and leaders spread evenly over the
+/// nodes. A pure function of the map, which the catalog's leader evaluates outside the log, so that
+/// the policy can change without changing how old entries replay.
 public final class PlacementPolicy {
   private PlacementPolicy() {}
 
@@ -40,9 +40,18 @@ public final class PlacementPolicy {
       Set<String> silent,
       Set<String> stuck,
       Set<String> flapping,
-      Set<String> awaited) { return next(map, silent, stuck, flapping, awaited, PartitionWeights.EQUAL); }
+      Set<String> awaited) {
+    return next(map, silent, stuck, flapping, awaited, PartitionWeights.EQUAL);
+  }
 
-public static List<Step> next(CatalogMap map, Set<String> silent, Set<String> stuck, Set<String> flapping, Set<String> awaited, PartitionWeights weights) { if (map.formed()) {
+  public static List<Step> next(
+      CatalogMap map,
+      Set<String> silent,
+      Set<String> stuck,
+      Set<String> flapping,
+      Set<String> awaited,
+      PartitionWeights weights) {
+    if (map.formed()) {
       return new ReplicaMovePlanner(map, silent, stuck, flapping, awaited, weights).plan();
     }
     List<Member> nodes = map.membersWith(NodeRole.DATA);
@@ -57,7 +66,8 @@ public static List<Step> next(CatalogMap map, Set<String> silent, Set<String> st
   /// Places the partitions that are being added. None while too few machines can take them.
   ///
   /// @param silent nodes that are left out, though they are not marked away
-  public static List<Step> ofAdded(CatalogMap map, Set<String> silent, PartitionWeights weights) { var counts = new ReplicaCounts(map, silent, weights);
+  public static List<Step> ofAdded(CatalogMap map, Set<String> silent, PartitionWeights weights) {
+    var counts = new ReplicaCounts(map, silent, weights);
     long machines = counts.candidates(0).stream().map(Member::machine).distinct().count();
     return machines >= map.config().replicas() ? initialPlacement(map, counts) : List.of();
   }

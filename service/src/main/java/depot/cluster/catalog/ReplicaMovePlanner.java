@@ -41,7 +41,7 @@ final class ReplicaMovePlanner {
   private final Set<String> flapping;
   private final Set<String> awaited;
   private final PartitionWeights weights;
-private final long spreadLimit;
+  private final long spreadLimit;
   private final ReplicaCounts counts;
   private final Map<String, Integer> leastHeldByZone;
   private final ZoneSpread dataZones;
@@ -54,7 +54,9 @@ private final long spreadLimit;
       Set<String> silent,
       Set<String> stuckNewcomers,
       Set<String> flapping,
-      Set<String> awaited, PartitionWeights weights) { this.weights = weights;
+      Set<String> awaited,
+      PartitionWeights weights) {
+    this.weights = weights;
     this.awaited = awaited;
     this.map = map;
     this.stuckNewcomers = stuckNewcomers;
@@ -74,7 +76,9 @@ private final long spreadLimit;
     // A group without a majority cannot change its members, so it must not count against the limits
     // on concurrent copies.
     List<GroupAssignment> withQuorum =
-        map.assignments().stream().filter(group -> group.founded() && hasMajority(map, group)).toList();
+        map.assignments().stream()
+            .filter(group -> group.founded() && hasMajority(map, group))
+            .toList();
     withQuorum.forEach(group -> countCopy(group.replicas(), group.target()));
     forEach(withQuorum, this::cancelStuckMove);
     forEach(withQuorum, this::cancelNeedlessMove);
@@ -95,7 +99,9 @@ private final long spreadLimit;
         stationary.stream().filter(group -> unusableReplica(group).isEmpty()).toList(),
         this::spreadOverZones);
     forEach(healthy, this::moveToHomeNode);
-    if (weights.complete()) { forEach(healthy, this::rebalance); }
+    if (weights.complete()) {
+      forEach(healthy, this::rebalance);
+    }
     forEach(healthy, this::spreadLeaders);
     return steps.values().stream().sorted(Comparator.comparingInt(Step::group)).toList();
   }
@@ -329,7 +335,8 @@ private final long spreadLimit;
     return Optional.empty();
   }
 
-  private Optional<List<String>> rebalance(GroupAssignment group) { int difference = weights.differenceToMove(group.group());
+  private Optional<List<String>> rebalance(GroupAssignment group) {
+    int difference = weights.differenceToMove(group.group());
     for (String leaving : replicasAwayFromHome(group)) {
       if (counts.held(leaving) >= leastHeldInPlaceOf(group, leaving) + difference
           && canCopy(leaving, MAX_REBALANCES_PER_NODE)) {

@@ -1,6 +1,5 @@
 package depot.cluster.membership;
 
-import depot.cluster.catalog.PartitionWeights;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.FormatLevels;
@@ -11,6 +10,7 @@ import depot.cluster.catalog.MapChange.PlaceGroups.Step;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.NodeRole;
+import depot.cluster.catalog.PartitionWeights;
 import depot.cluster.catalog.PlacementPolicy;
 import depot.cluster.catalog.ZoneSpread;
 import depot.cluster.rpc.RpcEndpoint;
@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -48,9 +49,9 @@ final class PlacementDriver {
   private final StuckNewcomers stuckNewcomers;
   private final FlappingNodes flappingNodes;
   private final ZoneOutages zoneOutages;
-  private final SizeSurvey sizes;
-private PartitionWeights weights = PartitionWeights.UNKNOWN;
-private long settledEpoch;
+  private final Function<CatalogMap, PartitionWeights> sizes;
+  private PartitionWeights weights = PartitionWeights.UNKNOWN;
+  private long settledEpoch;
   private final Duration repairDelay;
 
   /// On starved machines members are dropped all the time, and moves would add to the load.
@@ -68,6 +69,7 @@ private long settledEpoch;
       LocalReplicas replicas,
       NodeReporter reports,
       StuckNewcomers stuckNewcomers,
+      Function<CatalogMap, PartitionWeights> sizes,
       Duration repairDelay,
       Duration zoneRepairDelay,
       LongSupplier nanoClock) {
@@ -80,7 +82,7 @@ private long settledEpoch;
     this.flappingNodes = new FlappingNodes(repairDelay, nanoClock);
     this.zoneOutages = new ZoneOutages(reports::silent, repairDelay, zoneRepairDelay, nanoClock);
     this.nanoClock = nanoClock;
-this.sizes = new SizeSurvey(reports::of, nanoClock);
+    this.sizes = sizes;
     this.repairDelay = repairDelay;
     this.nextSubstitutionNanos = nanoClock.getAsLong();
   }
@@ -94,9 +96,14 @@ this.sizes = new SizeSurvey(reports::of, nanoClock);
             .filter(it -> it.phase() == Phase.LEADING);
     if (leading.isEmpty()) {
       silentSinceNanos.clear();
-      zoneOutages.forget(); sizes.forget(); return; }
-PartitionWeights measured = sizes.current(map);
-if (!measured.equals(weights)) { weights = measured; settledEpoch = 0; }
+      zoneOutages.forget();
+      return;
+    }
+    PartitionWeights measured = sizes.apply(map);
+    if (!measured.equals(weights)) {
+      weights = measured;
+      settledEpoch = 0;
+    }
     Set<String> stuck = stuckNewcomers.nodes();
     if (substituteInCatalog(map, leading.get(), stuck) || placeAddedPartitions(map, stuck)) {
       return;
@@ -118,7 +125,8 @@ if (!measured.equals(weights)) { weights = measured; settledEpoch = 0; }
         return;
       }
     }
-    List<Step> steps = PlacementPolicy.next(map, Set.of(), stuck, flappingNodes.current(), awaited, weights);
+    List<Step> steps =
+        PlacementPolicy.next(map, Set.of(), stuck, flappingNodes.current(), awaited, weights);
     if (zoneOutages.discover(map, steps)) {
       awaited = zoneOutages.awaitedNodes(map);
       steps = PlacementPolicy.next(map, Set.of(), stuck, flappingNodes.current(), awaited, weights);

@@ -27,44 +27,54 @@ final class SizeSurvey {
   private PartitionWeights weights = PartitionWeights.UNKNOWN;
   private @Nullable CompletableFuture<Map<Integer, Long>> running;
   private long lastEndNanos;
+  private long lastCallNanos;
 
   SizeSurvey(Function<List<Member>, Map<String, NodeReport>> reports, LongSupplier nanoClock) {
     this.reports = reports;
     this.nanoClock = nanoClock;
-    this.lastEndNanos = nanoClock.getAsLong() - PERIOD_WHILE_INCOMPLETE.toNanos();
+    this.lastCallNanos = nanoClock.getAsLong();
+    this.lastEndNanos = lastCallNanos - PERIOD_WHILE_INCOMPLETE.toNanos();
   }
 
   /// Never waits.
   PartitionWeights current(CatalogMap map) {
+    if (nanoClock.getAsLong() - lastCallNanos > PERIOD.toNanos()) {
+      // Another node has led meanwhile.
+      weights = PartitionWeights.UNKNOWN;
+      running = null;
+    }
+    lastCallNanos = nanoClock.getAsLong();
     CompletableFuture<Map<Integer, Long>> survey = running;
     Duration period = weights.complete() ? PERIOD : PERIOD_WHILE_INCOMPLETE;
-    long periods = 1 + map.nodeRecords().size() / NODES_PER_PERIOD;
+    long periods = 1L + map.nodeRecords().size() / NODES_PER_PERIOD;
     if (survey != null && survey.isDone()) {
       running = null;
       lastEndNanos = nanoClock.getAsLong();
       weights = weights.updatedBy(survey.join(), map);
-    } else if (survey == null && map.formed() && nanoClock.getAsLong() - lastEndNanos >= periods * period.toNanos()) {
-      running = CompletableFuture.supplyAsync(() -> bytesByPartition(map), Thread::startVirtualThread);
+    } else if (survey == null
+        && map.formed()
+        && nanoClock.getAsLong() - lastEndNanos >= periods * period.toNanos()) {
+      running =
+          CompletableFuture.supplyAsync(() -> bytesByPartition(map), Thread::startVirtualThread);
     }
     return weights;
-  }
-
-  /// Call it when this node does not lead: what it knows would go out of date.
-  void forget() {
-    weights = PartitionWeights.UNKNOWN;
-    running = null;
   }
 
   /// The least of the running replicas, since each may also keep the files of old versions.
   private Map<Integer, Long> bytesByPartition(CatalogMap map) {
     var bytes = new HashMap<Integer, Long>();
-    reports.apply(map.membersWith(NodeRole.DATA)).forEach((node, report) -> {
-      for (NodeReport.Held held : report.replicas()) {
-        if (held.status().phase().running() && map.assignment(held.group()).filter(it -> it.replicas().contains(node)).isPresent()) {
-          held.contents().ifPresent(it -> bytes.merge(held.group(), it.bytes(), Math::min));
-        }
-      }
-    });
+    reports
+        .apply(map.membersWith(NodeRole.DATA))
+        .forEach((node, report) -> {
+          for (NodeReport.Held held : report.replicas()) {
+            if (held.status().phase().running()
+                && map.assignment(held.group())
+                    .filter(it -> it.replicas().contains(node))
+                    .isPresent()) {
+              held.contents().ifPresent(it -> bytes.merge(held.group(), it.bytes(), Math::min));
+            }
+          }
+        });
     return bytes;
   }
 }

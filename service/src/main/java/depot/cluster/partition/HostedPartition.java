@@ -215,14 +215,22 @@ record HostedPartition(
     return use(
         version,
         store -> {
-          Optional<SnapshotHandle> snapshot; try { store.applyRemovals(version, freeBytes, yieldPoint); snapshot = store.read(version, yieldPoint); } catch (CancellationException _) {
+          Optional<SnapshotHandle> snapshot;
+          try {
+            store.applyRemovals(version, freeBytes, yieldPoint);
+            snapshot = store.read(version, yieldPoint);
+          } catch (CancellationException _) {
             return Optional.empty();
           } catch (IOException | UncheckedIOException failure) {
             // An interrupt closes the file of the merge. Otherwise the disk is at fault.
             if (!Thread.currentThread().isInterrupted()) {
               log.warn(
                   "A removal is not applied, so other replicas must answer: {}",
-                  failure.toString()); } return Optional.empty(); } return snapshot.map(handle -> readAndClose(handle, reader));
+                  failure.toString());
+            }
+            return Optional.empty();
+          }
+          return snapshot.map(handle -> readAndClose(handle, reader));
         });
   }
 

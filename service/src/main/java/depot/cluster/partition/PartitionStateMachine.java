@@ -14,7 +14,6 @@ import depot.store.PartitionStore;
 import depot.store.RefusedException;
 import depot.store.RemovalResult;
 import depot.store.SaveResult;
-import depot.store.SnapshotHandle;
 import depot.store.StoreSettings;
 import depot.store.UnknownFormatException;
 import depot.store.VersionDigest;

@@ -38,7 +38,8 @@ class PartitionGrowthTest {
     assertThat(counts.held("n4")).isEqualTo(3);
     assertThat(List.of("n0", "n1", "n2", "n3")).map(counts::held).containsOnly(6, 7);
     assertThat(placed.assignments()).containsAll(five.assignments());
-    assertThat(PlacementPolicy.ofAdded(planned, Set.of("n0", "n1", "n2"), PartitionWeights.EQUAL)).isEmpty();
+    assertThat(PlacementPolicy.ofAdded(planned, Set.of("n0", "n1", "n2"), PartitionWeights.EQUAL))
+        .isEmpty();
   }
 
   @Test
@@ -64,6 +65,8 @@ class PartitionGrowthTest {
   }
 
   private CatalogMap placed(Set<String> silent) {
-    return new MapChange.PlaceGroups(PlacementPolicy.ofAdded(planned, silent, PartitionWeights.EQUAL)).applyTo(planned);
+    return new MapChange.PlaceGroups(
+            PlacementPolicy.ofAdded(planned, silent, PartitionWeights.EQUAL))
+        .applyTo(planned);
   }
 }

@@ -24,7 +24,8 @@ class PlacementByBytesTest {
 
     assertThat(held(byCount).getMax()).isGreaterThan(held(byCount).getMin() * 13 / 10);
     assertThat(held(settled).getMax() - held(settled).getMin()).isLessThanOrEqualTo(2);
-    assertThat(IntStream.range(0, PARTITIONS)).allMatch(partition -> ZoneSpread.crowding(settled.replicas(partition)) == 0);
+    assertThat(IntStream.range(0, PARTITIONS))
+        .allMatch(partition -> ZoneSpread.crowding(settled.replicas(partition)) == 0);
   }
 
   @Test
@@ -35,7 +36,9 @@ class PlacementByBytesTest {
 
     assertThat(steps(settled, PartitionWeights.EQUAL)).isNotEmpty();
     assertThat(steps(settled, PartitionWeights.UNKNOWN.updatedBy(most, settled))).isEmpty();
-    assertThat(steps(TestClusterMaps.away(settled, "n7"), PartitionWeights.UNKNOWN)).as("repairs").isNotEmpty();
+    assertThat(steps(TestClusterMaps.away(settled, "n7"), PartitionWeights.UNKNOWN))
+        .as("repairs")
+        .isNotEmpty();
   }
 
   @Test
@@ -45,7 +48,9 @@ class PlacementByBytesTest {
   }
 
   private static Map<Integer, Long> zipf(double scale) {
-    return IntStream.range(0, PARTITIONS).boxed().collect(Collectors.toMap(it -> it, it -> (long) (scale * 60 * BYTES_PER_UNIT / (it + 1))));
+    return IntStream.range(0, PARTITIONS)
+        .boxed()
+        .collect(Collectors.toMap(it -> it, it -> (long) (scale * 60 * BYTES_PER_UNIT / (it + 1))));
   }
 
   private CatalogMap settled() {

@@ -10,6 +10,7 @@ import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
+import depot.cluster.catalog.PartitionWeights;
 import depot.geometry.Space;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
@@ -65,6 +66,7 @@ class FlappingNodesTest {
             n0.replicas,
             n0.reports,
             stuck,
+            _ -> PartitionWeights.EQUAL,
             REPAIR_DELAY,
             REPAIR_DELAY,
             nanos::get);

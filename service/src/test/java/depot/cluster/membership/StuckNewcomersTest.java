@@ -10,6 +10,7 @@ import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
+import depot.cluster.catalog.PartitionWeights;
 import depot.geometry.Space;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
@@ -79,6 +80,7 @@ class StuckNewcomersTest {
             n0.replicas,
             n0.reports,
             stuck,
+            _ -> PartitionWeights.EQUAL,
             REPAIR_DELAY,
             REPAIR_DELAY,
             nanos::get);

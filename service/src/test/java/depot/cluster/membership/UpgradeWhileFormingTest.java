@@ -12,6 +12,7 @@ import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
+import depot.cluster.catalog.PartitionWeights;
 import depot.geometry.Space;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
@@ -63,7 +64,15 @@ class UpgradeWhileFormingTest {
     var stuck = new StuckNewcomers(node.cache, node.replicas, node.reports, DELAY, () -> 0);
     var driver =
         new PlacementDriver(
-            node.cache, node.catalog, node.replicas, node.reports, stuck, DELAY, DELAY, () -> 0);
+            node.cache,
+            node.catalog,
+            node.replicas,
+            node.reports,
+            stuck,
+            _ -> PartitionWeights.EQUAL,
+            DELAY,
+            DELAY,
+            () -> 0);
     var fences =
         new PartitionFences(0, new FenceClient(node.catalog), node.cache, node.catalog, DELAY);
     var step = new MapChange.PlaceGroups.Step(0, 0, List.of("n0", "n1", "n2"));

@@ -1,0 +1,33 @@
+package depot.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(OS.LINUX)
+class MappedFileTest {
+  @Test
+  void onlyTheSecondMappingOfALargeFileHasNoReadAhead(@TempDir Path directory) throws IOException {
+    Path path =
+        Files.write(directory.resolve("run"), new byte[(int) MappedFile.MIN_BYTES_TO_MAP_TWICE]);
+    try (var file = new MappedFile(path)) {
+      assertThat(flagsOf(file.random)).contains(" rr");
+      assertThat(flagsOf(file.sequential)).doesNotContain(" rr");
+    }
+  }
+
+  private static String flagsOf(MemorySegment mapping) throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/smaps")).stream()
+        .dropWhile(line -> !line.startsWith(Long.toHexString(mapping.address()) + "-"))
+        .filter(line -> line.startsWith("VmFlags:"))
+        .findFirst()
+        .orElseThrow();
+  }
+}
