@@ -73,15 +73,8 @@ public final class ZOrder {
   }
 
   private void sort(int from, int to) {
-    int level = NestedGrid.NEVER;
-    for (int slot = from + 1; slot < to; slot++) {
-      level =
-          Math.min(
-              level,
-              NestedGrid.splitLevel(
-                  coordinates, pointAt(from) * axes, coordinates, pointAt(slot) * axes, axes));
-    }
-    if (level == NestedGrid.NEVER) {
+    int level = to - from < 2 ? NestedGrid.NEVER : splitLevelOfBox(from, to);
+if (level == NestedGrid.NEVER) {
       return;
     }
     int sharedHalvings = (level - 1) / axes;
@@ -98,7 +91,22 @@ public final class ZOrder {
     }
   }
 
-  private long key(int point, int sharedHalvings) {
+  private int splitLevelOfBox(int from, int to) {
+var box = new double[2 * axes];
+for (int axis = 0; axis < axes; axis++) {
+double low = Double.POSITIVE_INFINITY;
+double high = Double.NEGATIVE_INFINITY;
+for (int slot = from; slot < to; slot++) {
+double value = coordinates[pointAt(slot) * axes + axis];
+low = value < low ? value : low;
+high = value > high ? value : high;
+}
+box[axis] = low; box[axes + axis] = high;
+}
+return NestedGrid.splitLevel(box, 0, box, axes, axes);
+}
+
+private long key(int point, int sharedHalvings) {
     int digits = (Long.SIZE - 1 - indexBits) / axes;
     int lastExponent = NestedGrid.SIGN_EXPONENT + 1 - sharedHalvings - digits;
     long key = 0;
