@@ -39,6 +39,15 @@ final class LateDropRepair {
   /// A smaller loss is repaired only with the time that the question has left.
   private static final double MIN_GROWTH_TO_BE_LATE = 1.01;
 
+  /// A displaced site leaves a gap that undoes most of the search. The first repair of such a loss
+  /// also gets the time of its queries, which on a cluster would leave it none. See
+  /// journal/bugs/gaps-left-open.md.
+  private static final double MIN_GROWTH_TO_WAIT_FOR_QUERIES = 1.1;
+
+  private static final int TALLIES_PER_REPAIR = 8;
+  private static final double MAX_QUERY_WAIT_SECONDS = 2;
+  private static final double MAX_QUERY_WAIT_SHARE = 0.2;
+
   /// A repair ends once the radius is again within this multiple of the search's.
   private static final double REPAIRED_GROWTH = 1.001;
 
@@ -93,6 +102,8 @@ final class LateDropRepair {
 
   /// The draft's sites have had a final audit.
   private boolean evaluated;
+
+  private boolean waitedForQueries;
 
   LateDropRepair(StrategyContext context, DraftSource drafts, ShortSearch search) {
     this.context = context;
@@ -249,7 +260,34 @@ final class LateDropRepair {
       }
       best = latest;
     }
-    return hasGrown(best) && quickAudits ? searchedAgain(best, cut) : best;
+    double querySeconds = takeSecondsForQueries(best, cut);
+    return hasGrown(best) && (quickAudits || querySeconds > 0)
+        ? searchedAgain(best, querySeconds, cut)
+        : best;
+  }
+
+  /// None if the plan is so late that its cut could not be pinned and audited once more.
+  private double takeSecondsForQueries(AuditedDraft audited, Cut cut) {
+    if (waitedForQueries
+        || audited.radius() <= MIN_GROWTH_TO_WAIT_FOR_QUERIES * searchedRadius
+        || cut.clock().secondsLeft()
+            < MAX_REPAIR_SECONDS + MAX_QUERY_WAIT_SECONDS + PlanExecution.MAX_CUT_AGE_SECONDS) {
+      return 0;
+    }
+    waitedForQueries = true;
+    double most =
+        Math.min(MAX_QUERY_WAIT_SECONDS, MAX_QUERY_WAIT_SHARE * context.question().seconds());
+    double lacking = TALLIES_PER_REPAIR * tallySeconds(audited.draft()) - repairSeconds() / 2;
+    return Math.clamp(lacking, 0, most / context.valuesOfK());
+  }
+
+  private double repairSeconds() {
+    return Math.min(
+        MAX_REPAIR_SECONDS / context.valuesOfK(), REPAIR_SHARE * context.question().seconds());
+  }
+
+  private double tallySeconds(DraftPlan draft) {
+    return context.planner().cache().tallySeconds(draft.allSites().size()).orElse(0);
   }
 
   /// Whether changed sites are worth an audit. A displaced site leaves a gap that only a net shows.
@@ -343,16 +381,12 @@ final class LateDropRepair {
 
   /// A short search on the final cut, from the sites as they stand. The gap that a displaced site
   /// leaves closes best if all may move, which only an earlier plan's sites should not.
-  private AuditedDraft searchedAgain(AuditedDraft start, Cut cut) {
+  private AuditedDraft searchedAgain(AuditedDraft start, double querySeconds, Cut cut) {
     DraftPlan from =
         displacedSites > 0 && limit.origin().isEmpty() ? start.draft().unsearched() : start.draft();
-    double seconds =
-        Math.min(
-            MAX_REPAIR_SECONDS / context.valuesOfK(), REPAIR_SHARE * context.question().seconds());
+    double seconds = querySeconds + repairSeconds();
     if (start.radius() < MIN_GROWTH_TO_BE_LATE * searchedRadius) {
-      double tallySeconds =
-          context.planner().cache().tallySeconds(from.allSites().size()).orElse(0);
-      seconds = Math.min(seconds, context.deadline().secondsLeft() - tallySeconds);
+      seconds = Math.min(seconds, context.deadline().secondsLeft() - tallySeconds(from));
       if (seconds <= 0) {
         return start;
       }

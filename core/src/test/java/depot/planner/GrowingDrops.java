@@ -24,7 +24,9 @@ final class GrowingDrops implements DropSource {
   final List<PartitionQuery<?>> queries = new CopyOnWriteArrayList<>();
 
   private final Space space;
-  private final double latencySeconds;
+  private double latencySeconds;
+  private double latencyOfLaterCuts;
+  private int pins;
   private final List<Layer> layers = new ArrayList<>();
   private final List<Points> batches = new ArrayList<>();
   private Points afterNextPin;
@@ -32,6 +34,7 @@ final class GrowingDrops implements DropSource {
   GrowingDrops(Points first, Segment indexed, double latencySeconds) {
     this.space = first.space();
     this.latencySeconds = latencySeconds;
+    this.latencyOfLaterCuts = latencySeconds;
     afterNextPin = Points.of(space);
     batches.add(first);
     layers.add(new Layer(indexed, 1));
@@ -45,6 +48,11 @@ final class GrowingDrops implements DropSource {
   /// The next plan's search will not see these drops, and its final cut will.
   void saveDuringNextSearch(Points batch) {
     afterNextPin = batch;
+  }
+
+  /// From the second pin on, each query takes this long.
+  void slowDownAfterFirstCut(double seconds) {
+    latencyOfLaterCuts = seconds;
   }
 
   List<Points> batches() {
@@ -68,6 +76,7 @@ final class GrowingDrops implements DropSource {
 
   @Override
   public Coverage pin(Deadline deadline) {
+    latencySeconds = pins++ == 0 ? latencySeconds : latencyOfLaterCuts;
     Coverage cut = at(layers.size()).pin(deadline);
     if (!afterNextPin.isEmpty()) {
       save(afterNextPin);

@@ -63,6 +63,20 @@ class NewPlacesTest {
     assertThat(plan.radius()).isLessThan(1.11 * calm.radius());
   }
 
+  /// Each site that leaves a lattice for a new place leaves a gap as wide as the greedy radius.
+  @Test
+  void gapsInALatticeAreClosedThoughQueriesAreSlow() {
+    Points square = Workload.named("uniform-2d", 200_000, 1, 1).partition(0);
+    var drops = new GrowingDrops(square, Segment.of(square), 0.005);
+    drops.saveDuringNextSearch(
+        Points.of(square.space(), 2, 0, 2, 0.2, 2, 0.4, 2, 0.6, 2, 0.8, 2, 1));
+    drops.slowDownAfterFirstCut(0.1);
+
+    Plan plan = plan(drops, new NetCache(), Question.of(300, 4).withThreads(1));
+
+    assertThat(plan.factor()).isLessThan(1.4);
+  }
+
   @Test
   void newPlacesWeakenNeitherSearchOfAPlannerThatHasCachedItsNets() {
     GrowingDrops drops = courier();
