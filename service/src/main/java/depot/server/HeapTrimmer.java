@@ -1,5 +1,6 @@
 package depot.server;
 
+import depot.runtime.PlanActivity;
 import depot.runtime.Threads;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
@@ -17,20 +18,17 @@ final class HeapTrimmer implements AutoCloseable {
   private static final Duration MAX_CPU_WHEN_IDLE = IDLE_PERIOD.dividedBy(5);
   private static final long MIN_GROWTH_BYTES = 4 << 20;
 
-  /// One per idle period. Several are needed, because Raft logs are trimmed and release their cache
-  /// half a minute after the work ends.
-  private static final int COLLECTIONS_AFTER_WORK = 5;
-
   private static final Duration MIN_CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration MAX_CHECK_INTERVAL = Duration.ofSeconds(2);
   private static final long ALLOWED_GARBAGE_BYTES = 80 << 20;
 
   private final Runtime runtime = Runtime.getRuntime();
+  private final IdleCollectionPolicy policy = new IdleCollectionPolicy();
   private final Thread thread;
   private Duration cpuBefore = Duration.ZERO;
   private long idleHeapBytes;
   private long liveBytes;
-  private int collectionsDue;
+  private long planActivityBefore;
 
   /// @param whileBusy whether to trim a busy node too; a planner is better left to its collector
   HeapTrimmer(boolean whileBusy) {
@@ -71,11 +69,12 @@ final class HeapTrimmer implements AutoCloseable {
         ProcessHandle.current().info().totalCpuDuration().orElse(cpuBefore.plus(IDLE_PERIOD));
     boolean idle = cpu.minus(cpuBefore).compareTo(MAX_CPU_WHEN_IDLE) < 0;
     cpuBefore = cpu;
-    if (runtime.totalMemory() > idleHeapBytes + Math.max(MIN_GROWTH_BYTES, idleHeapBytes / 4)) {
-      collectionsDue = COLLECTIONS_AFTER_WORK;
-    }
-    if (idle && collectionsDue > 0) {
-      collectionsDue--;
+    boolean grown =
+        runtime.totalMemory() > idleHeapBytes + Math.max(MIN_GROWTH_BYTES, idleHeapBytes / 4);
+    long planActivity = PlanActivity.count();
+    boolean planned = planActivity != planActivityBefore;
+    planActivityBefore = planActivity;
+    if (policy.collectsAfter(grown, idle, planned)) {
       collect();
       idleHeapBytes = runtime.totalMemory();
     }

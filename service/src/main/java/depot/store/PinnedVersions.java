@@ -1,5 +1,6 @@
 package depot.store;
 
+import depot.runtime.PlanActivity;
 import java.util.Collections;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,6 +30,7 @@ final class PinnedVersions {
   ///
   /// @param reach the last version up to this one at which a run ends
   void use(long version, long reach, long nowMillis) {
+    PlanActivity.note();
     Long sibling = usedAtMillis.floorKey(version);
     long pin = sibling != null && sibling > reach ? sibling : version;
     if (!usedAtMillis.containsKey(pin) && usedAtMillis.size() >= maxPins) {
