@@ -44,6 +44,7 @@ record BackgroundCluster(
   @Override
   public boolean isStandby() {
     return !planners.peers().detector().unsuspected(planners.planners()).stream()
+        .filter(planners.topology()::isNear)
         .limit(1)
         .allMatch(planners.topology().self().id()::equals);
   }

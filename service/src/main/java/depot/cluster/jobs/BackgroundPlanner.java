@@ -66,6 +66,7 @@ public final class BackgroundPlanner {
   private static final double BRIEF_REHEARSAL_SHARE = 0.1;
   private static final int TYPICAL_SITES = 2_000;
   private static final int MAX_THREADS = 8;
+  private static final double MAX_SURVEY_AGE_SECONDS = 30;
   private static final double PIN_TIMEOUT_SECONDS = 2;
   private static final double QUERY_TIMEOUT_SECONDS = 5;
   private static final double REFRESH_TIMEOUT_SECONDS = 300;
@@ -87,7 +88,7 @@ public final class BackgroundPlanner {
     /// Each turn prefers other replicas, so that those which would take over are ready too.
     DropSource drops(int turn);
 
-    /// Whether questions go to another planner first.
+    /// Whether questions go first to another planner of this zone, which asks the same replicas.
     boolean isStandby();
 
     /// The plan that was published last, of any question.
@@ -126,6 +127,9 @@ public final class BackgroundPlanner {
 
   private @Nullable Coverage surveyed;
   private Deadline nextSurvey;
+
+  /// Whether the last step met a question.
+  private boolean yielded;
 
   private Coverage refreshed = Coverage.NONE;
   private Deadline rest;
@@ -176,7 +180,11 @@ public final class BackgroundPlanner {
     if (!nextSurvey.passed()) {
       return;
     }
-    Coverage now = surveyIfCalm().orElse(null);
+    // A survey calls every partition's leader, which would slow the question that the work waits
+    // for.
+    boolean known = yielded && nextSurvey.secondsElapsed() < MAX_SURVEY_AGE_SECONDS;
+    yielded = false;
+    Coverage now = known ? surveyed : surveyIfCalm().orElse(null);
     if (now == null) {
       return;
     }
@@ -296,7 +304,8 @@ public final class BackgroundPlanner {
         rest =
             begun.fromNow(Math.min(MAX_REST_SECONDS, REST_TO_WORK_RATIO * begun.secondsElapsed()));
       }
-      if (watch.sawQuestion() && postponed.isEmpty()) {
+      yielded = watch.sawQuestion();
+      if (yielded && postponed.isEmpty()) {
         postponed = Optional.of(after(Timing.Planning.MAX_YIELDING_TO_WHAT_IFS));
       }
     }
