@@ -5,23 +5,23 @@ import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
-/// Collects the nodes' reports. A large cluster is split into subsets, each collected by one of its
-/// nodes (the aggregator), so that no node calls many more than the square root of the number of
-/// nodes.
+/// Collects the nodes' reports. A large cluster is asked through a tree, since most of these calls
+/// need a new connection, and a TLS handshake takes a one-core node up to 20 ms.
 final class StatusCollector {
   private static final RpcMethod<RpcMethod.Empty, NodeReport> REPORT =
       RpcMethod.of("node.report", NodeReport.class);
   private static final RpcMethod<Member[], Reports> COLLECT =
       RpcMethod.of("node.collect-reports", Member[].class, Reports.class);
   private static final int MAX_ASKED_DIRECTLY = 64;
+  private static final int FAN_OUT = 16;
 
   record Reports(Map<String, NodeReport> byNode) {}
 
@@ -30,52 +30,52 @@ final class StatusCollector {
   StatusCollector(RpcTransport transport, Supplier<NodeReport> own) {
     this.transport = transport;
     transport.serve(REPORT, (_, _) -> own.get());
-    transport.serve(
-        COLLECT,
-        (members, deadline) -> askEach(List.of(members), Timeouts.within(deadline, Timeouts.CALL)));
+    transport.serve(COLLECT, (members, _) -> askTree(List.of(members), FAN_OUT));
   }
 
   /// The reports of those that answer, by name.
   ///
-  /// @param members in order of name, so that the nodes of a machine mostly share an aggregator
+  /// @param members in order of name, so that the nodes of a machine mostly share a subtree
   Map<String, NodeReport> of(List<Member> members) {
-    if (members.size() <= MAX_ASKED_DIRECTLY) {
-      return askEach(members, Timeouts.CALL).byNode();
-    }
-    List<List<Member>> subsets =
-        members.stream().gather(Gatherers.windowFixed((int) Math.sqrt(members.size()))).toList();
-    var reports = new HashMap<String, NodeReport>();
-    BoundedFanOut.map(subsets, this::askThroughAggregator)
-        .forEach(part -> reports.putAll(part.byNode()));
-    return reports;
+    return askTree(
+            members.stream().sorted(Comparator.comparing(Member::zone)).toList(),
+            members.size() <= MAX_ASKED_DIRECTLY ? MAX_ASKED_DIRECTLY : FAN_OUT)
+        .byNode();
   }
 
   Optional<NodeReport> of(Member node) {
-    return ask(node, Timeouts.CALL);
+    return transport.tryCall(node.endpoint(), REPORT, new RpcMethod.Empty(), Timeouts.CALL);
   }
 
-  private Reports askThroughAggregator(List<Member> subset) {
-    Member[] request = subset.toArray(Member[]::new);
-    // One call to the aggregator, which makes one to each node.
-    Duration timeout = Timeouts.CALL.multipliedBy(2);
-    return Stream.of(subset.getFirst(), subset.getLast())
-        .flatMap(aggregator ->
-            transport.tryCall(aggregator.endpoint(), COLLECT, request, timeout).stream())
-        .findFirst()
-        .orElseGet(() -> askEach(subset, Timeouts.CALL));
-  }
-
-  private Reports askEach(List<Member> members, Duration timeout) {
-    List<Optional<NodeReport>> answers = BoundedFanOut.map(members, node -> ask(node, timeout));
+  private Reports askTree(List<Member> members, int fanOut) {
+    int size = Math.max(1, Math.ceilDiv(members.size(), fanOut));
     var reports = new HashMap<String, NodeReport>();
-    for (int i = 0; i < members.size(); i++) {
-      String id = members.get(i).id();
-      answers.get(i).ifPresent(report -> reports.put(id, report));
-    }
+    BoundedFanOut.map(
+            members.stream().gather(Gatherers.windowFixed(size)).toList(), this::askSubtree)
+        .forEach(reports::putAll);
     return new Reports(reports);
   }
 
-  private Optional<NodeReport> ask(Member node, Duration timeout) {
-    return transport.tryCall(node.endpoint(), REPORT, new RpcMethod.Empty(), timeout);
+  /// The first node collects from the others once it has shown that it answers. If it does not,
+  /// this node takes its place. So silent nodes cost one timeout for each level.
+  private Map<String, NodeReport> askSubtree(List<Member> members) {
+    Member head = members.getFirst();
+    List<Member> rest = members.subList(1, members.size());
+    Optional<NodeReport> own = of(head);
+    Duration timeout = Timeouts.CALL.multipliedBy(1L + levelsOf(rest.size()));
+    var reports =
+        new HashMap<>(
+            own.filter(_ -> !rest.isEmpty())
+                .flatMap(_ ->
+                    transport.tryCall(
+                        head.endpoint(), COLLECT, rest.toArray(Member[]::new), timeout))
+                .orElseGet(() -> askTree(rest, FAN_OUT))
+                .byNode());
+    own.ifPresent(report -> reports.put(head.id(), report));
+    return reports;
+  }
+
+  private static int levelsOf(int nodes) {
+    return nodes == 0 ? 0 : 1 + levelsOf(Math.ceilDiv(nodes, FAN_OUT) - 1);
   }
 }

@@ -2,6 +2,8 @@ package depot.cluster.membership;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
@@ -26,6 +28,17 @@ class StatusCollectorTest {
     assertThat(
             network.sent.stream().collect(groupingBy(FakeNetwork.Sent::from, counting())).values())
         .allMatch(calls -> calls < 50);
+  }
+
+  @Test
+  void whileAllAnswerNoNodeConnectsToMoreThanSixteen() {
+    assertThat(collectors.get(399).of(network.members())).hasSize(400);
+
+    assertThat(
+            network.sent.stream()
+                .collect(groupingBy(FakeNetwork.Sent::from, mapping(FakeNetwork.Sent::to, toSet())))
+                .values())
+        .allMatch(callees -> callees.size() <= 16);
   }
 
   private StatusCollector collectorOn(Member node) {
