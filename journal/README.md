@@ -58,6 +58,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [A nightly plan that runs once](decisions/nightly-schedule.md) | Every planner asks, under one id |
 | [No plan is cold](decisions/no-cold-plans.md) | Planners rehearse on the real drops, data nodes keep their summaries on disk, and a removal costs only what it touched |
 | [A node's footprint](decisions/node-footprint.md) | The serial collector, one Netty arena, and a trimmed heap |
+| [Where a plan's time goes on one-core machines](decisions/one-core-machines.md) | A trace on 24 real machines in three zones |
 | [One deadline for a question](decisions/one-deadline.md) | The node that is asked keeps it on its own timer; planners and the catalog derive theirs from it |
 | [One loop tries a question again](decisions/one-loop-of-attempts.md) | A planner's `AttemptLoop` makes every attempt; the asker only chooses the planner. |
 | [When every partition spans the whole space](decisions/overlapping-partitions.md) | Audits among neighbours, summaries from a sample of partitions, and a queue of their own for bulk queries |
@@ -189,6 +190,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Fields in a row were as slow as a spiral](bugs/fields-in-a-row.md) | KL18 |
 | [Numbered files were renumbered (IN5)](bugs/file-numbers.md) | IN5 |
 | [A user's file was taken for a plan's (IN6, IN8)](bugs/files-named-like-a-plans.md) | IN6, IN8 |
+| [A first handshake that lacked the processor](bugs/first-handshake.md) | A client gave a cluster that it had never reached five seconds, which a cold TLS handshake can outlast |
 | [After five starts, the wrong one of two processes ended](bugs/five-starts.md) | KL1, in part |
 | [A flood of batches got plans refused](bugs/flood-at-a-planner.md) | KL25 |
 | [One token's replays shut an administrator out](bugs/flood-of-replays.md) | SE9 |
@@ -208,6 +210,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A fresh plan was refused as stale after a change of the catalog's leader (RQ12)](bugs/fresh-plan-refused.md) | RQ12 |
 | [A starting node froze for good](bugs/frozen-start.md) | IC9 |
 | [A full disk was not named (OP17)](bugs/full-disk-unnamed.md) | OP17 |
+| [Gaps left open](bugs/gaps-left-open.md) | A repair for late drops spent all its time on queries, so a searched plan ended near the greedy radius |
 | [A given site at a removed drop got a question refused](bugs/given-site-at-a-removed-drop.md) |  |
 | [Given sites lost their ids, or were swapped](bugs/given-sites-misread.md) | TC8 |
 | [A half-retracted load could not be closed, and a restore forgot it](bugs/half-retracted-load.md) | ST8, PC4 |

@@ -5,7 +5,7 @@
 **Problem.** A node spent its first seconds loading 9,000 classes and interpreting them. On starved cores a restarted node took up to 57 s to join,
 and a cold cluster's first writes waited for seconds. The compiler's raised thresholds, which kept [idle nodes cheap](idle-and-starved.md), also kept small batches dear for minutes.
 
-**Choice.** JDK 25's AOT cache, which holds classes already loaded and linked, and the profiles of hot methods. `depot train` records three nodes in one JVM (`TrainingRun`): they form a cluster,
+**Choice.** JDK 25's AOT cache, which holds classes already loaded and linked, and the profiles of hot methods. `depot train` records three nodes in one JVM (`TrainingRun`): they form a cluster (with TLS, since [this trace](one-core-machines.md)),
 take large and small batches, plan, and lose and regain a node. That takes 26 s on four busy cores, and gives 95 MB, which the nodes of a machine share. One cache serves both collectors.
 
 - *When.* With every build by the launchers, and so with the release. Not by Maven: the tests would pay for it each time. Not by a node that finds none: it would start half a minute late.

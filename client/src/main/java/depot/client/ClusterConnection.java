@@ -61,6 +61,10 @@ public final class ClusterConnection implements AutoCloseable {
   /// A cluster that has never been reached is more likely a mistyped address than an outage.
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(5);
 
+  /// But a connection that times out may be one whose TLS handshake lacks the processor, as in a
+  /// new JVM on a busy machine.
+  private static final Duration SLOW_FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(20);
+
   /// How often a slow request checks whether it should be hedged.
   private static final Duration HEDGE_CHECK_INTERVAL = Duration.ofMillis(25);
 
@@ -231,7 +235,7 @@ public final class ClusterConnection implements AutoCloseable {
             case ClusterException problem -> request.retryable().test(problem);
             default -> true;
           };
-      if (!retryable || !hasTimeLeft(Duration.ofNanos(System.nanoTime() - startNanos))) {
+      if (!retryable || !hasTimeLeft(Duration.ofNanos(System.nanoTime() - startNanos), timedOut)) {
         throw failure;
       }
       // Keep using a node that is only busy. Any other failure may be particular to this node.
@@ -397,9 +401,13 @@ public final class ClusterConnection implements AutoCloseable {
         cause);
   }
 
-  private boolean hasTimeLeft(Duration spent) {
+  private boolean hasTimeLeft(Duration spent, boolean timedOut) {
+    boolean slowHandshake =
+        timedOut && urls.stream().anyMatch(url -> url.getScheme().equals("https"));
     return spent.compareTo(retryTimeout) < 0
-        && (everReached || spent.compareTo(FIRST_CONTACT_TIMEOUT) < 0);
+        && (everReached
+            || spent.compareTo(slowHandshake ? SLOW_FIRST_CONTACT_TIMEOUT : FIRST_CONTACT_TIMEOUT)
+                < 0);
   }
 
   private HttpResponse<byte[]> attempt(URI node, ApiRequest request, Duration timeout)

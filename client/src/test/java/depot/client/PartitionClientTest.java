@@ -17,6 +17,7 @@ import depot.geometry.Space;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -215,6 +216,26 @@ class PartitionClientTest {
     try (var connection = ClusterConnection.to(node).expecting(OWN)) {
       ApiRequest request = ApiRequest.get("/").withTimeout(Duration.ofMillis(5_100));
       assertThat(connection.send(request).statusCode()).isEqualTo(200);
+    }
+  }
+
+  /// As on a busy machine. The first two take six seconds.
+  @Test
+  void firstHandshakesThatTimeOutAreTriedAgain() throws IOException {
+    try (var silent = new ServerSocket(0, 10, InetAddress.ofLiteral("127.0.0.1"));
+        var connection =
+            ClusterConnection.to(URI.create("https://127.0.0.1:" + silent.getLocalPort()))
+                .expecting(OWN)) {
+      var call = new FutureTask<>(() -> new PartitionClient(connection).save(0, "a", DROPS));
+      Thread.startVirtualThread(call);
+      silent.setSoTimeout(30_000);
+      try (var _ = silent.accept();
+          var _ = silent.accept();
+          var third = silent.accept()) {
+        assertThat(third.getInputStream().read()).as("the type of a TLS handshake").isEqualTo(22);
+      } finally {
+        call.cancel(true);
+      }
     }
   }
 

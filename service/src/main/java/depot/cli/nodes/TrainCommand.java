@@ -30,7 +30,7 @@ public final class TrainCommand implements Callable<Integer> {
     if (trainingDirectory == null) {
       spec.commandLine().getOut().println(AotCache.build());
     } else {
-      TrainingRun.run(trainingDirectory);
+      TrainingRun.run(trainingDirectory, spec.root().commandLine());
     }
     return ExitCode.DONE;
   }

@@ -1,11 +1,17 @@
 package depot.cli.nodes;
 
+import depot.cli.common.ExitCode;
 import depot.cli.local.FreePorts;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
 import depot.client.PlanClient;
+import depot.client.tls.TlsContexts;
 import depot.cluster.membership.ClusterStatus;
+import depot.cluster.tls.CertificateAuthority;
+import depot.cluster.tls.HostNames;
+import depot.cluster.tls.PrivateFiles;
+import depot.cluster.tls.TlsFiles;
 import depot.plan.Question;
 import depot.server.Node;
 import depot.workload.TrafficGenerator;
@@ -14,7 +20,10 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
@@ -25,9 +34,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine;
 
-/// What the AOT cache is recorded from: three nodes in this JVM form a cluster, take large and
-/// small batches, plan, and lose and regain a node. The nodes end with the JVM.
+/// What the AOT cache is recorded from: three nodes in this JVM form a cluster with TLS, take large
+/// and small batches, answer `depot plan`, and lose and regain a node. The nodes end with the JVM.
 final class TrainingRun {
+  private static final String HOST = "127.0.0.1";
   private static final int NODES = 3;
   private static final int PARTITIONS = 3;
   private static final int DROPS = 400_000;
@@ -45,23 +55,35 @@ final class TrainingRun {
   private final String cluster = UUID.randomUUID().toString();
   private final Path directory;
   private final int firstPort;
+  private final TlsFiles tls;
+  private final String secret = UUID.randomUUID().toString();
+  private final Path secretFile;
 
-  private TrainingRun(Path directory, int firstPort) {
+  private TrainingRun(Path directory, int firstPort) throws IOException {
     this.directory = directory;
     this.firstPort = firstPort;
+    this.tls =
+        CertificateAuthority.in(directory.resolve("certs"), InstantSource.system())
+            .issue(HostNames.parse(HOST), 1);
+    this.secretFile = directory.resolve("secret");
+    PrivateFiles.SECRET.create(secretFile, secret);
   }
 
-  static void run(Path directory) throws IOException, InterruptedException {
-    new TrainingRun(directory, FreePorts.freeRun(0, 2 * NODES, Set.of(), new Random())).run();
+  /// @param depot the whole command
+  static void run(Path directory, CommandLine depot) throws IOException, InterruptedException {
+    new TrainingRun(directory, FreePorts.freeRun(0, 2 * NODES, Set.of(), new Random())).run(depot);
   }
 
-  private void run() throws IOException, InterruptedException {
+  private void run(CommandLine depot) throws IOException, InterruptedException {
     inParallel(NODES, this::start);
-    URI[] urls =
-        IntStream.range(0, NODES)
-            .mapToObj(node -> URI.create("http://" + address(node)))
-            .toArray(URI[]::new);
-    try (var connection = ClusterConnection.to(urls)) {
+    List<URI> urls =
+        IntStream.range(0, NODES).mapToObj(node -> URI.create("https://" + address(node))).toList();
+    try (var connection =
+        new ClusterConnection(
+            urls,
+            Optional.of(secret),
+            Optional.of(TlsContexts.trusting(tls.authorities())),
+            ClusterConnection.DEFAULT_RETRY_TIMEOUT)) {
       awaitHealth(connection);
       var partitions = new PartitionClient(connection);
       inParallel(
@@ -72,9 +94,20 @@ final class TrainingRun {
             }
           });
       sendSmallBatches(partitions, BATCHES_PER_SENDER);
-      var plans = new PlanClient(connection);
-      plans.plan(Question.of(SITES, 0));
-      plans.plan(Question.of(SITES, 1));
+      new PlanClient(connection).plan(Question.of(SITES, 0));
+      int code =
+          depot.execute(
+              "plan",
+              "--url=" + urls.getFirst(),
+              "--identity=" + ClusterStatus.fetch(connection).identity(),
+              "--ca-file=" + tls.authorities(),
+              "--token-file=" + secretFile,
+              "-k=" + SITES,
+              "--seconds=2",
+              "--out=" + directory.resolve("plan"));
+      if (code != ExitCode.DONE) {
+        throw new IOException("the training run's plan ended with exit code " + code);
+      }
       connection.send(ApiRequest.get("/metrics"));
 
       nodes.get(0).close();
@@ -97,6 +130,10 @@ final class TrainingRun {
             "--port=" + port(index),
             "--cluster=" + cluster,
             "--seeds=" + seeds,
+            "--secret-file=" + secretFile,
+            "--tls-cert-file=" + tls.certificate(),
+            "--tls-key-file=" + tls.key(),
+            "--tls-ca-file=" + tls.authorities(),
             "--partitions=" + PARTITIONS);
     Node node = command.node();
     nodes.set(index, node);
@@ -108,7 +145,7 @@ final class TrainingRun {
   }
 
   private String address(int node) {
-    return "127.0.0.1:" + port(node);
+    return HOST + ":" + port(node);
   }
 
   private void sendSmallBatches(PartitionClient client, int batchesPerSender)
