@@ -6,9 +6,12 @@ import depot.client.ClusterConnection;
 import depot.client.ClusterException;
 import depot.client.PartitionClient;
 import depot.client.PlanClient;
+import depot.cluster.membership.ClusterStatus;
 import depot.cluster.rpc.JsonCodec;
+import depot.cluster.rpc.Timeouts;
 import depot.formats.PlanFiles;
 import depot.plan.Plan;
+import depot.search.Deadline;
 import depot.workload.TrafficGenerator;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +29,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -50,8 +54,11 @@ final class FleetPlansCommand implements Callable<Integer> {
     static final String ENDING = ".trafficRecord";
   }
 
-  /// Longer than an election. A batch for a partition that has lost its majority is given up.
-  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(20);
+  /// Longer than any outage. A batch that is given up may be saved all the same, and no later plan
+  /// could then be verified from the seed.
+  private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(5);
+
+  private static final Duration MAX_OUTAGE = Duration.ofMinutes(4);
 
   @ParentCommand private FleetCommand fleet = new FleetCommand();
 
@@ -65,8 +72,10 @@ final class FleetPlansCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "PLAN",
-      description =
-          "Seconds, for a fresh plan; 10:partial allows a partial one, and 1:warm is warm.")
+      description = {
+        "Seconds, for a fresh plan; 10:partial allows a partial one, 1:warm is warm, and 60:cover=99.9%% adds a field.",
+        "10:again asks until it has a plan. 'status' times the status, and 'at:T' waits for the Unix time T."
+      })
   private List<String> plans = List.of("0", "10");
 
   private final Map<Long, Long> askedNanos = new HashMap<>();
@@ -85,15 +94,27 @@ final class FleetPlansCommand implements Callable<Integer> {
       var newPlaces =
           new NewPlaceTraffic(
               new PartitionClient(writer), fleet.workload(), fleet.workload().k(), seed);
+      var events = new ArrayList<CompletableFuture<Void>>();
       for (String plan : plans) {
-        Thread.sleep((long) (pauseSeconds * 1e3));
-        CompletableFuture<Void> events = newPlaces.duringPlan(secondsOf(plan));
-        ask(reader, plan);
-        try {
-          events.join();
-        } catch (CompletionException failure) {
-          System.out.println("a new place was not saved: " + failure.getCause());
+        if (plan.startsWith("at:")) {
+          // The pause before the next plan ends then.
+          long dueMillis = (long) (1e3 * (Double.parseDouble(plan.substring(3)) - pauseSeconds));
+          Thread.sleep(Math.max(0, dueMillis - System.currentTimeMillis()));
+        } else if (plan.equals("status")) {
+          timeStatus(reader);
+        } else {
+          Thread.sleep((long) (pauseSeconds * 1e3));
+          events.add(newPlaces.duringPlan(secondsOf(plan)));
+          Deadline patience = Timeouts.after(plan.endsWith(":again") ? MAX_OUTAGE : Duration.ZERO);
+          while (!ask(reader, plan) && !patience.passed()) {
+            Thread.sleep(Duration.ofSeconds(1));
+          }
         }
+      }
+      try {
+        events.forEach(CompletableFuture::join);
+      } catch (CompletionException failure) {
+        System.out.println("a new place was not saved: " + failure.getCause());
       }
       try {
         var _ = traffic.finish();
@@ -110,14 +131,27 @@ final class FleetPlansCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void ask(ClusterConnection cluster, String asked) throws IOException {
+  private static void timeStatus(ClusterConnection cluster) throws IOException {
+    long startNanos = System.nanoTime();
+    String state = ClusterStatus.fetch(cluster).state();
+    System.out.printf(
+        Locale.ROOT, "status: %s in %.2f s%n", state, (System.nanoTime() - startNanos) / 1e9);
+  }
+
+  /// Returns whether it got a plan.
+  private boolean ask(ClusterConnection cluster, String asked) throws IOException {
     double seconds = secondsOf(asked);
     var question =
-        Map.of(
-            "k", fleet.workload().k(),
-            "seconds", seconds,
-            "fresh", !asked.endsWith(":warm"),
-            "allowPartial", asked.endsWith(":partial"));
+        new HashMap<String, Object>(
+            Map.of(
+                "k", fleet.workload().k(),
+                "seconds", seconds,
+                "fresh", !asked.endsWith(":warm"),
+                "allowPartial", asked.endsWith(":partial")));
+    Stream.of(asked.split(":", -1))
+        .map(word -> word.split("=", 2))
+        .filter(field -> field.length == 2)
+        .forEach(field -> question.put(field[0], field[1]));
     ApiRequest request =
         ApiRequest.of(
                 "POST",
@@ -138,12 +172,14 @@ final class FleetPlansCommand implements Callable<Integer> {
       PlanFiles.write(plan, fleet.record.resolve("plan-" + plan.id()));
       askedNanos.put(plan.id(), startNanos);
       print(plan, waited);
+      return true;
     } catch (ClusterException refusal) {
       System.out.printf(
           Locale.ROOT,
           "refused after %.2f s: %s%n",
           (System.nanoTime() - startNanos) / 1e9,
           refusal.problem());
+      return false;
     }
   }
 
@@ -155,12 +191,14 @@ final class FleetPlansCommand implements Callable<Integer> {
     var steps = new ArrayList<String>();
     for (Plan.Step step : plan.steps()) {
       steps.add(
-          String.format(
-              Locale.ROOT,
-              "%s %.2f s %.1f MB",
-              step.name(),
-              step.seconds(),
-              step.bytesMoved() / 1e6));
+          step.seconds() == 0 && step.bytesMoved() == 0
+              ? step.name()
+              : String.format(
+                  Locale.ROOT,
+                  "%s %.2f s %.1f MB",
+                  step.name(),
+                  step.seconds(),
+                  step.bytesMoved() / 1e6));
     }
     System.out.printf(
         Locale.ROOT,
