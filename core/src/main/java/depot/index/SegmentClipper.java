@@ -19,7 +19,7 @@ final class SegmentClipper {
 
   private final MemorySegment bytes;
   private final SegmentFormat.Layout layout;
-  private final Region region;
+  
   private final IdentityHashMap<SegmentNode, Branch> branches = new IdentityHashMap<>();
   private final IdentityHashMap<SegmentNode, ClippedLeaf> clippedLeaves = new IdentityHashMap<>();
   private final Optional<SegmentNode> root;
@@ -28,26 +28,26 @@ final class SegmentClipper {
       MemorySegment bytes, SegmentFormat.Layout layout, Region region, Runnable yieldPoint) {
     this.layout = layout;
     this.bytes = bytes;
-    this.region = region;
+    
     var reader = new SegmentReader(bytes, layout, yieldPoint);
-    this.root = reader.root().flatMap(node -> clip(reader, node));
+    this.root = reader.root().flatMap(node -> clip(reader, node, region));
   }
 
   SegmentReader reader(Runnable yieldPoint) {
     return new Reader(yieldPoint);
   }
 
-  private Optional<SegmentNode> clip(SegmentReader reader, SegmentNode node) {
+  private Optional<SegmentNode> clip(SegmentReader reader, SegmentNode node, Region region) {
     return switch (region.overlapWith(node.box())) {
       case NONE -> Optional.empty();
       case ALL -> Optional.of(node);
-      case SOME -> node.isLeaf() ? clipLeaf(reader, node) : clipHalves(reader, node);
+      case SOME -> { Region near = region.narrowedTo(node.box()); yield node.isLeaf() ? clipLeaf(reader, node, near) : clipHalves(reader, node, near); }
     };
   }
 
-  private Optional<SegmentNode> clipHalves(SegmentReader reader, SegmentNode node) {
-    Optional<SegmentNode> left = clip(reader, reader.left(node));
-    Optional<SegmentNode> right = clip(reader, reader.right(node));
+  private Optional<SegmentNode> clipHalves(SegmentReader reader, SegmentNode node, Region region) {
+    Optional<SegmentNode> left = clip(reader, reader.left(node), region);
+    Optional<SegmentNode> right = clip(reader, reader.right(node), region);
     if (left.isEmpty() || right.isEmpty()) {
       return left.or(() -> right);
     } else if (left.get().drops() + right.get().drops() == node.drops()) {
@@ -64,7 +64,7 @@ final class SegmentClipper {
     return Optional.of(branch);
   }
 
-  private Optional<SegmentNode> clipLeaf(SegmentReader reader, SegmentNode node) {
+  private Optional<SegmentNode> clipLeaf(SegmentReader reader, SegmentNode node, Region region) {
     SegmentLeaf leaf = reader.places(node);
     int axes = node.axes();
     double[] places = leaf.coordinates();

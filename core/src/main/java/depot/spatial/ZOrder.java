@@ -39,28 +39,20 @@ public final class ZOrder {
 
   /// Where a point stands among sorted ones, or -1.
   public static int search(Points sorted, double[] point, int offset) {
-    int at = countBefore(sorted, point, offset);
-    return at < sorted.size() && compare(sorted, at, point, offset) == 0 ? at : -1;
-  }
-
-  /// How many of some sorted points come before a point.
-  static int countBefore(Points sorted, double[] point, int offset) {
     int low = 0;
-    int high = sorted.size();
-    while (low < high) {
+    int high = sorted.size() - 1;
+    while (low <= high) {
       int middle = (low + high) >>> 1;
-      if (compare(sorted, middle, point, offset) < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
+      int order =
+          NestedGrid.compare(
+              sorted.coordinates(), sorted.offset(middle), point, offset, sorted.space().axes());
+      if (order == 0) {
+        return middle;
       }
+      low = order < 0 ? middle + 1 : low;
+      high = order < 0 ? high : middle - 1;
     }
-    return low;
-  }
-
-  private static int compare(Points points, int index, double[] point, int offset) {
-    return NestedGrid.compare(
-        points.coordinates(), points.offset(index), point, offset, points.space().axes());
+    return -1;
   }
 
   private boolean isSorted() {

@@ -21,7 +21,8 @@ import java.util.concurrent.atomic.AtomicLong;
 /// warms the page cache while the files fit in it. Once they do not, it would recur with each
 /// query. See journal/decisions/large-partitions.md.
 final class MappedFile implements AutoCloseable {
-  static final long MIN_BYTES_TO_MAP_TWICE = 16 << 20;
+  /// A net touches most pages of a smaller run anyway.
+static final long MIN_BYTES_TO_MAP_TWICE = 64 << 20;
 
   /// The same on Linux and macOS.
   private static final int MADV_RANDOM = 1;

@@ -1,5 +1,6 @@
 package depot.store;
 
+import java.io.RandomAccessFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,9 +16,8 @@ import org.junit.jupiter.api.io.TempDir;
 class MappedFileTest {
   @Test
   void onlyTheSecondMappingOfALargeFileHasNoReadAhead(@TempDir Path directory) throws IOException {
-    Path path =
-        Files.write(directory.resolve("run"), new byte[(int) MappedFile.MIN_BYTES_TO_MAP_TWICE]);
-    try (var file = new MappedFile(path)) {
+    Path path = directory.resolve("run"); try (var sparse = new RandomAccessFile(path.toFile(), "rw")) { sparse.setLength(MappedFile.MIN_BYTES_TO_MAP_TWICE); }
+try (var file = new MappedFile(path)) {
       assertThat(flagsOf(file.random)).contains(" rr");
       assertThat(flagsOf(file.sequential)).doesNotContain(" rr");
     }
