@@ -56,6 +56,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The nightly plan is half an hour overdue. The planners' logs say why."
+      - alert: DepotBackupsFailing
+        expr: max(depot_backups_failing) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "The scheduled backups have stopped. 'depot backups list' says why."
       - alert: DepotCertificateExpiring
         expr: depot_tls_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

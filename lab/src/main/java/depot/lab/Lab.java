@@ -1,5 +1,6 @@
 package depot.lab;
 
+import depot.lab.benchmark.BackupBenchmark;
 import depot.lab.benchmark.ConcurrentPlansBenchmark;
 import depot.lab.benchmark.DatesBenchmark;
 import depot.lab.benchmark.FactorBenchmark;
@@ -64,6 +65,7 @@ import picocli.CommandLine.Command;
       RegionsBenchmark.class,
       FailoverBenchmark.class,
       RestartBenchmark.class,
+      BackupBenchmark.class,
       PeakTrafficBenchmark.class,
       OverloadBenchmark.class,
       FirstPlanBenchmark.class,

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cli.common.ExitCode;
 import depot.cli.drops.BackupCommand;
+import depot.cli.drops.BackupsCommand;
 import depot.cli.drops.EraseCommand;
 import depot.cli.drops.ExpireCommand;
 import depot.cli.drops.GenerateCommand;
@@ -60,6 +61,7 @@ import picocli.CommandLine.Command;
       CertsCommand.class,
       StatusCommand.class,
       AdminCommand.class,
+      BackupsCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       TrainCommand.class,

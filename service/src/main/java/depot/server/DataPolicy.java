@@ -1,5 +1,6 @@
 package depot.server;
 
+import depot.cluster.backup.BackupSettings;
 import depot.geometry.Polygon;
 import depot.query.PolygonCodec;
 import depot.store.Digest;
@@ -15,10 +16,14 @@ import java.util.OptionalInt;
 /// @param allowedArea a batch with a drop outside these polygons is refused; none for no limit
 /// @param planRetention after this long a named plan is deleted; empty to keep it for ever
 /// @param dropRetentionMonths how many months of dated drops are kept before the current one
+/// @param backups empty if the cluster keeps none
 public record DataPolicy(
-    List<Polygon> allowedArea, Optional<Duration> planRetention, OptionalInt dropRetentionMonths) {
+    List<Polygon> allowedArea,
+    Optional<Duration> planRetention,
+    OptionalInt dropRetentionMonths,
+    Optional<BackupSettings> backups) {
   public static final DataPolicy NONE =
-      new DataPolicy(List.of(), Optional.empty(), OptionalInt.empty());
+      new DataPolicy(List.of(), Optional.empty(), OptionalInt.empty(), Optional.empty());
 
   String allowedAreaDigest() {
     var encoded = new byte[PolygonCodec.size(allowedArea)];

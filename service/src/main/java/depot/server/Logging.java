@@ -39,6 +39,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
     loggers.getLogger("depot.server.http.AccessLog").setLevel(Level.INFO);
     // Ratis complains of every name that JMX refuses, and depot does not use JMX.
     loggers.getLogger("org.apache.ratis.util.JmxRegister").setLevel(Level.OFF);
+    // The S3 client's detail has the headers of its requests, and so the access key.
+    loggers.getLogger("software.amazon").setLevel(Level.OFF);
     // gRPC logs through the JDK.
     java.util.logging.Logger.getLogger("").setLevel(java.util.logging.Level.WARNING);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;

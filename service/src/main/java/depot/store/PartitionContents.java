@@ -259,20 +259,23 @@ final class PartitionContents {
     for (SortedRun run : files()) {
       run.linkInto(checkpoint);
     }
+    Files.write(checkpoint.resolve(StoreManifest.FILE_NAME), manifest().encode());
+  }
+
+  /// Call it straight after a flush.
+  StoreManifest manifest() {
     List<String> names = runs.all().stream().map(SortedRun::fileName).toList();
-    var manifest =
-        new StoreManifest(
-            partition,
-            version(),
-            drops(),
-            digest,
-            names,
-            pendingParts.parts(),
-            pins.usedAtMillis(),
-            List.copyOf(loads.all()),
-            removals.pruned(runs.all()),
-            unpurged);
-    Files.write(checkpoint.resolve(StoreManifest.FILE_NAME), manifest.encode());
+    return new StoreManifest(
+        partition,
+        version(),
+        drops(),
+        digest,
+        names,
+        pendingParts.parts(),
+        pins.usedAtMillis(),
+        List.copyOf(loads.all()),
+        removals.pruned(runs.all()),
+        unpurged);
   }
 
   /// Deletes the runs that no version needs.

@@ -15,6 +15,7 @@ import depot.plan.OpenLoad;
 import depot.query.PartitionSnapshot;
 import depot.spatial.Area;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -22,10 +23,12 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
@@ -75,6 +78,8 @@ public final class PartitionStore implements AutoCloseable {
   private final CompactionPolicy compaction;
   private final VersionDigests digests;
   private final Remover remover;
+  private final StagedImage staged;
+  private final Set<PartitionImage> openImages = ConcurrentHashMap.newKeySet();
   private volatile @Nullable CachedSegment lastSorted;
 
   /// Whether a removal is waiting for the merge under way, which then gives up unless it applies
@@ -100,6 +105,7 @@ public final class PartitionStore implements AutoCloseable {
     this.clock = clock;
     this.directory = Files.createTempDirectory(Files.createDirectories(scratch), partition + "-");
     try {
+      this.staged = new StagedImage(directory.resolve("staged"), checkpoint);
       this.contents =
           new PartitionContents(space, directory, settings, manifest, checkpoint, clock.millis());
     } catch (IOException | RuntimeException | InternalError failure) {
@@ -329,6 +335,7 @@ public final class PartitionStore implements AutoCloseable {
     if (!closed
         && Math.max(contents.version(), REMOVED_IN_LOG_ONLY) >= removal
         && contents.purge(removal)
+        && openImages.isEmpty()
         && !compaction.isMerging()) {
       purgedRemoval = Math.max(purgedRemoval, removal);
     }
@@ -472,6 +479,52 @@ public final class PartitionStore implements AutoCloseable {
     return contents.loads.close(restoreId, EntryRules.ORIGINAL);
   }
 
+  /// The current version, for a backup. No purge ends until it is closed.
+  public synchronized PartitionImage image() throws IOException {
+    requireOpen();
+    contents.flush();
+    return new PartitionImage(contents.manifest(), contents.runs.live(), digests, openImages);
+  }
+
+  /// The version of the latest removal, or 0.
+  public synchronized long lastRemoval() {
+    return contents.removals.latestUpTo(contents.version());
+  }
+
+  /// Keeps a chunk of the image that a restore brings, if it is the next of its file. Returns how
+  /// much of that file is here; all of it, once the restore has ended.
+  ///
+  /// @throws RefusedException if there is no such restore
+  public synchronized long stage(String restoreId, ImageChunk chunk) throws IOException {
+    requireOpen();
+    return awaitsImage(restoreId) ? staged.append(chunk) : chunk.fileBytes();
+  }
+
+  /// A checkpoint of the staged image, in which the restore is complete. It lasts until this store
+  /// is closed. Empty if the restore has ended.
+  ///
+  /// @throws RefusedException if there is no such restore, or some of the image is missing
+  public synchronized Optional<Path> assembleImage(String restoreId) throws IOException {
+    requireOpen();
+    if (!awaitsImage(restoreId)) {
+      return Optional.empty();
+    }
+    LoadManifest restore = contents.loads.require(restoreId).manifest();
+    return Optional.of(
+        staged.assemble(
+            new Load(
+                partition, restore, Load.State.COMPLETE, restore.rows(), new LinkedHashMap<>())));
+  }
+
+  private boolean awaitsImage(String restoreId) {
+    Load load = contents.loads.require(restoreId);
+    if (!load.manifest().restore() || (load.isOpen() && contents.version() > 0)) {
+      throw new RefusedException(
+          "partition %s has other drops or loads; restore into a new cluster".formatted(partition));
+    }
+    return load.isOpen();
+  }
+
   private RefusedException restoreHasMoved() {
     return new RefusedException("it changed while its restore was being checked", true);
   }
@@ -593,6 +646,10 @@ public final class PartitionStore implements AutoCloseable {
   public synchronized void checkpoint(Path checkpoint) throws IOException {
     requireOpen();
     contents.checkpoint(checkpoint);
+    if (contents.loads.openLoads().stream().noneMatch(load -> load.manifest().restore())) {
+      staged.clear();
+    }
+    staged.checkpoint(checkpoint);
     compaction.checkpointed();
   }
 
@@ -653,7 +710,10 @@ public final class PartitionStore implements AutoCloseable {
 
   /// Checks one file of a checkpoint against the checksum that it was written with.
   public static void verify(Path file) throws IOException {
-    if (DurableFiles.name(file).equals(StoreManifest.FILE_NAME)) {
+    if (StagedImage.isPiece(file)) {
+      StagedImage.copyPiece(file, OutputStream.nullOutputStream());
+      return;
+    } else if (DurableFiles.name(file).endsWith(StoreManifest.FILE_NAME)) {
       var _ = StoreManifest.decode(Files.readAllBytes(file));
       return;
     }

@@ -64,6 +64,10 @@ final class SortedRun {
     return bytes.byteSize();
   }
 
+  MemorySegment bytes() {
+    return bytes;
+  }
+
   Segment segment() {
     return segment;
   }

@@ -130,6 +130,21 @@ record StoreManifest(
         partition, version, drops, digest, runs, parts, pins, loads, removals, unpurged);
   }
 
+  /// The same version with other runs and loads, and with no pin and no part of a batch.
+  StoreManifest withOnly(List<String> otherRuns, List<Load> otherLoads) {
+    return new StoreManifest(
+        partition,
+        version,
+        drops,
+        digest,
+        otherRuns,
+        List.of(),
+        new TreeMap<>(),
+        otherLoads,
+        removals,
+        unpurged);
+  }
+
   byte[] encode() {
     byte[] encodedLoads = LoadFormat.encode(loads);
     byte[] encodedPlaces = unpurged.map(UnpurgedPlaces::encode).orElse(new byte[0]);

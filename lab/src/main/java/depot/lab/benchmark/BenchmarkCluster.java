@@ -79,8 +79,8 @@ final class BenchmarkCluster implements AutoCloseable {
   private final Workload workload;
   private final Path directory;
   private final ClusterFile clusterFile;
-  private final ClusterConnection connection;
-  private final NewPlaceTraffic newPlaces;
+  private ClusterConnection connection;
+  private NewPlaceTraffic newPlaces;
   private Optional<FaultyCluster> relayed = Optional.empty();
 
   /// The nodes have sessions of their own, so a signal that ends this process does not reach them.
@@ -111,6 +111,16 @@ final class BenchmarkCluster implements AutoCloseable {
     this.directory = directory;
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     clusterFile = starter.start(directory, workload.space());
+    connect();
+  }
+
+  /// For a cluster that has been founded anew, and has none of the drops in new places.
+  void reconnect() throws IOException {
+    connection.close();
+    connect();
+  }
+
+  private void connect() throws IOException {
     connection = clusterFile.connect(ClusterConnection.DEFAULT_RETRY_TIMEOUT);
     newPlaces = new NewPlaceTraffic(new PartitionClient(connection), workload, options.k, seed);
   }

@@ -18,6 +18,7 @@ import depot.load.Load;
 import depot.load.LoadManifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -63,12 +64,20 @@ public final class RetractCommand implements Callable<Integer> {
       var client = new LoadClient(connection);
       checkEmptyFiles(files, client, terminal);
       Map<FilePart, Load> found = find(files, client);
+      // An earlier run may have retracted a load, and not reached the backups.
+      List<Integer> partitions =
+          found.keySet().stream().map(FilePart::partition).distinct().toList();
       found.values().removeIf(RetractCommand::isGone);
+      long removed =
+          found.isEmpty() ? 0 : retract(files, found, new RemovalClient(connection, dryRun));
+      if (!dryRun && !partitions.isEmpty()) {
+        new BackupJobClient(connection, terminal).storeRemovals(partitions);
+      }
       if (found.isEmpty()) {
         terminal.result("Nothing to do: 0 drops are left to retract");
         return ExitCode.DONE;
       }
-      long removed = retract(files, found, new RemovalClient(connection, dryRun));
+
       terminal.result(
           "%s %s, of %s%s"
               .formatted(

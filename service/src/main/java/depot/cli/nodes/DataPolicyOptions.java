@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /// The options of a node that make its [DataPolicy].
@@ -39,6 +40,8 @@ final class DataPolicyOptions {
           "Expires dated drops once so many whole months have followed theirs (default: never). Give it to every planner.")
   private @Nullable Integer retentionMonths;
 
+  @Mixin private BackupOptions backups;
+
   DataPolicy read(Space space) {
     if (retentionMonths != null
         && (retentionMonths < 1 || retentionMonths > MAX_RETENTION_MONTHS)) {
@@ -60,6 +63,7 @@ final class DataPolicyOptions {
         polygons,
         Optional.ofNullable(retentionDays)
             .map(days -> Duration.ofMillis((long) (days * Duration.ofDays(1).toMillis()))),
-        retentionMonths == null ? OptionalInt.empty() : OptionalInt.of(retentionMonths));
+        retentionMonths == null ? OptionalInt.empty() : OptionalInt.of(retentionMonths),
+        backups.read());
   }
 }

@@ -364,6 +364,10 @@ public final class PlanArchive {
     unfitStart = unfit;
   }
 
+  public ArchiveBackup backup() {
+    return new ArchiveBackup(this, chain, bodies);
+  }
+
   public UnlistedBodies unlistedBodies() {
     return unlisted;
   }

@@ -152,6 +152,16 @@ public final class PlanChain implements CatalogTable {
         yield stateOf(ticket);
       }
       case PlanChainCommand.OnRecords(RecordCommand onRecords) -> onRecords(onRecords);
+      case PlanChainCommand.RestorePlan(PlanListing listing, LeaderTime began) -> {
+        if (listing.id() > newestId && !UnlistedBodies.isTooOld(began, now)) {
+          list(listing);
+        }
+        yield found(Stream.empty());
+      }
+      case PlanChainCommand.RestoreLatest(String name, long id) -> {
+        latestIds.merge(name, Math.min(id, newestId), Math::max);
+        yield found(Stream.empty());
+      }
       case PlanChainCommand.Latest(String name) -> latest(name);
       case PlanChainCommand.ReadClock() -> found(Stream.empty());
       case PlanChainCommand.ReserveName reservation -> {
@@ -352,15 +362,10 @@ public final class PlanChain implements CatalogTable {
     Instant publishedAt = header.issuedAt().plus(ageOfCut(publish));
     raiseFloors(publish.versions());
     Optional.ofNullable(publish.compared()).ifPresent(records::advance);
-    newest(other -> Objects.equals(other.name(), header.name()))
-        .ifPresent(old -> put(old.asSuperseded()));
     LeaderTime cutBegan = listedAtNanos == null ? null : publish.ticket().cutBegan();
-    PlanListing listing =
-        put(
-            new PlanListing(
-                ++newestId, publishedAt, header, publish.holders(), false, 0, cutBegan, null));
-    recordListingTime(listing);
-    recordPublication(listing);
+    list(
+        new PlanListing(
+            newestId + 1, publishedAt, header, publish.holders(), false, 0, cutBegan, null));
     if (listedAtNanos != null) {
       // The listing says what became of it. Its note would push out that of a request that runs.
       notes.removeIfOpen(header.request());
@@ -373,6 +378,14 @@ public final class PlanChain implements CatalogTable {
       latestIds.put(ANY_NAME, newestId);
     }
     expire(publish.unnamedLimitBytes());
+  }
+
+  private void list(PlanListing listing) {
+    newest(other -> Objects.equals(other.name(), listing.header().name()))
+        .ifPresent(old -> put(old.asSuperseded()));
+    newestId = put(listing).id();
+    recordListingTime(listing);
+    recordPublication(listing);
   }
 
   /// Whether a node may have deleted an unlisted body that it stored after that plan was published.

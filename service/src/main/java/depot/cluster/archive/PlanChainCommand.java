@@ -182,6 +182,37 @@ sealed interface PlanChainCommand {
     }
   }
 
+  /// Lists a plan of a backup under its old id, unless the chain has reached that id. So the oldest
+  /// comes first, while every partition is missing and no other plan can be published.
+  ///
+  /// @param savingBegan before its body was saved. It is refused once [UnlistedBodies] may have
+  ///   deleted that
+  @JsonTypeName("restore-plan")
+  record RestorePlan(PlanListing listing, LeaderTime savingBegan) implements PlanChainCommand {
+    public RestorePlan {
+      Objects.requireNonNull(listing, "listing");
+      Objects.requireNonNull(savingBegan, "savingBegan");
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_2;
+    }
+  }
+
+  /// Makes a plan of a backup the latest of a name, or of any name for "", unless a newer one is.
+  @JsonTypeName("restore-latest")
+  record RestoreLatest(String name, long id) implements PlanChainCommand {
+    public RestoreLatest {
+      Objects.requireNonNull(name, "name");
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_2;
+    }
+  }
+
   /// Finds up to `limit` plans with ids below `before`, the newest first.
   @JsonTypeName("list-before")
   record Before(long before, @Nullable String name, int limit) implements PlanChainCommand {}

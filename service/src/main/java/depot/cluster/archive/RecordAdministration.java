@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
 public record RecordAdministration(RecordCheck records, PartitionHost partitions) {
   private static final Logger log = LoggerFactory.getLogger(RecordAdministration.class);
 
+  public static final String ABANDONED =
+      "a restore into this cluster was abandoned, so none can go on; restore into a new cluster";
+
   /// Takes some partitions as they stand, and returns those of them that had lost changes.
   ///
   /// Each first skips past its newest mark, since no partition's version falls from plan to plan.
@@ -65,6 +68,11 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
   /// @return false, and nothing is done, if a restore of one of them was abandoned
   public boolean beginRestore(List<Integer> restored) throws ArchiveUnavailableException {
     skipIds();
+    return markRestoring(restored);
+  }
+
+  /// The same, but the ids stay as they are, for the backup's plans to take theirs.
+  public boolean markRestoring(List<Integer> restored) throws ArchiveUnavailableException {
     return Collections.disjoint(
         records.submit(new RecordCommand.BeginRestore(restored), Timing.CLIENT_COMMIT).abandoned(),
         Set.copyOf(restored));
@@ -98,6 +106,7 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
     if (unfinished.isEmpty()) {
       return unfinished;
     }
+    skipIds();
     var _ =
         records.submit(
             new RecordCommand.AbandonRestore(List.copyOf(unfinished)), Timing.CLIENT_COMMIT);

@@ -64,6 +64,11 @@ public final class RecordCheck {
     return !read(Timing.CLIENT_READ).restoring().isEmpty();
   }
 
+  /// Whether the catalog has recorded a change in any partition.
+  public boolean hasAnyVersion() throws ArchiveUnavailableException {
+    return read(Timing.CLIENT_READ).marks().list().stream().anyMatch(mark -> mark.version() > 0);
+  }
+
   /// Compares pinned versions. Only the partitions that have changed since their marks are asked.
   Comparison compare(Coverage cut, Snapshot records, Deadline deadline) {
     Set<Mark> pinned = Set.copyOf(Marks.of(cut).list());

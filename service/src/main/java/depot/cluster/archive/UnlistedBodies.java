@@ -102,7 +102,7 @@ public final class UnlistedBodies {
     return undecided;
   }
 
-  private static boolean isTooOld(LeaderTime stored, LeaderTime now) {
+  static boolean isTooOld(LeaderTime stored, LeaderTime now) {
     return now.since(stored).map(age -> age.compareTo(PlanChain.MAX_CUT_AGE) > 0).orElse(true);
   }
 

@@ -83,6 +83,7 @@ record HostedPartition(
     if (entry instanceof PartitionCommand.Save
         || entry instanceof PartitionCommand.Restore
         || entry instanceof PartitionCommand.Skip
+        || entry instanceof PartitionCommand.StageImage
         || (entry instanceof PartitionCommand.Expire expiry && !expiry.dryRun())) {
       return write(encoded, 0, MAX_RUNS, timeout);
     }
@@ -231,7 +232,7 @@ record HostedPartition(
         });
   }
 
-  private <R> Optional<R> use(long version, PartitionStateMachine.StoreAction<R> action) {
+  <R> Optional<R> use(long version, PartitionStateMachine.StoreAction<R> action) {
     if (!replica.status().phase().running()) {
       return Optional.empty();
     }

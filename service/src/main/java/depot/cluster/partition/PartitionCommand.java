@@ -11,6 +11,7 @@ import depot.store.BackupReceipt;
 import depot.store.BatchPart;
 import depot.store.Digest;
 import depot.store.EntryRules;
+import depot.store.ImageChunk;
 import depot.store.LoadBatch;
 import depot.store.LoadFormat;
 import depot.store.LoadQuery;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
 /// ```
 /// command = format:1 partition:4 (pin | retain | save | open | close | list | restore
 ///                                 | retract | erase | purge | strict | record | seal | forget
-///                                 | finish | skip | expire)
+///                                 | finish | skip | expire | stage | install)
 /// pin     = 'P'
 /// retain  = 'K' version:8
 /// save    = 'S' part request:8 (0 | 1 load:text sender:text index:4 rows:4) block
@@ -44,6 +45,8 @@ import java.util.stream.Stream;
 /// finish  = 'F' load:text version:8
 /// skip    = 'V' version:8
 /// expire  = 'M' dryRun:1 month:4
+/// stage   = 'I' load:text file:text fileBytes:8 offset:8 byte*
+/// install = 'J' load:text
 /// ```
 ///
 /// See [DropBinary] for a block, [BackupReceipt] for a receipt, [PolygonCodec] for polygons, and
@@ -416,6 +419,51 @@ sealed interface PartitionCommand {
     }
   }
 
+  /// Brings a chunk of a backup's files. Its answer's `drops` is how many bytes of that file are
+  /// here.
+  record StageImage(int partition, String restoreId, ImageChunk chunk) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      byte[] id = LoadFormat.encode(restoreId);
+      byte[] file = LoadFormat.encode(chunk.file());
+      return header(
+              partition, 'I', id.length + file.length + 2 * Long.BYTES + chunk.bytes().remaining())
+          .put(id)
+          .put(file)
+          .putLong(chunk.fileBytes())
+          .putLong(chunk.offset())
+          .put(chunk.bytes().duplicate())
+          .array();
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_2;
+    }
+
+    private static StageImage read(int partition, ByteBuffer bytes) {
+      String id = LoadFormat.readText(bytes);
+      var chunk =
+          new ImageChunk(
+              LoadFormat.readText(bytes), bytes.getLong(), bytes.getLong(), bytes.slice());
+      bytes.position(bytes.limit());
+      return new StageImage(partition, id, chunk);
+    }
+  }
+
+  /// Makes the staged files the partition's state, at the backup's version, and ends the restore.
+  record InstallImage(int partition, String restoreId) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return command(partition, 'J', LoadFormat.encode(restoreId));
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_2;
+    }
+  }
+
   /// Reads a command without copying its drops.
   ///
   /// @throws IllegalArgumentException if the bytes are not one
@@ -455,6 +503,8 @@ sealed interface PartitionCommand {
       case 'X' -> new Strict(readWrapped(partition, "OCRTEU", bytes));
       case 'Y' -> new Recorded(readWrapped(partition, "TEU", bytes));
       case 'Z' -> new SealPlaces(partition);
+      case 'I' -> StageImage.read(partition, bytes);
+      case 'J' -> new InstallImage(partition, LoadFormat.readText(bytes));
       case 'G' -> new ForgetPlaces(partition, bytes.getLong());
       case 'F' -> new FinishRestore(partition, LoadFormat.readText(bytes), bytes.getLong());
       case 'O' -> new OpenLoad(partition, LoadFormat.readManifest(bytes));

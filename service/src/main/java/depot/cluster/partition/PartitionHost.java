@@ -162,6 +162,10 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     }
   }
 
+  public PartitionImages images() {
+    return new PartitionImages(this, this::find);
+  }
+
   /// Of this node's own replica, which may be behind.
   public Optional<PartitionStore.Statistics> statistics(int partition) {
     return find(partition).flatMap(here -> here.machine().store()).map(PartitionStore::statistics);
@@ -571,7 +575,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     }
   }
 
-  private PartitionReply submitDespiteBusy(PartitionCommand command, Deadline deadline)
+  PartitionReply submitDespiteBusy(PartitionCommand command, Deadline deadline)
       throws InterruptedException {
     PartitionReply answer = forwarder.submit(command, deadline);
     while (answer.kind() == Kind.BUSY && !deadline.passed()) {

@@ -288,6 +288,10 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
             current.forgetRemovedPlaces(seal);
             return Optional.of(new PartitionReply(Kind.DONE, seal, 0, 0, ""));
           };
+      case PartitionCommand.StageImage(int _, String id, var chunk) ->
+          current -> Optional.of(new PartitionReply(Kind.DONE, 0, current.stage(id, chunk), 0, ""));
+      case PartitionCommand.InstallImage(int _, String id) ->
+          current -> Optional.of(installImage(current, id));
       case PartitionCommand.Pin _ -> current -> Optional.of(pin(current));
       case PartitionCommand.Retain(int _, long version) ->
           current -> {
@@ -332,6 +336,16 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
             return Optional.of(PartitionReply.of(List.of()));
           };
     };
+  }
+
+  private PartitionReply installImage(PartitionStore current, String restoreId) throws IOException {
+    Optional<Path> image = current.assembleImage(restoreId);
+    if (image.isPresent()) {
+      store = new PartitionStore(partition, space, image.get(), scratch, settings, clock);
+      forgetPurgedCheckpoints();
+      current.close();
+    }
+    return PartitionReply.of(List.of());
   }
 
   /// Pins the version that this replica has, whether or not it is current.

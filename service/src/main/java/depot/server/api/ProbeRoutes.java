@@ -1,6 +1,7 @@
 package depot.server.api;
 
 import depot.cluster.archive.PlanHeader;
+import depot.cluster.backup.Backups;
 import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.NightlyScheduler;
 import depot.cluster.jobs.PlanJobRunner;
@@ -142,6 +143,13 @@ public final class ProbeRoutes {
         "depot_nightly_overdue_seconds",
         "Seconds since an unanswered nightly question was due",
         nightly::overdueSeconds);
+  }
+
+  public void measure(Backups backups) {
+    gauge(
+        "depot_backups_failing",
+        "1 if this node keeps the schedule of backups, and that fails",
+        () -> backups.problem().isPresent() ? 1 : 0);
   }
 
   public void measure(NodeTls tls) {

@@ -1,0 +1,126 @@
+package depot.cluster.archive;
+
+import depot.cluster.catalog.LeaderTime;
+import depot.plan.Plan;
+import depot.runtime.Timing;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/// Reads the whole archive for a backup, and brings a backup's plans back under their ids. From any
+/// node. It needs format level 5.
+public final class ArchiveBackup {
+  private static final int MAX_ATTEMPTS = 3;
+
+  /// What a restored plan needs beside its body.
+  ///
+  /// @param body its [PlanBody#key]
+  public record Entry(long id, Instant publishedAt, String request, String body) {}
+
+  /// @param latest the id of the latest plan of each name, and under "" that of any name
+  public record Ids(long newestPlan, long nextSite, Map<String, Long> latest) {
+    public Ids {
+      latest = new TreeMap<>(Map.copyOf(latest));
+    }
+  }
+
+  /// @param plans the oldest first
+  public record Listed(List<PlanListing> plans, Ids ids) {}
+
+  private final PlanArchive archive;
+  private final PlanChainClient chain;
+  private final PlanBodyClient bodies;
+
+  ArchiveBackup(PlanArchive archive, PlanChainClient chain, PlanBodyClient bodies) {
+    this.archive = archive;
+    this.chain = chain;
+    this.bodies = bodies;
+  }
+
+  public Listed list() throws ArchiveUnavailableException {
+    var plans = new TreeMap<Long, PlanListing>();
+    var names = new TreeSet<>(Set.of(""));
+    for (PlanListing plan : archive.listAll(Timing.CLIENT_COMMIT)) {
+      plans.put(plan.id(), plan);
+      names.add(Objects.requireNonNullElse(plan.header().name(), ""));
+    }
+    var latest = new TreeMap<String, Long>();
+    for (String name : names) {
+      PlanChainReply reply = submit(new PlanChainCommand.Latest(name.isEmpty() ? null : name));
+      // It may have been published since the list was read.
+      reply.first().ifPresent(plan -> plans.put(plan.id(), plan));
+      latest.put(name, reply.latestId());
+    }
+    PlanChainReply counters = chain.takeSiteIds(0, -1, Timing.CLIENT_COMMIT);
+    return new Listed(
+        List.copyOf(plans.values()),
+        new Ids(counters.newestId(), counters.requireNumbering().nextSiteId(), latest));
+  }
+
+  /// Empty if the plan has been deleted since it was listed, or is lost for good.
+  public Optional<byte[]> body(PlanListing plan) throws ArchiveUnavailableException {
+    Optional<byte[]> body = bodies.fetch(plan, PlanBody.Extent.WHOLE).map(PlanBody::bytes);
+    if (body.isEmpty()
+        && submit(new PlanChainCommand.WithBodies(List.of(plan.header().body())))
+            .first()
+            .isPresent()
+        && !archive.isLost(plan)) {
+      throw new ArchiveUnavailableException(
+          "none of the nodes that hold plan %s, %s, serves it now; see 'depot status'"
+              .formatted(plan.id(), plan.holders()));
+    }
+    return body;
+  }
+
+  /// No plan up to this id can be restored any more.
+  public long newestId() throws ArchiveUnavailableException {
+    return submit(new PlanChainCommand.ReadClock()).newestId();
+  }
+
+  /// See [PlanChainCommand.RestorePlan].
+  public void restore(Entry entry, byte[] bytes)
+      throws ArchiveUnavailableException, InterruptedException {
+    var body = new PlanBody(bytes);
+    Plan plan = body.plan();
+    String series = chain.seriesOf(plan.question(), Timing.CLIENT_COMMIT);
+    var header = PlanHeader.of(entry.request(), series, plan, body);
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      LeaderTime began = submit(new PlanChainCommand.ReadClock()).time();
+      Optional<PlanListing> saved =
+          bodies
+              .save(body, header.body(), PlanBodyClient.Staging.NONE)
+              .map(holders ->
+                  new PlanListing(entry.id(), entry.publishedAt(), header, holders, false));
+      if (saved.isPresent()
+          && submit(new PlanChainCommand.RestorePlan(saved.get(), began)).newestId()
+              >= entry.id()) {
+        return;
+      }
+    }
+    throw new ArchiveUnavailableException(
+        "plan %s could not be saved on two machines in time; see 'depot status'"
+            .formatted(entry.id()));
+  }
+
+  /// Call it after the last plan. Later plans and sites get ids above any that the backup's cluster
+  /// can have issued.
+  public void restore(Ids ids) throws ArchiveUnavailableException {
+    var _ =
+        submit(
+            new PlanChainCommand.SkipIds(
+                new IdCeilings(ids.newestPlan(), ids.nextSite()), Numbering.randomKey()));
+    chain.skipIdsOfLostClusters();
+    for (Map.Entry<String, Long> latest : ids.latest().entrySet()) {
+      var _ = submit(new PlanChainCommand.RestoreLatest(latest.getKey(), latest.getValue()));
+    }
+  }
+
+  private PlanChainReply submit(PlanChainCommand command) throws ArchiveUnavailableException {
+    return chain.submit(command, Timing.CLIENT_COMMIT);
+  }
+}

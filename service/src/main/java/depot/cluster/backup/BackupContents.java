@@ -1,0 +1,53 @@
+package depot.cluster.backup;
+
+import depot.cluster.archive.ArchiveBackup;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/// All the files of one backup.
+///
+/// @param formatLevel of the cluster that wrote them
+/// @param partitions every one, in order
+/// @param plans the oldest first
+record BackupContents(
+    int formatLevel,
+    List<StoredPartition> partitions,
+    List<StoredPlan> plans,
+    ArchiveBackup.Ids ids) {
+  record StoredPlan(ArchiveBackup.Entry entry, StoredFile body) {}
+
+  Stream<StoredFile> files() {
+    return Stream.concat(
+        partitions.stream().flatMap(partition -> partition.filesByName().values().stream()),
+        plans.stream().map(StoredPlan::body));
+  }
+
+  BackupSummary summary(long id, Instant takenAt, String space, long sentBytes) {
+    return new BackupSummary(
+        id,
+        takenAt,
+        space,
+        partitions.size(),
+        partitions.stream().mapToLong(StoredPartition::drops).sum(),
+        plans.size(),
+        files().mapToLong(StoredFile::bytes).sum(),
+        sentBytes);
+  }
+
+  /// With each of these later images in place of its own, if that lacks one of its removals.
+  BackupContents withRemovalsOf(Map<Integer, StoredPartition> later, int level) {
+    var replaced = new ArrayList<>(partitions);
+    later.forEach((partition, image) -> {
+      if (partition < replaced.size()
+          && replaced.get(partition).lastRemoval() < image.lastRemoval()) {
+        replaced.set(partition, image);
+      }
+    });
+    return replaced.equals(partitions)
+        ? this
+        : new BackupContents(Math.max(level, formatLevel), replaced, plans, ids);
+  }
+}

@@ -1,0 +1,24 @@
+package depot.cluster.backup;
+
+import depot.cluster.archive.ArchiveBackup;
+import depot.cluster.archive.RecordCheck;
+import depot.cluster.catalog.Topology;
+import depot.cluster.objectstore.ObjectStore;
+import depot.cluster.partition.PartitionHost;
+import java.io.IOException;
+
+/// What a job reads, and what a restore fills.
+record BackupSources(
+    String identity,
+    Topology topology,
+    ObjectStore store,
+    PartitionHost partitions,
+    PartitionTransfers transfers,
+    ArchiveBackup archive,
+    RecordCheck records) {
+
+  /// How many partitions there are, by the catalog.
+  int partitionCount() throws IOException {
+    return topology.map().partitions();
+  }
+}

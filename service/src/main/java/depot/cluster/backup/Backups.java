@@ -1,0 +1,194 @@
+package depot.cluster.backup;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import depot.cluster.archive.ArchiveBackup;
+import depot.cluster.archive.RecordCheck;
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.Topology;
+import depot.cluster.objectstore.ObjectStore;
+import depot.cluster.partition.PartitionHost;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.RpcMethod;
+import depot.runtime.PeriodicTask;
+import depot.runtime.Threads;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+
+/// The cluster's backups, from any node. The first member of the catalog that answers, and has a
+/// store, *coordinates*. If nodes disagree on which that is, a [Claim] stops all but one of them.
+public final class Backups implements AutoCloseable {
+  private static final RpcMethod<Request, TaskState> JOB =
+      RpcMethod.of("backup.job", Request.class, TaskState.class);
+
+  /// Whether the node's schedule works.
+  private static final RpcMethod<RpcMethod.Empty, TaskState> SCHEDULE =
+      RpcMethod.of("backup.schedule", TaskState.class);
+
+  record Request(String id, BackupJob job) {}
+
+  /// @param activity what it is doing; empty once it is done
+  /// @param backup the one that it took or restored
+  public record JobStatus(
+      boolean done,
+      String activity,
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<BackupSummary> backup) {}
+
+  /// @param owned whether this cluster may write to the store
+  /// @param backups the oldest first
+  /// @param problem why the scheduled work fails, if it does
+  public record Listing(
+      String store,
+      boolean owned,
+      List<BackupSummary> backups,
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> problem) {}
+
+  /// A job has ended without doing its work.
+  public static final class JobFailedException extends Exception {
+    JobFailedException(String reason) {
+      super(reason);
+    }
+  }
+
+  private final String identity;
+  private final Topology topology;
+  private final Peers peers;
+  private final Optional<ObjectStore> store;
+  private final Optional<BackupCoordinator> coordinator;
+  private final Optional<PeriodicTask> schedule;
+
+  /// @param identity the cluster's
+  /// @param settings empty if this node has no store
+  public Backups(
+      String identity,
+      Topology topology,
+      Peers peers,
+      PartitionHost partitions,
+      ArchiveBackup archive,
+      RecordCheck records,
+      Optional<BackupSettings> settings,
+      InstantSource clock) {
+    this.identity = identity;
+    this.topology = topology;
+    this.peers = peers;
+    store = settings.map(BackupSettings::store);
+    var transfers = new PartitionTransfers(identity, topology, peers, partitions.images(), store);
+    coordinator =
+        settings.map(it ->
+            new BackupCoordinator(
+                new BackupSources(
+                    identity, topology, it.store(), partitions, transfers, archive, records),
+                it,
+                clock));
+    peers.serve(
+        JOB,
+        (request, _) ->
+            coordinator.isEmpty() ? TaskState.noStore() : coordinator.get().poll(request));
+    peers.serve(
+        SCHEDULE,
+        (_, _) ->
+            coordinator.isEmpty()
+                ? TaskState.noStore()
+                : problem()
+                    .map(it -> TaskState.of(TaskState.Phase.FAILED, it))
+                    .orElse(TaskState.DONE));
+    schedule =
+        coordinator.map(own ->
+            PeriodicTask.withFixedDelay(
+                Threads.daemon("backup-schedule"),
+                BackupTiming.CHECK_DELAY,
+                BackupTiming.CHECK_DELAY,
+                () -> keepSchedule(own)));
+  }
+
+  private void keepSchedule(BackupCoordinator own) throws InterruptedException {
+    List<String> members = candidates();
+    int rank = members.indexOf(topology.self().id());
+    if (rank >= 0
+        && isAtFormatLevel()
+        && members.subList(0, rank).stream()
+            .noneMatch(node -> ask(node, SCHEDULE, new RpcMethod.Empty()).isPresent())) {
+      own.runIfDue();
+    } else {
+      own.standBy();
+    }
+  }
+
+  /// Why this node fails to keep the schedule. Empty too if another keeps it.
+  public Optional<String> problem() {
+    return coordinator.flatMap(BackupCoordinator::problem);
+  }
+
+  /// Empty if this node has no store.
+  public Optional<Listing> list() throws IOException {
+    if (store.isEmpty()) {
+      return Optional.empty();
+    }
+    BackupIndex index = Claim.readIndex(store.get());
+    Optional<String> problem =
+        askCoordinator(SCHEDULE, new RpcMethod.Empty())
+            .map(TaskState::detail)
+            .or(() -> Optional.of(noCoordinator()))
+            .filter(it -> !it.isEmpty());
+    return Optional.of(
+        new Listing(
+            store.get().toString(),
+            index.isWritableBy(identity),
+            index.backups().stream().map(BackupIndex.Entry::summary).toList(),
+            problem));
+  }
+
+  /// Starts a job unless it has been started under this id, and waits briefly for its end. Empty if
+  /// the cluster keeps no backups.
+  ///
+  /// @throws IOException if no coordinator answers
+  public Optional<JobStatus> poll(String id, BackupJob job) throws IOException, JobFailedException {
+    // Asked at any level, since only this node's map may be behind.
+    TaskState state = askCoordinator(JOB, new Request(id, job)).orElse(null);
+    if (state == null && store.isPresent() && isAtFormatLevel()) {
+      throw new IOException(noCoordinator());
+    } else if (state == null) {
+      return Optional.empty();
+    } else if (state.phase() != TaskState.Phase.RUNNING && state.phase() != TaskState.Phase.DONE) {
+      throw new JobFailedException(state.detail());
+    }
+    return Optional.of(
+        new JobStatus(state.phase() == TaskState.Phase.DONE, state.detail(), state.backup()));
+  }
+
+  private String noCoordinator() {
+    return "none of the catalog's members, %s, answers and has a backup store; see 'depot status'"
+        .formatted(candidates());
+  }
+
+  private boolean isAtFormatLevel() {
+    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_2;
+  }
+
+  private <Q> Optional<TaskState> askCoordinator(RpcMethod<Q, TaskState> method, Q request) {
+    return isAtFormatLevel()
+        ? peers.select(this::candidates).firstAnswer(node -> ask(node, method, request))
+        : Optional.empty();
+  }
+
+  private <Q> Optional<TaskState> ask(String node, RpcMethod<Q, TaskState> method, Q request) {
+    return peers
+        .tryCall(node, method, request, BackupTiming.POLL_TIMEOUT)
+        .filter(state -> state.phase() != TaskState.Phase.NO_STORE);
+  }
+
+  private List<String> candidates() {
+    return topology.map().replicas(GroupAssignment.CATALOG).stream()
+        .map(Member::id)
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    schedule.ifPresent(PeriodicTask::closeNow);
+  }
+}

@@ -1,0 +1,134 @@
+package depot.cluster.backup;
+
+import depot.cluster.objectstore.ObjectStore;
+import depot.cluster.rpc.JsonCodec;
+import depot.store.UnknownFormatException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/// One writer's turn at the store. Its name begins the name of every object that is written under
+/// it, and later claims sort after it. The store has:
+///
+/// ```
+/// index/CLAIM.claim     empty
+/// index/CLAIM.index     a BackupIndex; only the last counts
+/// data/CLAIM-UUID.N     block N of a StoredFile
+/// ```
+///
+/// A writer puts its claim before it reads the index. Its own index is *committed* if it finds no
+/// later claim after putting that. Every later writer then starts from that index or a descendant,
+/// and adds only objects of its own. So the objects up to this claim that the index does not need
+/// are never needed again, however late they are deleted. This needs no lease, no clock and no
+/// conditional write.
+record Claim(String name) {
+  static final String DATA = "data";
+  private static final String INDEX = "index";
+  private static final Pattern KEY = Pattern.compile("\\w+/((\\d{12})-\\p{XDigit}{16})[.-].+");
+  private static final int MAX_READS = 3;
+
+  /// A turn after all the others so far.
+  static Claim take(ObjectStore store) throws IOException {
+    long last =
+        store.list(INDEX).keySet().stream()
+            .map(KEY::matcher)
+            .filter(Matcher::matches)
+            .mapToLong(key -> Long.parseLong(key.group(2)))
+            .max()
+            .orElse(0);
+    var claim =
+        new Claim("%012d-%016x".formatted(last + 1, UUID.randomUUID().getLeastSignificantBits()));
+    store.put(claim.key("claim"), new byte[0]);
+    return claim;
+  }
+
+  static BackupIndex readIndex(ObjectStore store) throws IOException {
+    for (int read = 0; read < MAX_READS; read++) {
+      Optional<String> key =
+          store.list(INDEX).reversed().keySet().stream()
+              .filter(it -> it.endsWith(".index") && KEY.matcher(it).matches())
+              .findFirst();
+      if (key.isEmpty()) {
+        return BackupIndex.EMPTY;
+      }
+      Optional<byte[]> bytes = store.get(key.get());
+      if (bytes.isPresent()) {
+        try {
+          return JsonCodec.decodeStored(bytes.get(), BackupIndex.class);
+        } catch (UnknownFormatException e) {
+          throw new IOException(
+              "%s in the backup store %s is damaged, or was written by a later version of depot"
+                  .formatted(key.get(), store),
+              e);
+        }
+      }
+    }
+    throw new IOException(
+        "the backup store %s lists an index that it does not have".formatted(store));
+  }
+
+  String newKey() {
+    return "%s/%s-%s".formatted(DATA, name, UUID.randomUUID());
+  }
+
+  boolean wrote(String key) {
+    return key.startsWith(DATA + "/" + name);
+  }
+
+  /// Deletes its files, so that failed backups do not fill the store. Never call it after
+  /// [#commit], whose index may count even if that fails.
+  void abandon(ObjectStore store) throws IOException {
+    InParallel.forEach(
+        store.list(DATA).keySet().stream().filter(this::wrote).toList(), store::delete);
+  }
+
+  void requireLatest(ObjectStore store) throws IOException {
+    Set<String> keys = store.list(INDEX).keySet();
+    if (keys.stream().anyMatch(key -> isUpToThis(key).equals(Optional.of(false)))) {
+      throw new IOException("another node has begun to write to the backup store");
+    } else if (!keys.contains(key("claim"))) {
+      throw new IOException(
+          "the backup store %s lacks what was just written to it; give every node the same store"
+              .formatted(store));
+    }
+  }
+
+  /// Replaces the index, and deletes what that does not need.
+  ///
+  /// @param files all that its backups hold, their contents included
+  void commit(ObjectStore store, BackupIndex index, List<StoredFile> files) throws IOException {
+    SortedMap<String, Long> data = store.list(DATA);
+    for (StoredFile file : files) {
+      if (!file.isIn(data)) {
+        requireLatest(store);
+        throw file.damaged(store);
+      }
+    }
+    store.put(key("index"), JsonCodec.encodeChecked(index));
+    requireLatest(store);
+
+    var unneeded = new TreeSet<>(data.keySet());
+    unneeded.addAll(store.list(INDEX).keySet());
+    unneeded.remove(key("index"));
+    files.stream().flatMap(StoredFile::keys).forEach(unneeded::remove);
+    unneeded.removeIf(key -> !isUpToThis(key).orElse(false));
+    InParallel.forEach(List.copyOf(unneeded), store::delete);
+  }
+
+  /// Empty for an object that depot did not write.
+  private Optional<Boolean> isUpToThis(String key) {
+    return Optional.of(KEY.matcher(key))
+        .filter(Matcher::matches)
+        .map(it -> it.group(1).compareTo(name) <= 0);
+  }
+
+  private String key(String kind) {
+    return "%s/%s.%s".formatted(INDEX, name, kind);
+  }
+}

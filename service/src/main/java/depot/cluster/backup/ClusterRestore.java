@@ -1,0 +1,176 @@
+package depot.cluster.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.cluster.archive.RecordAdministration;
+import depot.cluster.catalog.ClusterMap;
+import depot.cluster.catalog.FormatLevels;
+import depot.load.LoadManifest;
+import depot.plan.Coverage;
+import depot.runtime.Timing;
+import depot.store.Digest;
+import depot.store.LoadQuery;
+import depot.store.RestoreId;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+
+/// Brings one backup into a new cluster. Every step is safe to repeat, and to run on two nodes at
+/// once.
+final class ClusterRestore {
+  private final BackupSources cluster;
+  private final RecordAdministration records;
+  private final PolledTasks.Task task;
+  private final BackupIndex index;
+  private final BackupIndex.Entry entry;
+  private final BackupContents contents;
+
+  ClusterRestore(BackupSources cluster, long id, PolledTasks.Task task) throws IOException {
+    this.cluster = cluster;
+    this.records = new RecordAdministration(cluster.records(), cluster.partitions());
+    this.task = task;
+    this.index = Claim.readIndex(cluster.store());
+    this.entry =
+        index.backups().stream()
+            .filter(it -> it.summary().id() == id)
+            .findFirst()
+            .orElseThrow(() ->
+                new BackupRefusedException(
+                    "the store has no backup %s; see 'depot backups list'".formatted(id)));
+    this.contents = entry.read(cluster.store());
+  }
+
+  BackupSummary run(boolean takeOver) throws IOException, InterruptedException {
+    int count = cluster.partitionCount();
+    int restored = contents.partitions().size();
+    requireUsable(count);
+    requireNewOrBegun(count);
+    // With every partition missing, no new plan can take the id of an old one.
+    requireNotAbandoned(records.markRestoring(IntStream.range(0, count).boxed().toList()));
+    // All are opened first: from then on a partition holds other batches back until it is restored.
+    InParallel.forEachBelow(
+        restored,
+        partition -> {
+          var _ =
+              PartitionTransfers.requireDone(
+                  cluster
+                      .partitions()
+                      .openLoad(partition, loadOf(partition), Timing.CLIENT_COMMIT));
+        });
+    restorePlans();
+    Runnable counter = task.counter(count, "partitions");
+    InParallel.forEachBelow(
+        count,
+        partition -> {
+          if (partition < restored) {
+            cluster
+                .transfers()
+                .download(
+                    new PartitionTransfers.Download(
+                        partition, loadOf(partition).id(), contents.partitions().get(partition)));
+          }
+          requireNotAbandoned(records.finishRestore(partition));
+          counter.run();
+        });
+    if (takeOver && !index.isWritableBy(cluster.identity())) {
+      new StoreUpdate(cluster, index.owner(), task).takeOver(entry);
+    }
+    return entry.summary();
+  }
+
+  private void restorePlans() throws IOException, InterruptedException {
+    long reached = cluster.archive().newestId();
+    Runnable counter = task.counter(contents.plans().size(), "plans");
+    for (BackupContents.StoredPlan plan : contents.plans()) {
+      if (plan.entry().id() > reached) {
+        cluster.archive().restore(plan.entry(), plan.body().read(cluster.store()));
+      }
+      counter.run();
+    }
+    cluster.archive().restore(contents.ids());
+  }
+
+  /// Its id names this backup and this very image.
+  private LoadManifest loadOf(int partition) {
+    String image =
+        entry.summary().id() + " " + contents.partitions().get(partition).manifest().key();
+    String sha256 = HexFormat.of().formatHex(Digest.sha256().digest(image.getBytes(UTF_8)));
+    return new LoadManifest(RestoreId.of(sha256, sha256), 0, 1, sha256, true);
+  }
+
+  private void requireUsable(int count) throws IOException {
+    BackupSummary backup = entry.summary();
+    ClusterMap map = cluster.topology().map();
+    if (!backup.space().equals(map.space().toString()) || count < backup.partitions()) {
+      throw new BackupRefusedException(
+          "the backup has %s partitions in %s, but the cluster has %s in %s; nothing was restored"
+              .formatted(backup.partitions(), backup.space(), count, map.space()));
+    } else if (contents.formatLevel() > map.formatLevel()) {
+      throw new BackupRefusedException(
+          FormatLevels.notReached(contents.formatLevel(), map.formatLevel()));
+    }
+    Map<String, Long> sizes = cluster.store().list(Claim.DATA);
+    Optional<StoredFile> missing = contents.files().filter(file -> !file.isIn(sizes)).findFirst();
+    if (missing.isPresent()) {
+      throw missing.get().damaged(cluster.store());
+    }
+  }
+
+  /// The partitions check this too, but only this stops the whole restore before it begins.
+  private void requireNewOrBegun(int count) throws IOException {
+    // Read first: whatever this restore has made by then, on any node, has its load by the next
+    // read.
+    boolean hasPlans = cluster.archive().newestId() > 0;
+    var begun = new AtomicBoolean();
+    var used = new ConcurrentSkipListSet<Integer>();
+    InParallel.forEachBelow(
+        count,
+        partition -> {
+          Coverage pinned =
+              cluster
+                  .partitions()
+                  .pin(partition, Timing.CLIENT_COMMIT)
+                  .orElseThrow(() ->
+                      new IOException(
+                          "partition %s is unavailable; wait until the cluster is healthy"
+                              .formatted(partition)));
+          boolean isUsed = pinned.versionOf(partition) > 0 || hasLoad(partition, "");
+          if (isUsed
+              && partition < contents.partitions().size()
+              && hasLoad(partition, loadOf(partition).id())) {
+            begun.set(true);
+          } else if (isUsed) {
+            used.add(partition);
+          }
+        });
+    // Partitions beyond the backup's take batches during its restore.
+    if (!used.isEmpty() && (!begun.get() || used.first() < contents.partitions().size())) {
+      throw new BackupRefusedException(
+          "partition %s has drops or loads that no restore of backup %s put there, so nothing was restored; restore into a new cluster"
+              .formatted(used.first(), entry.summary().id()));
+    } else if (hasPlans && !begun.get()) {
+      throw new BackupRefusedException(
+          "this cluster has had plans or another restore, so nothing was restored; restore into a new cluster");
+    }
+  }
+
+  /// @param id empty for any
+  private boolean hasLoad(int partition, String id) throws IOException, InterruptedException {
+    return !PartitionTransfers.requireDone(
+            cluster
+                .partitions()
+                .listLoads(partition, new LoadQuery("", id, "", ""), Timing.CLIENT_COMMIT))
+        .loads()
+        .isEmpty();
+  }
+
+  private static void requireNotAbandoned(boolean goesOn) {
+    if (!goesOn) {
+      throw new BackupRefusedException(RecordAdministration.ABANDONED);
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package depot.cluster.backup;
+
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.Topology;
+import depot.cluster.objectstore.ObjectStore;
+import depot.cluster.partition.Marks;
+import depot.cluster.partition.PartitionImages;
+import depot.cluster.partition.PartitionReply;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.ReplicaSelector;
+import depot.cluster.rpc.RpcMethod;
+import depot.cluster.rpc.Timeouts;
+import depot.runtime.Timing;
+import depot.store.ImageChunk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+
+/// Moves partitions to and from the store, each on one of its replicas' nodes, and on another if
+/// that one fails. From any node.
+final class PartitionTransfers {
+  private static final RpcMethod<Upload, TaskState> UPLOAD =
+      RpcMethod.of("backup.upload", Upload.class, TaskState.class);
+  private static final RpcMethod<Download, TaskState> DOWNLOAD =
+      RpcMethod.of("backup.download", Download.class, TaskState.class);
+
+  /// The reply is -1 if the replica has not reached the mark's version.
+  private static final RpcMethod<Marks.Mark, Long> LAST_REMOVAL =
+      RpcMethod.of("backup.last-removal", Marks.Mark.class, Long.class);
+
+  /// Each holds a block or two on the heap.
+  private static final int AT_ONCE =
+      Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 16);
+
+  /// @param pinned the image descends from it
+  record Upload(Claim claim, Marks.Mark pinned, Optional<StoredPartition> earlier) {}
+
+  record Download(int partition, String restoreId, StoredPartition image) {}
+
+  private final String identity;
+  private final Topology topology;
+  private final Peers peers;
+  private final PartitionImages images;
+
+  PartitionTransfers(
+      String identity,
+      Topology topology,
+      Peers peers,
+      PartitionImages images,
+      Optional<ObjectStore> store) {
+    this.identity = identity;
+    this.topology = topology;
+    this.peers = peers;
+    this.images = images;
+    var tasks = new PolledTasks("backup-transfer", AT_ONCE);
+    peers.serve(
+        UPLOAD,
+        (request, _) ->
+            store.isEmpty()
+                ? TaskState.noStore()
+                : tasks.poll(request, task -> uploadHere(store.get(), request, task)));
+    peers.serve(
+        DOWNLOAD,
+        (request, _) ->
+            store.isEmpty()
+                ? TaskState.noStore()
+                : tasks.poll(request, task -> downloadHere(store.get(), request, task)));
+    peers.serve(
+        LAST_REMOVAL,
+        (mark, _) -> images.lastRemoval(mark.partition(), mark.version()).orElse(-1L));
+  }
+
+  /// The version of a partition's latest removal, by a replica that has reached a version.
+  Optional<Long> lastRemoval(Marks.Mark reached) {
+    return peers
+        .select(() -> replicas(reached.partition(), ""))
+        .firstAnswer(node ->
+            peers.tryCall(node, LAST_REMOVAL, reached, Timeouts.CALL).filter(it -> it >= 0));
+  }
+
+  StoredPartition upload(Upload request) throws IOException, InterruptedException {
+    String preferred = request.earlier().map(StoredPartition::node).orElse("");
+    return run(request.pinned().partition(), preferred, UPLOAD, request).image().orElseThrow();
+  }
+
+  /// Returns once the partition has ended its restore.
+  void download(Download request) throws IOException, InterruptedException {
+    var _ = run(request.partition(), "", DOWNLOAD, request);
+  }
+
+  private <Q> TaskState run(
+      int partition, String preferred, RpcMethod<Q, TaskState> method, Q request)
+      throws IOException, InterruptedException {
+    ReplicaSelector selector = peers.select(() -> replicas(partition, preferred));
+    String reason = "none of its replicas answers; see 'depot status'";
+    for (int round = 0; round < BackupTiming.TRANSFER_ROUNDS; round++) {
+      for (String node : selector) {
+        Optional<TaskState> state;
+        do {
+          state = peers.tryCall(node, method, request, BackupTiming.POLL_TIMEOUT);
+        } while (state.filter(it -> it.phase() == TaskState.Phase.RUNNING).isPresent());
+        if (state.isEmpty()) {
+          continue;
+        } else if (state.get().phase() == TaskState.Phase.DONE) {
+          return state.get();
+        } else if (state.get().phase() == TaskState.Phase.REFUSED) {
+          throw new BackupRefusedException(
+              "partition %s: %s".formatted(partition, state.get().detail()));
+        }
+        reason = "on %s, %s".formatted(node, state.get().detail());
+      }
+      topology.doubt();
+      Thread.sleep(BackupTiming.RETRY_PAUSE);
+    }
+    throw new IOException("partition %s: %s".formatted(partition, reason));
+  }
+
+  private List<String> replicas(int partition, String preferred) {
+    var nodes =
+        new ArrayList<>(topology.map().replicas(partition).stream().map(Member::id).toList());
+    Collections.shuffle(nodes, new SplittableRandom(partition));
+    nodes.sort(Comparator.comparing(node -> !node.equals(preferred)));
+    return nodes;
+  }
+
+  private TaskState uploadHere(ObjectStore store, Upload request, PolledTasks.Task task)
+      throws IOException {
+    request.claim().requireLatest(store);
+    StoredPartition.Uploader uploader =
+        content -> StoredFile.write(store, request.claim(), content, task::requireCaller);
+    return images
+        .read(
+            request.pinned(),
+            image ->
+                StoredPartition.of(
+                    image, identity, topology.self().id(), request.earlier(), uploader))
+        .map(TaskState::done)
+        .orElseThrow(() -> new IOException("its replica is behind, or does not run"));
+  }
+
+  private TaskState downloadHere(ObjectStore store, Download request, PolledTasks.Task task)
+      throws IOException, InterruptedException {
+    for (Map.Entry<String, StoredFile> named : request.image().filesByName().entrySet()) {
+      StoredFile file = named.getValue();
+      // Each reply says how much has arrived, so an interrupted restore goes on from there.
+      for (long staged = 0; staged < file.bytes(); ) {
+        task.requireCaller();
+        long start = staged - staged % StoredFile.BLOCK_BYTES;
+        byte[] block = file.readBlock(store, (int) (start / StoredFile.BLOCK_BYTES));
+        while (staged >= start && staged < start + block.length) {
+          int at = (int) (staged - start);
+          var bytes = ByteBuffer.wrap(block, at, Math.min(ImageChunk.MAX_BYTES, block.length - at));
+          var chunk = new ImageChunk(named.getKey(), file.bytes(), staged, bytes);
+          staged =
+              requireDone(
+                      images.stage(
+                          request.partition(), request.restoreId(), chunk, Timing.CLIENT_COMMIT))
+                  .drops();
+        }
+      }
+    }
+    var _ =
+        requireDone(images.install(request.partition(), request.restoreId(), Timing.CLIENT_COMMIT));
+    return TaskState.DONE;
+  }
+
+  static PartitionReply requireDone(PartitionReply reply) throws IOException {
+    if (reply.kind() == PartitionReply.Kind.REJECTED) {
+      throw new BackupRefusedException(reply.text());
+    } else if (reply.kind() != PartitionReply.Kind.DONE) {
+      throw new IOException(
+          "a partition is unavailable: %s. See 'depot status'".formatted(reply.text()));
+    }
+    return reply;
+  }
+}

@@ -1,0 +1,101 @@
+package depot.cluster.backup;
+
+import depot.store.PartitionImage;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/// A [PartitionImage] in the store.
+///
+/// @param cluster the identity of the one that wrote it
+/// @param node whose replica it is. Replicas merge differently, so that one shares most with it
+/// @param lastRemoval the version of its latest removal, or 0
+record StoredPartition(
+    String cluster,
+    String node,
+    long version,
+    long drops,
+    long lastRemoval,
+    StoredFile manifest,
+    List<Run> runs) {
+
+  /// @param to its last version
+  /// @param digest of that version
+  record Run(String name, long to, long digest, boolean pendingRemoval, StoredFile file) {}
+
+  interface Uploader {
+    StoredFile write(MemorySegment content) throws IOException;
+  }
+
+  /// Stores an image, but for the runs that it can share with an earlier one.
+  static StoredPartition of(
+      PartitionImage image,
+      String cluster,
+      String node,
+      Optional<StoredPartition> earlier,
+      Uploader uploader)
+      throws IOException {
+    // A restored cluster may reach the same digests with the batches in another order.
+    var runs =
+        new ArrayList<>(
+            earlier
+                .filter(it -> it.cluster.equals(cluster))
+                .map(it -> it.sharedWith(image))
+                .orElse(List.of()));
+    long shared = runs.isEmpty() ? 0 : runs.getLast().to();
+    image.checkRunsAfter(shared);
+    for (PartitionImage.Run run : image.runs()) {
+      if (run.to() > shared) {
+        runs.add(
+            new Run(
+                run.name(),
+                run.to(),
+                image.digestAt(run.to()),
+                run.pendingRemoval(),
+                uploader.write(run.bytes())));
+      }
+    }
+    byte[] manifest = image.manifest(runs.stream().map(Run::name).toList());
+    return new StoredPartition(
+        cluster,
+        node,
+        image.version(),
+        image.drops(),
+        image.lastRemoval(),
+        uploader.write(MemorySegment.ofArray(manifest)),
+        runs);
+  }
+
+  /// The most of its first runs that end where one of the image's does, in the same history.
+  private List<Run> sharedWith(PartitionImage image) {
+    var shared = new ArrayList<>(runs.stream().takeWhile(run -> !run.pendingRemoval()).toList());
+    while (!shared.isEmpty()
+        && !image.hasRunEndingAt(shared.getLast().to(), shared.getLast().digest())) {
+      shared.removeLast();
+    }
+    return shared;
+  }
+
+  /// With only its first runs that a listing has, for [#of] to share.
+  StoredPartition intactIn(Map<String, Long> sizes) {
+    return new StoredPartition(
+        cluster,
+        node,
+        version,
+        drops,
+        lastRemoval,
+        manifest,
+        runs.stream().takeWhile(run -> run.file().isIn(sizes)).toList());
+  }
+
+  SortedMap<String, StoredFile> filesByName() {
+    var files = new TreeMap<>(Map.of(PartitionImage.MANIFEST, manifest));
+    runs.forEach(run -> files.put(run.name(), run.file()));
+    return files;
+  }
+}

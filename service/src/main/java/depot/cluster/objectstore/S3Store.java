@@ -1,0 +1,155 @@
+package depot.cluster.objectstore;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
+
+/// Objects under a prefix of a bucket. The client is given its endpoint, region and key, and an
+/// empty profile, so it looks nothing up and calls no other host.
+public final class S3Store implements ObjectStore {
+  private static final Pattern PATH =
+      Pattern.compile("/([a-z0-9][a-z0-9.-]{2,62})((?:/\\w[\\w.-]*)*)/?");
+
+  /// With the client's own retries.
+  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
+
+  private final URI url;
+  private final String bucket;
+  private final String prefix;
+  private final S3Client client;
+
+  /// Sends nothing.
+  ///
+  /// @param url `https://HOST/BUCKET/PREFIX`
+  /// @param keyFile has `ACCESS_KEY:SECRET_KEY`. It is read for each request, so the key can change
+  public S3Store(URI url, String region, Path keyFile) {
+    Matcher path = PATH.matcher(String.valueOf(url.getRawPath()));
+    if (url.getHost() == null
+        || url.getUserInfo() != null
+        || url.getQuery() != null
+        || url.getFragment() != null
+        || !path.matches()) {
+      throw new IllegalArgumentException(
+          "the backup store's URL must be like https://HOST/BUCKET/PREFIX, with no key and no query, and only letters, digits, '.', '_' and '-' in its path");
+    }
+    var _ = readKey(keyFile);
+    this.url = url;
+    this.bucket = path.group(1);
+    this.prefix = (path.group(2) + "/").substring(1);
+    this.client =
+        S3Client.builder()
+            .endpointOverride(URI.create(url.getScheme() + "://" + url.getAuthority()))
+            .region(Region.of(region))
+            .credentialsProvider(() -> readKey(keyFile))
+            .defaultsMode(DefaultsMode.STANDARD)
+            .forcePathStyle(true)
+            // Many compatible servers know neither chunked bodies nor the newer checksums.
+            .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .httpClientBuilder(
+                UrlConnectionHttpClient.builder()
+                    .proxyConfiguration(proxy -> proxy.useEnvironmentVariablesValues(false)))
+            .overrideConfiguration(it ->
+                it.defaultProfileFile(ProfileFile.aggregator().build())
+                    .apiCallTimeout(CALL_TIMEOUT))
+            .build();
+  }
+
+  private static AwsBasicCredentials readKey(Path file) {
+    try {
+      Matcher key =
+          Pattern.compile("\uFEFF?\\s*([!-~&&[^:]]+):([!-~]+)\\s*").matcher(Files.readString(file));
+      if (!key.matches()) {
+        throw new IllegalArgumentException(file + " must have one line, ACCESS_KEY:SECRET_KEY");
+      }
+      return AwsBasicCredentials.create(key.group(1), key.group(2));
+    } catch (IOException _) {
+      // The key itself may have been given in place of its file.
+      throw new IllegalArgumentException("the file of --backup-key-file cannot be read as text");
+    }
+  }
+
+  @Override
+  public void put(String key, byte[] bytes) throws IOException {
+    var _ =
+        call(() ->
+            client.putObject(
+                it -> it.bucket(bucket).key(prefix + key).contentMD5(Md5Utils.md5AsBase64(bytes)),
+                RequestBody.fromContentProvider(
+                    () -> new ByteArrayInputStream(bytes),
+                    bytes.length,
+                    "application/octet-stream")));
+  }
+
+  @Override
+  public Optional<byte[]> get(String key) throws IOException {
+    return call(() -> {
+      try {
+        return Optional.of(
+            client.getObjectAsBytes(it -> it.bucket(bucket).key(prefix + key)).asByteArrayUnsafe());
+      } catch (NoSuchKeyException _) {
+        return Optional.empty();
+      }
+    });
+  }
+
+  @Override
+  public SortedMap<String, Long> list(String folder) throws IOException {
+    return call(() -> {
+      var sizes = new TreeMap<String, Long>();
+      client
+          .listObjectsV2Paginator(it -> it.bucket(bucket).prefix(prefix + folder + "/"))
+          .contents()
+          .forEach(object -> sizes.put(object.key().substring(prefix.length()), object.size()));
+      return sizes;
+    });
+  }
+
+  @Override
+  public void delete(String key) throws IOException {
+    var _ = call(() -> client.deleteObject(it -> it.bucket(bucket).key(prefix + key)));
+  }
+
+  /// A server's message may quote the request's key, so only its code is passed on.
+  private <R> R call(Supplier<R> request) throws IOException {
+    String failure;
+    try {
+      return request.get();
+    } catch (S3Exception refusal) {
+      failure =
+          "answered %s (%s)".formatted(refusal.statusCode(), refusal.awsErrorDetails().errorCode());
+    } catch (SdkException | UncheckedIOException | IllegalArgumentException e) {
+      failure = "cannot be reached: " + e.getMessage();
+    }
+    throw new IOException("the backup store %s %s".formatted(url, failure));
+  }
+
+  @Override
+  public String toString() {
+    return url.toString();
+  }
+}

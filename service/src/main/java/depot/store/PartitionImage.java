@@ -1,0 +1,92 @@
+package depot.store;
+
+import depot.index.DamagedSegmentException;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.Set;
+
+/// One version of a partition as files: its live runs, and a manifest without pins or parts of
+/// batches. The runs stay mapped, whatever becomes of their files, until it is closed.
+public final class PartitionImage implements AutoCloseable {
+  public static final String MANIFEST = StoreManifest.FILE_NAME;
+
+  /// The file with the versions after `from`, up to `to`.
+  ///
+  /// @param pendingRemoval whether it is a [Removal] whose drops are still in the runs before it
+  public record Run(String name, long from, long to, boolean pendingRemoval, MemorySegment bytes) {}
+
+  private final StoreManifest state;
+  private final List<SortedRun> held;
+  private final VersionDigests digests;
+  private final Set<PartitionImage> open;
+
+  /// @param open has this image until it is closed
+  PartitionImage(
+      StoreManifest state, List<SortedRun> live, VersionDigests digests, Set<PartitionImage> open) {
+    this.digests = digests;
+    this.state = state;
+    this.held = live;
+    this.open = open;
+    live.forEach(SortedRun::retain);
+    open.add(this);
+  }
+
+  public long version() {
+    return state.version();
+  }
+
+  public long drops() {
+    return state.drops();
+  }
+
+  /// See [VersionDigests#digestAt].
+  public long digestAt(long version) {
+    return digests.digestAt(version);
+  }
+
+  public boolean hasRunEndingAt(long version, long digest) {
+    return digest != 0
+        && held.stream().anyMatch(run -> run.range().to() == version)
+        && digestAt(version) == digest;
+  }
+
+  /// The version of its latest removal, or 0.
+  public long lastRemoval() {
+    return state.removals().isEmpty() ? 0 : state.removals().getLast().version();
+  }
+
+  /// End to end from version 0.
+  public List<Run> runs() {
+    var removals = new RemovalTable(state.removals());
+    return held.stream()
+        .map(run ->
+            new Run(
+                run.fileName(),
+                run.range().from(),
+                run.range().to(),
+                removals.pendingIn(run).isPresent(),
+                run.bytes()))
+        .toList();
+  }
+
+  /// Reads the runs after a version against their checksums.
+  ///
+  /// @throws DamagedSegmentException if one fails
+  public void checkRunsAfter(long version) {
+    held.stream().filter(run -> run.range().to() > version).forEach(run -> run.check(_ -> {}));
+  }
+
+  /// @param runs their names. Up to the end of any of its own runs, they may be those of an earlier
+  ///   image of any replica, if none of those is a pending removal: a removal that has been applied
+  ///   here took no drop from before the run that holds it
+  public byte[] manifest(List<String> runs) {
+    return state.withOnly(runs, state.loads()).encode();
+  }
+
+  @Override
+  public void close() {
+    if (open.remove(this)) {
+      held.forEach(SortedRun::release);
+    }
+  }
+}

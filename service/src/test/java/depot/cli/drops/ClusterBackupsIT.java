@@ -1,0 +1,213 @@
+package depot.cli.drops;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import depot.cli.CommandRun;
+import depot.client.ApiRequest;
+import depot.client.ClusterConnection;
+import depot.client.PartitionClient;
+import depot.cluster.TestCluster;
+import depot.cluster.backup.BackupSummary;
+import depot.cluster.backup.Backups;
+import depot.formats.DropCsv;
+import depot.formats.PlanFiles;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Plan;
+import depot.store.DurableFiles;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import tools.jackson.databind.json.JsonMapper;
+
+@Execution(ExecutionMode.CONCURRENT)
+class ClusterBackupsIT {
+  /// Its run takes several blocks of the store.
+  private static final Points MANY =
+      Points.of(Space.GEO, new SplittableRandom(1).doubles(800_000, 10, 60).toArray());
+
+  private static final Points PRIVATE = Points.of(Space.GEO, 1.5, 1.5, 1.25, 1.75);
+  private static final String AROUND_PRIVATE =
+      "{\"type\":\"Polygon\",\"coordinates\":[[[1,1],[2,1],[2,2],[1,2],[1,1]]]}";
+
+  @TempDir private Path directory;
+
+  @Test
+  void afterATotalLossEveryDropAndPlanComesBackFromS3ThoughANodeIsDeadEachTime()
+      throws IOException {
+    assumeTrue(SeaweedFs.isInstalled() || System.getenv("CI") != null, "no weed is on the PATH");
+    Path many = Files.write(directory.resolve("0.csv"), DropCsv.write(MANY));
+    Path dated =
+        Files.writeString(
+            directory.resolve("1.csv"), "lat,lon,kg,day\n5,5,2.5,2026-03-01\n6,6,4,2026-03-31\n");
+    Object[] ingestDated = {
+      "ingest", dated, "--weight-column=kg", "--date-column=day", "--period=2026-03-01..2026-03-31"
+    };
+    try (var s3 = new SeaweedFs(directory.resolve("s3"));
+        var cluster =
+            TestCluster.up(
+                directory.resolve("cluster"),
+                3,
+                3,
+                "--",
+                "--backup-store=" + s3.url,
+                "--backup-key-file=" + s3.keyFile,
+                "--backup-every-hours=0")) {
+      s3.awaitBucket();
+      depot(cluster, "ingest", many).exits(0);
+      save(cluster, 0, "private", PRIVATE);
+      depot(cluster, "backups", "take").exits(0);
+      depot(cluster, ingestDated).exits(0);
+      depot(cluster, "backups", "take").exits(0);
+      BackupSummary second = list(cluster).backups().getLast();
+      assertThat(second.sentBytes()).isLessThan(second.bytes() / 100);
+
+      depot(cluster, "erase", "--within", area()).exits(0);
+      assertThat(list(cluster).backups())
+          .extracting(BackupSummary::drops)
+          .containsExactly((long) MANY.size(), MANY.size() + 2L);
+      Plan before = plan(cluster, "before");
+      String served = cluster.send("node-01", "GET", "/v1/plans/latest?name=kept", "").body();
+      cluster.kill("node-00");
+      depot(cluster, "backups", "take").exits(0);
+
+      loseEverything(cluster);
+      assertThat(depot(cluster, "backups", "take").exits(1).err()).contains("another cluster");
+      cluster.kill("node-00");
+      depot(cluster, "backups", "restore").exits(0);
+      assertThat(list(cluster).owned()).isFalse();
+      depot(cluster, "backups", "restore", "--take-over").exits(0);
+      cluster.upAgain();
+      cluster.awaitHealthy();
+
+      assertThat(cluster.send("node-00", "GET", "/v1/plans/latest?name=kept", "").body())
+          .isEqualTo(served)
+          .contains("radius");
+      depot(cluster, "verify", directory.resolve("before")).exits(0);
+      save(cluster, 0, "private", PRIVATE);
+      assertThat(depot(cluster, ingestDated).exits(0).out()).contains("No row was new");
+      Plan after = plan(cluster, "after");
+      assertThat(after.coverage()).isEqualTo(before.coverage());
+      assertThat(after.id()).isGreaterThan(1L << 34);
+      assertThat(Objects.requireNonNull(after.movement()).fromPlan()).isEqualTo(before.id());
+      depot(cluster, "backups", "take").exits(0);
+
+      Files.writeString(s3.keyFile, SeaweedFs.ACCESS_KEY + ":wrong");
+      assertThat(depot(cluster, "backups", "take").exits(1).err())
+          .contains("403")
+          .doesNotContain(SeaweedFs.ACCESS_KEY);
+      for (String node : cluster.nodes()) {
+        assertThat(Files.readString(Path.of(cluster.node(node).log())))
+            .doesNotContain(SeaweedFs.ACCESS_KEY, SeaweedFs.SECRET_KEY);
+      }
+    }
+  }
+
+  @Test
+  void removalsAndPurgesReachEveryBackupInADirectory() throws IOException {
+    Path store = Files.createDirectory(directory.resolve("store"));
+    Path mistake = Files.writeString(directory.resolve("1.csv"), "lat,lon\n7,7\n");
+    try (var cluster =
+        TestCluster.up(
+            directory.resolve("cluster"),
+            1,
+            2,
+            "--single-copy",
+            "--",
+            "--backup-store=" + store,
+            "--backups-kept=2")) {
+      save(cluster, 0, "private", PRIVATE);
+      save(cluster, 0, "stays", MANY.select(0, 1, 2));
+      depot(cluster, "ingest", mistake).exits(0);
+      await().atMost(TestCluster.TIMEOUT).until(() -> !list(cluster).backups().isEmpty());
+      depot(cluster, "plan", "-k=6", "--seconds=0", "--out", directory.resolve("on-drops"))
+          .exits(0);
+      depot(cluster, "backups", "take").exits(0);
+      depot(cluster, "backups", "take", "--full").exits(0);
+      assertThat(list(cluster).backups()).extracting(BackupSummary::id).containsExactly(2L, 3L);
+      assertThat(depot(cluster, "backups", "restore").exits(1).err())
+          .contains("restore into a new cluster");
+
+      Path unmounted = Files.move(store, directory.resolve("unmounted"));
+      assertThat(depot(cluster, "retract", mistake).exits(1).err())
+          .contains("a restore could still bring them back");
+      Files.move(unmounted, store);
+      depot(cluster, "retract", mistake).exits(0);
+      assertThat(list(cluster).backups()).extracting(BackupSummary::drops).containsExactly(5L, 5L);
+
+      cluster.send("node-00", "PUT", "/v1/partitions/0/erasures/over-http", AROUND_PRIVATE);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(() ->
+              assertThat(list(cluster).backups())
+                  .extracting(BackupSummary::drops)
+                  .containsExactly(3L, 3L));
+      assertThat(list(cluster).backups()).allMatch(backup -> backup.plans() == 1);
+      depot(cluster, "purge").exits(0);
+      assertThat(list(cluster).backups()).singleElement().returns(0, BackupSummary::plans);
+      for (Path file : DurableFiles.list(store.resolve("data"))) {
+        assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)).doesNotContain("1.75");
+      }
+
+      loseEverything(cluster);
+      Path lost = DurableFiles.list(store.resolve("data")).getFirst();
+      Path aside = Files.move(lost, directory.resolve("aside"));
+      assertThat(depot(cluster, "backups", "restore").exits(1).err()).contains("is missing");
+      Files.move(aside, lost);
+      assertThat(depot(cluster, "backups", "restore").exits(0).out())
+          .contains("3 drops and 0 plans");
+      assertThat(plan(cluster, "restored").coverage().drops()).isEqualTo(3);
+      assertThat(cluster.send("node-00", "GET", "/v1/plans/1", "").statusCode()).isEqualTo(410);
+      assertThat(depot(cluster, "ingest", mistake).exits(1).err()).contains("retracted");
+    }
+  }
+
+  private static void loseEverything(TestCluster cluster) throws IOException {
+    cluster.killAll();
+    for (String node : cluster.nodes()) {
+      cluster.wipe(node);
+    }
+    cluster.upAgain();
+    cluster.awaitHealthy();
+  }
+
+  private Path area() throws IOException {
+    return Files.writeString(directory.resolve("area.geojson"), AROUND_PRIVATE);
+  }
+
+  private Plan plan(TestCluster cluster, String out) throws IOException {
+    depot(cluster, "plan", "-k=2", "--seconds=0", "--name=kept", "--out", directory.resolve(out))
+        .exits(0);
+    return PlanFiles.read(directory.resolve(out));
+  }
+
+  private static void save(TestCluster cluster, int partition, String id, Points drops)
+      throws IOException {
+    try (ClusterConnection connection = cluster.connect()) {
+      new PartitionClient(connection).save(partition, id, drops);
+    }
+  }
+
+  private static Backups.Listing list(TestCluster cluster) throws IOException {
+    try (ClusterConnection connection = cluster.connect()) {
+      return JsonMapper.shared()
+          .readValue(
+              connection.send(ApiRequest.get("/v1/admin/backups")).body(), Backups.Listing.class);
+    }
+  }
+
+  private static CommandRun depot(TestCluster cluster, Object... arguments) {
+    return CommandRun.depot(
+        Stream.concat(Stream.of(arguments), Stream.of("--url", cluster.url())).toArray());
+  }
+}
