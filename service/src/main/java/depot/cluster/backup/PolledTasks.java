@@ -115,11 +115,6 @@ final class PolledTasks {
   }
 
   static String reasonOf(Throwable failure) {
-    return switch (failure) {
-      case UncheckedIOException wrapper -> reasonOf(Objects.requireNonNull(wrapper.getCause()));
-      // Its message is often a path alone.
-      case FileSystemException _ -> failure.toString();
-      default -> String.valueOf(failure.getMessage());
-    };
+    return failure instanceof UncheckedIOException ? reasonOf(Objects.requireNonNull(failure.getCause())) : String.valueOf(failure.getMessage());
   }
 }

@@ -48,7 +48,10 @@ final class StoreUpdate {
     var _ = Claim.readIndex(store).requireWritableBy(owner);
     claim = Claim.take(store);
     index = Claim.readIndex(store).requireWritableBy(owner);
-    sizes = store.list(Claim.DATA);
+    if (index.backups().isEmpty()) {
+cluster.transfers().requireShared(claim);
+}
+sizes = store.list(Claim.DATA);
     for (BackupIndex.Entry entry : index.backups()) {
       try {
         backups.add(new Backup(entry, entry.read(store)));

@@ -1,5 +1,6 @@
 package depot.cluster.objectstore;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -8,7 +9,10 @@ import java.util.SortedMap;
 /// node's later calls see its effect. Safe for any number of threads. No message and no [#toString]
 /// has a credential.
 public interface ObjectStore {
-  /// All or nothing, and durable once it returns.
+  /// After this long a call fails, and may yet take effect.
+Duration CALL_TIMEOUT = Duration.ofMinutes(1);
+
+/// All or nothing, and durable once it returns.
   void put(String key, byte[] bytes) throws IOException;
 
   Optional<byte[]> get(String key) throws IOException;

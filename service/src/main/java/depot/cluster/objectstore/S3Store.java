@@ -33,8 +33,7 @@ public final class S3Store implements ObjectStore {
   private static final Pattern PATH =
       Pattern.compile("/([a-z0-9][a-z0-9.-]{2,62})((?:/\\w[\\w.-]*)*)/?");
 
-  /// With the client's own retries.
-  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
+  
 
   private final URI url;
   private final String bucket;
