@@ -90,6 +90,7 @@ public final class ArchivePublisher implements PlanPublisher {
   private int savedBodies;
   private volatile PlanBodyClient.Staging staged = PlanBodyClient.Staging.NONE;
   private volatile boolean closed;
+  private volatile @Nullable PlanListing found;
   private volatile @Nullable PlanOutcome finalRefusal;
   private String lastFailure = NO_CATALOG;
   private boolean duplicate;
@@ -300,7 +301,7 @@ public final class ArchivePublisher implements PlanPublisher {
               header,
               requester,
               current,
-              versionsOf(plan.coverage()),
+              versionsOf(plan.coverage(), plan.missing()),
               holders,
               newestSeen,
               unnamedLimitBytes,
@@ -340,14 +341,18 @@ public final class ArchivePublisher implements PlanPublisher {
     return Optional.ofNullable(finalRefusal);
   }
 
-  /// Asks the catalog whether the request is closed. Any thread may call it.
+  /// Asks the catalog whether the request is closed or has a plan. Any thread may call it.
   public void checkIfClosed() {
-    if (archive
-        .tryTrace(request, Timing.CLIENT_READ)
-        .filter(ArchivePublisher::isClosedWithoutPlan)
-        .isPresent()) {
+    Optional<PlanChainReply> trace = archive.tryTrace(request, Timing.CLIENT_READ);
+    trace.flatMap(PlanChainReply::first).ifPresent(plan -> found = plan);
+    if (trace.filter(ArchivePublisher::isClosedWithoutPlan).isPresent()) {
       closed = true;
     }
+  }
+
+  /// The request's plan, if [#checkIfClosed] has seen one. Another planner may have published it.
+  public Optional<PlanListing> foundPlan() {
+    return Optional.ofNullable(found);
   }
 
   private static boolean isClosedWithoutPlan(PlanChainReply reply) {
@@ -366,7 +371,12 @@ public final class ArchivePublisher implements PlanPublisher {
 
   /// By partition, with -1 for one that is not covered.
   static long[] versionsOf(Coverage cut) {
-    var versions = new long[cut.entries().getLast().partition() + 1];
+    return versionsOf(cut, List.of());
+  }
+
+  private static long[] versionsOf(Coverage cut, List<Integer> missing) {
+    int last = missing.stream().reduce(cut.entries().getLast().partition(), Math::max);
+    var versions = new long[last + 1];
     Arrays.fill(versions, -1);
     cut.entries().forEach(entry -> versions[entry.partition()] = entry.version());
     return versions;
@@ -391,6 +401,10 @@ public final class ArchivePublisher implements PlanPublisher {
         return failForGood(
             "the name '%s' is reserved for the schedule and for administrators; choose another"
                 .formatted(name));
+      }
+      if (drops != null) {
+        // The reason may be partitions that this node has not heard of.
+        drops.refreshPartitions();
       }
       return refused(publish.ticket(), reply);
     }
