@@ -123,6 +123,8 @@ class LayersTest {
     oneWay("server", "api", "http");
     oneWay(
         "cluster",
+        "backup",
+        "objectstore",
         "purge",
         "jobs",
         "workers",
@@ -279,6 +281,17 @@ class LayersTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage("org.apache.ratis..")
+        .check(SHIPPED);
+  }
+
+  @Test
+  void onlyTheObjectStoreUsesTheS3Client() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("depot.cluster.objectstore")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("software.amazon..")
         .check(SHIPPED);
   }
 

@@ -3,6 +3,7 @@ package depot.server;
 import depot.cluster.archive.LossCheck;
 import depot.cluster.archive.PlanChain;
 import depot.cluster.archive.RecordAdministration;
+import depot.cluster.backup.Backups;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogTable;
 import depot.cluster.catalog.DiskLevel;
@@ -26,6 +27,7 @@ import depot.raft.StateMachine;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Timing;
 import depot.server.api.ApiDescription;
+import depot.server.api.BackupRoutes;
 import depot.server.api.ExpiryRoutes;
 import depot.server.api.GrowthRoutes;
 import depot.server.api.LoadRoutes;
@@ -64,6 +66,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final RecordRoutes recordRoutes;
   private final GrowthRoutes growthRoutes;
   private final PeriodicTask opening;
+  private final Backups backups;
   private final JitWarmUp warmUp;
   private final WorkerHost worker;
   private final PeriodicTask workerUpkeep;
@@ -117,6 +120,16 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             "opening-partitions",
             Timing.Membership.RECONCILE_PERIOD,
             new PartitionOpener(topology, catalog, catalogReplica, partitions)::openIfDue);
+    backups =
+        new Backups(
+            topology.map().identity(),
+            topology,
+            peers,
+            partitions,
+            planning.archive().backup(),
+            planning.records(),
+            policy.backups(),
+            InstantSource.system());
     warmUp = new JitWarmUp(topology, partitions, planning);
     worker = new WorkerHost(topology, peers);
     workerUpkeep =
@@ -138,6 +151,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     growthRoutes.addTo(router);
     removalRoutes.addTo(router);
     expiryRoutes.addTo(router);
+    new BackupRoutes(backups).addTo(router);
     planning.addTo(router, maxSeconds);
     ApiDescription.addTo(router);
   }
@@ -146,6 +160,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   /// schedule releases its reserved name.
   void addMetricsTo(ProbeRoutes probes) {
     planning.addMetricsTo(probes);
+    probes.measure(backups);
   }
 
   Optional<NightlyScheduler> startSchedule(Optional<NightlySchedule> schedule) {
@@ -204,6 +219,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   @Override
   public void close() {
+    backups.close();
     warmUp.close();
     opening.close();
     workerUpkeep.close();

@@ -251,6 +251,9 @@ class ApiIT {
     call(400, "POST", "/v1/admin/losses/accept", "{\"partitions\": [0]}");
     call(400, "POST", "/v1/admin/losses/accept?acceptRisk=true", "{\"partitions\": [99999]}");
     call(200, "POST", "/v1/admin/losses/accept?acceptRisk=true", "{\"partitions\": [0]}");
+    call(404, "GET", "/v1/admin/backups", "");
+    call(404, "PUT", "/v1/admin/backup-jobs/1", "{\"kind\": \"purge\"}");
+    call(400, "PUT", "/v1/admin/backup-jobs/1", "{\"kind\": \"removals\"}");
     call(400, "POST", "/v1/admin/restore/begin", "[");
     call(200, "POST", "/v1/admin/restore/begin", "{\"partitions\": []}");
     call(400, "POST", "/v1/admin/restore/abandon", "");

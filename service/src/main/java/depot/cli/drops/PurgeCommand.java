@@ -10,6 +10,7 @@ import depot.cli.common.Terminal;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
+import depot.cluster.backup.BackupJob;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.membership.ClusterStatus;
 import depot.cluster.partition.PurgePoint;
@@ -43,7 +44,7 @@ import tools.jackson.databind.json.JsonMapper;
     description = {
       "Deletes the drops that were erased or retracted from every node's disk. It needs an administrator's token.",
       "Archived plans with a coordinate in an erased area or on a retracted row are withdrawn, and older plans can no longer be verified."
-          + " Backups are not changed. It is safe to repeat."
+          + " A new backup replaces those in the cluster's store; the files of 'depot backup' are not changed. It is safe to repeat."
     })
 public final class PurgeCommand implements Callable<Integer> {
   private static final int CALLS_AT_ONCE = 8;
@@ -95,6 +96,13 @@ public final class PurgeCommand implements Callable<Integer> {
                       "%s: %s is of another cluster; see --delete-foreign".formatted(node, path))));
       left.forEach(what -> terminal.note("depot: not purged: " + what));
       if (left.isEmpty()) {
+        new BackupJobClient(connection, terminal)
+            .runIfThereIsAStore(
+                new BackupJob.Purge(),
+                "Replacing the backups",
+                "the nodes are purged, but the backup store is not")
+            .ifPresent(backup ->
+                terminal.result("Backup %s has replaced all the others".formatted(backup.id())));
         terminal.result(
             "Purged the removed drops of %s from %s"
                 .formatted(

@@ -8,6 +8,7 @@ import depot.client.PartitionClient;
 import depot.client.RemovalAcknowledgment;
 import depot.client.RemovalClient;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -54,6 +55,9 @@ record RemovalEverywhere(
                     .formatted(answers.size(), partitions, name, advice));
       }
       throw failure;
+    }
+    if (!dryRun) {
+      new BackupJobClient(connection, terminal).storeRemovals(List.of());
     }
     return "%s in %s"
         .formatted(

@@ -19,6 +19,9 @@ record BackupSources(
 
   /// How many partitions there are, by the catalog.
   int partitionCount() throws IOException {
+    if (!topology.confirmPartitions()) {
+      throw new IOException("the catalog does not answer; see 'depot status'");
+    }
     return topology.map().partitions();
   }
 }

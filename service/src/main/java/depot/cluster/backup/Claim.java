@@ -89,10 +89,10 @@ record Claim(String name) {
   }
 
   boolean isIn(ObjectStore store) throws IOException {
-return store.get(key("claim")).isPresent();
-}
+    return store.get(key("claim")).isPresent();
+  }
 
-void requireLatest(ObjectStore store) throws IOException {
+  void requireLatest(ObjectStore store) throws IOException {
     Set<String> keys = store.list(INDEX).keySet();
     if (keys.stream().anyMatch(key -> isUpToThis(key).equals(Optional.of(false)))) {
       throw new IOException("another node has begun to write to the backup store");

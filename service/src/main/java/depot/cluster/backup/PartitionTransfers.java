@@ -35,9 +35,10 @@ final class PartitionTransfers {
   private static final RpcMethod<Marks.Mark, Long> LAST_REMOVAL =
       RpcMethod.of("backup.last-removal", Marks.Mark.class, Long.class);
 
-  private static final RpcMethod<Claim, Boolean> LACKS_CLAIM = RpcMethod.of("backup.lacks-claim", Claim.class, Boolean.class);
+  private static final RpcMethod<Claim, Boolean> LACKS_CLAIM =
+      RpcMethod.of("backup.lacks-claim", Claim.class, Boolean.class);
 
-/// Each holds a block or two on the heap.
+  /// Each holds a block or two on the heap.
   private static final int AT_ONCE =
       Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 16);
 
@@ -62,7 +63,7 @@ final class PartitionTransfers {
     this.peers = peers;
     this.images = images;
     peers.serve(LACKS_CLAIM, (claim, _) -> store.isPresent() && !claim.isIn(store.get()));
-var tasks = new PolledTasks("backup-transfer", AT_ONCE);
+    var tasks = new PolledTasks("backup-transfer", AT_ONCE);
     peers.serve(
         UPLOAD,
         (request, _) ->
@@ -80,16 +81,19 @@ var tasks = new PolledTasks("backup-transfer", AT_ONCE);
         (mark, _) -> images.lastRemoval(mark.partition(), mark.version()).orElse(-1L));
   }
 
-  /// Checks that no other member of the catalog sees another store. An empty one may be a mount point.
-void requireShared(Claim claim) throws IOException {
-for (String node : peers.detector().unsuspected(replicas(GroupAssignment.CATALOG, ""))) {
-if (peers.tryCall(node, LACKS_CLAIM, claim, BackupTiming.POLL_TIMEOUT).orElse(false)) {
-throw new IOException("%s does not see what %s writes to the backup store; give every node the same store".formatted(node, topology.self().id()));
-}
-}
-}
+  /// Checks that no other member of the catalog sees another store. An empty one may be a mount
+  /// point.
+  void requireShared(Claim claim) throws IOException {
+    for (String node : peers.detector().unsuspected(replicas(GroupAssignment.CATALOG, ""))) {
+      if (peers.tryCall(node, LACKS_CLAIM, claim, BackupTiming.POLL_TIMEOUT).orElse(false)) {
+        throw new IOException(
+            "%s does not see what %s writes to the backup store; give every node the same store"
+                .formatted(node, topology.self().id()));
+      }
+    }
+  }
 
-/// The version of a partition's latest removal, by a replica that has reached a version.
+  /// The version of a partition's latest removal, by a replica that has reached a version.
   Optional<Long> lastRemoval(Marks.Mark reached) {
     return peers
         .select(() -> replicas(reached.partition(), ""))

@@ -3,7 +3,6 @@ package depot.cluster.backup;
 import depot.runtime.Threads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -115,6 +114,8 @@ final class PolledTasks {
   }
 
   static String reasonOf(Throwable failure) {
-    return failure instanceof UncheckedIOException ? reasonOf(Objects.requireNonNull(failure.getCause())) : String.valueOf(failure.getMessage());
+    return failure instanceof UncheckedIOException
+        ? reasonOf(Objects.requireNonNull(failure.getCause()))
+        : String.valueOf(failure.getMessage());
   }
 }

@@ -49,9 +49,9 @@ final class StoreUpdate {
     claim = Claim.take(store);
     index = Claim.readIndex(store).requireWritableBy(owner);
     if (index.backups().isEmpty()) {
-cluster.transfers().requireShared(claim);
-}
-sizes = store.list(Claim.DATA);
+      cluster.transfers().requireShared(claim);
+    }
+    sizes = store.list(Claim.DATA);
     for (BackupIndex.Entry entry : index.backups()) {
       try {
         backups.add(new Backup(entry, entry.read(store)));

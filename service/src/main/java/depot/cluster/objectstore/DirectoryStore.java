@@ -1,27 +1,28 @@
 package depot.cluster.objectstore;
 
-import java.nio.file.Files;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.Callable;
-import java.util.Optional;
-import java.io.InterruptedIOException;
-import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ExecutorService;
-import java.io.IOException;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.FileSystemException;
-import depot.store.DurableFiles;
-import java.nio.file.NoSuchFileException;
-import java.util.concurrent.ExecutionException;
-import java.util.TreeMap;
-import java.util.Objects;
-import java.util.concurrent.Future;
 import depot.runtime.Threads;
+import depot.store.DurableFiles;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
-/// Objects as files, in a directory that every node has mounted. It never makes that directory, so a
-/// missing mount is not taken for an empty store.
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/// Objects as files, in a directory that every node has mounted. It never makes that directory, so
+/// a missing mount is not taken for an empty store.
 public final class DirectoryStore implements ObjectStore {
   private final Path root;
   private final ExecutorService threads = Threads.cachedPool("backup-directory");
@@ -34,17 +35,20 @@ public final class DirectoryStore implements ObjectStore {
   public void put(String key, byte[] bytes) throws IOException {
     Path file = root.resolve(key);
     Path folder = Objects.requireNonNull(file.getParent());
-    var _ = call(() -> {
-      if (!Files.isDirectory(folder)) {
-        Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        DurableFiles.sync(root);
-      }
-      Path draft = Files.write(root.resolve(key + ".draft"), bytes);
-      DurableFiles.sync(draft);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-      DurableFiles.sync(folder);
-      return file;
-    });
+    var _ =
+        call(() -> {
+          if (!Files.isDirectory(folder)) {
+            Files.createDirectories(
+                folder,
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            DurableFiles.sync(root);
+          }
+          Path draft = Files.write(root.resolve(key + ".draft"), bytes);
+          DurableFiles.sync(draft);
+          Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+          DurableFiles.sync(folder);
+          return file;
+        });
   }
 
   @Override
@@ -77,28 +81,33 @@ public final class DirectoryStore implements ObjectStore {
   @Override
   public void delete(String key) throws IOException {
     Path file = root.resolve(key);
-    var _ = call(() -> {
-      if (Files.deleteIfExists(file)) {
-        DurableFiles.sync(Objects.requireNonNull(file.getParent()));
-      }
-      return file;
-    });
+    var _ =
+        call(() -> {
+          if (Files.deleteIfExists(file)) {
+            DurableFiles.sync(Objects.requireNonNull(file.getParent()));
+          }
+          return file;
+        });
   }
 
   /// A mount whose server has gone blocks its callers for ever, so another thread takes that risk.
   private <R> R call(Callable<R> action) throws IOException {
-    Future<R> result = threads.submit(() -> {
-      if (!Files.isDirectory(root)) {
-        throw new IOException("it is not a directory; mount or make it");
-      }
-      return action.call();
-    });
+    Future<R> result =
+        threads.submit(() -> {
+          if (!Files.isDirectory(root)) {
+            throw new IOException("it is not a directory; mount or make it");
+          }
+          return action.call();
+        });
     try {
       return result.get(CALL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
     } catch (ExecutionException e) {
       Throwable cause = Objects.requireNonNull(e.getCause());
       // The message of a FileSystemException is often a path alone.
-      throw new IOException("the backup store %s has failed: %s".formatted(root, cause instanceof FileSystemException ? cause : cause.getMessage()), cause);
+      throw new IOException(
+          "the backup store %s has failed: %s"
+              .formatted(root, cause instanceof FileSystemException ? cause : cause.getMessage()),
+          cause);
     } catch (TimeoutException _) {
       throw new IOException("the backup store %s does not answer".formatted(root));
     } catch (InterruptedException _) {

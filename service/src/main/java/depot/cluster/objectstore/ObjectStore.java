@@ -1,7 +1,7 @@
 package depot.cluster.objectstore;
 
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.SortedMap;
 
@@ -10,9 +10,9 @@ import java.util.SortedMap;
 /// has a credential.
 public interface ObjectStore {
   /// After this long a call fails, and may yet take effect.
-Duration CALL_TIMEOUT = Duration.ofMinutes(1);
+  Duration CALL_TIMEOUT = Duration.ofMinutes(1);
 
-/// All or nothing, and durable once it returns.
+  /// All or nothing, and durable once it returns.
   void put(String key, byte[] bytes) throws IOException;
 
   Optional<byte[]> get(String key) throws IOException;

@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -32,8 +31,6 @@ import software.amazon.awssdk.utils.Md5Utils;
 public final class S3Store implements ObjectStore {
   private static final Pattern PATH =
       Pattern.compile("/([a-z0-9][a-z0-9.-]{2,62})((?:/\\w[\\w.-]*)*)/?");
-
-  
 
   private final URI url;
   private final String bucket;

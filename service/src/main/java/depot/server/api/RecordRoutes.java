@@ -22,8 +22,6 @@ import tools.jackson.databind.json.JsonMapper;
 /// The routes that make partitions missing, or end that: restores, and accepted losses.
 public record RecordRoutes(Topology topology, RecordAdministration administration) {
   private static final int MAX_BODY_BYTES = 256 << 10;
-  private static final String ABANDONED =
-      "a restore into this cluster was abandoned, so none can go on; restore into a new cluster";
 
   public void addTo(Router router) {
     router
@@ -37,7 +35,7 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
     List<Integer> partitions = partitionsIn(call);
     requireFormatLevel();
     if (!administration.beginRestore(partitions)) {
-      throw new ProblemException(409, ABANDONED);
+      throw new ProblemException(409, RecordAdministration.ABANDONED);
     }
     return listing(partitions);
   }
@@ -57,7 +55,7 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
   void finishRestore(int partition) {
     try {
       if (administration.records().isActive() && !administration.finishRestore(partition)) {
-        throw new ProblemException(409, ABANDONED);
+        throw new ProblemException(409, RecordAdministration.ABANDONED);
       }
     } catch (ArchiveUnavailableException e) {
       throw new ProblemException(503, String.valueOf(e.getMessage()));
