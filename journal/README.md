@@ -19,6 +19,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [A plan on billions of drops in four dimensions](decisions/billions-in-four-dimensions.md) | Branch and bound over long boxes; a late proof lowers its bound to end in time |
 | [One command that founds, joins and rejoins](decisions/bootstrap-and-identity.md) | Unanimous seeds, and a name that outlives the disk |
 | [Catching up before voting](decisions/catching-up.md) | Copy from a peer's files, with no leader |
+| [Backups by the cluster](decisions/cluster-backups.md) |  |
 | [The factors that plans reach on a cluster](decisions/cluster-factors.md) | Every target for the factor, met or missed |
 | [Which disk is foreign](decisions/cluster-identity.md) | Decide before touching the disk; a running cluster prevails, or else the later one with a quorum |
 | [Comparing replicas by their versions](decisions/comparing-versions.md) | A partition's replicas are compared by the digests of their versions, however long ago they parted |
