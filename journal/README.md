@@ -19,6 +19,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [A plan on billions of drops in four dimensions](decisions/billions-in-four-dimensions.md) | Branch and bound over long boxes; a late proof lowers its bound to end in time |
 | [One command that founds, joins and rejoins](decisions/bootstrap-and-identity.md) | Unanimous seeds, and a name that outlives the disk |
 | [Catching up before voting](decisions/catching-up.md) | Copy from a peer's files, with no leader |
+| [Backups by the cluster](decisions/cluster-backups.md) |  |
 | [The factors that plans reach on a cluster](decisions/cluster-factors.md) | Every target for the factor, met or missed |
 | [Which disk is foreign](decisions/cluster-identity.md) | Decide before touching the disk; a running cluster prevails, or else the later one with a quorum |
 | [Comparing replicas by their versions](decisions/comparing-versions.md) | A partition's replicas are compared by the digests of their versions, however long ago they parted |
@@ -44,6 +45,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [An independent check](decisions/independent-check.md) | The same, for a check written from the documents alone |
 | [Bytes and nanoseconds a drop](decisions/ingestion-cost.md) | A loser tree, and merges at a ratio of seven |
 | [A miscompilation by the JIT](decisions/jit-miscompilation.md) | Why every JVM runs with one optimisation off |
+| [Large and uneven partitions](decisions/large-partitions.md) |  |
 | [The last step](decisions/last-step.md) | The final cut is pinned while the search ends, and searches end by the measured time of publication |
 | [What `latest` means, and how to find the nightly plan](decisions/latest-plan.md) | Recorded ids, a reserved name, marked replays, and verification against the archive |
 | [The library, the modules and JSON binding](decisions/library.md) | What core exports and why; the client without Parquet; what binding cost |
@@ -55,6 +57,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [What many machines showed](decisions/many-machines.md) | Three partners to gossip with, a map that is seldom saved, and a status through aggregators |
 | [The map is one document](decisions/map-page.md) | Vendored libraries, and no Node in the build |
 | [Measurements up to release 0.1.0](decisions/measurements.md) | Every benchmark run, commit by commit, with its goal |
+| [Merging on integer keys](decisions/merging-on-keys.md) |  |
 | [Drops in new places](decisions/new-places.md) | A search leaves a few sites spare, and the coarse levels of a cached net follow every cut |
 | [A nightly plan that runs once](decisions/nightly-schedule.md) | Every planner asks, under one id |
 | [No plan is cold](decisions/no-cold-plans.md) | Planners rehearse on the real drops, data nodes keep their summaries on disk, and a removal costs only what it touched |

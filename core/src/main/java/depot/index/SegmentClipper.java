@@ -19,7 +19,7 @@ final class SegmentClipper {
 
   private final MemorySegment bytes;
   private final SegmentFormat.Layout layout;
-  
+
   private final IdentityHashMap<SegmentNode, Branch> branches = new IdentityHashMap<>();
   private final IdentityHashMap<SegmentNode, ClippedLeaf> clippedLeaves = new IdentityHashMap<>();
   private final Optional<SegmentNode> root;
@@ -28,7 +28,7 @@ final class SegmentClipper {
       MemorySegment bytes, SegmentFormat.Layout layout, Region region, Runnable yieldPoint) {
     this.layout = layout;
     this.bytes = bytes;
-    
+
     var reader = new SegmentReader(bytes, layout, yieldPoint);
     this.root = reader.root().flatMap(node -> clip(reader, node, region));
   }
@@ -41,7 +41,10 @@ final class SegmentClipper {
     return switch (region.overlapWith(node.box())) {
       case NONE -> Optional.empty();
       case ALL -> Optional.of(node);
-      case SOME -> { Region near = region.narrowedTo(node.box()); yield node.isLeaf() ? clipLeaf(reader, node, near) : clipHalves(reader, node, near); }
+      case SOME -> {
+        Region near = region.narrowedTo(node.box());
+        yield node.isLeaf() ? clipLeaf(reader, node, near) : clipHalves(reader, node, near);
+      }
     };
   }
 

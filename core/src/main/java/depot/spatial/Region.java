@@ -11,9 +11,11 @@ public interface Region {
   Overlap overlapWith(double[] box);
 
   /// A region that is the same inside a box, and may be quicker to test there.
-default Region narrowedTo(double[] box) { return this; }
+  default Region narrowedTo(double[] box) {
+    return this;
+  }
 
-/// Just these points, which must be in Z-order.
+  /// Just these points, which must be in Z-order.
   static Region of(Points sorted) {
     return new Places(sorted, 0, sorted.size());
   }
@@ -27,41 +29,50 @@ default Region narrowedTo(double[] box) { return this; }
   }
 
   record Places(Points sorted, int from, int to) implements Region {
-@Override
-public boolean contains(double[] coordinates, int offset) {
-int end = endOfThoseUpTo(coordinates, offset);
-return end > from && compare(end - 1, coordinates, offset) == 0;
-}
+    @Override
+    public boolean contains(double[] coordinates, int offset) {
+      int end = endOfThoseUpTo(coordinates, offset);
+      return end > from && compare(end - 1, coordinates, offset) == 0;
+    }
 
-/// In Z-order, all of a box lies between its least corner and its greatest.
-@Override
-public Overlap overlapWith(double[] box) {
-int end = endOfThoseUpTo(box, box.length / 2);
-return end > from && compare(end - 1, box, 0) >= 0 ? Overlap.SOME : Overlap.NONE;
-}
+    /// In Z-order, all of a box lies between its least corner and its greatest.
+    @Override
+    public Overlap overlapWith(double[] box) {
+      int end = endOfThoseUpTo(box, box.length / 2);
+      return end > from && compare(end - 1, box, 0) >= 0 ? Overlap.SOME : Overlap.NONE;
+    }
 
-@Override
-public Region narrowedTo(double[] box) {
-return new Places(sorted, Math.max(from, endOfThoseUpTo(box, 0) - 1), endOfThoseUpTo(box, box.length / 2));
-}
+    @Override
+    public Region narrowedTo(double[] box) {
+      return new Places(
+          sorted, Math.max(from, endOfThoseUpTo(box, 0) - 1), endOfThoseUpTo(box, box.length / 2));
+    }
 
-private int endOfThoseUpTo(double[] point, int offset) {
-int low = from;
-int high = to;
-while (low < high) {
-int middle = (low + high) >>> 1;
-if (compare(middle, point, offset) <= 0) { low = middle + 1; } else { high = middle; }
-}
-return low;
-}
+    private int endOfThoseUpTo(double[] point, int offset) {
+      int low = from;
+      int high = to;
+      while (low < high) {
+        int middle = (low + high) >>> 1;
+        if (compare(middle, point, offset) <= 0) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      return low;
+    }
 
-private int compare(int place, double[] point, int offset) {
-return NestedGrid.compare(sorted.coordinates(), sorted.offset(place), point, offset, sorted.space().axes());
-}
-}
+    private int compare(int place, double[] point, int offset) {
+      return NestedGrid.compare(
+          sorted.coordinates(), sorted.offset(place), point, offset, sorted.space().axes());
+    }
+  }
 
-record Complement(Region hidden) implements Region {
-@Override public Region narrowedTo(double[] box) { return hidden.narrowedTo(box).complement(); }
+  record Complement(Region hidden) implements Region {
+    @Override
+    public Region narrowedTo(double[] box) {
+      return hidden.narrowedTo(box).complement();
+    }
 
     @Override
     public boolean contains(double[] coordinates, int offset) {
@@ -79,7 +90,10 @@ record Complement(Region hidden) implements Region {
   }
 
   record Intersection(Region one, Region other) implements Region {
-@Override public Region narrowedTo(double[] box) { return one.narrowedTo(box).intersection(other.narrowedTo(box)); }
+    @Override
+    public Region narrowedTo(double[] box) {
+      return one.narrowedTo(box).intersection(other.narrowedTo(box));
+    }
 
     @Override
     public boolean contains(double[] coordinates, int offset) {

@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /// query. See journal/decisions/large-partitions.md.
 final class MappedFile implements AutoCloseable {
   /// A net touches most pages of a smaller run anyway.
-static final long MIN_BYTES_TO_MAP_TWICE = 64 << 20;
+  static final long MIN_BYTES_TO_MAP_TWICE = 64 << 20;
 
   /// The same on Linux and macOS.
   private static final int MADV_RANDOM = 1;

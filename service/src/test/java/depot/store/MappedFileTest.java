@@ -1,9 +1,9 @@
 package depot.store;
 
-import java.io.RandomAccessFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,8 +16,11 @@ import org.junit.jupiter.api.io.TempDir;
 class MappedFileTest {
   @Test
   void onlyTheSecondMappingOfALargeFileHasNoReadAhead(@TempDir Path directory) throws IOException {
-    Path path = directory.resolve("run"); try (var sparse = new RandomAccessFile(path.toFile(), "rw")) { sparse.setLength(MappedFile.MIN_BYTES_TO_MAP_TWICE); }
-try (var file = new MappedFile(path)) {
+    Path path = directory.resolve("run");
+    try (var sparse = new RandomAccessFile(path.toFile(), "rw")) {
+      sparse.setLength(MappedFile.MIN_BYTES_TO_MAP_TWICE);
+    }
+    try (var file = new MappedFile(path)) {
       assertThat(flagsOf(file.random)).contains(" rr");
       assertThat(flagsOf(file.sequential)).doesNotContain(" rr");
     }
