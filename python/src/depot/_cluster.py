@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 import functools
+import hashlib
 import os
 import re
 import threading
@@ -10,6 +11,7 @@ import time
 import uuid
 import warnings
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 from urllib.parse import quote, urlencode
 
 import numpy as np
@@ -28,6 +30,7 @@ _BATCH_ROWS = 65_536
 _BATCHES_IN_FLIGHT = 8
 _LOAD_ID_HEX_DIGITS = 32
 _LEVEL_OF_COLUMNS = 5
+_ROAD_BLOCK_BYTES = 4 << 20
 _BULK_TIMEOUT_SECONDS = 60.0
 # A node answers a poll within a quarter of a second, unless it is paused.
 _POLL_TIMEOUT_SECONDS = 3.0
@@ -163,6 +166,36 @@ class Cluster:
         query = urlencode({"partition": partition, "id": load, "sha256": sha256})
         listed = self._connection.json("GET", "/v1/loads?" + query, expect={"loads": list})
         return bool(listed["loads"])
+
+    def add_roads(self, file: "str | os.PathLike[str]", name: str) -> str:
+        """Stores a map from `depot roads import`, for `plan(roads=name)`, and returns its hash.
+
+        It needs an administrator's token. After any failure, call this again.
+        """
+        blocks = []
+        with open(file, "rb") as source:
+            while block := source.read(_ROAD_BLOCK_BYTES):
+                if not blocks and not block.startswith(b"DEPOTMAP"):
+                    break
+                blocks.append(hashlib.sha256(block).hexdigest())
+                self._connection.json(
+                    "PUT",
+                    "/v1/road-blocks/" + blocks[-1],
+                    block,
+                    {"Content-Type": "application/octet-stream"},
+                    _BULK_TIMEOUT_SECONDS,
+                    expect={"block": blocks[-1]},
+                )
+        if not blocks:
+            raise ValueError(f"{file} is not a road map of depot's. Make one with 'depot roads import'")
+        path = "/v1/roads/" + quote(name, safe="")
+        while (added := self._connection.json("PUT", path, {"blocks": blocks})).get("state") == "working":
+            pass
+        return str(added["hash"])
+
+    def roads(self) -> "list[dict[str, Any]]":
+        """The cluster's road maps, each with its `hash` and `names`."""
+        return list(self._connection.json("GET", "/v1/roads", expect={"maps": list})["maps"])
 
     def plan(self, k=None, progress=None, **question):
         """Asks for a plan, and waits for it. Retries make no second plan.

@@ -20,7 +20,7 @@ class Progress:
 
 
 class Plan:
-    """A published plan. Lengths are metres in the space `geo`. `json` has all of its fields."""
+    """A published plan. Lengths are metres in the space `geo`, or seconds by road. `json` has all of its fields."""
 
     def __init__(self, json):
         self.json = json

@@ -38,7 +38,7 @@ import java.util.zip.CheckedOutputStream;
 /// The credit is in code points, and the stops are a bit for each vertex. The checksum is of all
 /// before it. A map's hash is the SHA-256 of `graph` alone, so a better index keeps its name.
 final class RoadMapFormat {
-  private static final byte[] MAGIC = "DEPOTMAP".getBytes(US_ASCII);
+  static final byte[] MAGIC = "DEPOTMAP".getBytes(US_ASCII);
   private static final int VERSION = 1;
   private static final int NUMBERS_PER_BLOCK = 1 << 14;
 
@@ -83,9 +83,13 @@ final class RoadMapFormat {
   static RoadMap read(Path file) throws IOException {
     long bytes = Files.size(file);
     if (!Files.isRegularFile(file)) {
-      throw foreign(file);
+      throw foreign(file.toString());
     }
-    try (var checked = new CheckedInputStream(Files.newInputStream(file), new CRC32C())) {
+    return read(Files.newInputStream(file), bytes, file.toString());
+  }
+
+  static RoadMap read(InputStream source, long bytes, String file) throws IOException {
+    try (var checked = new CheckedInputStream(source, new CRC32C())) {
       if (!Arrays.equals(checked.readNBytes(MAGIC.length), MAGIC)) {
         throw foreign(file);
       }
@@ -118,7 +122,7 @@ final class RoadMapFormat {
     return named(requireCredit(new String(credit, 0, credit.length)), graph, hierarchy);
   }
 
-  private static IllegalArgumentException foreign(Path file) {
+  private static IllegalArgumentException foreign(String file) {
     return new IllegalArgumentException(
         file + ": this is not a road map of depot's. Make one with 'depot roads import'");
   }

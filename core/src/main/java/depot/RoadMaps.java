@@ -1,5 +1,7 @@
 package depot;
 
+import java.util.Arrays;
+import java.io.InputStream;
 import depot.geometry.RoadGraph;
 import depot.plan.RoadMap;
 import depot.roads.Contraction;
@@ -18,6 +20,18 @@ public final class RoadMaps {
   /// @throws IllegalArgumentException if the file is damaged, or is no such map
   public static RoadMap read(Path file) throws IOException {
     return RoadMapFormat.read(file);
+  }
+
+  /// The same from a stream of so many bytes, which it closes.
+  ///
+  /// @param label names the map in messages
+  public static RoadMap read(InputStream in, long bytes, String label) throws IOException {
+    return RoadMapFormat.read(in, bytes, label);
+  }
+
+  /// Whether a file that begins with these bytes claims to be a map.
+  public static boolean beginsAMap(byte[] start) {
+    return Arrays.equals(Arrays.copyOf(start, RoadMapFormat.MAGIC.length), RoadMapFormat.MAGIC);
   }
 
   /// Writes a map, and leaves the stream open.

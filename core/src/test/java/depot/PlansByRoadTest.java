@@ -1,5 +1,6 @@
 package depot;
 
+import depot.roads.StopPages;
 import static depot.geometry.RoadGraph.UNREACHABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -266,7 +267,7 @@ class PlansByRoadTest {
     RoadMap map = roads.requireMap();
     int[][] between = RandomRoads.allTimes(map.graph());
     var times = new int[between.length][drops.size()];
-    StopIndex.Snapper snapper = map.stopIndex().new Snapper();
+    StopPages.Snapper snapper = map.stopIndex().paged().new Snapper();
     for (int drop = 0; drop < drops.size(); drop++) {
       int stop = snapper.snap(drops.coordinates(), drops.offset(drop));
       for (int site = 0; site < times.length; site++) {
@@ -286,7 +287,7 @@ class PlansByRoadTest {
     return enumerate(withLegs(allowed, times, snapper), question.k(), served);
   }
 
-  private static List<int[]> withLegs(Points sites, int[][] byStop, StopIndex.Snapper snapper) {
+  private static List<int[]> withLegs(Points sites, int[][] byStop, StopPages.Snapper snapper) {
     return IntStream.range(0, sites.size())
         .mapToObj(site ->
             Arrays.stream(byStop[snapper.snap(sites.coordinates(), sites.offset(site))])

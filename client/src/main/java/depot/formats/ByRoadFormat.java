@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import tools.jackson.databind.node.ObjectNode;
 
-/// `roads` is the map's hash. `direction` and `offMap` are as on the command line.
+/// `roads` is the map's hash, or its name on a cluster. `direction` and `offMap` are as on the command line.
 final class ByRoadFormat implements RuleFormat<ByRoad> {
   @Override
   public Class<ByRoad> type() {
@@ -20,21 +20,14 @@ final class ByRoadFormat implements RuleFormat<ByRoad> {
     return List.of("roads", "direction", "offMap");
   }
 
-  /// For a question that a cluster is to answer.
-  void refuseOnCluster(JsonValue question) {
-    if (fields().stream().anyMatch(question::has)) {
-      throw new IllegalArgumentException(
-          "roads, direction and offMap cannot be asked of a cluster, which holds no road maps."
-              + " Plan by road over files, with 'depot plan FILE... --roads MAP'");
-    }
-  }
-
   @Override
   public ByRoad read(JsonValue question, Supplier<Space> space) {
+    if (!question.has("roads")) {
+      throw new IllegalArgumentException("direction and offMap need roads");
+    }
     return new ByRoad(
         question.get("roads").text(),
-        ByRoad.Direction.parse(question.get("direction").text()),
-        ByRoad.parseOffMap(question.get("offMap").text()),
+        question.has("direction") ? ByRoad.Direction.parse(question.get("direction").text()) : ByRoad.Direction.FROM, question.has("offMap") && ByRoad.parseOffMap(question.get("offMap").text()),
         null);
   }
 

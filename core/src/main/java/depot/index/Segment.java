@@ -146,6 +146,13 @@ public final class Segment {
     return page.hasWeights() ? of(page.toDrops()) : page;
   }
 
+  /// A segment on the heap with the drops of some parts, less those of others.
+  public static Segment difference(Space space, List<Segment> parts, List<Segment> taken) {
+    var sink = new HeapSink();
+    difference(space, parts, taken, sink);
+    return sink.segment();
+  }
+
   /// Streams the drops of some parts, less those of others, into one segment.
   ///
   /// @throws IllegalArgumentException if a place does not have what is taken from it

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /// The radius, the lower bound and the distances are then in seconds, exact to the millisecond.
 /// They are exact for the map: one way, without traffic or turn bans.
 ///
-/// @param hash names the map
+/// @param hash that of the map. A question for a cluster may have the map's name there instead
 /// @param direction which way the vans drive
 /// @param skipsOffMap whether drops and candidates that snap to no stop are left out. Otherwise one
 ///   of them refuses the question
@@ -55,8 +55,7 @@ public record ByRoad(String hash, Direction direction, boolean skipsOffMap, @Nul
 
   /// Checks the hash, and that any map has it.
   public ByRoad {
-    Arguments.refuse(
-        !hash.matches("[0-9a-f]{64}"), "roads must be a map's hash, of 64 hexadecimal digits");
+    requireReference(hash);
     if (map != null && !map.hash().equals(hash)) {
       throw new IllegalArgumentException(
           "the plan was made on the road map %s, but this map is %s".formatted(hash, map.hash()));
@@ -66,6 +65,18 @@ public record ByRoad(String hash, Direction direction, boolean skipsOffMap, @Nul
   /// From the sites to the drops, all of which must be on the map.
   public static ByRoad on(RoadMap map) {
     return new ByRoad(map.hash(), Direction.FROM, false, map);
+  }
+
+  /// The same on a map that a cluster holds, under this name or hash.
+  public static ByRoad named(String reference) {
+    return new ByRoad(reference, Direction.FROM, false, null);
+  }
+
+  /// Checks that a text can be the name or the hash of a map.
+  public static void requireReference(String text) {
+    Arguments.refuse(
+        !text.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}"),
+        "a road map is named by up to 64 letters, digits, dots, hyphens and underscores, the first a letter or a digit");
   }
 
   /// The same in another direction.

@@ -1,5 +1,9 @@
 package depot.planner;
 
+import java.util.Arrays;
+import depot.roads.SnappedPlaces;
+import depot.roads.StopDemand;
+import java.util.stream.IntStream;
 import static depot.geometry.RoadGraph.UNREACHABLE;
 
 import depot.cut.Cut;
@@ -63,32 +67,55 @@ final class RoadStrategy implements PlanStrategy {
         .withLeastSites(last.leastSites);
   }
 
-  /// On a later cut, it searches from the sites of the last for whatever time is left.
   private Draft draftOn(Cut cut) {
     Draft last = draft;
     if (last != null && last.drops.coverage().entries().equals(cut.coverage().entries())) {
       return last;
     }
-    var places = new SnappedSites(question, rule);
-    SnappedDrops drops =
-        SnappedDrops.of(cut, rule, question.k() + places.fixed().size(), untimed());
-    context.timer().charge("summarise");
-    if (question.kind() == Question.Kind.SCORE) {
-      draft = new Draft(drops, places, new int[0], Certificate.none(Space.GEO), 0);
+    SnappedSites places = last == null ? new SnappedSites(question, rule) : last.places;
+    int expectedSites = question.k() + places.fixed().size();
+    SnappedDrops raised = last == null ? null : last.drops.raisedTo(cut, expectedSites, untimed()).orElse(null);
+    if (last != null && raised != null) {
+      draft = withArrivals(new Draft(raised, places, last.sites, last.certificate, last.leastSites), expectedSites);
       return draft;
     }
-    Draft found = solve(drops, places, last == null ? places.near(earlierSites()) : last.sites);
-    context.timer().charge("search");
-    boolean keepsProof =
-        last != null
-            && (last.certificate.lowerBound() > found.certificate.lowerBound()
-                || last.leastSites > found.leastSites)
-            && cut.descendsFrom(last.drops.coverage());
+    SnappedDrops drops = SnappedDrops.of(cut, rule, expectedSites, untimed());
+    context.timer().charge("summarise");
     draft =
-        last != null && keepsProof
-            ? new Draft(drops, places, found.sites, last.certificate, last.leastSites)
-            : found;
+        question.kind() == Question.Kind.SCORE
+            ? new Draft(drops, places, new int[0], Certificate.none(Space.GEO), 0)
+            : solve(drops, places, last == null ? places.near(earlierSites()) : last.sites);
     return draft;
+  }
+
+  /// New drops spoil no proof. The sites change only if they would break the guarantee.
+  private Draft withArrivals(Draft last, int expectedSites) {
+    if (question.kind() == Question.Kind.SCORE) {
+      return last;
+    }
+    SnappedDrops.Part arrived = last.drops.arrived();
+    SnappedPlaces standing =
+        rule.requireMap().stopIndex().snapWithLegs(last.places.places(last.sites)).concat(last.places.fixed());
+    int radius = arrived.radius(standing, untimed());
+    if (question.kind() == Question.Kind.FEWEST) {
+      if (radius <= radiusMillis()) {
+        return last;
+      }
+      RoadProblem late = problem(arrived, last.places, standing);
+      RoadSolution more = RoadSearch.run(late, goalWithinReach(late, arrived), new int[0], context.scheduler(0), untimed(), _ -> {});
+      requireGuarantee(more);
+      int[] sites = IntStream.concat(Arrays.stream(last.sites), Arrays.stream(more.sites())).toArray();
+      if (sites.length <= Question.MAX_SITES) {
+        return new Draft(last.drops, last.places, sites, last.certificate, last.leastSites);
+      }
+    } else if (radius < UNREACHABLE
+        && Rounding.factorUp(radius / 1000.0, last.certificate.lowerBound()) <= question.guaranteedFactor()) {
+      return last;
+    }
+    Draft found = solve(last.drops.merged(expectedSites, untimed()), last.places, last.sites);
+    return last.certificate.lowerBound() > found.certificate.lowerBound() || last.leastSites > found.leastSites
+        ? new Draft(found.drops, found.places, found.sites, last.certificate, last.leastSites)
+        : found;
   }
 
   private Points earlierSites() {
@@ -97,34 +124,33 @@ final class RoadStrategy implements PlanStrategy {
     return from != null ? from : earlier != null ? earlier.newSites() : Points.of(Space.GEO);
   }
 
+  private RoadProblem problem(SnappedDrops.Part drops, SnappedSites places, SnappedPlaces standing) {
+    return untimed()
+        .compute(loop -> new RoadProblem(drops.demand(), drops.times(), places.allowed(), places.allowsEveryStop(), standing, loop));
+  }
+
+  /// Searches for whatever time is left.
   private Draft solve(SnappedDrops drops, SnappedSites places, int[] start) {
-    RoadProblem problem =
-        untimed()
-            .compute(loop ->
-                new RoadProblem(
-                    drops.demand(),
-                    drops.times(),
-                    places.allowed(),
-                    places.allowsEveryStop(),
-                    places.fixed(),
-                    loop));
-    RoadGoal goal = goalWithinReach(problem, drops);
+    RoadProblem problem = problem(drops.searched(), places, places.fixed());
+    RoadGoal goal = goalWithinReach(problem, drops.searched());
+    StopDemand demand = drops.searched().demand();
     double reserve =
-        TALLY_SECONDS_PER_CLIENT * drops.demand().size() * (1 + 2.0 / question.effectiveThreads());
+        TALLY_SECONDS_PER_CLIENT * demand.size() * (1 + 2.0 / question.effectiveThreads());
     Scheduler time = context.scheduler(Math.max(0, context.deadline().secondsLeft() - reserve));
     RoadSolution solution = RoadSearch.run(problem, goal, start, time, untimed(), this::report);
-    requireGuarantee(solution);
+    context.timer().charge("search");
+requireGuarantee(solution);
     RoadSolution.Packing packing = solution.packing();
     boolean hasK = question.kind() == Question.Kind.PLAN;
     var certificate =
         new Certificate(
-            drops.demand().farthest().select(packing.clients()),
+            demand.farthest().select(packing.clients()),
             packing.weights(),
             hasK ? packing.bound() / 1000.0 : 0);
     return new Draft(drops, places, solution.sites(), certificate, hasK ? 0 : packing.sites());
   }
 
-  private RoadGoal goalWithinReach(RoadProblem problem, SnappedDrops drops) {
+  private RoadGoal goalWithinReach(RoadProblem problem, SnappedDrops.Part drops) {
     int remotest = problem.remotestClient();
     int least = problem.leastMillis(remotest);
     if (least >= UNREACHABLE) {
@@ -133,11 +159,7 @@ final class RoadStrategy implements PlanStrategy {
     if (question.kind() == Question.Kind.PLAN) {
       return new RoadGoal.LeastRadius(question.k(), question.guaranteedFactor(), question.factor());
     }
-    int radius =
-        BigDecimal.valueOf(question.radius())
-            .movePointRight(3)
-            .min(BigDecimal.valueOf(UNREACHABLE - 1))
-            .intValue();
+int radius = radiusMillis();
     if (least > radius) {
       throw new UnanswerableException(
           "no site can reach %s within %s s: with its leg from the road, that takes at least %s s"
@@ -146,7 +168,11 @@ final class RoadStrategy implements PlanStrategy {
     return new RoadGoal.FewestSites(radius, Question.MAX_SITES, question.factor());
   }
 
-  private void requireGuarantee(RoadSolution solution) {
+  private int radiusMillis() {
+ return BigDecimal.valueOf(question.radius()).movePointRight(3).min(BigDecimal.valueOf(UNREACHABLE - 1)).intValue();
+}
+
+private void requireGuarantee(RoadSolution solution) {
     boolean hasK = question.kind() == Question.Kind.PLAN;
     if (solution.radius() == UNREACHABLE) {
       throw new UnanswerableException(

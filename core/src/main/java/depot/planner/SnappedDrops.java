@@ -1,5 +1,11 @@
 package depot.planner;
 
+import java.util.SplittableRandom;
+import depot.roads.Hierarchy;
+import java.util.SortedMap;
+import java.util.stream.DoubleStream;
+import depot.cut.StopDemandFetcher;
+import java.util.Map;
 import static depot.geometry.RoadGraph.UNREACHABLE;
 
 import depot.audit.AuditRequest;
@@ -26,17 +32,88 @@ import java.util.stream.IntStream;
 /// The drops of one cut on a road map, from which the figures of any sites follow exactly.
 ///
 /// @param onMap the cut's coverage, counting only the drops that are in scope and snap to a stop
+/// @param searched the drops of this cut or of an ancestor
+/// @param arrived the rest. They are kept apart, so that a final cut costs only what is new in it
 record SnappedDrops(
-    ByRoad rule, Coverage coverage, Coverage onMap, StopDemand demand, DriveTimes times) {
+    ByRoad rule, Coverage coverage, Coverage onMap, long sampleStride, Part searched, Part arrived) {
+  /// Some of the drops, ready to be measured.
+  record Part(StopDemand demand, DriveTimes times) {
+    static Part of(StopDemand demand, ByRoad rule, int expectedSites, Scheduler threads) {
+      Hierarchy hierarchy = rule.requireMap().hierarchy(rule.direction());
+      return new Part(demand, threads.compute(loop -> new DriveTimes(hierarchy, demand.stops(), expectedSites, loop)));
+    }
+
+    DriveTimes.Nearest nearest(SnappedPlaces sites, Scheduler threads) {
+      return demand.size() == 0
+          ? new DriveTimes.Nearest(new int[0], new int[0])
+          : threads.compute(loop -> times.from(sites, loop));
+    }
+
+    /// The longest time from some sites.
+    int radius(SnappedPlaces sites, Scheduler threads) {
+      int[] drives = nearest(sites, threads).millis();
+      return IntStream.range(0, drives.length).map(client -> drives[client] + demand.legMillis()[client]).max().orElse(0);
+    }
+
+    /// Names a client's farthest drop, for a message.
+    String describe(int client) {
+      return "the drop at %s in partition %s"
+          .formatted(Arrays.toString(demand.farthest().at(client)), demand.partitions()[client]);
+    }
+
+    String unreachable(int client) {
+      return "no road joins %s to any of the given sites. Give a site that reaches it, or leave its area out with --exclude"
+          .formatted(describe(client));
+    }
+  }
+
+  /// It asks again if so many drops are off the map that too few of the others were sampled.
+  ///
   /// @throws UnanswerableException if drops are off the map, unless some remain and the rule allows
   static SnappedDrops of(Cut cut, ByRoad rule, int expectedSites, Scheduler threads) {
+    var fetcher = new StopDemandFetcher(cut, rule.requireMap());
+    long stride = AuditRequest.sampleStrideFor(cut.inArea().drops());
+    StopDemand first = fetcher.all(stride);
+    long wanted = AuditRequest.sampleStrideFor(cut.inArea().drops() - first.dropsOffMap());
+    Coverage onMap = onMap(cut, rule, first.offMap());
+    return new SnappedDrops(
+        rule, cut.coverage(), onMap, wanted,
+        Part.of(wanted == stride ? first : fetcher.all(wanted), rule, expectedSites, threads),
+        Part.of(StopDemand.ofSize(0, 0), rule, expectedSites, threads));
+  }
+
+  /// The drops of a later cut, with the same searched part. Empty if they must be fetched anew, as
+  /// after a removal.
+  Optional<SnappedDrops> raisedTo(Cut cut, int expectedSites, Scheduler threads) {
+    return new StopDemandFetcher(cut, rule.requireMap())
+        .since(coverage, onMap.drops() + dropsOffMap(), sampleStride)
+        .map(arrived.demand::merge)
+        .map(late -> {
+          StopDemand offMap = searched.demand.slice(0, 0).merge(late.slice(0, 0));
+          return new SnappedDrops(
+              rule, cut.coverage(), onMap(cut, rule, offMap.offMap()), sampleStride, searched, Part.of(late, rule, expectedSites, threads));
+        });
+  }
+
+  /// The same drops, all in the searched part.
+  SnappedDrops merged(int expectedSites, Scheduler threads) {
+    return new SnappedDrops(
+        rule, coverage, onMap, sampleStride,
+        Part.of(searched.demand.merge(arrived.demand), rule, expectedSites, threads),
+        Part.of(StopDemand.ofSize(0, 0), rule, expectedSites, threads));
+  }
+
+  private long dropsOffMap() {
+    return searched.demand.dropsOffMap() + arrived.demand.dropsOffMap();
+  }
+
+  private static Coverage onMap(Cut cut, ByRoad rule, SortedMap<Integer, StopDemand.OffMap> offMap) {
     RoadMap map = rule.requireMap();
     Coverage inArea = cut.inArea();
-    StopDemand demand = demandOf(cut, map);
     var onMap =
-        new Coverage(inArea.entries().stream().map(entry -> withoutOffMap(entry, demand)).toList());
+        new Coverage(inArea.entries().stream().map(entry -> withoutOffMap(entry, offMap)).toList());
     if (onMap.drops() == 0 || (onMap.drops() < inArea.drops() && !rule.skipsOffMap())) {
-      var example = demand.offMap().firstEntry();
+      var example = offMap.firstEntry();
       throw new UnanswerableException(
           String.format(
               Locale.ROOT,
@@ -52,10 +129,7 @@ record SnappedDrops(
                   : "Leave them out with --off-map skip, or import the map with a longer --max-leg"
                       + (hasCutOffRoads(map) ? " or a lower --min-component" : "")));
     }
-    DriveTimes times =
-        threads.compute(loop ->
-            new DriveTimes(map.hierarchy(rule.direction()), demand.stops(), expectedSites, loop));
-    return new SnappedDrops(rule, cut.coverage(), onMap, demand, times);
+    return onMap;
   }
 
   /// Says why a place may snap to no stop, for a message.
@@ -73,29 +147,13 @@ record SnappedDrops(
     return map.graph().cutOffStops().length > 0;
   }
 
-  /// It asks again if so many drops are off the map that too few of the others were sampled.
-  private static StopDemand demandOf(Cut cut, RoadMap map) {
-    long stride = AuditRequest.sampleStrideFor(cut.inArea().drops());
-    StopDemand demand = cut.ask(new StopDemandQuery(map.hash(), map.stopIndex(), stride));
-    long wanted = AuditRequest.sampleStrideFor(cut.inArea().drops() - demand.dropsOffMap());
-    return wanted == stride
-        ? demand
-        : cut.ask(new StopDemandQuery(map.hash(), map.stopIndex(), wanted));
-  }
-
-  private static Coverage.Entry withoutOffMap(Coverage.Entry entry, StopDemand demand) {
+  private static Coverage.Entry withoutOffMap(Coverage.Entry entry, Map<Integer, StopDemand.OffMap> offMap) {
     long lost =
-        Optional.ofNullable(demand.offMap().get(entry.partition()))
+        Optional.ofNullable(offMap.get(entry.partition()))
             .map(StopDemand.OffMap::drops)
             .orElse(0L);
     return new Coverage.Entry(
         entry.partition(), entry.version(), entry.drops() - lost, entry.digest());
-  }
-
-  /// Names a client's farthest drop, for a message.
-  String describe(int client) {
-    return "the drop at %s in partition %s"
-        .formatted(Arrays.toString(demand.farthest().at(client)), demand.partitions()[client]);
   }
 
   /// The figures of some sites, without the new ones that serve no drop.
@@ -103,25 +161,34 @@ record SnappedDrops(
   /// @param fixed how many of them, from the first, are fixed depots
   SiteEvaluation evaluate(Points sites, int fixed, Certificate certificate, Scheduler threads) {
     SnappedPlaces snapped = rule.requireMap().stopIndex().snapWithLegs(sites);
-    DriveTimes.Nearest nearest = threads.compute(loop -> times.from(snapped, loop));
     var drops = new long[sites.size()];
     var weights = new long[sites.size()];
     var radii = new int[sites.size()];
+    DoubleStream.Builder sampled = DoubleStream.builder();
+    long thinning = AuditRequest.sampleStrideFor(onMap.drops()) / sampleStride;
+    var random = new SplittableRandom(onMap.drops());
+    StopDemand farthestAmong = searched.demand;
     int farthest = 0;
     int radius = 0;
-    for (int client = 0; client < demand.size(); client++) {
-      int millis = nearest.millis()[client] + demand.legMillis()[client];
-      if (millis >= UNREACHABLE) {
-        throw new UnanswerableException(unreachable(client));
+    for (Part part : List.of(searched, arrived)) {
+      StopDemand demand = part.demand;
+      DriveTimes.Nearest nearest = part.nearest(snapped, threads);
+      for (int client = 0; client < demand.size(); client++) {
+        int millis = nearest.millis()[client] + demand.legMillis()[client];
+        if (millis >= UNREACHABLE) {
+          throw new UnanswerableException(part.unreachable(client));
+        }
+        int site = nearest.sites()[client];
+        drops[site] += demand.drops()[client];
+        weights[site] += demand.weights()[client];
+        radii[site] = Math.max(radii[site], millis);
+        if (millis > radius) {
+          radius = millis;
+          farthestAmong = demand;
+          farthest = client;
+        }
       }
-      int site = nearest.sites()[client];
-      drops[site] += demand.drops()[client];
-      weights[site] += demand.weights()[client];
-      radii[site] = Math.max(radii[site], millis);
-      if (millis > radius) {
-        radius = millis;
-        farthest = client;
-      }
+      Arrays.stream(demand.thinned(thinning, random).sampledSeconds(nearest.millis())).forEach(sampled);
     }
     if (Arrays.stream(drops).sum() != onMap.drops()) {
       throw new IllegalStateException(
@@ -130,11 +197,10 @@ record SnappedDrops(
     }
     int[] kept =
         IntStream.range(0, drops.length).filter(site -> site < fixed || drops[site] > 0).toArray();
-    double[] sample = demand.sampledSeconds(nearest.millis());
-    var statistics =
+    double[] sample = sampled.build().sorted().toArray();
+ var statistics =
         new Plan.SiteStatistics(
-            demand.farthest().at(farthest),
-            demand.partitions()[farthest],
+            farthestAmong.farthest().at(farthest), farthestAmong.partitions()[farthest],
             Arrays.stream(kept).mapToLong(site -> drops[site]).toArray(),
             Arrays.stream(kept).mapToDouble(site -> radii[site] / 1000.0).toArray(),
             null,
@@ -144,8 +210,7 @@ record SnappedDrops(
         new ByRoad.MapUse(
             rule.hash(),
             rule.direction().toString(),
-            demand.dropsOffMap(),
-            rule.requireMap().credit());
+            dropsOffMap(), rule.requireMap().credit());
     return new SiteEvaluation(
         coverage,
         onMap,
@@ -155,10 +220,5 @@ record SnappedDrops(
         List.of(statistics, use),
         0,
         List.of());
-  }
-
-  String unreachable(int client) {
-    return "no road joins %s to any of the given sites. Give a site that reaches it, or leave its area out with --exclude"
-        .formatted(describe(client));
   }
 }

@@ -1,5 +1,9 @@
 package depot.query;
 
+import java.util.Set;
+import depot.roads.StopPages;
+import org.jspecify.annotations.Nullable;
+import depot.plan.Coverage;
 import depot.geometry.Space;
 import depot.index.PlaceCursor;
 import depot.index.Segment;
@@ -9,19 +13,49 @@ import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.SplittableRandom;
 
-/// Asks for the drops, snapped to the stops of a road map. The map travels only as its hash.
+/// Asks for the drops, snapped to the stops of a road map. The map travels only as its hash, so on
+/// a cluster each node answers through its [StopDemandCache].
 ///
-/// @param sampleStride one drop is sampled at random from each run of this many
+/// @param stops null once the query has travelled
+/// @param sampleStride one drop is sampled at random from each run of this many; a power of two
+/// @param fromStop and `toStop` bound the [slice][StopDemand#slice] that is wanted
+/// @param since unless it is empty, only the drops that have arrived since these versions are
+///   wanted. A partition that cannot tell which they are answers with none, so count them
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
-public record StopDemandQuery(String mapHash, StopIndex stops, long sampleStride)
+public record StopDemandQuery(
+    String mapHash, @Nullable StopPages stops, long sampleStride, int fromStop, int toStop, Coverage since)
     implements PartitionQuery<StopDemand> {
-  private static final int CLIENT_BYTES = 44;
+  static final int CLIENT_BYTES = 44;
   private static final int OFF_MAP_BYTES = 28;
+  private static final int HASH_BYTES = 32;
+
+  public StopDemandQuery {
+    if (sampleStride < 1 || fromStop < 0 || toStop <= fromStop) {
+      throw new IllegalArgumentException(
+          "the stops from %s to %s, at a stride of %s".formatted(fromStop, toStop, sampleStride));
+    }
+  }
+
+  /// Asks for all the drops.
+  public StopDemandQuery(String mapHash, @Nullable StopPages stops, long sampleStride) {
+    this(mapHash, stops, sampleStride, 0, Integer.MAX_VALUE, Coverage.NONE);
+  }
+
+  @Override
+  public StopDemandQuery restrictedTo(Set<Integer> partitions) {
+    return new StopDemandQuery(mapHash, stops, sampleStride, fromStop, toStop, since.restrictedTo(partitions));
+  }
 
   @Override
   public StopDemand answer(PartitionSnapshot snapshot) {
+    if (stops == null) {
+      throw new IllegalStateException("the stops of the road map %s are not at hand".formatted(mapHash));
+    }
+    if (!since.entries().isEmpty()) {
+      return emptyResult();
+    }
     var demand = new StopDemand.Builder(stops, snapshot.partition());
-    var random = new SplittableRandom(snapshot.partition() + (snapshot.entry().drops() << 20));
+    SplittableRandom random = randomFor(snapshot);
     long counted = 0;
     long sampled = random.nextLong(sampleStride);
     for (Segment segment : snapshot.segments()) {
@@ -34,7 +68,13 @@ public record StopDemandQuery(String mapHash, StopIndex stops, long sampleStride
         }
       }
     }
-    return demand.build();
+    return demand.build().slice(fromStop, toStop);
+  }
+
+  /// Layers that are sampled apart get other numbers, even if they are equally large.
+  static SplittableRandom randomFor(PartitionSnapshot snapshot) {
+    long versions = snapshot.layers().stream().mapToLong(PartitionSnapshot.Layer::version).sum();
+    return new SplittableRandom(snapshot.partition() + (snapshot.entry().drops() << 20) + (versions << 44));
   }
 
   @Override
@@ -54,7 +94,7 @@ public record StopDemandQuery(String mapHash, StopIndex stops, long sampleStride
 
   @Override
   public long maxResultBytes() {
-    return 2L * CLIENT_BYTES * stops.stops().length;
+    return isBulk() ? 2L * CLIENT_BYTES * (toStop - fromStop) : 0;
   }
 
   @Override
@@ -64,23 +104,29 @@ public record StopDemandQuery(String mapHash, StopIndex stops, long sampleStride
 
   @Override
   public boolean isBulk() {
-    return true;
+ return since.entries().isEmpty();
   }
 
-  /// `mapHash:32 sampleStride:8`
+  /// `mapHash:32 sampleStride:8 fromStop:4 toStop:4 entry*`
   @Override
   public byte[] encode() {
-    byte[] hash = HexFormat.of().parseHex(mapHash);
+    byte[] entries = QueryFields.encodeCoverage(since);
     return type()
-        .header(Space.GEO, hash.length + Long.BYTES)
-        .put(hash)
+        .header(Space.GEO, HASH_BYTES + Long.BYTES + 2 * Integer.BYTES + entries.length)
+        .put(HexFormat.of().parseHex(mapHash))
         .putLong(sampleStride)
+        .putInt(fromStop)
+        .putInt(toStop)
+        .put(entries)
         .array();
   }
 
-  /// A node has no road maps in which to look the hash up.
   static StopDemandQuery decode(ByteBuffer bytes, Space space) {
-    throw new IllegalArgumentException("this node holds no road maps");
+    QueryFields.require(space == Space.GEO, "%s in %s", QueryType.STOP_DEMAND, space);
+    var hash = new byte[HASH_BYTES];
+    bytes.get(hash);
+    return new StopDemandQuery(
+        HexFormat.of().formatHex(hash), null, bytes.getLong(), bytes.getInt(), bytes.getInt(), QueryFields.coverage(bytes));
   }
 
   /// ```

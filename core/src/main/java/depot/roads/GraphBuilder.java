@@ -92,7 +92,7 @@ public final class GraphBuilder {
   private int[] cutOffStops(int[] kept, StopIndex index) {
     var leftOut = (BitSet) stops.clone();
     Arrays.stream(kept).forEach(leftOut::clear);
-    StopIndex.Snapper snapper = index.new Snapper();
+    StopPages.Snapper snapper = index.paged().new Snapper();
     return Arrays.stream(inHilbertOrder(leftOut.stream().toArray()))
         .mapToObj(vertex -> Arrays.copyOfRange(places, 2 * vertex, 2 * vertex + 2))
         .filter(place -> {

@@ -1,5 +1,7 @@
 package depot.roads;
 
+import java.util.List;
+import java.util.SplittableRandom;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.util.Arrays;
@@ -58,6 +60,64 @@ public record StopDemand(
 
   public long dropsOffMap() {
     return offMap.values().stream().mapToLong(OffMap::drops).sum();
+  }
+
+  /// How many drops snap to a stop.
+  public long dropsOnMap() {
+    return Arrays.stream(drops).sum();
+  }
+
+  /// The part at the stops in a range. The drops that are off the map go with the stop 0.
+  public StopDemand slice(int fromStop, int toStop) {
+    int first = rank(Arrays.binarySearch(stops, fromStop));
+    int end = rank(Arrays.binarySearch(stops, toStop));
+    return new StopDemand(
+        Arrays.copyOfRange(stops, first, end),
+        Arrays.copyOfRange(drops, first, end),
+        Arrays.copyOfRange(weights, first, end),
+        Arrays.copyOfRange(legMillis, first, end),
+        new Points(Space.GEO, Arrays.copyOfRange(farthest.coordinates(), 2 * first, 2 * end)),
+        Arrays.copyOfRange(partitions, first, end),
+        Arrays.stream(sample).filter(drop -> MinHeap.key(drop) >= fromStop && MinHeap.key(drop) < toStop).toArray(),
+        fromStop == 0 ? offMap : new TreeMap<>());
+  }
+
+  private static int rank(int found) {
+    return found < 0 ? -found - 1 : found;
+  }
+
+  /// Joins [slices][#slice] that are in order.
+  public static StopDemand concat(List<StopDemand> slices) {
+    if (slices.size() == 1) {
+      return slices.getFirst();
+    }
+    StopDemand all = ofSize(slices.stream().mapToInt(StopDemand::size).sum(), 0);
+    int at = 0;
+    for (StopDemand slice : slices) {
+      System.arraycopy(slice.stops, 0, all.stops, at, slice.size());
+      System.arraycopy(slice.drops, 0, all.drops, at, slice.size());
+      System.arraycopy(slice.weights, 0, all.weights, at, slice.size());
+      System.arraycopy(slice.legMillis, 0, all.legMillis, at, slice.size());
+      System.arraycopy(slice.farthest.coordinates(), 0, all.farthest.coordinates(), 2 * at, 2 * slice.size());
+      System.arraycopy(slice.partitions, 0, all.partitions, at, slice.size());
+      all.offMap.putAll(slice.offMap);
+      at += slice.size();
+    }
+    return all.withSample(slices.stream().flatMapToLong(slice -> Arrays.stream(slice.sample)).toArray());
+  }
+
+  /// The same with one sampled drop, at random, from each run of so many.
+  public StopDemand thinned(long run, SplittableRandom random) {
+    return withSample(
+        LongStream.range(0, Math.ceilDiv(sample.length, run))
+            .map(index -> index * run + random.nextLong(run))
+            .filter(drop -> drop < sample.length)
+            .map(drop -> sample[(int) drop])
+            .toArray());
+  }
+
+  private StopDemand withSample(long[] other) {
+    return new StopDemand(stops, drops, weights, legMillis, farthest, partitions, other, offMap);
   }
 
   /// The times of the sampled drops, ascending.
@@ -128,13 +188,13 @@ public record StopDemand(
 
   /// Snaps the drops of one partition, in any order.
   public static final class Builder {
-    private final StopIndex.Snapper snapper;
+    private final StopPages.Snapper snapper;
     private final IntMap entries = new IntMap();
     private final StopDemand place = ofSize(1, 0);
     private final LongStream.Builder sample = LongStream.builder();
     private StopDemand unsorted = ofSize(16, 0);
 
-    public Builder(StopIndex index, int partition) {
+    public Builder(StopPages index, int partition) {
       snapper = index.new Snapper();
       place.partitions[0] = partition;
     }

@@ -1,5 +1,9 @@
 package depot.planner;
 
+import java.util.Optional;
+import java.util.ArrayList;
+import depot.roads.StopDemand;
+import depot.query.StopDemandCache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.KCenter;
@@ -32,8 +36,9 @@ class RoadStrategyTest {
   private final RoadMap map = RandomRoads.grid(20, 0, random);
   private final Points corner = RandomRoads.places(100, 6, random);
   private final Points all = corner.concat(RandomRoads.places(500, 20, random));
+ private final List<Long> fetched = new ArrayList<>();
 
-  @Test
+ @Test
   void newPlacesAreServed() {
     assertThat(KCenter.verify(planWhile(corner, all, 0), all)).isEmpty();
   }
@@ -43,14 +48,40 @@ class RoadStrategyTest {
     assertThat(KCenter.verify(planWhile(all, corner, 2), corner)).isEmpty();
   }
 
+  @Test
+  void aFinalCutFetchesOnlyTheArrivalsAndThinsTheSample() {
+    Points more = all.concat(RandomRoads.places(40_000, 20, random));
+
+    assertThat(KCenter.verify(planWhile(all, more, 0), more)).isEmpty();
+    assertThat(fetched).containsExactly(600L, 40_000L);
+  }
+
+  @Test
+  void arrivalsBeyondAGivenRadiusGetSitesAndThoseOffTheMapAreCounted() {
+    Points more = all.concat(Points.of(Space.GEO, 5, 5));
+    Question question = Question.fewestSites(150).withRoads(ByRoad.on(map).withOffMapSkipped(true));
+
+    Plan plan = planWhile(question, corner, more, 0);
+
+    assertThat(KCenter.verify(plan, more)).isEmpty();
+    assertThat(plan.dropsLeftOut()).isEqualTo(1);
+    assertThat(fetched).containsExactly(100L, 500L);
+  }
+
   private Plan planWhile(Points before, Points after, long lastRemoval) {
-    var held = new AtomicReference<>(PartitionSnapshot.of(0, 1, List.of(Segment.of(before))));
+    return planWhile(Question.sites(5).withRoads(ByRoad.on(map)), before, after, lastRemoval);
+  }
+
+  private Plan planWhile(Question asked, Points before, Points after, long lastRemoval) {
+    var first = PartitionSnapshot.of(0, 1, List.of(Segment.of(before)));
+var held = new AtomicReference<>(first);
     var later =
         new PartitionSnapshot(
             0, 2, List.of(new PartitionSnapshot.Layer(Segment.of(after), 2)), _ -> 0, lastRemoval);
-    Question question = Question.of(5, 0.05).withThreads(1).withRoads(ByRoad.on(map));
+    Question question = asked.withSeconds(0.05).withThreads(1);
+ var cache = new StopDemandCache(1 << 30, _ -> map.stopIndex().paged());
     PlanOutcome outcome =
-        new Planner(new OnePartition(held), PlanPublisher.ALONE, InstantSource.system(), 1)
+        new Planner(new OnePartition(held, first, cache, fetched), PlanPublisher.ALONE, InstantSource.system(), 1)
             .answer(
                 question,
                 Deadline.after(question.seconds(), new WorkClock()),
@@ -59,7 +90,7 @@ class RoadStrategyTest {
     return ((PlanOutcome.Issued) outcome).plan();
   }
 
-  private record OnePartition(AtomicReference<PartitionSnapshot> held) implements DropSource {
+  private record OnePartition(AtomicReference<PartitionSnapshot> held, PartitionSnapshot first, StopDemandCache cache, List<Long> fetched) implements DropSource {
     @Override
     public Space space() {
       return Space.GEO;
@@ -77,7 +108,12 @@ class RoadStrategyTest {
 
     @Override
     public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
-      return query.run(snapshot());
+      if (StopDemandCache.Subject.of(query).isEmpty()) {
+        return query.run(snapshot());
+      }
+      R demand = cache.answer(query, snapshot(), (_, reader) -> Optional.of(reader.apply(first)));
+      fetched.add(((StopDemand) demand).dropsOnMap());
+      return new CoveredResult<>(Coverage.of(snapshot().entry()), demand);
     }
 
     @Override

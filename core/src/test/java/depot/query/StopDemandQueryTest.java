@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class StopDemandQueryTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final RoadMap map = RandomRoads.grid(6, 0, random);
-  private final StopDemandQuery query = new StopDemandQuery(map.hash(), map.stopIndex(), 1);
+  private final StopDemandQuery query = new StopDemandQuery(map.hash(), map.stopIndex().paged(), 1);
   private final Points some = RandomRoads.places(4_000, 12, random);
   private final Points others = RandomRoads.places(4_000, 12, random);
 

@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 /// groups/      the replicas, and the latest starts of their peers
 /// partitions/  the partitions' working files
 /// plans/       the archive's bodies
+/// roads/       blocks of road maps: all of them, or the stops near this node's drops
 /// summaries/   nets, hulls and bitmaps of the large replicas, which can be made again
 /// foreign/N/   what was found here and belongs to another cluster; never read, and deleted
 ///              only by a purge that asks for it
@@ -45,10 +46,11 @@ final class NodeDirectory implements AutoCloseable {
   private static final String MAP = "map";
   static final String GROUPS = "groups";
   static final String SUMMARIES = "summaries";
+ static final String ROADS = "roads";
 
   /// The identity is last, so that a crash while these are set aside leaves the rest foreign.
   private static final List<String> STATE =
-      List.of(GROUPS, "partitions", "plans", SUMMARIES, MAP, IDENTITY);
+      List.of(GROUPS, "partitions", "plans", SUMMARIES, ROADS, MAP, IDENTITY);
 
   /// @param seeds their addresses at the last start, in order. Earlier versions recorded none
   @JsonInclude(JsonInclude.Include.NON_ABSENT)

@@ -114,7 +114,7 @@ async function listArchive(path = '/v1/plans?limit=10', newer = []) {
   fillTable('archive', ['Plan', 'New depots', 'Radius', 'Factor', ''], plans.map((plan) => [
     link(`${plan.id} ${plan.name ?? ''}${plan.complete ? '' : ' PARTIAL'}${plan.allPartitions ? '' : ' (some partitions)'}${plan.leftOut ? ' (some drops)' : ''}`,
       async () => step(await fetchPlan(plan.id), [])),
-    plan.kind === 'score' ? 'score' : count(plan.k), length(space, plan.radius), factorText(plan.factor),
+    plan.kind === 'score' ? 'score' : count(plan.k), length(plan.byRoad ? 'time' : space, plan.radius), factorText(plan.factor),
     !shown ? '' : plan.id === shown.id ? 'shown' : link('compare', async () => compareWith(await fetchPlan(plan.id))),
   ]));
   Object.assign($('older'), {hidden: !page.next, onclick: attempt(() => listArchive(page.next, plans))});
@@ -162,20 +162,21 @@ async function whatIf() {
   const pinned = shown?.sites.filter((site) => address.pins.has(site.id)) ?? [];
   const question = await questionIn($('question'), space, pinned, address.area);
   const drafts = [];
+  const measure = measureOf({...question, space});
   const busy = (is) => {
     $('ask').disabled = is;
     $('progress').hidden = $('withdraw').hidden = !is;
   };
   useTool('look');
   $('progress-bar').max = question.seconds || 1;
-  drawProgress(drafts, question.seconds, space);
+  drawProgress(drafts, question.seconds, measure);
   busy(true);
   $('progress').scrollIntoView({block: 'nearest'});
   try {
     const plan = await ask(question, (withdraw) => ($('withdraw').onclick = attempt(withdraw)), (draft) => {
       if (draft.radius === undefined) return;
       drafts.push(draft);
-      drawProgress(drafts, question.seconds, space);
+      drawProgress(drafts, question.seconds, measure);
     });
     // The next what-if would otherwise take this plan's place under the name.
     $('question').elements.name.value = '';

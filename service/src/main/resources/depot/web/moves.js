@@ -31,7 +31,7 @@ function pairsByDistance(before, after, {distance, firstAxisUnit}, reach) {
 /** The pairs of sites that moved by over a tenth of the radius, the farthest first, and the sites that stayed, opened and closed. */
 function movesBetween(before, after, pins) {
   const metric = after.space === 'geo' ? sphere : EUCLIDEAN;
-  const reach = Math.min(before.radius, after.radius);
+  const reach = Math.min(straightRadius(before), straightRadius(after));
   const pairs = draggedPairs(before, after, pins);
   const unpaired = (sites) => {
     const paired = new Set(pairs.flatMap(({from, to}) => [from, to]));

@@ -76,10 +76,10 @@ function describeComparison(plan, other, moves, goTo) {
   const row = (name, figure) => [name, figure(plan), figure(other)];
   fillTable('comparison-table', ['', titleOf(plan), titleOf(other)], [
     row('Depots', (it) => count(it.sites.length)),
-    row('Radius', (it) => length(it.space, it.radius)),
+    row('Radius', (it) => length(measureOf(it), it.radius)),
     ...(plan.cover || other.cover ? [row('Drops beyond it', (it) => count(it.cover?.beyond.drops ?? 0))] : []),
     row('Factor', (it) => factorText(it.factor)),
-    row('Mean distance', (it) => (it.distances ? length(it.space, it.distances.mean.value) : '–')),
+    row('Mean distance', (it) => (it.distances ? length(measureOf(it), it.distances.mean.value) : '–')),
     row('Greatest demand', (it) => (it.demand ? count(it.demand.greatest) : '–')),
     row('Drops', (it) => count(it.drops) + (it.complete ? '' : ' (partial)')),
   ]);

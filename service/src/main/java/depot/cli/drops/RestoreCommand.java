@@ -75,6 +75,8 @@ public final class RestoreCommand implements Callable<Integer> {
           backup.partitions(),
           PARTITIONS_AT_ONCE,
           part -> layouts.put(part, backup.requireIntact(directory, part)));
+      RoadMapBackup roads = RoadMapBackup.in(directory);
+      List<RoadMapBackup.Entry> maps = roads.readIntact();
       if (layouts.values().stream().anyMatch(layout -> layout.weighted() || layout.dated())) {
         new PartitionClient(connection).requireColumns();
       }
@@ -105,6 +107,8 @@ public final class RestoreCommand implements Callable<Integer> {
             restore(client, Objects.requireNonNull(layouts.get(part)), part, load, meter);
           });
       terminal.result("Restored %,d drops from %s".formatted(backup.drops(), directory));
+      roads.restore(maps, connection);
+      maps.forEach(map -> terminal.result("Restored the road map " + map.hash()));
     }
     return ExitCode.DONE;
   }

@@ -1,5 +1,9 @@
 package depot.cli.plans;
 
+import depot.formats.TimeLiteral;
+import java.nio.file.Files;
+import depot.client.RoadMapClient;
+import depot.client.ClusterConnection;
 import static depot.formats.BadInputException.quote;
 
 import depot.RoadMaps;
@@ -23,16 +27,14 @@ import picocli.CommandLine.Spec;
 
 /// The options of a question [ByRoad].
 final class RoadOptions {
-  private static final Pattern TIME = Pattern.compile("([0-9]{1,9}(?:\\.[0-9]{1,9})?) ?(s|min|h)");
-
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
 
   @Option(
       names = "--roads",
-      paramLabel = "FILE",
+      paramLabel = "FILE|NAME",
       description =
-          "Measure by drive time, on a map from 'depot roads import'. --radius is then a time, such as 30min.")
+          "Measure by drive time, on a map from 'depot roads import', or one that the cluster holds. --radius is then a time, such as 30min.")
   private @Nullable Path file;
 
   @Option(
@@ -69,22 +71,16 @@ final class RoadOptions {
 
   /// Whether an option such as `--radius` is meant as a time.
   boolean takesTime(String text) {
-    return file != null || TIME.matcher(text).matches();
+    return file != null || TimeLiteral.matches(text);
   }
 
   double seconds(String name, String text) {
-    Matcher time = TIME.matcher(text);
+    
     if (file == null) {
       throw new IllegalArgumentException(
           "%s %s is a time, which needs --roads".formatted(name, quote(text)));
     }
-    if (!time.matches()) {
-      throw new IllegalArgumentException(
-          "by road, %s must be a time such as 30min, 90s or 1.5h, not %s"
-              .formatted(name, quote(text)));
-    }
-    int unit = time.group(2).equals("h") ? 3_600 : time.group(2).equals("min") ? 60 : 1;
-    return new BigDecimal(time.group(1)).multiply(BigDecimal.valueOf(unit)).doubleValue();
+    return TimeLiteral.seconds(name, text);
   }
 
   /// @param defaults a plan's own rules, for the options that were not given
@@ -95,10 +91,10 @@ final class RoadOptions {
       }
       return rules;
     }
-    RoadMap roads = read(file);
-    ByRoad usual = defaults.find(ByRoad.class).orElse(ByRoad.on(roads));
+    ByRoad given = rule(file);
+    ByRoad usual = defaults.find(ByRoad.class).orElse(given);
     return rules.with(
-        ByRoad.on(roads)
+        given
             .withDirection(
                 direction == null ? usual.direction() : ByRoad.Direction.parse(direction))
             .withOffMapSkipped(offMap == null ? usual.skipsOffMap() : ByRoad.parseOffMap(offMap)));
@@ -108,7 +104,7 @@ final class RoadOptions {
   ///
   /// @throws IllegalArgumentException if the plan was made with other options
   Plan attachTo(Plan plan) {
-    Plan attached = file == null ? plan : ByRoad.attach(plan, read(file));
+    Plan attached = file != null ? ByRoad.attach(plan, read(file)) : map != null ? ByRoad.attach(plan, map) : plan;
     ServiceRules own = plan.question().rules();
     if (!addTo(own, own).equals(own)) {
       throw new IllegalArgumentException(
@@ -117,11 +113,25 @@ final class RoadOptions {
     return attached;
   }
 
-  private RoadMap read(Path path) {
-    if (command.commandLine().getParseResult().hasMatchedOption("--url")) {
-      throw new IllegalArgumentException(
-          "--roads cannot be combined with --url, since a cluster holds no road maps. Give the drops as files");
+  /// Downloads the map of a plan by road, unless its file was given.
+  void fetchFor(Plan plan, ClusterConnection cluster) throws IOException {
+    ByRoad own = plan.question().rules().find(ByRoad.class).orElse(null);
+    if (own != null && (file == null || isName(file))) {
+      map = new RoadMapClient(cluster).read(file == null ? own.hash() : file.toString());
     }
+  }
+
+  private ByRoad rule(Path given) {
+    return map == null && isName(given) ? ByRoad.named(given.toString()) : ByRoad.on(read(given));
+  }
+
+  private boolean isName(Path given) {
+    return command.commandLine().getParseResult().hasMatchedOption("--url")
+        && given.getParent() == null
+        && !Files.isRegularFile(given);
+  }
+
+  private RoadMap read(Path path) {
     try {
       map = map == null ? RoadMaps.read(path) : map;
       return map;

@@ -1,5 +1,6 @@
 package depot.cli.plans;
 
+import depot.roads.StopPages;
 import depot.audit.AuditRequest;
 import depot.geometry.Points;
 import depot.geometry.RoadGraph;
@@ -51,7 +52,7 @@ interface SiteFinder {
             .compute(loop ->
                 new DriveTimes(map.hierarchy(rule.direction()), stops, 1, loop)
                     .from(snapped, loop));
-    StopIndex.Snapper snapper = map.stopIndex().new Snapper();
+    StopPages.Snapper snapper = map.stopIndex().paged().new Snapper();
     return (places, place) -> {
       int stop =
           Arrays.binarySearch(stops, snapper.snap(places.coordinates(), places.offset(place)));

@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import java.util.Optional;
 import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.Member;
 import depot.cluster.membership.PlanCopies;
@@ -86,6 +87,6 @@ final class BodyLocations {
             .toList(),
         kept.stream()
             .flatMap(plan -> plan.holders().stream())
-            .collect(Collectors.groupingBy(node -> node, TreeMap::new, Collectors.counting())));
-  }
+            .collect(Collectors.groupingBy(node -> node, TreeMap::new, Collectors.counting())), Optional.empty());
+ }
 }

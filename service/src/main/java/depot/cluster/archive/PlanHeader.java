@@ -67,6 +67,11 @@ public record PlanHeader(
         body.bytes().length);
   }
 
+  /// Whether its radius is a drive time.
+  public boolean measuresTime() {
+    return subject.startsWith(PlanSeries.PREFIX_BY_ROAD);
+  }
+
   /// Whether it may be served as the latest plan of its name.
   boolean isWholePlan() {
     return complete && !scoped && kind != Question.Kind.SCORE;

@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import depot.plan.ByRoad;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.RuleJson;
@@ -28,6 +29,10 @@ import javax.crypto.spec.SecretKeySpec;
 /// are.
 final class PlanSeries {
   private static final String PREFIX = "series ";
+
+/// A listing of plans tells by this that a radius is in seconds.
+ static final String PREFIX_BY_ROAD = PREFIX + "by road ";
+
   private static final String ALGORITHM = "HmacSHA256";
   private static final int NAME_BYTES = 16;
 
@@ -63,7 +68,8 @@ final class PlanSeries {
     if (!rules.isEmpty()) {
       series.add('u', rules.chars().asDoubleStream().toArray());
     }
-    return PREFIX + HexFormat.of().formatHex(series.mac.doFinal(), 0, NAME_BYTES);
+    String prefix = question.rules().find(ByRoad.class).isPresent() ? PREFIX_BY_ROAD : PREFIX;
+return prefix + HexFormat.of().formatHex(series.mac.doFinal(), 0, NAME_BYTES);
   }
 
   /// Whether a [PlanHeader#subject] is such a name, and not a [Level4Subject].

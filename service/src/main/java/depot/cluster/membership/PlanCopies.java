@@ -1,5 +1,7 @@
 package depot.cluster.membership;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Optional;
 import java.util.List;
 import java.util.Map;
 
@@ -10,10 +12,16 @@ import java.util.Map;
 /// @param lost the ids of the plans of which no holder has a sound copy
 /// @param inOneZone the ids of the plans whose sound copies are all in one of several zones
 /// @param listedByNode for how many plans the catalog names each node as a holder
+/// @param roadMapsLacking the hashes of the road maps that lack a copy; absent if none does
+@JsonInclude(JsonInclude.Include.NON_ABSENT)
 public record PlanCopies(
     long count,
     long missingCopies,
     List<Long> lacking,
     List<Long> lost,
     List<Long> inOneZone,
-    Map<String, Long> listedByNode) {}
+    Map<String, Long> listedByNode, Optional<List<String>> roadMapsLacking) {
+  public PlanCopies withRoadMapsLacking(List<String> hashes) {
+    return new PlanCopies(count, missingCopies, lacking, lost, inOneZone, listedByNode, Optional.of(hashes).filter(it -> !it.isEmpty()));
+  }
+}

@@ -85,6 +85,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
 
   private final PartitionMaintenance maintenance;
   private volatile Optional<SummaryUpkeep> upkeep = Optional.empty();
+ private volatile Optional<SummarySource> otherSummaries = Optional.empty();
 
   /// Starts with no replica.
   ///
@@ -109,6 +110,10 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   /// From now on it keeps summaries of its large replicas, in a directory of their own.
   public void keepSummariesIn(Path directory) {
     upkeep = Optional.of(new SummaryUpkeep(topology, hosted, mergeThrottle, directory));
+  }
+
+  public void answerAlsoFrom(SummarySource source) {
+    otherSummaries = Optional.of(source);
   }
 
   /// Starts a replica.
@@ -343,6 +348,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   public Optional<String> purge(PurgePoint point) throws IOException {
     Optional<String> left = purgeReplica(point);
     // Afterwards: once the replica is done, no summary can be made from a removed drop.
+ otherSummaries.ifPresent(source -> source.purge(point));
     if (upkeep.isPresent()) {
       upkeep
           .orElseThrow()
@@ -603,7 +609,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
 
   @Override
   public <R> Optional<R> answerFromSummary(PartitionQuery<R> query, PartitionSnapshot snapshot) {
-    return upkeep.flatMap(kept -> kept.summaries().answer(query, snapshot));
+    return upkeep.flatMap(kept -> kept.summaries().answer(query, snapshot)).or(() -> otherSummaries.flatMap(source -> source.answer(query, snapshot)));
   }
 
   /// Stops the background work. The working files are deleted at the next start.

@@ -163,8 +163,6 @@ class RoadsOverFilesTest {
     }
     byRoad("plan", DROPS, "-k=4", "--from", DEPOTS, "--max-moved=1", "--out", out())
         .complains("a limit on moves");
-    byRoad("plan", "--url=http://127.0.0.1:1", "-k=2", "--out", out())
-        .complains("--roads cannot be combined with --url");
     byRoad("plan", write("plane.csv", "x,y\n1000,2000\n"), "-k=2", "--out", out())
         .complains("latitude");
     byRoad("plan", DROPS, "--radius=30m", "--out", out()).complains("such as 30min");
@@ -176,8 +174,8 @@ class RoadsOverFilesTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() ->
             QuestionJson.read(
-                "{\"k\":2,\"roads\":\"us\"}".getBytes(UTF_8), Space.GEO, new PolygonValidator()))
-        .withMessageContaining("holds no road maps");
+                "{\"k\":2,\"direction\":\"to\"}".getBytes(UTF_8), Space.GEO, new PolygonValidator()))
+        .withMessageContaining("need roads");
   }
 
   private static CommandRun byRoad(Object... arguments) {

@@ -1,0 +1,119 @@
+package depot.server.api;
+
+import depot.formats.RoadMapBlocks;
+import tools.jackson.databind.node.ObjectNode;
+import depot.formats.RoadMapListing;
+import java.util.concurrent.Semaphore;
+import java.util.Optional;
+import tools.jackson.core.JacksonException;
+import depot.server.http.HttpCall;
+import java.util.List;
+import depot.cluster.roads.ClusterRoads;
+import depot.server.http.ProblemException;
+import java.util.Map;
+import java.io.IOException;
+import depot.server.http.HttpReply;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.JsonNode;
+import depot.server.http.Router;
+/// Adding, listing, reading and removing road maps.
+public record RoadRoutes(ClusterRoads roads) {
+  private static final int MAX_LIST_BYTES = 2 << 20;
+
+  /// Limits the blocks that a process holds for replies.
+  private static final Semaphore DOWNLOADS = new Semaphore(8);
+
+  public void addTo(Router router) {
+    router
+        .get("/v1/roads", orProblem(this::list))
+        .get("/v1/roads/{name}", orProblem(this::describe))
+        .put("/v1/roads/{name}", orProblem(this::add))
+        .delete("/v1/roads/{name}", orProblem(this::remove))
+        .get("/v1/road-blocks/{id}", orProblem(this::download))
+        .put("/v1/road-blocks/{id}", orProblem(this::upload));
+  }
+
+  private static Router.Route orProblem(Router.Route route) {
+    return call -> {
+      try {
+        return route.answer(call).withHeader("Cache-Control", "no-store");
+      } catch (IllegalArgumentException refused) {
+        throw new ProblemException(422, String.valueOf(refused.getMessage()));
+      } catch (IOException failure) {
+        throw new ProblemException(503, String.valueOf(failure.getMessage()));
+      }
+    };
+  }
+
+  private HttpReply list(HttpCall call) throws IOException {
+    return HttpReply.json(200, Map.of("maps", roads.list().stream().map(map -> with(map, "holders", roads.holders(map))).toList()));
+  }
+
+  private HttpReply describe(HttpCall call) throws IOException {
+    String name = call.path("name");
+    RoadMapListing map = roads.find(name).orElseThrow(() -> new ProblemException(404, ClusterRoads.unknown(name)));
+    return HttpReply.json(200, with(map, "blocks", roads.blocksOf(map)));
+  }
+
+  private static ObjectNode with(RoadMapListing map, String field, List<String> values) {
+    ObjectNode tree = JsonMapper.shared().valueToTree(map);
+    values.forEach(tree.putArray(field)::add);
+    return tree;
+  }
+
+  private HttpReply add(HttpCall call) throws IOException {
+    return roads
+        .add(call.path("name"), blocksIn(call.body(MAX_LIST_BYTES)))
+        .map(map -> HttpReply.json(200, map))
+        .orElseGet(() -> HttpReply.json(202, Map.of("state", "working")));
+  }
+
+  private static List<String> blocksIn(byte[] body) {
+    var malformed = new ProblemException(400,
+        "the body must be {\"blocks\": [...]}, with the SHA-256 of each of 1 to %s blocks of a road map's file".formatted(RoadMapBlocks.MAX_BLOCKS));
+    try {
+      JsonNode blocks = JsonMapper.shared().readTree(body).path("blocks");
+      List<String> ids = blocks.valueStream().map(JsonNode::asString).toList();
+      if (blocks.isArray() && !ids.isEmpty() && ids.size() <= RoadMapBlocks.MAX_BLOCKS && ids.stream().allMatch(RoadMapBlocks::isHash)) {
+        return ids;
+      }
+    } catch (JacksonException _) {
+      throw malformed;
+    }
+    throw malformed;
+  }
+
+  private HttpReply remove(HttpCall call) throws IOException {
+    call.requireOnlyParameters();
+    Optional<RoadMapListing> map = roads.find(call.path("name"));
+    if (map.isPresent()) {
+      roads.remove(map.get());
+    }
+    return HttpReply.of(204, "text/plain", new byte[0]);
+  }
+
+  private HttpReply download(HttpCall call) throws IOException {
+    if (!DOWNLOADS.tryAcquire()) {
+      throw new ProblemException(429, "this node is sending many blocks; try again");
+    }
+    boolean sending = false;
+    try {
+      HttpReply reply = HttpReply.of(200, "application/octet-stream", roads.block(call.path("id")));
+      sending = true;
+      return reply.whenSent(DOWNLOADS::release);
+    } finally {
+      if (!sending) {
+        DOWNLOADS.release();
+      }
+    }
+  }
+
+  private HttpReply upload(HttpCall call) throws IOException {
+    byte[] block = call.body(RoadMapBlocks.BLOCK_BYTES);
+    if (block.length == 0 || !RoadMapBlocks.idOf(block).equals(call.path("id"))) {
+      throw new ProblemException(400, "a block must not be empty, and is sent under its SHA-256; nothing was stored");
+    }
+    roads.upload(block);
+ return HttpReply.json(200, Map.of("block", call.path("id")));
+  }
+}

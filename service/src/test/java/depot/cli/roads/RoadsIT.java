@@ -1,0 +1,189 @@
+package depot.cli.roads;
+
+import depot.cluster.TestCluster;
+import java.util.concurrent.Callable;
+import depot.geometry.Points;
+import java.util.stream.Collectors;
+import java.util.concurrent.FutureTask;
+import depot.formats.PlanFiles;
+import org.junit.jupiter.api.Test;
+import depot.client.PartitionClient;
+import depot.plan.RoadMap;
+import depot.plan.Question;
+import depot.plan.ByRoad;
+import depot.RoadMaps;
+import depot.formats.RoadMapBlocks;
+import java.util.SplittableRandom;
+import java.time.ZoneOffset;
+import depot.client.ClusterConnection;
+import depot.geometry.Space;
+import depot.roads.StopPages;
+import depot.plan.Plan;
+import java.io.IOException;
+import java.time.LocalDateTime;
+import depot.client.PlanClient;
+import depot.cli.CommandRun;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import depot.client.RoadMapClient;
+import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+import static depot.cli.CommandRun.depot;
+import static org.awaitility.Awaitility.await;
+
+/// One cluster goes through the life of a map.
+class RoadsIT {
+  private static final Path EXAMPLES = Path.of(System.getProperty("depot.root"), "docs/examples");
+  private static final Path DROPS = EXAMPLES.resolve("andorra-drops.csv");
+  private static final String NORTH =
+      "{\"type\": \"Polygon\", \"coordinates\": [[[1, 42.55], [2, 42.55], [2, 43], [1, 43], [1, 42.55]]]}";
+
+  @TempDir private Path directory;
+  private TestCluster cluster;
+  private ClusterConnection connection;
+  private Path file;
+  private RoadMap map;
+  private int batches;
+
+  @Test
+  void plansByRoadStayRightUnderTrafficFaultsAndAnErasure() throws Exception {
+    file = directory.resolve("andorra.roads");
+    depot("roads", "import", EXAMPLES.resolve("andorra.osm.pbf"), "--out", file).exits(0);
+    map = RoadMaps.read(file);
+    Path config = Files.writeString(directory.resolve("depot.conf"), """
+        nightly-at = %tR UTC
+        nightly-question = {"k": 3, "seconds": 0, "roads": "andorra", "name": "nightly"}
+        """.formatted(LocalDateTime.now(ZoneOffset.UTC).minusMinutes(1)));
+    Path backup = directory.resolve("backup");
+    try (var first = TestCluster.up(directory.resolve("first"), 3, 2, "--", "--config", config.toString());
+        ClusterConnection opened = first.connect()) {
+      cluster = first;
+      connection = opened;
+      addTheMap();
+      everyClientIsAnswered();
+      planUnderTraffic(() -> null, "-k=4");
+      planUnderTraffic(() -> null, "--radius=10min", "--direction=to", "--within", north());
+      loseTheFirstPlanner();
+      depot("erase", "--within", north(), url()).exits(0);
+      assertThat(planAndVerify("-k=4", "--seconds=0").movement()).isNotNull();
+      loseEveryCopyOfTheStops();
+      dropsOffTheMapAreCountedAndNotLogged();
+      depot("backup", "--out", backup, url()).exits(0);
+    }
+    try (var second = TestCluster.up(directory.resolve("second"), 3, 2)) {
+      cluster = second;
+      depot("restore", backup, url()).exits(0);
+      var _ = planAndVerify("-k=2,3", "--seconds=0", "--off-map=skip");
+      depot("roads", "remove", "andorra", url()).exits(0);
+      assertThat(depot("roads", "list", url()).exits(0).out()).isEmpty();
+      assertThat(plan("-k=2").exits(1).err()).contains("has no road map");
+      depot("verify", out(), "--roads", file, url()).exits(0);
+    }
+  }
+
+  private void addTheMap() throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length - 1]++;
+    Path damaged = Files.write(directory.resolve("damaged.roads"), bytes);
+    assertThat(depot("roads", "add", damaged, "--name=andorra", url()).exits(1).err()).contains("damaged");
+    depot("roads", "add", DROPS, "--name=andorra", url()).complains("not a road map");
+    depot("roads", "add", file, "--name=a/b", url()).complains("letters");
+    depot("roads", "add", file, "--name=andorra", url()).exits(0);
+    assertThat(depot("roads", "list", url()).exits(0).out()).containsOnlyOnce("andorra").contains(map.hash());
+    depot("ingest", Files.copy(DROPS, directory.resolve("0.csv")), url()).exits(0);
+  }
+
+  private void everyClientIsAnswered() throws IOException {
+    Path depots = EXAMPLES.resolve("andorra-depots.csv");
+    Path overFiles = directory.resolve("over-files");
+    depot("score", depots, DROPS, "--roads", file, "--out", overFiles).exits(0);
+    depot("score", depots, "--roads", file, "--out", out(), url()).exits(0);
+    assertThat(PlanFiles.read(out()).radius()).isEqualTo(PlanFiles.read(overFiles).radius());
+    assertThat(Files.readString(out().resolve("sites.csv"))).contains("minutes", "OpenStreetMap");
+
+    String question = "{\"radius\": \"30min\", \"seconds\": 0, \"roads\": \"andorra\"}";
+    assertThat(cluster.send("node-03", "POST", "/v1/plans", question).body()).contains(map.hash(), "1800");
+    await().atMost(TestCluster.TIMEOUT).ignoreExceptions().until(() ->
+        connection.getJson("/v1/plans/latest?name=nightly").at("/roads/hash").asString().equals(map.hash()));
+    assertThat(connection.getJson("/v1/plans").findValues("byRoad")).hasSize(3);
+  }
+
+  private void planUnderTraffic(Callable<?> fault, Object... options) throws Exception {
+    Object[] timed = Stream.concat(Stream.of(options), Stream.of("--seconds=2")).toArray();
+    long saved = save();
+    var planning = new FutureTask<>(() -> planAndVerify(timed));
+    Thread.startVirtualThread(planning);
+    var faulting = new FutureTask<>(fault);
+    Thread.startVirtualThread(faulting);
+    while (!planning.isDone()) {
+      var _ = save();
+    }
+    var _ = faulting.get();
+    assertThat(planning.get().coverage().versionOf(1)).isGreaterThanOrEqualTo(saved);
+  }
+
+  /// It holds replicas and a copy of the map too.
+  private void loseTheFirstPlanner() throws Exception {
+    planUnderTraffic(() -> {
+      await().atMost(TestCluster.TIMEOUT).until(() -> !connection.getJson("/v1/requests").path("requests").isEmpty());
+      cluster.kill("node-01");
+      return null;
+    }, "-k=100");
+    cluster.wipe("node-01");
+    cluster.start("node-01");
+    cluster.awaitHealthy();
+    assertThat(connection.getJson("/v1/roads").at("/maps/0/holders")).hasSize(3);
+  }
+
+  private void loseEveryCopyOfTheStops() throws IOException {
+    for (String node : cluster.nodes()) {
+      for (StopPages.Page page : map.stopIndex().pages()) {
+        Files.delete(Path.of(cluster.node(node).dir(), "roads", RoadMapBlocks.idOf(page.encode())));
+      }
+    }
+    var _ = save();
+    assertThat(plan("-k=4", "--seconds=0", "--off-map=skip").exits(1).err()).contains("no replica of partitions");
+    assertThat(cluster.status().problems()).anyMatch(problem -> problem.contains(map.hash()));
+    var _ = new RoadMapClient(connection).add(file, "andorra");
+    Question question = Question.of(4, 0).withRoads(ByRoad.named("andorra"));
+    assertThat(new PlanClient(connection).ask(question).await(_ -> {}).dropsLeftOut()).isZero();
+  }
+
+  private void dropsOffTheMapAreCountedAndNotLogged() throws IOException {
+    var _ = new PartitionClient(connection).save(0, "far", Points.of(Space.GEO, 41.123456, 2));
+    assertThat(plan("-k=4", "--seconds=0").exits(1).err()).contains("off the map");
+    assertThat(planAndVerify("-k=4", "--seconds=0", "--off-map=skip").dropsLeftOut()).isEqualTo(1);
+    for (String node : cluster.nodes()) {
+      assertThat(Files.readString(Path.of(cluster.node(node).log()))).doesNotContain("41.123456");
+    }
+  }
+
+  private long save() throws IOException {
+    int[] stops = map.stopIndex().stops();
+    int[] some = new SplittableRandom(batches).ints(50, 0, stops.length).map(it -> stops[it]).toArray();
+    return new PartitionClient(connection).save(1, "batch-" + batches++, map.graph().places(some)).version();
+  }
+
+  private Plan planAndVerify(Object... options) throws IOException {
+    plan(options).exits(0);
+    assertThat(depot("verify", out(), url()).exits(0).out()).contains("Verified", "drive times");
+    return PlanFiles.read(out());
+  }
+
+  private CommandRun plan(Object... options) {
+    return depot(Stream.concat(Stream.of("plan", "--roads=andorra", "--out", out(), url()), Stream.of(options)).toArray());
+  }
+
+  private Path north() throws IOException {
+    return Files.writeString(directory.resolve("north.json"), NORTH);
+  }
+
+  private Path out() {
+    return directory.resolve("plan");
+  }
+
+  private String url() {
+    return cluster.nodes().stream().map(node -> cluster.url(node).toString()).collect(Collectors.joining(",", "--url=", ""));
+  }
+}

@@ -1,0 +1,54 @@
+package depot.cluster.roads;
+
+import java.util.List;
+import depot.RoadMaps;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.atomic.AtomicInteger;
+import depot.search.Deadline;
+import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+class LoadedMapsTest {
+  private static final long FILE_BYTES = 100;
+  private final AtomicInteger loads = new AtomicInteger();
+
+  /// It has room for one map with one search.
+  private final LoadedMaps maps = new LoadedMaps(4 * FILE_BYTES);
+
+  @Test
+  void aSearchWaitsForRoomAndAnIdleMapGivesWay() throws Exception {
+    try (var _ = lease("a", 1, 60)) {
+      assertThatIOException().isThrownBy(() -> lease("a", 1, 0)).withMessageContaining("memory");
+      assertThatIOException().isThrownBy(() -> lease("b", 1, 0)).withMessageContaining("memory");
+    }
+    lease("a", 1, 60).close();
+    assertThat(loads).hasValue(1);
+    lease("b", 1, 60).close();
+    lease("a", 1, 60).close();
+    assertThat(loads).hasValue(3);
+    assertThatIllegalArgumentException().isThrownBy(() -> lease("a", 2, 60)).withMessageContaining("heap");
+  }
+
+  @Test
+  void aFailedLoadHoldsNoRoomAndIsTriedAgain() throws Exception {
+    LoadedMaps.Loader failing = () -> {
+      throw new IOException("no block");
+    };
+    assertThatIOException()
+        .isThrownBy(() -> maps.lease(List.of("a"), FILE_BYTES, failing, 1, Deadline.after(60, System::nanoTime)))
+        .withMessage("no block");
+    lease("a", 1, 60).close();
+    assertThat(loads).hasValue(1);
+  }
+
+  private LoadedMaps.Lease lease(String block, int searches, double seconds) throws Exception {
+    LoadedMaps.Loader loader = () -> {
+      loads.incrementAndGet();
+      var roads = new RoadMaps.Builder();
+      var _ = roads.addVertex(0, 0, true);
+      return roads.build(_ -> {});
+    };
+    return maps.lease(List.of(block), FILE_BYTES, loader, searches, Deadline.after(seconds, System::nanoTime));
+  }
+}
