@@ -56,7 +56,7 @@ final class Buckets {
     if (runs.length < length) {
       runs = new int[Math.addExact(length, length / 4)];
     }
-    loop.forEach(
+    ThreadStates.forEach(loop, 
         nodesByTask.length,
         IntMap::new,
         (sizes, task) -> writeRuns(ends, task, starts[task], sizes));

@@ -93,7 +93,7 @@ public final class DriveTimes {
   /// @param visitors one for each thread. It gets the labels of a tile by position, and its index
   long[] sweep(SnappedPlaces sites, ParallelLoop loop, Supplier<ObjIntConsumer<long[]>> visitors) {
     var spaces = new int[sites.size()][];
-    loop.forEach(
+    ThreadStates.forEach(loop, 
         sites.size(),
         () -> new UpwardSearch(hierarchy.forward()),
         (search, site) ->
@@ -104,7 +104,7 @@ public final class DriveTimes {
                     hierarchy.core()));
     long[] core = labelCore(spaces, loop);
     IntList[] seeds = seedsBelowCore(spaces);
-    loop.forEach(
+    ThreadStates.forEach(loop, 
         tiles.size(),
         () -> {
           var labels = new long[tiles.maxSize()];
@@ -155,18 +155,13 @@ public final class DriveTimes {
     var none = new IntList();
     Arrays.fill(seeds, none);
     for (int site = 0; site < spaces.length; site++) {
-      int[] space = spaces[site];
-      for (int at = 0; at < space.length; at += 2) {
-        int found = space[at] < hierarchy.core() ? 0 : tiles.firstOccurrence(space[at]);
-        for (; found != 0; found = tiles.nextOccurrence(found)) {
-          int tile = tiles.tileOf(found);
-          seeds[tile] = seeds[tile].size() == 0 ? new IntList() : seeds[tile];
-          IntList own = seeds[tile];
-          own.add(tiles.positionOf(found));
-          own.add(space[at + 1]);
-          own.add(site);
-        }
-      }
+      int index = site;
+      tiles.forEachOccurrence(spaces[site], UNREACHABLE, false, (tile, position, millis) -> {
+        seeds[tile] = seeds[tile].size() == 0 ? new IntList() : seeds[tile];
+        seeds[tile].add(position);
+        seeds[tile].add(millis);
+        seeds[tile].add(index);
+      });
     }
     return seeds;
   }

@@ -19,7 +19,7 @@ record Incidence(int[][] columnsOf, int[][] rowsOf) {
     columns.sort();
     buckets.fill(columns, loop);
     var columnsOf = new int[rows.size()][];
-    loop.forEach(
+    ThreadStates.forEach(loop, 
         rows.size(),
         () -> new Marks(columns.size()),
         (marks, row) -> {

@@ -39,6 +39,16 @@ final class TargetTiles {
 
   private final int[] nextOccurrence;
 
+  /// Those of the core are not in the lists, since each has many, which a list would scatter over
+  /// memory. Node v has the pairs of a tile and a position from `firstEntrance[v]` in `entrances`.
+  private final int[] firstEntrance;
+
+  private final int[] entrances;
+
+  interface Visitor {
+    void accept(int tile, int position, int millis);
+  }
+
   /// @param upward for each node, the higher ones from which a sweep reaches it
   /// @param nodeOf the node of each target. Consecutive ones should be close together
   TargetTiles(
@@ -49,7 +59,7 @@ final class TargetTiles {
       int perTile,
       ParallelLoop loop) {
     var blocks = new Built[Math.ceilDiv(targets, perTile)][];
-    loop.forEach(
+    ThreadStates.forEach(loop, 
         blocks.length,
         () -> new Builder(upward, core, nodeOf),
         (builder, block) ->
@@ -73,11 +83,34 @@ final class TargetTiles {
           Arrays.fill(tileAt, starts[tile] / ALIGNMENT, starts[tile + 1] / ALIGNMENT, tile);
           int occurrence = starts[tile];
           for (int node : built.get(tile).nodes) {
-            nextOccurrence[occurrence] = firstOccurrence.getAndSet(node, occurrence);
+            if (node >= core) { nextOccurrence[occurrence] = firstOccurrence.getAndSet(node, occurrence); }
             occurrence++;
           }
         });
+    firstEntrance = new int[core + 1];
+    entrances = entrancesByNode();
     loop.countWork(60 * positions());
+  }
+
+  /// A counting sort, which fills in [#firstEntrance].
+  private int[] entrancesByNode() {
+    for (Tile tile : tiles) {
+      for (int at = 0; at < tile.entrances.length; at += 2) {
+        firstEntrance[tile.entrances[at]] += 2;
+      }
+    }
+    for (int node = 1; node < firstEntrance.length; node++) {
+      firstEntrance[node] += firstEntrance[node - 1];
+    }
+    var pairs = new int[firstEntrance[firstEntrance.length - 1]];
+    for (int tile = 0; tile < size(); tile++) {
+      int[] own = get(tile).entrances;
+      for (int at = 0; at < own.length; at += 2) {
+        pairs[--firstEntrance[own[at]]] = own[at + 1];
+        pairs[--firstEntrance[own[at]]] = tile;
+      }
+    }
+    return pairs;
   }
 
   int size() {
@@ -112,20 +145,21 @@ final class TargetTiles {
     return (int) (arc >>> (2 * POSITION_BITS));
   }
 
-  int firstOccurrence(int node) {
-    return firstOccurrence.getPlain(node);
-  }
-
-  int nextOccurrence(int occurrence) {
-    return nextOccurrence[occurrence];
-  }
-
-  int tileOf(int occurrence) {
-    return tileAt[occurrence / ALIGNMENT];
-  }
-
-  int positionOf(int occurrence) {
-    return occurrence - starts[tileOf(occurrence)];
+  /// Gives each position of each node of a search space, up to a time.
+  void forEachOccurrence(int[] space, int maxMillis, boolean withCore, Visitor visitor) {
+    for (int at = 0; at < space.length && space[at + 1] <= maxMillis; at += 2) {
+      int node = space[at];
+      if (node >= firstEntrance.length - 1) {
+        for (int one = firstOccurrence.getPlain(node); one != 0; one = nextOccurrence[one]) {
+          int tile = tileAt[one / ALIGNMENT];
+          visitor.accept(tile, one - starts[tile], space[at + 1]);
+        }
+      } else if (withCore) {
+        for (int pair = firstEntrance[node]; pair < firstEntrance[node + 1]; pair += 2) {
+          visitor.accept(entrances[pair], entrances[pair + 1], space[at + 1]);
+        }
+      }
+    }
   }
 
   /// @param nodes by position

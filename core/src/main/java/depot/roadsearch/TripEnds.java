@@ -94,7 +94,7 @@ final class TripEnds {
   }
 
   void findAccess(ParallelLoop loop) {
-    loop.forEach(
+    ThreadStates.forEach(loop, 
         size(),
         () -> new UpwardSearch(upward),
         (search, index) -> {
@@ -109,7 +109,7 @@ final class TripEnds {
   /// Extends the balls of some of them to at least this radius.
   void findBalls(List<TripEnd> some, int radius, ParallelLoop loop) {
     int reach = (int) Math.min(UNREACHABLE - 1, BALL_SLACK * radius);
-    loop.forEach(
+    ThreadStates.forEach(loop, 
         some.size(),
         () -> new UpwardSearch(upward),
         (search, index) -> {
