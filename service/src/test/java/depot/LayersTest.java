@@ -124,8 +124,7 @@ class LayersTest {
     oneWay(
         "cluster",
         "purge",
-        "jobs",
-        "workers",
+        "jobs", "roads", "workers",
         "archive",
         "tree",
         "partition",

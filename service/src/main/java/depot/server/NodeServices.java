@@ -1,5 +1,8 @@
 package depot.server;
 
+import depot.cluster.roads.ClusterRoads;
+import depot.server.api.RoadRoutes;
+import depot.cluster.roads.RoadMapTable;
 import depot.cluster.archive.LossCheck;
 import depot.cluster.archive.PlanChain;
 import depot.cluster.archive.RecordAdministration;
@@ -48,7 +51,7 @@ import java.util.function.Supplier;
 final class NodeServices implements PartitionLifecycle, AutoCloseable {
   /// The tables that the catalog keeps in addition to the map.
   static final Map<String, Supplier<CatalogTable>> CATALOG_TABLES =
-      Map.of(PlanChain.NAME, PlanChain::new, FenceTable.NAME, FenceTable::new);
+      Map.of(PlanChain.NAME, PlanChain::new, FenceTable.NAME, FenceTable::new, RoadMapTable.NAME, RoadMapTable::new);
 
   private static final long ARCHIVE_LIMIT_BYTES = 2L << 30;
 
@@ -57,7 +60,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final LoadRoutes loadRoutes;
   private final RemovalRoutes removalRoutes;
   private final ExpiryRoutes expiryRoutes;
-  private final PlanningServices planning;
+  private final ClusterRoads roads;
+ private final PlanningServices planning;
   private final RecordRoutes recordRoutes;
   private final JitWarmUp warmUp;
   private final WorkerHost worker;
@@ -75,9 +79,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
       throws IOException {
     partitions = new PartitionHost(topology, peers, directory.resolve("partitions"), steadyClock());
     partitions.keepSummariesIn(directory.resolve(NodeDirectory.SUMMARIES));
-    planning =
-        new PlanningServices(
-            topology, peers, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
+    roads = new ClusterRoads(topology, peers, catalog, partitions, directory.resolve(NodeDirectory.ROADS));
+ planning = new PlanningServices( topology, peers, catalog, partitions, roads, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
     recordRoutes =
         new RecordRoutes(topology, new RecordAdministration(planning.records(), partitions));
     partitionRoutes =
@@ -127,6 +130,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     removalRoutes.addTo(router);
     expiryRoutes.addTo(router);
     planning.addTo(router, maxSeconds);
+ new RoadRoutes(roads).addTo(router);
     ApiDescription.addTo(router);
   }
 
@@ -163,7 +167,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   @Override
   public PlanCopies countPlanCopies(Set<String> nodes) throws IOException {
-    return planning.archive().countCopies(nodes);
+    return planning.archive().countCopies(nodes).withRoadMapsLacking(roads.lackingCopies(nodes));
   }
 
   @Override
@@ -196,6 +200,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     workerUpkeep.close();
     worker.close();
     planning.close();
+ roads.close();
     partitions.close();
   }
 }

@@ -1,5 +1,8 @@
 package depot.server;
 
+import depot.plan.ByRoad;
+import depot.cluster.roads.ClusterRoads;
+import depot.cluster.jobs.RoadJobs;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.RecordCheck;
@@ -80,7 +83,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
       Topology topology,
       Peers peers,
       Catalog catalog,
-      PartitionAccess partitions,
+      PartitionAccess partitions, ClusterRoads roads,
       Path directory,
       long archiveLimitBytes)
       throws IOException {
@@ -112,7 +115,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
     calendar.serve();
     if (topology.self().has(NodeRole.PLANNER)) {
       var capacity = new PlannerCapacity(runtime.availableProcessors(), runtime.maxMemory());
-      jobServer = new PlanJobServer(topology, peers, capacity, jobRunner, System::nanoTime);
+      jobServer = new PlanJobServer(topology, peers, capacity, new RoadJobs(roads, jobRunner), System::nanoTime);
       jobServer.serve();
       background = Optional.of(jobRunner.background(topology, peers, capacity));
     }
@@ -256,8 +259,8 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   /// @throws IllegalArgumentException if the schedule's question is not valid for the cluster
   NightlyScheduler startSchedule(NightlySchedule schedule) {
     schedule.question().requireCompatible(drops().space(), drops().partitions());
-    background.ifPresent(
-        planner -> planner.expect(() -> schedule.upcomingQuestion(calendar.instant())));
+    // A search by road leaves no draft from which a later one could go on.
+ background.filter(_ -> schedule.question().rules().find(ByRoad.class).isEmpty()).ifPresent( planner -> planner.expect(() -> schedule.upcomingQuestion(calendar.instant())));
     var nightly =
         new NightlyScheduler(
             schedule,

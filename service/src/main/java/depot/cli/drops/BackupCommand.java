@@ -135,8 +135,8 @@ public final class BackupCommand implements Callable<Integer> {
           draftOf(partition).close();
         }
       }
-      var backup =
-          new BackupManifest(shape.space().toString(), copies.stream().map(Copy::part).toList());
+      boolean hasMaps = shape.space() != Space.GEO || RoadMapBackup.in(directory).save(connection, terminal);
+      var backup = new BackupManifest(shape.space().toString(), copies.stream().map(Copy::part).toList());
       backup.write(directory);
       long unchecked = copies.stream().filter(Copy::unchecked).count();
       if (unchecked > 0) {
@@ -145,7 +145,7 @@ public final class BackupCommand implements Callable<Integer> {
                 .formatted(unchecked, copies.size()));
       }
       terminal.result("Backed up %,d drops to %s".formatted(backup.drops(), directory));
-      return unchecked > 0 || copies.stream().anyMatch(Copy::partial)
+      return unchecked > 0 || !hasMaps || copies.stream().anyMatch(Copy::partial)
           ? ExitCode.FAILED
           : ExitCode.DONE;
     }

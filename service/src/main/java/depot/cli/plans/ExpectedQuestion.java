@@ -1,5 +1,6 @@
 package depot.cli.plans;
 
+import java.io.IOException;
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.RuleJson;
@@ -49,6 +50,13 @@ final class ExpectedQuestion {
             : QuestionFiles.siting(sites, QuestionFiles.candidates(sites, reading));
     ownFixed =
         fixed == null ? null : QuestionFiles.sites(fixed, Question.MAX_SITES, reading).points();
+  }
+
+  /// Takes a plan's road map from the cluster, unless its file was given.
+  void fetchRoads(Plan plan, @Nullable PlanSource source) throws IOException {
+    if (source instanceof ClusterPlanSource cluster) {
+      service.roads().fetchFor(plan, cluster.connection());
+    }
   }
 
   /// How a plan's question differs from the options that were given. Order and repeats are ignored.

@@ -136,6 +136,7 @@ public final class VerifyCommand implements Callable<Integer> {
     } catch (BadInputException malformed) {
       return reject(List.of(String.valueOf(malformed.getMessage())), terminal);
     }
+    expected.fetchRoads(plan, source);
     var faults = new ArrayList<>(expected.differencesFrom(plan));
     if (source instanceof ClusterPlanSource live) {
       faults.addAll(PlanFreshnessCheck.faultsOf(own, plan, live.connection(), threads.here()));
@@ -226,6 +227,7 @@ public final class VerifyCommand implements Callable<Integer> {
     } catch (BadInputException malformed) {
       return reject(List.of(String.valueOf(malformed.getMessage())), terminal);
     }
+    expected.fetchRoads(plan, source);
     var faults = new ArrayList<>(expected.differencesFrom(plan));
     var notes = new ArrayList<String>();
     if (source instanceof ClusterPlanSource cluster) {

@@ -174,7 +174,10 @@ public final class CatalogState implements StateMachine {
     }
     write(directory.resolve(MAP), JsonCodec.encodeChecked(map.since(0)));
     for (var table : tables.entrySet()) {
-      write(directory.resolve(table.getKey()), table.getValue().save());
+      byte[] saved = table.getValue().save();
+      if (saved.length > 0) {
+        write(directory.resolve(table.getKey()), saved);
+      }
     }
   }
 

@@ -191,7 +191,10 @@ public record ClusterStatus(
                 .map(it ->
                     "%s copies of plans are missing, such as one of plan %s"
                         .formatted(it.missingCopies(), it.lacking().getFirst()));
-    return Stream.concat(ofPlans.stream(), groups.stream().flatMap(it -> it.problem().stream()));
+    Stream<String> ofRoadMaps =
+        plans.flatMap(PlanCopies::roadMapsLacking).orElse(List.of()).stream()
+            .map("the road map %s lacks a copy. If that lasts while all nodes are up, add it again or remove it"::formatted);
+    return Stream.of(ofPlans.stream(), ofRoadMaps, groups.stream().flatMap(it -> it.problem().stream())).flatMap(Function.identity());
   }
 
   static ClusterStatus of(

@@ -366,6 +366,7 @@ public final class PlanRoutes {
         .put("drops", header.drops())
         .put("leftOut", header.leftOut())
         .put("radius", header.radius());
+ if (header.measuresTime()) { tree.put("byRoad", true); }
     return switch (header.kind()) {
       case PLAN ->
           tree.put("lowerBound", header.lowerBound())

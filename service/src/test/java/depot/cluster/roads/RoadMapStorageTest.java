@@ -61,7 +61,7 @@ class RoadMapStorageTest {
   }
 
   @Test
-  void theFormatsAreAsSampled() {
+  void theFormatsAreAsSampled() throws IOException {
     FormatSamples.checkCodec("roads entry", RoadMapTable.Command.class);
     FormatSamples.checkCodec("roads checkpoint", RoadMapTable.State.class);
     FormatSamples.checkCodec("roads manifest", MapManifest.class);
