@@ -83,6 +83,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [What is repaired when](decisions/repair-policy.md) | A silent zone waits ten minutes; the catalog and a last copy do not wait |
 | [Repair without loss](decisions/repair-without-loss.md) | Keep the log under a new checkpoint, verify before certifying, and wait when a majority is damaged |
 | [The restart gate](decisions/restart-gate.md) | A replica hears from all its peers before Ratis runs it |
+| [Road maps on a cluster](decisions/road-maps-on-a-cluster.md) |  |
 | [One round or several](decisions/rounds.md) | A coarse net and audits; one round cannot keep ε = 0.1 even on a square |
 | [The example alerts and the unit, run for real](decisions/running-the-examples.md) | One alert was false, and one was missing |
 | [Areas, and questions of many megabytes](decisions/scopes-and-large-questions.md) | Clip the index below the traversals; send a large question once |

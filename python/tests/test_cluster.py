@@ -165,6 +165,20 @@ class ClusterTest(unittest.TestCase):
         with self.assertRaisesRegex(ValueError, "'Count' would be ignored"):
             self.cluster.ingest(frame.assign(lat=5), 2, load="counted")
 
+    def test_a_road_map_is_added_and_planned_on(self):
+        with tempfile.TemporaryDirectory() as directory:
+            vertices, arcs, roads = (pathlib.Path(directory, name) for name in ("v.csv", "a.csv", "own.roads"))
+            vertices.write_text("id,lat,lon\na,-20,20\nb,-20,20.1\n")
+            arcs.write_text("from,to,seconds\na,b,90\nb,a,120\n")
+            subprocess.check_output([*DEPOT, "roads", "import", "--vertices", vertices, "--arcs", arcs, "--out", roads])
+            with self.assertRaisesRegex(ValueError, "not a road map"):
+                self.cluster.add_roads(arcs, "own")
+            added = self.cluster.add_roads(roads, "own")
+        self.assertEqual([(it["hash"], it["names"]) for it in self.cluster.roads()], [(added, ["own"])])
+        self.cluster.ingest([[-20, 20], [-20, 20.1]], 2)
+        plan = self.cluster.plan(score=[[-20, 20]], only=[2], roads="own", direction="to", off_map="skip")
+        self.assertEqual((plan.drops, plan.radius), (2, 120))
+
     def test_refusals_say_why(self):
         with self.assertRaisesRegex(ValueError, "row 1"):
             self.cluster.ingest([[1, 2], [np.nan, 2]], 2)

@@ -1,14 +1,14 @@
 package depot;
 
-import java.util.Arrays;
-import java.io.InputStream;
 import depot.geometry.RoadGraph;
 import depot.plan.RoadMap;
 import depot.roads.Contraction;
 import depot.roads.GraphBuilder;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.function.DoubleConsumer;
 
 /// Builds, reads and writes the maps for [plans by road][depot.plan.ByRoad].

@@ -1,6 +1,5 @@
 package depot;
 
-import depot.roads.StopPages;
 import static depot.geometry.RoadGraph.UNREACHABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -15,7 +14,7 @@ import depot.plan.Question;
 import depot.plan.RoadMap;
 import depot.plan.Siting;
 import depot.roads.RandomRoads;
-import depot.roads.StopIndex;
+import depot.roads.StopPages;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;

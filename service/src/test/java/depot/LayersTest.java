@@ -124,7 +124,9 @@ class LayersTest {
     oneWay(
         "cluster",
         "purge",
-        "jobs", "roads", "workers",
+        "jobs",
+        "roads",
+        "workers",
         "archive",
         "tree",
         "partition",

@@ -1,21 +1,22 @@
 package depot.client;
 
-import java.io.InputStream;
+import depot.RoadMaps;
 import depot.formats.RoadMapBlocks;
 import depot.formats.RoadMapListing;
+import depot.plan.ByRoad;
 import depot.plan.RoadMap;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.nio.file.Files;
-import depot.RoadMaps;
-import tools.jackson.databind.json.JsonMapper;
 import java.util.Map;
-import java.io.IOException;
-import java.net.http.HttpResponse;
 import java.util.function.LongConsumer;
 import tools.jackson.databind.JsonNode;
-import depot.plan.ByRoad;
+import tools.jackson.databind.json.JsonMapper;
+
 /// The road maps of a cluster, on which it answers questions [by road][depot.plan.ByRoad#named].
 /// Adding and removing need an administrator's token. Every call is safe to repeat.
 public record RoadMapClient(ClusterConnection connection) {
@@ -29,8 +30,15 @@ public record RoadMapClient(ClusterConnection connection) {
   /// The same, but it gives up sooner on a cluster whose catalog does not answer.
   public List<RoadMapListing> list(Duration timeout) throws IOException {
     long startNanos = System.nanoTime();
-    ApiRequest request = ApiRequest.get("/v1/roads").retryingOnly(refusal -> refusal.isTransient() && System.nanoTime() - startNanos < timeout.toNanos());
-    return ClusterConnection.json(connection.send(request), "maps").path("maps").valueStream().map(RoadMapClient::listing).toList();
+    ApiRequest request =
+        ApiRequest.get("/v1/roads")
+            .retryingOnly(refusal ->
+                refusal.isTransient() && System.nanoTime() - startNanos < timeout.toNanos());
+    return ClusterConnection.json(connection.send(request), "maps")
+        .path("maps")
+        .valueStream()
+        .map(RoadMapClient::listing)
+        .toList();
   }
 
   /// Stores a file that `depot roads import` made, and returns once it is on two machines. If the
@@ -46,10 +54,16 @@ public record RoadMapClient(ClusterConnection connection) {
     String path = pathOf(name);
     List<String> blocks;
     try (InputStream in = Files.newInputStream(file)) {
-      blocks = RoadMapBlocks.split(in, (id, block) -> {
-        var _ = connection.send(ApiRequest.of("PUT", BLOCKS + id, "application/octet-stream", block).withTimeout(BLOCK_TIMEOUT));
-        progress.accept(block.length);
-      });
+      blocks =
+          RoadMapBlocks.split(
+              in,
+              (id, block) -> {
+                var _ =
+                    connection.send(
+                        ApiRequest.of("PUT", BLOCKS + id, "application/octet-stream", block)
+                            .withTimeout(BLOCK_TIMEOUT));
+                progress.accept(block.length);
+              });
     }
     byte[] body = JsonMapper.shared().writeValueAsBytes(Map.of("blocks", blocks));
     HttpResponse<byte[]> reply;
@@ -74,17 +88,25 @@ public record RoadMapClient(ClusterConnection connection) {
 
   /// Removes a map with all its names, if there is one.
   public void remove(String reference) throws IOException {
-    var _ = connection.send(ApiRequest.of("DELETE", pathOf(reference), "application/json", new byte[0]));
+    var _ =
+        connection.send(
+            ApiRequest.of("DELETE", pathOf(reference), "application/json", new byte[0]));
   }
 
   private InputStream open(JsonNode map) {
-    return RoadMapBlocks.join(map.path("blocks").valueStream().map(JsonNode::asString).toList(), id -> {
-      HttpResponse<byte[]> reply = connection.send(ApiRequest.get(BLOCKS + PartitionClient.pathSegment(id)).withTimeout(BLOCK_TIMEOUT));
-      if (!RoadMapBlocks.idOf(reply.body()).equals(id)) {
-        throw new IOException("the block %s of the road map arrived damaged; try again".formatted(id));
-      }
-      return reply.body();
-    });
+    return RoadMapBlocks.join(
+        map.path("blocks").valueStream().map(JsonNode::asString).toList(),
+        id -> {
+          HttpResponse<byte[]> reply =
+              connection.send(
+                  ApiRequest.get(BLOCKS + PartitionClient.pathSegment(id))
+                      .withTimeout(BLOCK_TIMEOUT));
+          if (!RoadMapBlocks.idOf(reply.body()).equals(id)) {
+            throw new IOException(
+                "the block %s of the road map arrived damaged; try again".formatted(id));
+          }
+          return reply.body();
+        });
   }
 
   private static RoadMapListing listing(JsonNode map) {

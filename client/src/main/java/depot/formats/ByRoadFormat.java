@@ -8,7 +8,8 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import tools.jackson.databind.node.ObjectNode;
 
-/// `roads` is the map's hash, or its name on a cluster. `direction` and `offMap` are as on the command line.
+/// `roads` is the map's hash, or its name on a cluster. `direction` and `offMap` are as on the
+/// command line.
 final class ByRoadFormat implements RuleFormat<ByRoad> {
   @Override
   public Class<ByRoad> type() {
@@ -27,7 +28,10 @@ final class ByRoadFormat implements RuleFormat<ByRoad> {
     }
     return new ByRoad(
         question.get("roads").text(),
-        question.has("direction") ? ByRoad.Direction.parse(question.get("direction").text()) : ByRoad.Direction.FROM, question.has("offMap") && ByRoad.parseOffMap(question.get("offMap").text()),
+        question.has("direction")
+            ? ByRoad.Direction.parse(question.get("direction").text())
+            : ByRoad.Direction.FROM,
+        question.has("offMap") && ByRoad.parseOffMap(question.get("offMap").text()),
         null);
   }
 

@@ -97,7 +97,7 @@ public final class QuestionJson {
   public static Question read(byte[] json, Space space, GeoJsonPolygons.Validator validator) {
     var body = new StreamingQuestionParser(json);
     JsonValue rest = body.rest();
-    
+
     if (rest.has("space") && Space.named(rest.get("space").text()) != space) {
       throw new IllegalArgumentException(
           "the question's points are of space %s, but the drops are of space %s"
@@ -193,7 +193,10 @@ public final class QuestionJson {
     }
     if (json.has("radius")) {
       JsonValue radius = json.get("radius");
-      return new Goal.MinSites(json.has("roads") && radius.node().isString() ? TimeLiteral.seconds("radius", radius.text()) : radius(radius, space));
+      return new Goal.MinSites(
+          json.has("roads") && radius.node().isString()
+              ? TimeLiteral.seconds("radius", radius.text())
+              : radius(radius, space));
     }
     JsonValue k = json.get("k");
     List<JsonValue> values = k.node().isArray() && !k.node().isEmpty() ? k.list() : List.of(k);

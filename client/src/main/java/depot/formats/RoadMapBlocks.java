@@ -1,13 +1,14 @@
 package depot.formats;
 
+import depot.RoadMaps;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.Iterator;
-import java.io.ByteArrayInputStream;
 import java.util.List;
-import depot.RoadMaps;
-import java.io.IOException;
+
 /// The file of a road map travels and is stored in *blocks*, each named by its SHA-256.
 public final class RoadMapBlocks {
   /// The size of each block but the last.
@@ -38,9 +39,12 @@ public final class RoadMapBlocks {
   /// Returns the ids, in order.
   public static List<String> split(InputStream file, Sink sink) throws IOException {
     var ids = new ArrayList<String>();
-    for (byte[] block = file.readNBytes(BLOCK_BYTES); block.length > 0; block = file.readNBytes(BLOCK_BYTES)) {
+    for (byte[] block = file.readNBytes(BLOCK_BYTES);
+        block.length > 0;
+        block = file.readNBytes(BLOCK_BYTES)) {
       if (ids.isEmpty() && !RoadMaps.beginsAMap(block)) {
-        throw new IllegalArgumentException("this is not a road map of depot's. Make one with 'depot roads import'");
+        throw new IllegalArgumentException(
+            "this is not a road map of depot's. Make one with 'depot roads import'");
       }
       ids.add(idOf(block));
       sink.put(ids.getLast(), block);

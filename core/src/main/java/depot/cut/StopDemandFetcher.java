@@ -1,14 +1,15 @@
 package depot.cut;
 
+import depot.plan.Coverage;
+import depot.plan.RoadMap;
+import depot.query.StopDemandQuery;
+import depot.roads.StopDemand;
+import depot.search.schedule.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
-import java.util.ArrayList;
-import depot.plan.RoadMap;
-import java.util.List;
-import depot.search.schedule.Scheduler;
-import depot.roads.StopDemand;
-import depot.query.StopDemandQuery;
-import depot.plan.Coverage;
+
 /// Fetches the drops of a cut as they snap to a road map.
 public record StopDemandFetcher(Cut cut, RoadMap map) {
   /// A slice of so many stops, or so many arrivals, fills about a third of the longest message.
@@ -30,22 +31,36 @@ public record StopDemandFetcher(Cut cut, RoadMap map) {
     }
     long arrived = cut.inArea().drops() - earlierInScope;
     Coverage changed = earlier.differingFrom(cut.coverage());
-    return Optional.of(arrived == 0 ? StopDemand.ofSize(0, 0) : fetch(cut.restrictedTo(changed.partitions()), sampleStride, changed, arrived))
+    return Optional.of(
+            arrived == 0
+                ? StopDemand.ofSize(0, 0)
+                : fetch(cut.restrictedTo(changed.partitions()), sampleStride, changed, arrived))
         .filter(demand -> demand.dropsOnMap() + demand.dropsOffMap() == arrived);
   }
 
   private StopDemand fetch(Cut asked, long sampleStride, Coverage since, long drops) {
     int vertices = map.graph().vertices();
-    int width = cut.drops().acceptsWrites() && drops > MAX_CLIENTS_PER_REPLY ? MAX_CLIENTS_PER_REPLY : vertices;
+    int width =
+        cut.drops().acceptsWrites() && drops > MAX_CLIENTS_PER_REPLY
+            ? MAX_CLIENTS_PER_REPLY
+            : vertices;
     IntFunction<StopDemand> slice =
-        index -> asked.ask(new StopDemandQuery(
-            map.hash(), map.stopIndex().paged(), sampleStride, index * width, Math.min(vertices, (index + 1) * width), since));
+        index ->
+            asked.ask(
+                new StopDemandQuery(
+                    map.hash(),
+                    map.stopIndex().paged(),
+                    sampleStride,
+                    index * width,
+                    Math.min(vertices, (index + 1) * width),
+                    since));
     // The first makes the partitions snap, and the others find that done.
     var slices = new ArrayList<>(List.of(slice.apply(0)));
     if (width < vertices) {
       slices.addAll(
           Scheduler.unlimited(SLICES_AT_ONCE, 0)
-              .compute(loop -> loop.map(Math.ceilDiv(vertices, width) - 1, index -> slice.apply(index + 1))));
+              .compute(loop ->
+                  loop.map(Math.ceilDiv(vertices, width) - 1, index -> slice.apply(index + 1))));
     }
     return StopDemand.concat(slices);
   }

@@ -1,9 +1,5 @@
 package depot.planner;
 
-import java.util.Arrays;
-import depot.roads.SnappedPlaces;
-import depot.roads.StopDemand;
-import java.util.stream.IntStream;
 import static depot.geometry.RoadGraph.UNREACHABLE;
 
 import depot.cut.Cut;
@@ -14,6 +10,8 @@ import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
+import depot.roads.SnappedPlaces;
+import depot.roads.StopDemand;
 import depot.roadsearch.RoadGoal;
 import depot.roadsearch.RoadProblem;
 import depot.roadsearch.RoadSearch;
@@ -21,6 +19,8 @@ import depot.roadsearch.RoadSolution;
 import depot.search.schedule.Scheduler;
 import depot.spatial.Rounding;
 import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Every kind of question [ByRoad]. It asks a cut only for the [SnappedDrops], which say exactly
@@ -74,9 +74,13 @@ final class RoadStrategy implements PlanStrategy {
     }
     SnappedSites places = last == null ? new SnappedSites(question, rule) : last.places;
     int expectedSites = question.k() + places.fixed().size();
-    SnappedDrops raised = last == null ? null : last.drops.raisedTo(cut, expectedSites, untimed()).orElse(null);
+    SnappedDrops raised =
+        last == null ? null : last.drops.raisedTo(cut, expectedSites, untimed()).orElse(null);
     if (last != null && raised != null) {
-      draft = withArrivals(new Draft(raised, places, last.sites, last.certificate, last.leastSites), expectedSites);
+      draft =
+          withArrivals(
+              new Draft(raised, places, last.sites, last.certificate, last.leastSites),
+              expectedSites);
       return draft;
     }
     SnappedDrops drops = SnappedDrops.of(cut, rule, expectedSites, untimed());
@@ -95,25 +99,38 @@ final class RoadStrategy implements PlanStrategy {
     }
     SnappedDrops.Part arrived = last.drops.arrived();
     SnappedPlaces standing =
-        rule.requireMap().stopIndex().snapWithLegs(last.places.places(last.sites)).concat(last.places.fixed());
+        rule.requireMap()
+            .stopIndex()
+            .snapWithLegs(last.places.places(last.sites))
+            .concat(last.places.fixed());
     int radius = arrived.radius(standing, untimed());
     if (question.kind() == Question.Kind.FEWEST) {
       if (radius <= radiusMillis()) {
         return last;
       }
       RoadProblem late = problem(arrived, last.places, standing);
-      RoadSolution more = RoadSearch.run(late, goalWithinReach(late, arrived), new int[0], context.scheduler(0), untimed(), _ -> {});
+      RoadSolution more =
+          RoadSearch.run(
+              late,
+              goalWithinReach(late, arrived),
+              new int[0],
+              context.scheduler(0),
+              untimed(),
+              _ -> {});
       requireGuarantee(more);
-      int[] sites = IntStream.concat(Arrays.stream(last.sites), Arrays.stream(more.sites())).toArray();
+      int[] sites =
+          IntStream.concat(Arrays.stream(last.sites), Arrays.stream(more.sites())).toArray();
       if (sites.length <= Question.MAX_SITES) {
         return new Draft(last.drops, last.places, sites, last.certificate, last.leastSites);
       }
     } else if (radius < UNREACHABLE
-        && Rounding.factorUp(radius / 1000.0, last.certificate.lowerBound()) <= question.guaranteedFactor()) {
+        && Rounding.factorUp(radius / 1000.0, last.certificate.lowerBound())
+            <= question.guaranteedFactor()) {
       return last;
     }
     Draft found = solve(last.drops.merged(expectedSites, untimed()), last.places, last.sites);
-    return last.certificate.lowerBound() > found.certificate.lowerBound() || last.leastSites > found.leastSites
+    return last.certificate.lowerBound() > found.certificate.lowerBound()
+            || last.leastSites > found.leastSites
         ? new Draft(found.drops, found.places, found.sites, last.certificate, last.leastSites)
         : found;
   }
@@ -124,9 +141,17 @@ final class RoadStrategy implements PlanStrategy {
     return from != null ? from : earlier != null ? earlier.newSites() : Points.of(Space.GEO);
   }
 
-  private RoadProblem problem(SnappedDrops.Part drops, SnappedSites places, SnappedPlaces standing) {
+  private RoadProblem problem(
+      SnappedDrops.Part drops, SnappedSites places, SnappedPlaces standing) {
     return untimed()
-        .compute(loop -> new RoadProblem(drops.demand(), drops.times(), places.allowed(), places.allowsEveryStop(), standing, loop));
+        .compute(loop ->
+            new RoadProblem(
+                drops.demand(),
+                drops.times(),
+                places.allowed(),
+                places.allowsEveryStop(),
+                standing,
+                loop));
   }
 
   /// Searches for whatever time is left.
@@ -139,7 +164,7 @@ final class RoadStrategy implements PlanStrategy {
     Scheduler time = context.scheduler(Math.max(0, context.deadline().secondsLeft() - reserve));
     RoadSolution solution = RoadSearch.run(problem, goal, start, time, untimed(), this::report);
     context.timer().charge("search");
-requireGuarantee(solution);
+    requireGuarantee(solution);
     RoadSolution.Packing packing = solution.packing();
     boolean hasK = question.kind() == Question.Kind.PLAN;
     var certificate =
@@ -159,7 +184,7 @@ requireGuarantee(solution);
     if (question.kind() == Question.Kind.PLAN) {
       return new RoadGoal.LeastRadius(question.k(), question.guaranteedFactor(), question.factor());
     }
-int radius = radiusMillis();
+    int radius = radiusMillis();
     if (least > radius) {
       throw new UnanswerableException(
           "no site can reach %s within %s s: with its leg from the road, that takes at least %s s"
@@ -169,10 +194,13 @@ int radius = radiusMillis();
   }
 
   private int radiusMillis() {
- return BigDecimal.valueOf(question.radius()).movePointRight(3).min(BigDecimal.valueOf(UNREACHABLE - 1)).intValue();
-}
+    return BigDecimal.valueOf(question.radius())
+        .movePointRight(3)
+        .min(BigDecimal.valueOf(UNREACHABLE - 1))
+        .intValue();
+  }
 
-private void requireGuarantee(RoadSolution solution) {
+  private void requireGuarantee(RoadSolution solution) {
     boolean hasK = question.kind() == Question.Kind.PLAN;
     if (solution.radius() == UNREACHABLE) {
       throw new UnanswerableException(

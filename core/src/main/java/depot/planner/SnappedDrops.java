@@ -1,15 +1,10 @@
 package depot.planner;
 
-import java.util.SplittableRandom;
-import depot.roads.Hierarchy;
-import java.util.SortedMap;
-import java.util.stream.DoubleStream;
-import depot.cut.StopDemandFetcher;
-import java.util.Map;
 import static depot.geometry.RoadGraph.UNREACHABLE;
 
 import depot.audit.AuditRequest;
 import depot.cut.Cut;
+import depot.cut.StopDemandFetcher;
 import depot.geometry.Points;
 import depot.plan.ByRoad;
 import depot.plan.Certificate;
@@ -18,7 +13,7 @@ import depot.plan.Distances;
 import depot.plan.Plan;
 import depot.plan.RoadMap;
 import depot.planner.PlanStrategy.UnanswerableException;
-import depot.query.StopDemandQuery;
+import depot.roads.Hierarchy;
 import depot.roads.SnappedPlaces;
 import depot.roads.StopDemand;
 import depot.roadsearch.DriveTimes;
@@ -26,7 +21,11 @@ import depot.search.schedule.Scheduler;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /// The drops of one cut on a road map, from which the figures of any sites follow exactly.
@@ -35,12 +34,19 @@ import java.util.stream.IntStream;
 /// @param searched the drops of this cut or of an ancestor
 /// @param arrived the rest. They are kept apart, so that a final cut costs only what is new in it
 record SnappedDrops(
-    ByRoad rule, Coverage coverage, Coverage onMap, long sampleStride, Part searched, Part arrived) {
+    ByRoad rule,
+    Coverage coverage,
+    Coverage onMap,
+    long sampleStride,
+    Part searched,
+    Part arrived) {
   /// Some of the drops, ready to be measured.
   record Part(StopDemand demand, DriveTimes times) {
     static Part of(StopDemand demand, ByRoad rule, int expectedSites, Scheduler threads) {
       Hierarchy hierarchy = rule.requireMap().hierarchy(rule.direction());
-      return new Part(demand, threads.compute(loop -> new DriveTimes(hierarchy, demand.stops(), expectedSites, loop)));
+      return new Part(
+          demand,
+          threads.compute(loop -> new DriveTimes(hierarchy, demand.stops(), expectedSites, loop)));
     }
 
     DriveTimes.Nearest nearest(SnappedPlaces sites, Scheduler threads) {
@@ -52,7 +58,10 @@ record SnappedDrops(
     /// The longest time from some sites.
     int radius(SnappedPlaces sites, Scheduler threads) {
       int[] drives = nearest(sites, threads).millis();
-      return IntStream.range(0, drives.length).map(client -> drives[client] + demand.legMillis()[client]).max().orElse(0);
+      return IntStream.range(0, drives.length)
+          .map(client -> drives[client] + demand.legMillis()[client])
+          .max()
+          .orElse(0);
     }
 
     /// Names a client's farthest drop, for a message.
@@ -77,7 +86,10 @@ record SnappedDrops(
     long wanted = AuditRequest.sampleStrideFor(cut.inArea().drops() - first.dropsOffMap());
     Coverage onMap = onMap(cut, rule, first.offMap());
     return new SnappedDrops(
-        rule, cut.coverage(), onMap, wanted,
+        rule,
+        cut.coverage(),
+        onMap,
+        wanted,
         Part.of(wanted == stride ? first : fetcher.all(wanted), rule, expectedSites, threads),
         Part.of(StopDemand.ofSize(0, 0), rule, expectedSites, threads));
   }
@@ -91,14 +103,22 @@ record SnappedDrops(
         .map(late -> {
           StopDemand offMap = searched.demand.slice(0, 0).merge(late.slice(0, 0));
           return new SnappedDrops(
-              rule, cut.coverage(), onMap(cut, rule, offMap.offMap()), sampleStride, searched, Part.of(late, rule, expectedSites, threads));
+              rule,
+              cut.coverage(),
+              onMap(cut, rule, offMap.offMap()),
+              sampleStride,
+              searched,
+              Part.of(late, rule, expectedSites, threads));
         });
   }
 
   /// The same drops, all in the searched part.
   SnappedDrops merged(int expectedSites, Scheduler threads) {
     return new SnappedDrops(
-        rule, coverage, onMap, sampleStride,
+        rule,
+        coverage,
+        onMap,
+        sampleStride,
         Part.of(searched.demand.merge(arrived.demand), rule, expectedSites, threads),
         Part.of(StopDemand.ofSize(0, 0), rule, expectedSites, threads));
   }
@@ -107,7 +127,8 @@ record SnappedDrops(
     return searched.demand.dropsOffMap() + arrived.demand.dropsOffMap();
   }
 
-  private static Coverage onMap(Cut cut, ByRoad rule, SortedMap<Integer, StopDemand.OffMap> offMap) {
+  private static Coverage onMap(
+      Cut cut, ByRoad rule, SortedMap<Integer, StopDemand.OffMap> offMap) {
     RoadMap map = rule.requireMap();
     Coverage inArea = cut.inArea();
     var onMap =
@@ -147,11 +168,10 @@ record SnappedDrops(
     return map.graph().cutOffStops().length > 0;
   }
 
-  private static Coverage.Entry withoutOffMap(Coverage.Entry entry, Map<Integer, StopDemand.OffMap> offMap) {
+  private static Coverage.Entry withoutOffMap(
+      Coverage.Entry entry, Map<Integer, StopDemand.OffMap> offMap) {
     long lost =
-        Optional.ofNullable(offMap.get(entry.partition()))
-            .map(StopDemand.OffMap::drops)
-            .orElse(0L);
+        Optional.ofNullable(offMap.get(entry.partition())).map(StopDemand.OffMap::drops).orElse(0L);
     return new Coverage.Entry(
         entry.partition(), entry.version(), entry.drops() - lost, entry.digest());
   }
@@ -188,7 +208,8 @@ record SnappedDrops(
           farthest = client;
         }
       }
-      Arrays.stream(demand.thinned(thinning, random).sampledSeconds(nearest.millis())).forEach(sampled);
+      Arrays.stream(demand.thinned(thinning, random).sampledSeconds(nearest.millis()))
+          .forEach(sampled);
     }
     if (Arrays.stream(drops).sum() != onMap.drops()) {
       throw new IllegalStateException(
@@ -198,9 +219,10 @@ record SnappedDrops(
     int[] kept =
         IntStream.range(0, drops.length).filter(site -> site < fixed || drops[site] > 0).toArray();
     double[] sample = sampled.build().sorted().toArray();
- var statistics =
+    var statistics =
         new Plan.SiteStatistics(
-            farthestAmong.farthest().at(farthest), farthestAmong.partitions()[farthest],
+            farthestAmong.farthest().at(farthest),
+            farthestAmong.partitions()[farthest],
             Arrays.stream(kept).mapToLong(site -> drops[site]).toArray(),
             Arrays.stream(kept).mapToDouble(site -> radii[site] / 1000.0).toArray(),
             null,
@@ -208,9 +230,7 @@ record SnappedDrops(
             Arrays.stream(kept).mapToLong(site -> weights[site]).toArray());
     var use =
         new ByRoad.MapUse(
-            rule.hash(),
-            rule.direction().toString(),
-            dropsOffMap(), rule.requireMap().credit());
+            rule.hash(), rule.direction().toString(), dropsOffMap(), rule.requireMap().credit());
     return new SiteEvaluation(
         coverage,
         onMap,

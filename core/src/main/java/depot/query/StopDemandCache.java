@@ -1,28 +1,28 @@
 package depot.query;
 
-import java.util.function.BiPredicate;
-import depot.index.Segment;
-import depot.geometry.Space;
-import java.util.concurrent.ConcurrentHashMap;
-import java.nio.ByteBuffer;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Function;
-import depot.roads.StopPages;
-import java.util.stream.Collectors;
-import java.util.SequencedMap;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import depot.plan.Coverage;
-import java.util.SplittableRandom;
-import java.util.function.IntPredicate;
 import depot.audit.AuditRequest;
-import java.util.NavigableMap;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.Coverage;
 import depot.roads.StopDemand;
+import depot.roads.StopPages;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /// Answers a node's [StopDemandQuery]s, and remembers what each layer of each partition snapped to.
 /// All of it is in memory, and is made again when it is missing. Safe for threads.
 public final class StopDemandCache {
@@ -61,7 +61,8 @@ public final class StopDemandCache {
 
   private record Snapped(long sampleStride, StopDemand demand) {
     long bytes() {
-      return (long) StopDemandQuery.CLIENT_BYTES * demand.size() + (long) Long.BYTES * demand.sample().length;
+      return (long) StopDemandQuery.CLIENT_BYTES * demand.size()
+          + (long) Long.BYTES * demand.sample().length;
     }
   }
 
@@ -73,7 +74,8 @@ public final class StopDemandCache {
   private final Function<String, StopPages> maps;
 
   /// The one that was used longest ago first.
-  private final SequencedMap<Key, Map<Batches, Snapped>> kept = new LinkedHashMap<>(16, 0.75f, true);
+  private final SequencedMap<Key, Map<Batches, Snapped>> kept =
+      new LinkedHashMap<>(16, 0.75f, true);
 
   /// @param maps gives the stops of a hash, for one thread
   public StopDemandCache(long maxBytes, Function<String, StopPages> maps) {
@@ -92,14 +94,25 @@ public final class StopDemandCache {
     if (known == null) {
       SplittableRandom random = StopDemandQuery.randomFor(snapshot).split();
       for (Snapped layer : snap(subject, snapshot, asked.sampleStride())) {
-        demand = demand.merge(
-            layer.demand.slice(asked.fromStop(), asked.toStop()).thinned(asked.sampleStride() / layer.sampleStride, random));
+        demand =
+            demand.merge(
+                layer
+                    .demand
+                    .slice(asked.fromStop(), asked.toStop())
+                    .thinned(asked.sampleStride() / layer.sampleStride, random));
       }
     } else if (known.version() <= snapshot.version() && snapshot.hasOnlyGrownSince(known)) {
-      PartitionQuery<StopDemand> whole = subject.query(maps.apply(subject.mapHash), asked.sampleStride());
-      demand = history
-          .read(known.version(), before -> whole.answer(arrivals(before, snapshot)).slice(asked.fromStop(), asked.toStop()))
-          .orElse(demand);
+      PartitionQuery<StopDemand> whole =
+          subject.query(maps.apply(subject.mapHash), asked.sampleStride());
+      demand =
+          history
+              .read(
+                  known.version(),
+                  before ->
+                      whole
+                          .answer(arrivals(before, snapshot))
+                          .slice(asked.fromStop(), asked.toStop()))
+              .orElse(demand);
     }
     return (R) demand;
   }
@@ -111,14 +124,17 @@ public final class StopDemandCache {
 
   /// Whether more can be prepared without much risk of displacing what is kept.
   public synchronized boolean hasRoom() {
-    return kept.entrySet().stream().mapToLong(StopDemandCache::bytesOf).sum() < maxBytes - maxBytes / 4;
+    return kept.entrySet().stream().mapToLong(StopDemandCache::bytesOf).sum()
+        < maxBytes - maxBytes / 4;
   }
 
-  /// Forgets what was snapped of a partition while this was not its latest removal. Work that is under
-  /// way keeps nothing.
+  /// Forgets what was snapped of a partition while this was not its latest removal. Work that is
+  /// under way keeps nothing.
   public synchronized void purge(int partition, long removal) {
-    kept.replaceAll((key, layers) -> key.partition == partition ? new ConcurrentHashMap<>(layers) : layers);
-    kept.forEach((key, layers) -> layers.keySet().removeIf(it -> key.partition == partition && it.lastRemoval != removal));
+    kept.replaceAll(
+        (key, layers) -> key.partition == partition ? new ConcurrentHashMap<>(layers) : layers);
+    kept.forEach((key, layers) ->
+        layers.keySet().removeIf(it -> key.partition == partition && it.lastRemoval != removal));
   }
 
   /// @param wanted is given a [Subject#key] and a partition
@@ -146,13 +162,18 @@ public final class StopDemandCache {
           inScope = filter.view(inScope);
         }
         long stride = Math.min(maxStride, AuditRequest.sampleStrideFor(inScope.entry().drops()));
-        snapped = new Snapped(stride, new StopDemandQuery(subject.mapHash, maps.apply(subject.mapHash), stride).answer(inScope));
+        snapped =
+            new Snapped(
+                stride,
+                new StopDemandQuery(subject.mapHash, maps.apply(subject.mapHash), stride)
+                    .answer(inScope));
         own.put(batches, snapped);
         evict();
       }
       found.add(snapped);
     });
-    own.keySet().removeIf(batches -> batches.upTo <= snapshot.version() && !layers.containsKey(batches));
+    own.keySet()
+        .removeIf(batches -> batches.upTo <= snapshot.version() && !layers.containsKey(batches));
     return found;
   }
 
@@ -168,7 +189,9 @@ public final class StopDemandCache {
   }
 
   private static long bytesOf(Map.Entry<Key, Map<Batches, Snapped>> entry) {
-    return ENTRY_BYTES + entry.getValue().values().stream().mapToLong(Snapped::bytes).sum() + entry.getKey().subject.capacity();
+    return ENTRY_BYTES
+        + entry.getValue().values().stream().mapToLong(Snapped::bytes).sum()
+        + entry.getKey().subject.capacity();
   }
 
   /// The drops of a snapshot that an earlier one lacks. The layers that both have are not read.
@@ -187,7 +210,10 @@ public final class StopDemandCache {
   /// The layers of one version go together: they are the months that an expiry has left of a run.
   private static Map<Batches, PartitionSnapshot> layersOf(PartitionSnapshot snapshot) {
     NavigableMap<Long, List<PartitionSnapshot.Layer>> byVersion =
-        snapshot.layers().stream().collect(Collectors.groupingBy(PartitionSnapshot.Layer::version, TreeMap::new, Collectors.toList()));
+        snapshot.layers().stream()
+            .collect(
+                Collectors.groupingBy(
+                    PartitionSnapshot.Layer::version, TreeMap::new, Collectors.toList()));
     var layers = new LinkedHashMap<Batches, PartitionSnapshot>();
     byVersion.forEach((version, own) -> {
       PartitionSnapshot layer = snapshot.withLayers(own);

@@ -1,17 +1,16 @@
 package depot.query;
 
-import java.util.Set;
-import depot.roads.StopPages;
-import org.jspecify.annotations.Nullable;
-import depot.plan.Coverage;
 import depot.geometry.Space;
 import depot.index.PlaceCursor;
 import depot.index.Segment;
+import depot.plan.Coverage;
 import depot.roads.StopDemand;
-import depot.roads.StopIndex;
+import depot.roads.StopPages;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.Set;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /// Asks for the drops, snapped to the stops of a road map. The map travels only as its hash, so on
 /// a cluster each node answers through its [StopDemandCache].
@@ -23,7 +22,12 @@ import java.util.SplittableRandom;
 ///   wanted. A partition that cannot tell which they are answers with none, so count them
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 public record StopDemandQuery(
-    String mapHash, @Nullable StopPages stops, long sampleStride, int fromStop, int toStop, Coverage since)
+    String mapHash,
+    @Nullable StopPages stops,
+    long sampleStride,
+    int fromStop,
+    int toStop,
+    Coverage since)
     implements PartitionQuery<StopDemand> {
   static final int CLIENT_BYTES = 44;
   private static final int OFF_MAP_BYTES = 28;
@@ -43,13 +47,15 @@ public record StopDemandQuery(
 
   @Override
   public StopDemandQuery restrictedTo(Set<Integer> partitions) {
-    return new StopDemandQuery(mapHash, stops, sampleStride, fromStop, toStop, since.restrictedTo(partitions));
+    return new StopDemandQuery(
+        mapHash, stops, sampleStride, fromStop, toStop, since.restrictedTo(partitions));
   }
 
   @Override
   public StopDemand answer(PartitionSnapshot snapshot) {
     if (stops == null) {
-      throw new IllegalStateException("the stops of the road map %s are not at hand".formatted(mapHash));
+      throw new IllegalStateException(
+          "the stops of the road map %s are not at hand".formatted(mapHash));
     }
     if (!since.entries().isEmpty()) {
       return emptyResult();
@@ -74,7 +80,8 @@ public record StopDemandQuery(
   /// Layers that are sampled apart get other numbers, even if they are equally large.
   static SplittableRandom randomFor(PartitionSnapshot snapshot) {
     long versions = snapshot.layers().stream().mapToLong(PartitionSnapshot.Layer::version).sum();
-    return new SplittableRandom(snapshot.partition() + (snapshot.entry().drops() << 20) + (versions << 44));
+    return new SplittableRandom(
+        snapshot.partition() + (snapshot.entry().drops() << 20) + (versions << 44));
   }
 
   @Override
@@ -104,7 +111,7 @@ public record StopDemandQuery(
 
   @Override
   public boolean isBulk() {
- return since.entries().isEmpty();
+    return since.entries().isEmpty();
   }
 
   /// `mapHash:32 sampleStride:8 fromStop:4 toStop:4 entry*`
@@ -126,7 +133,12 @@ public record StopDemandQuery(
     var hash = new byte[HASH_BYTES];
     bytes.get(hash);
     return new StopDemandQuery(
-        HexFormat.of().formatHex(hash), null, bytes.getLong(), bytes.getInt(), bytes.getInt(), QueryFields.coverage(bytes));
+        HexFormat.of().formatHex(hash),
+        null,
+        bytes.getLong(),
+        bytes.getInt(),
+        bytes.getInt(),
+        QueryFields.coverage(bytes));
   }
 
   /// ```

@@ -1,6 +1,7 @@
 package depot.roads;
 
 import java.util.Arrays;
+
 /// A packed binary tree of boxes in x, y and z, whose consecutive leaves are close together.
 final class BoxTree {
   /// A box is the least x, y and z, and then the greatest.

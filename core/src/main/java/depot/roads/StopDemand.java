@@ -1,11 +1,11 @@
 package depot.roads;
 
-import java.util.List;
-import java.util.SplittableRandom;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 
@@ -78,7 +78,9 @@ public record StopDemand(
         Arrays.copyOfRange(legMillis, first, end),
         new Points(Space.GEO, Arrays.copyOfRange(farthest.coordinates(), 2 * first, 2 * end)),
         Arrays.copyOfRange(partitions, first, end),
-        Arrays.stream(sample).filter(drop -> MinHeap.key(drop) >= fromStop && MinHeap.key(drop) < toStop).toArray(),
+        Arrays.stream(sample)
+            .filter(drop -> MinHeap.key(drop) >= fromStop && MinHeap.key(drop) < toStop)
+            .toArray(),
         fromStop == 0 ? offMap : new TreeMap<>());
   }
 
@@ -98,12 +100,14 @@ public record StopDemand(
       System.arraycopy(slice.drops, 0, all.drops, at, slice.size());
       System.arraycopy(slice.weights, 0, all.weights, at, slice.size());
       System.arraycopy(slice.legMillis, 0, all.legMillis, at, slice.size());
-      System.arraycopy(slice.farthest.coordinates(), 0, all.farthest.coordinates(), 2 * at, 2 * slice.size());
+      System.arraycopy(
+          slice.farthest.coordinates(), 0, all.farthest.coordinates(), 2 * at, 2 * slice.size());
       System.arraycopy(slice.partitions, 0, all.partitions, at, slice.size());
       all.offMap.putAll(slice.offMap);
       at += slice.size();
     }
-    return all.withSample(slices.stream().flatMapToLong(slice -> Arrays.stream(slice.sample)).toArray());
+    return all.withSample(
+        slices.stream().flatMapToLong(slice -> Arrays.stream(slice.sample)).toArray());
   }
 
   /// The same with one sampled drop, at random, from each run of so many.

@@ -1,9 +1,10 @@
 package depot.roads;
 
-import java.util.List;
-import depot.geometry.RoadGraph;
 import depot.geometry.Points;
+import depot.geometry.RoadGraph;
+import java.util.List;
 import java.util.stream.IntStream;
+
 /// Snaps places to stops, by the rule of [RoadGraph], with all of a map's [StopPages] at hand. The
 /// vertices are in Hilbert order already, so building it sorts nothing. It needs no arcs.
 public final class StopIndex {
@@ -26,7 +27,9 @@ public final class StopIndex {
             .map(page -> page * stopsPerPage)
             .mapToObj(first -> page(graph, first, Math.min(stopsPerPage, indexed - first)))
             .toList();
-    paged = new StopPages(pages.stream().map(StopPages.Page::box).toList(), graph.maxLegMetres(), pages::get);
+    paged =
+        new StopPages(
+            pages.stream().map(StopPages.Page::box).toList(), graph.maxLegMetres(), pages::get);
   }
 
   /// The stops that are cut off come after all the others.
@@ -38,7 +41,8 @@ public final class StopIndex {
       vertices[i] = cutOff < 0 ? stops[first + i] : StopPages.CUT_OFF;
       int north = cutOff < 0 ? graph.latitudes()[vertices[i]] : graph.cutOffStops()[cutOff];
       int east = cutOff < 0 ? graph.longitudes()[vertices[i]] : graph.cutOffStops()[cutOff + 1];
-      StopPages.locate(north / RoadGraph.UNITS_PER_DEGREE, east / RoadGraph.UNITS_PER_DEGREE, positions, 3 * i);
+      StopPages.locate(
+          north / RoadGraph.UNITS_PER_DEGREE, east / RoadGraph.UNITS_PER_DEGREE, positions, 3 * i);
     }
     return new StopPages.Page(vertices, positions);
   }

@@ -1,11 +1,12 @@
 package depot.roads;
 
-import java.util.function.IntFunction;
-import java.util.List;
-import java.util.Arrays;
-import depot.geometry.Sphere;
 import depot.geometry.RoadGraph;
+import depot.geometry.Sphere;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+
 /// The stops of a map, in *pages* of consecutive ones under a packed Hilbert R-tree. Snapping reads
 /// only pages within the longest leg of a place, so the others need not be at hand.
 public final class StopPages {

@@ -56,7 +56,8 @@ final class Buckets {
     if (runs.length < length) {
       runs = new int[Math.addExact(length, length / 4)];
     }
-    ThreadStates.forEach(loop, 
+    ThreadStates.forEach(
+        loop,
         nodesByTask.length,
         IntMap::new,
         (sizes, task) -> writeRuns(ends, task, starts[task], sizes));

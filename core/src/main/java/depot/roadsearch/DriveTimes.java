@@ -93,7 +93,8 @@ public final class DriveTimes {
   /// @param visitors one for each thread. It gets the labels of a tile by position, and its index
   long[] sweep(SnappedPlaces sites, ParallelLoop loop, Supplier<ObjIntConsumer<long[]>> visitors) {
     var spaces = new int[sites.size()][];
-    ThreadStates.forEach(loop, 
+    ThreadStates.forEach(
+        loop,
         sites.size(),
         () -> new UpwardSearch(hierarchy.forward()),
         (search, site) ->
@@ -104,7 +105,8 @@ public final class DriveTimes {
                     hierarchy.core()));
     long[] core = labelCore(spaces, loop);
     IntList[] seeds = seedsBelowCore(spaces);
-    ThreadStates.forEach(loop, 
+    ThreadStates.forEach(
+        loop,
         tiles.size(),
         () -> {
           var labels = new long[tiles.maxSize()];
@@ -156,12 +158,16 @@ public final class DriveTimes {
     Arrays.fill(seeds, none);
     for (int site = 0; site < spaces.length; site++) {
       int index = site;
-      tiles.forEachOccurrence(spaces[site], UNREACHABLE, false, (tile, position, millis) -> {
-        seeds[tile] = seeds[tile].size() == 0 ? new IntList() : seeds[tile];
-        seeds[tile].add(position);
-        seeds[tile].add(millis);
-        seeds[tile].add(index);
-      });
+      tiles.forEachOccurrence(
+          spaces[site],
+          UNREACHABLE,
+          false,
+          (tile, position, millis) -> {
+            seeds[tile] = seeds[tile].size() == 0 ? new IntList() : seeds[tile];
+            seeds[tile].add(position);
+            seeds[tile].add(millis);
+            seeds[tile].add(index);
+          });
     }
     return seeds;
   }

@@ -19,7 +19,8 @@ record Incidence(int[][] columnsOf, int[][] rowsOf) {
     columns.sort();
     buckets.fill(columns, loop);
     var columnsOf = new int[rows.size()][];
-    ThreadStates.forEach(loop, 
+    ThreadStates.forEach(
+        loop,
         rows.size(),
         () -> new Marks(columns.size()),
         (marks, row) -> {

@@ -59,7 +59,8 @@ final class TargetTiles {
       int perTile,
       ParallelLoop loop) {
     var blocks = new Built[Math.ceilDiv(targets, perTile)][];
-    ThreadStates.forEach(loop, 
+    ThreadStates.forEach(
+        loop,
         blocks.length,
         () -> new Builder(upward, core, nodeOf),
         (builder, block) ->
@@ -83,7 +84,9 @@ final class TargetTiles {
           Arrays.fill(tileAt, starts[tile] / ALIGNMENT, starts[tile + 1] / ALIGNMENT, tile);
           int occurrence = starts[tile];
           for (int node : built.get(tile).nodes) {
-            if (node >= core) { nextOccurrence[occurrence] = firstOccurrence.getAndSet(node, occurrence); }
+            if (node >= core) {
+              nextOccurrence[occurrence] = firstOccurrence.getAndSet(node, occurrence);
+            }
             occurrence++;
           }
         });

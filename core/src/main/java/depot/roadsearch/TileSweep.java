@@ -72,13 +72,15 @@ final class TileSweep {
     seeds = new int[weights.length][][];
     best = new AtomicLongArray(weights.length + tiles.size());
     heaviest = new AtomicLongArray(weights.length);
-    ThreadStates.forEach(loop, 
+    ThreadStates.forEach(
+        loop,
         weights.length,
         () -> Map.entry(new IntMap(), new IntList()),
         (scratch, ball) ->
             findSeeds(ball, balls.get(ball).ball, scratch.getKey(), scratch.getValue()));
     int[][] ballsOf = Incidence.transpose(entered, tiles.size(), loop);
-    ThreadStates.forEach(loop, 
+    ThreadStates.forEach(
+        loop,
         tiles.size(),
         Sweeper::new,
         (sweeper, tile) -> {
@@ -123,13 +125,17 @@ final class TileSweep {
   private void findSeeds(int ball, int[] space, IntMap sizes, IntList found) {
     sizes.clear();
     found.clear();
-    tiles.forEachOccurrence(space, radius + blur, true, (tile, position, millis) -> {
-      int entry = sizes.entry(tile, 0);
-      sizes.setValue(entry, sizes.value(entry) + 2);
-      found.add(entry);
-      found.add(position);
-      found.add(millis);
-    });
+    tiles.forEachOccurrence(
+        space,
+        radius + blur,
+        true,
+        (tile, position, millis) -> {
+          int entry = sizes.entry(tile, 0);
+          sizes.setValue(entry, sizes.value(entry) + 2);
+          found.add(entry);
+          found.add(position);
+          found.add(millis);
+        });
     var byEntry = new int[sizes.size()][];
     var own = new int[sizes.size()];
     for (int entry = 0; entry < own.length; entry++) {

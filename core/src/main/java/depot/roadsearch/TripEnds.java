@@ -94,7 +94,8 @@ final class TripEnds {
   }
 
   void findAccess(ParallelLoop loop) {
-    ThreadStates.forEach(loop, 
+    ThreadStates.forEach(
+        loop,
         size(),
         () -> new UpwardSearch(upward),
         (search, index) -> {
@@ -109,7 +110,8 @@ final class TripEnds {
   /// Extends the balls of some of them to at least this radius.
   void findBalls(List<TripEnd> some, int radius, ParallelLoop loop) {
     int reach = (int) Math.min(UNREACHABLE - 1, BALL_SLACK * radius);
-    ThreadStates.forEach(loop, 
+    ThreadStates.forEach(
+        loop,
         some.size(),
         () -> new UpwardSearch(upward),
         (search, index) -> {

@@ -1,9 +1,5 @@
 package depot.planner;
 
-import java.util.Optional;
-import java.util.ArrayList;
-import depot.roads.StopDemand;
-import depot.query.StopDemandCache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.KCenter;
@@ -19,12 +15,16 @@ import depot.query.CoveredResult;
 import depot.query.DropSource;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
+import depot.query.StopDemandCache;
 import depot.roads.RandomRoads;
+import depot.roads.StopDemand;
 import depot.search.Deadline;
 import depot.search.schedule.WorkClock;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
@@ -36,9 +36,9 @@ class RoadStrategyTest {
   private final RoadMap map = RandomRoads.grid(20, 0, random);
   private final Points corner = RandomRoads.places(100, 6, random);
   private final Points all = corner.concat(RandomRoads.places(500, 20, random));
- private final List<Long> fetched = new ArrayList<>();
+  private final List<Long> fetched = new ArrayList<>();
 
- @Test
+  @Test
   void newPlacesAreServed() {
     assertThat(KCenter.verify(planWhile(corner, all, 0), all)).isEmpty();
   }
@@ -74,14 +74,18 @@ class RoadStrategyTest {
 
   private Plan planWhile(Question asked, Points before, Points after, long lastRemoval) {
     var first = PartitionSnapshot.of(0, 1, List.of(Segment.of(before)));
-var held = new AtomicReference<>(first);
+    var held = new AtomicReference<>(first);
     var later =
         new PartitionSnapshot(
             0, 2, List.of(new PartitionSnapshot.Layer(Segment.of(after), 2)), _ -> 0, lastRemoval);
     Question question = asked.withSeconds(0.05).withThreads(1);
- var cache = new StopDemandCache(1 << 30, _ -> map.stopIndex().paged());
+    var cache = new StopDemandCache(1 << 30, _ -> map.stopIndex().paged());
     PlanOutcome outcome =
-        new Planner(new OnePartition(held, first, cache, fetched), PlanPublisher.ALONE, InstantSource.system(), 1)
+        new Planner(
+                new OnePartition(held, first, cache, fetched),
+                PlanPublisher.ALONE,
+                InstantSource.system(),
+                1)
             .answer(
                 question,
                 Deadline.after(question.seconds(), new WorkClock()),
@@ -90,7 +94,12 @@ var held = new AtomicReference<>(first);
     return ((PlanOutcome.Issued) outcome).plan();
   }
 
-  private record OnePartition(AtomicReference<PartitionSnapshot> held, PartitionSnapshot first, StopDemandCache cache, List<Long> fetched) implements DropSource {
+  private record OnePartition(
+      AtomicReference<PartitionSnapshot> held,
+      PartitionSnapshot first,
+      StopDemandCache cache,
+      List<Long> fetched)
+      implements DropSource {
     @Override
     public Space space() {
       return Space.GEO;

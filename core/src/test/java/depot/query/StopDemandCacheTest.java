@@ -1,20 +1,22 @@
 package depot.query;
 
-import depot.roads.RandomRoads;
-import java.util.Optional;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import depot.geometry.Days;
 import depot.geometry.Points;
-import java.util.SplittableRandom;
-import java.util.List;
-import depot.plan.Coverage;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.nio.ByteBuffer;
-import org.junit.jupiter.api.Test;
-import depot.roads.StopDemand;
-import depot.plan.RoadMap;
-import depot.index.Segment;
 import depot.geometry.Space;
-import static org.assertj.core.api.Assertions.assertThat;
+import depot.index.Segment;
+import depot.plan.Coverage;
+import depot.plan.RoadMap;
+import depot.roads.RandomRoads;
+import depot.roads.StopDemand;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
 class StopDemandCacheTest {
   private static final StopDemandCache.History FORGOTTEN = (_, _) -> Optional.empty();
 
@@ -23,10 +25,13 @@ class StopDemandCacheTest {
   private final Points first = RandomRoads.places(2_000, 12, random);
   private final Points second = RandomRoads.places(2_000, 12, random);
   private final AtomicInteger snappings = new AtomicInteger();
-  private final StopDemandCache cache = new StopDemandCache(1 << 30, _ -> {
-    snappings.incrementAndGet();
-    return map.stopIndex().paged();
-  });
+  private final StopDemandCache cache =
+      new StopDemandCache(
+          1 << 30,
+          _ -> {
+            snappings.incrementAndGet();
+            return map.stopIndex().paged();
+          });
   private final StopDemandQuery whole = new StopDemandQuery(map.hash(), map.stopIndex().paged(), 1);
   private final PartitionSnapshot before = snapshot(1, 0, layer(first, 1));
   private final PartitionSnapshot grown = snapshot(2, 0, layer(first, 1), layer(second, 2));
@@ -34,9 +39,11 @@ class StopDemandCacheTest {
   @Test
   void onlyNewLayersAreSnappedAndSlicesAddUp() {
     cache.prepare(StopDemandCache.Subject.of(whole).orElseThrow(), before);
-    StopDemand joined = StopDemand.concat(List.of(
-        cache.answer(sent(0, 10, Coverage.NONE), grown, FORGOTTEN),
-        cache.answer(sent(10, 36, Coverage.NONE), grown, FORGOTTEN)));
+    StopDemand joined =
+        StopDemand.concat(
+            List.of(
+                cache.answer(sent(0, 10, Coverage.NONE), grown, FORGOTTEN),
+                cache.answer(sent(10, 36, Coverage.NONE), grown, FORGOTTEN)));
 
     assertIsOf(joined, first.concat(second));
     assertThat(snappings).hasValue(2);
@@ -61,7 +68,8 @@ class StopDemandCacheTest {
     Points arrived = second.concat(first.select(0, 1));
 
     assertIsOf(cache.answer(since, grown, history), second);
-    assertIsOf(cache.answer(since, snapshot(2, 0, layer(first.concat(arrived), 2)), history), arrived);
+    assertIsOf(
+        cache.answer(since, snapshot(2, 0, layer(first.concat(arrived), 2)), history), arrived);
     assertThat(cache.answer(since, grown, FORGOTTEN).size()).isZero();
     assertThat(cache.answer(since, snapshot(2, 2, layer(second, 2)), history).size()).isZero();
   }
@@ -70,7 +78,8 @@ class StopDemandCacheTest {
   void eachFilterHasItsOwnAnswer() {
     var onlyDated = new DayFilter(Space.GEO, Days.FIRST, Days.LAST, 0xfff, false);
 
-    assertIsOf(cache.answer(DayFilter.onlyUndated(Space.GEO).around(whole), before, FORGOTTEN), first);
+    assertIsOf(
+        cache.answer(DayFilter.onlyUndated(Space.GEO).around(whole), before, FORGOTTEN), first);
     assertThat(cache.answer(onlyDated.around(whole), before, FORGOTTEN).size()).isZero();
   }
 
@@ -84,18 +93,22 @@ class StopDemandCacheTest {
   }
 
   private StopDemandQuery sent(int from, int to, Coverage since) {
-    return (StopDemandQuery) PartitionQuery.decode(ByteBuffer.wrap(new StopDemandQuery(map.hash(), null, 1, from, to, since).encode()));
+    return (StopDemandQuery)
+        PartitionQuery.decode(
+            ByteBuffer.wrap(new StopDemandQuery(map.hash(), null, 1, from, to, since).encode()));
   }
 
   private void assertIsOf(StopDemand demand, Points drops) {
-    assertThat(whole.encodeResult(demand)).isEqualTo(whole.encodeResult(whole.answer(snapshot(1, 0, layer(drops, 1)))));
+    assertThat(whole.encodeResult(demand))
+        .isEqualTo(whole.encodeResult(whole.answer(snapshot(1, 0, layer(drops, 1)))));
   }
 
   private static PartitionSnapshot.Layer layer(Points drops, long version) {
     return new PartitionSnapshot.Layer(Segment.of(drops), version);
   }
 
-  private static PartitionSnapshot snapshot(long version, long lastRemoval, PartitionSnapshot.Layer... layers) {
+  private static PartitionSnapshot snapshot(
+      long version, long lastRemoval, PartitionSnapshot.Layer... layers) {
     return new PartitionSnapshot(0, version, List.of(layers), _ -> 0, lastRemoval);
   }
 }

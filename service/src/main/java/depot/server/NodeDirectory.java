@@ -46,7 +46,7 @@ final class NodeDirectory implements AutoCloseable {
   private static final String MAP = "map";
   static final String GROUPS = "groups";
   static final String SUMMARIES = "summaries";
- static final String ROADS = "roads";
+  static final String ROADS = "roads";
 
   /// The identity is last, so that a crash while these are set aside leaves the rest foreign.
   private static final List<String> STATE =

@@ -1,8 +1,5 @@
 package depot.server;
 
-import depot.cluster.roads.ClusterRoads;
-import depot.server.api.RoadRoutes;
-import depot.cluster.roads.RoadMapTable;
 import depot.cluster.archive.LossCheck;
 import depot.cluster.archive.PlanChain;
 import depot.cluster.archive.RecordAdministration;
@@ -20,6 +17,8 @@ import depot.cluster.membership.PlanCopies;
 import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.purge.NodePurge;
+import depot.cluster.roads.ClusterRoads;
+import depot.cluster.roads.RoadMapTable;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.workers.WorkerHost;
@@ -33,6 +32,7 @@ import depot.server.api.PartitionRoutes;
 import depot.server.api.ProbeRoutes;
 import depot.server.api.RecordRoutes;
 import depot.server.api.RemovalRoutes;
+import depot.server.api.RoadRoutes;
 import depot.server.http.Router;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,7 +51,13 @@ import java.util.function.Supplier;
 final class NodeServices implements PartitionLifecycle, AutoCloseable {
   /// The tables that the catalog keeps in addition to the map.
   static final Map<String, Supplier<CatalogTable>> CATALOG_TABLES =
-      Map.of(PlanChain.NAME, PlanChain::new, FenceTable.NAME, FenceTable::new, RoadMapTable.NAME, RoadMapTable::new);
+      Map.of(
+          PlanChain.NAME,
+          PlanChain::new,
+          FenceTable.NAME,
+          FenceTable::new,
+          RoadMapTable.NAME,
+          RoadMapTable::new);
 
   private static final long ARCHIVE_LIMIT_BYTES = 2L << 30;
 
@@ -61,7 +67,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final RemovalRoutes removalRoutes;
   private final ExpiryRoutes expiryRoutes;
   private final ClusterRoads roads;
- private final PlanningServices planning;
+  private final PlanningServices planning;
   private final RecordRoutes recordRoutes;
   private final JitWarmUp warmUp;
   private final WorkerHost worker;
@@ -79,8 +85,18 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
       throws IOException {
     partitions = new PartitionHost(topology, peers, directory.resolve("partitions"), steadyClock());
     partitions.keepSummariesIn(directory.resolve(NodeDirectory.SUMMARIES));
-    roads = new ClusterRoads(topology, peers, catalog, partitions, directory.resolve(NodeDirectory.ROADS));
- planning = new PlanningServices( topology, peers, catalog, partitions, roads, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
+    roads =
+        new ClusterRoads(
+            topology, peers, catalog, partitions, directory.resolve(NodeDirectory.ROADS));
+    planning =
+        new PlanningServices(
+            topology,
+            peers,
+            catalog,
+            partitions,
+            roads,
+            directory.resolve("plans"),
+            ARCHIVE_LIMIT_BYTES);
     recordRoutes =
         new RecordRoutes(topology, new RecordAdministration(planning.records(), partitions));
     partitionRoutes =
@@ -130,7 +146,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     removalRoutes.addTo(router);
     expiryRoutes.addTo(router);
     planning.addTo(router, maxSeconds);
- new RoadRoutes(roads).addTo(router);
+    new RoadRoutes(roads).addTo(router);
     ApiDescription.addTo(router);
   }
 
@@ -200,7 +216,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     workerUpkeep.close();
     worker.close();
     planning.close();
- roads.close();
+    roads.close();
     partitions.close();
   }
 }

@@ -1,8 +1,5 @@
 package depot.server;
 
-import depot.plan.ByRoad;
-import depot.cluster.roads.ClusterRoads;
-import depot.cluster.jobs.RoadJobs;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.RecordCheck;
@@ -22,14 +19,17 @@ import depot.cluster.jobs.PlanJobServer;
 import depot.cluster.jobs.PlanRequests;
 import depot.cluster.jobs.PlannerCapacity;
 import depot.cluster.jobs.RecentRequests;
+import depot.cluster.jobs.RoadJobs;
 import depot.cluster.partition.PartitionAccess;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PurgePoint;
 import depot.cluster.purge.DropRetention;
 import depot.cluster.purge.NodePurge;
+import depot.cluster.roads.ClusterRoads;
 import depot.cluster.rpc.Peers;
 import depot.cluster.tree.AggregationTree;
 import depot.cluster.tree.Reach;
+import depot.plan.ByRoad;
 import depot.query.DropSource;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
@@ -83,7 +83,8 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
       Topology topology,
       Peers peers,
       Catalog catalog,
-      PartitionAccess partitions, ClusterRoads roads,
+      PartitionAccess partitions,
+      ClusterRoads roads,
       Path directory,
       long archiveLimitBytes)
       throws IOException {
@@ -115,7 +116,9 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
     calendar.serve();
     if (topology.self().has(NodeRole.PLANNER)) {
       var capacity = new PlannerCapacity(runtime.availableProcessors(), runtime.maxMemory());
-      jobServer = new PlanJobServer(topology, peers, capacity, new RoadJobs(roads, jobRunner), System::nanoTime);
+      jobServer =
+          new PlanJobServer(
+              topology, peers, capacity, new RoadJobs(roads, jobRunner), System::nanoTime);
       jobServer.serve();
       background = Optional.of(jobRunner.background(topology, peers, capacity));
     }
@@ -260,7 +263,9 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   NightlyScheduler startSchedule(NightlySchedule schedule) {
     schedule.question().requireCompatible(drops().space(), drops().partitions());
     // A search by road leaves no draft from which a later one could go on.
- background.filter(_ -> schedule.question().rules().find(ByRoad.class).isEmpty()).ifPresent( planner -> planner.expect(() -> schedule.upcomingQuestion(calendar.instant())));
+    background
+        .filter(_ -> schedule.question().rules().find(ByRoad.class).isEmpty())
+        .ifPresent(planner -> planner.expect(() -> schedule.upcomingQuestion(calendar.instant())));
     var nightly =
         new NightlyScheduler(
             schedule,

@@ -6,8 +6,10 @@ import com.atlassian.oai.validator.OpenApiInteractionValidator;
 import com.atlassian.oai.validator.model.Request;
 import com.atlassian.oai.validator.model.SimpleResponse;
 import depot.cluster.TestCluster;
+import depot.formats.RoadMapBlocks;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Set;
@@ -56,6 +58,7 @@ class ApiIT {
     callRequests();
     callOtherQuestions();
     callLoads();
+    callRoads();
     callRemovals();
     callOperations();
     assertThat(uncalled).isEmpty();
@@ -224,6 +227,22 @@ class ApiIT {
             "\"within\": {}")) {
       ask(400, "{\"k\": 1, %s}".formatted(absurd));
     }
+  }
+
+  private void callRoads() throws IOException {
+    String start = "DEPOTMAP";
+    String block = RoadMapBlocks.idOf(start.getBytes(StandardCharsets.UTF_8));
+    String[] binary = {"Content-Type", "application/octet-stream"};
+    call(400, "PUT", "/v1/road-blocks/" + block, "other", binary);
+    call(200, "PUT", "/v1/road-blocks/" + block, start, binary);
+    assertThat(get(200, "/v1/road-blocks/" + block).body()).isEqualTo(start);
+    call(400, "PUT", "/v1/roads/us", "{\"blocks\": []}");
+    assertThat(call(422, "PUT", "/v1/roads/us", "{\"blocks\": [\"%s\"]}".formatted(block)).body())
+        .contains("cut short");
+    get(404, "/v1/roads/us");
+    get(200, "/v1/roads");
+    call(204, "DELETE", "/v1/roads/us", "");
+    call(422, "POST", "/v1/plans", "{\"k\": 1, \"roads\": \"us\"}");
   }
 
   private void callOperations() throws IOException {

@@ -66,6 +66,10 @@ class TokensIT {
       POST /v1/partitions/0/loads/l/batches/0/retract admin
       PUT /v1/partitions/0/erasures/e admin
       PUT /v1/partitions/0/expiries/2020-01 admin
+      PUT /v1/roads/us admin
+      DELETE /v1/roads/us admin
+      PUT /v1/road-blocks/0 admin
+      GET /v1/roads read,plan,export,admin
       POST /v1/admin/partitions/0/purge admin
       POST /v1/admin/nodes/n/purge admin
       POST /v1/admin/nodes/n/drain admin

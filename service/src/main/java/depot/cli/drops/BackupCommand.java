@@ -135,8 +135,10 @@ public final class BackupCommand implements Callable<Integer> {
           draftOf(partition).close();
         }
       }
-      boolean hasMaps = shape.space() != Space.GEO || RoadMapBackup.in(directory).save(connection, terminal);
-      var backup = new BackupManifest(shape.space().toString(), copies.stream().map(Copy::part).toList());
+      boolean hasMaps =
+          shape.space() != Space.GEO || RoadMapBackup.in(directory).save(connection, terminal);
+      var backup =
+          new BackupManifest(shape.space().toString(), copies.stream().map(Copy::part).toList());
       backup.write(directory);
       long unchecked = copies.stream().filter(Copy::unchecked).count();
       if (unchecked > 0) {

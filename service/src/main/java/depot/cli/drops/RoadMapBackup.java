@@ -1,24 +1,25 @@
 package depot.cli.drops;
 
-import depot.formats.RoadMapListing;
-import java.nio.file.Path;
-import depot.client.ClusterException;
-import java.time.Duration;
-import java.util.List;
-import depot.store.DurableFiles;
-import java.nio.file.Files;
-import depot.client.RoadMapClient;
-import java.util.ArrayList;
-import tools.jackson.core.JacksonException;
-import java.io.IOException;
-import depot.formats.DraftFile;
-import depot.plan.ByRoad;
-import depot.formats.RoadMapBlocks;
-import java.io.InputStream;
 import depot.cli.common.Terminal;
-import java.io.OutputStream;
-import tools.jackson.databind.json.JsonMapper;
 import depot.client.ClusterConnection;
+import depot.client.ClusterException;
+import depot.client.RoadMapClient;
+import depot.formats.DraftFile;
+import depot.formats.RoadMapBlocks;
+import depot.formats.RoadMapListing;
+import depot.plan.ByRoad;
+import depot.store.DurableFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
 /// The road maps in a backup. One of a cluster without maps has no such directory.
 ///
 /// ```
@@ -52,7 +53,8 @@ record RoadMapBackup(Path directory) {
     } catch (ClusterException refusal) {
       // An earlier release has no such route, and no maps.
       if (refusal.status() != 404) {
-        terminal.warn("the backup lacks any road maps that the cluster has: " + refusal.getMessage());
+        terminal.warn(
+            "the backup lacks any road maps that the cluster has: " + refusal.getMessage());
       }
       return refusal.status() == 404;
     }
@@ -61,7 +63,8 @@ record RoadMapBackup(Path directory) {
       try {
         entries.add(copy(client, map));
       } catch (ClusterException refusal) {
-        terminal.warn("the backup lacks the road map %s: %s".formatted(map.hash(), refusal.getMessage()));
+        terminal.warn(
+            "the backup lacks the road map %s: %s".formatted(map.hash(), refusal.getMessage()));
       }
     }
     if (!maps.isEmpty()) {
@@ -74,7 +77,8 @@ record RoadMapBackup(Path directory) {
   private Entry copy(RoadMapClient client, RoadMapListing map) throws IOException {
     DurableFiles.createDirectories(directory);
     try (var draft = new DraftFile(directory.resolve(".draft"))) {
-      try (InputStream in = client.open(map.hash()); OutputStream out = draft.open()) {
+      try (InputStream in = client.open(map.hash());
+          OutputStream out = draft.open()) {
         in.transferTo(out);
       }
       DurableFiles.sync(draft.path());

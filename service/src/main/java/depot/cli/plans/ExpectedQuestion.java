@@ -1,6 +1,5 @@
 package depot.cli.plans;
 
-import java.io.IOException;
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.RuleJson;
@@ -11,6 +10,7 @@ import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.ServiceRules;
 import depot.plan.Siting;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;

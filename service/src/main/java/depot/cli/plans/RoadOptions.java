@@ -1,25 +1,22 @@
 package depot.cli.plans;
 
-import depot.formats.TimeLiteral;
-import java.nio.file.Files;
-import depot.client.RoadMapClient;
-import depot.client.ClusterConnection;
 import static depot.formats.BadInputException.quote;
 
 import depot.RoadMaps;
 import depot.cli.common.PlanSummaryText;
+import depot.client.ClusterConnection;
+import depot.client.RoadMapClient;
+import depot.formats.TimeLiteral;
 import depot.plan.ByRoad;
 import depot.plan.Plan;
 import depot.plan.RoadMap;
 import depot.plan.ServiceRules;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -75,7 +72,7 @@ final class RoadOptions {
   }
 
   double seconds(String name, String text) {
-    
+
     if (file == null) {
       throw new IllegalArgumentException(
           "%s %s is a time, which needs --roads".formatted(name, quote(text)));
@@ -104,7 +101,10 @@ final class RoadOptions {
   ///
   /// @throws IllegalArgumentException if the plan was made with other options
   Plan attachTo(Plan plan) {
-    Plan attached = file != null ? ByRoad.attach(plan, read(file)) : map != null ? ByRoad.attach(plan, map) : plan;
+    Plan attached =
+        file != null
+            ? ByRoad.attach(plan, read(file))
+            : map != null ? ByRoad.attach(plan, map) : plan;
     ServiceRules own = plan.question().rules();
     if (!addTo(own, own).equals(own)) {
       throw new IllegalArgumentException(

@@ -1,6 +1,5 @@
 package depot.cli.plans;
 
-import depot.roads.StopPages;
 import depot.audit.AuditRequest;
 import depot.geometry.Points;
 import depot.geometry.RoadGraph;
@@ -9,6 +8,7 @@ import depot.plan.Plan;
 import depot.plan.RoadMap;
 import depot.roads.SnappedPlaces;
 import depot.roads.StopIndex;
+import depot.roads.StopPages;
 import depot.roadsearch.DriveTimes;
 import depot.search.schedule.Scheduler;
 import java.util.Arrays;

@@ -7,5 +7,10 @@ import picocli.CommandLine.Command;
     name = "roads",
     description = "Prepares the maps for plans by drive time, and keeps them on a cluster.",
     mixinStandardHelpOptions = true,
-    subcommands = {ImportCommand.class, StoredMapCommands.Add.class, StoredMapCommands.ListAll.class, StoredMapCommands.Remove.class})
+    subcommands = {
+      ImportCommand.class,
+      StoredMapCommands.Add.class,
+      StoredMapCommands.ListAll.class,
+      StoredMapCommands.Remove.class
+    })
 public final class RoadsCommand {}

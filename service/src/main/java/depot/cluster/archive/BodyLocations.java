@@ -1,11 +1,11 @@
 package depot.cluster.archive;
 
-import java.util.Optional;
 import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.Member;
 import depot.cluster.membership.PlanCopies;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -87,6 +87,7 @@ final class BodyLocations {
             .toList(),
         kept.stream()
             .flatMap(plan -> plan.holders().stream())
-            .collect(Collectors.groupingBy(node -> node, TreeMap::new, Collectors.counting())), Optional.empty());
- }
+            .collect(Collectors.groupingBy(node -> node, TreeMap::new, Collectors.counting())),
+        Optional.empty());
+  }
 }

@@ -1,11 +1,11 @@
 package depot.cluster.archive;
 
-import depot.plan.ByRoad;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.RuleJson;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
+import depot.plan.ByRoad;
 import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.Siting;
@@ -30,8 +30,8 @@ import javax.crypto.spec.SecretKeySpec;
 final class PlanSeries {
   private static final String PREFIX = "series ";
 
-/// A listing of plans tells by this that a radius is in seconds.
- static final String PREFIX_BY_ROAD = PREFIX + "by road ";
+  /// A listing of plans tells by this that a radius is in seconds.
+  static final String PREFIX_BY_ROAD = PREFIX + "by road ";
 
   private static final String ALGORITHM = "HmacSHA256";
   private static final int NAME_BYTES = 16;
@@ -69,7 +69,7 @@ final class PlanSeries {
       series.add('u', rules.chars().asDoubleStream().toArray());
     }
     String prefix = question.rules().find(ByRoad.class).isPresent() ? PREFIX_BY_ROAD : PREFIX;
-return prefix + HexFormat.of().formatHex(series.mac.doFinal(), 0, NAME_BYTES);
+    return prefix + HexFormat.of().formatHex(series.mac.doFinal(), 0, NAME_BYTES);
   }
 
   /// Whether a [PlanHeader#subject] is such a name, and not a [Level4Subject].

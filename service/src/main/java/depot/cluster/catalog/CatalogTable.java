@@ -27,8 +27,8 @@ public interface CatalogTable {
     return Optional.empty();
   }
 
-  /// The whole state, for a checkpoint. A table that an earlier release lacks gives no bytes until it
-  /// is used, and then has no file.
+  /// The whole state, for a checkpoint. A table that an earlier release lacks gives no bytes until
+  /// it is used, and then has no file.
   byte[] save();
 
   /// Replaces the whole state with one that was saved.

@@ -55,8 +55,8 @@ public sealed interface RequestState {
     /// log, so a drop is named only to a client that waits.
     static String withoutDrop(String text) {
       return text.replaceFirst(
-          "the drop at \\[.* from the nearest",
-          "a drop is too far from all of them. A question that waits for its answer is told which")
+              "the drop at \\[.* from the nearest",
+              "a drop is too far from all of them. A question that waits for its answer is told which")
           .replaceAll("(?:the drop at )?\\[[-0-9.E, ]+] in partition", "a drop in partition");
     }
   }

@@ -1,22 +1,23 @@
 package depot.cluster.jobs;
 
-import depot.search.Deadline;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import depot.cluster.roads.LoadedMaps;
-import java.util.function.Function;
-import depot.cluster.rpc.Timeouts;
-import java.util.function.Consumer;
-import depot.cluster.tree.Reach;
+import depot.cluster.archive.Requester;
 import depot.cluster.roads.ClusterRoads;
-import java.io.IOException;
-import depot.planner.DraftHandover;
+import depot.cluster.roads.LoadedMaps;
+import depot.cluster.rpc.Timeouts;
+import depot.cluster.tree.Reach;
+import depot.cut.RefusalDeadline;
 import depot.plan.ByRoad;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
+import depot.planner.DraftHandover;
+import depot.search.Deadline;
+import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
-import depot.cut.RefusalDeadline;
-import depot.cluster.archive.Requester;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /// Gives a question by road the map that it names, for as long as it is worked on.
 public record RoadJobs(ClusterRoads roads, PlanJobServer.Work inner) implements PlanJobServer.Work {
   @Override
@@ -26,8 +27,13 @@ public record RoadJobs(ClusterRoads roads, PlanJobServer.Work inner) implements 
 
   @Override
   public PlanJobServer.Attempts begin(
-      String request, Requester requester, Question question, Deadline deadline, long heapBytes,
-      Consumer<PlanProgress> progress, DraftHandover handover) {
+      String request,
+      Requester requester,
+      Question question,
+      Deadline deadline,
+      long heapBytes,
+      Consumer<PlanProgress> progress,
+      DraftHandover handover) {
     Function<Question, PlanJobServer.Attempts> begin =
         asked -> inner.begin(request, requester, asked, deadline, heapBytes, progress, handover);
     ByRoad rule = question.rules().find(ByRoad.class).orElse(null);
@@ -49,13 +55,18 @@ public record RoadJobs(ClusterRoads roads, PlanJobServer.Work inner) implements 
         } catch (IllegalArgumentException refused) {
           return Optional.of(new RequestState.Unanswerable(String.valueOf(refused.getMessage())));
         } catch (IOException failure) {
-          return Optional.of(new RequestState.Unavailable(String.valueOf(failure.getMessage()), List.of()));
+          return Optional.of(
+              new RequestState.Unavailable(String.valueOf(failure.getMessage()), List.of()));
         } catch (InterruptedException _) {
           Thread.currentThread().interrupt();
           return Optional.of(new RequestState.Unavailable("the request was cancelled", List.of()));
         }
-        attempts = begin.apply(question.withRoads(
-            ByRoad.on(lease.map()).withDirection(rule.direction()).withOffMapSkipped(rule.skipsOffMap())));
+        attempts =
+            begin.apply(
+                question.withRoads(
+                    ByRoad.on(lease.map())
+                        .withDirection(rule.direction())
+                        .withOffMapSkipped(rule.skipsOffMap())));
         return attempts.next();
       }
 
@@ -70,7 +81,8 @@ public record RoadJobs(ClusterRoads roads, PlanJobServer.Work inner) implements 
     };
   }
 
-  private LoadedMaps.Lease awaitMap(String reference, int searches, Deadline limit) throws IOException, InterruptedException {
+  private LoadedMaps.Lease awaitMap(String reference, int searches, Deadline limit)
+      throws IOException, InterruptedException {
     while (true) {
       try {
         return roads.lease(reference, searches, limit);

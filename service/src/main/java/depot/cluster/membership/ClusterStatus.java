@@ -193,8 +193,12 @@ public record ClusterStatus(
                         .formatted(it.missingCopies(), it.lacking().getFirst()));
     Stream<String> ofRoadMaps =
         plans.flatMap(PlanCopies::roadMapsLacking).orElse(List.of()).stream()
-            .map("the road map %s lacks a copy. If that lasts while all nodes are up, add it again or remove it"::formatted);
-    return Stream.of(ofPlans.stream(), ofRoadMaps, groups.stream().flatMap(it -> it.problem().stream())).flatMap(Function.identity());
+            .map(
+                "the road map %s lacks a copy. If that lasts while all nodes are up, add it again or remove it"
+                    ::formatted);
+    return Stream.of(
+            ofPlans.stream(), ofRoadMaps, groups.stream().flatMap(it -> it.problem().stream()))
+        .flatMap(Function.identity());
   }
 
   static ClusterStatus of(

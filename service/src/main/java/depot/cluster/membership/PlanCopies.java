@@ -1,9 +1,9 @@
 package depot.cluster.membership;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.Optional;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /// A count of the published plans' copies on the nodes' disks.
 ///
@@ -20,8 +20,16 @@ public record PlanCopies(
     List<Long> lacking,
     List<Long> lost,
     List<Long> inOneZone,
-    Map<String, Long> listedByNode, Optional<List<String>> roadMapsLacking) {
+    Map<String, Long> listedByNode,
+    Optional<List<String>> roadMapsLacking) {
   public PlanCopies withRoadMapsLacking(List<String> hashes) {
-    return new PlanCopies(count, missingCopies, lacking, lost, inOneZone, listedByNode, Optional.of(hashes).filter(it -> !it.isEmpty()));
+    return new PlanCopies(
+        count,
+        missingCopies,
+        lacking,
+        lost,
+        inOneZone,
+        listedByNode,
+        Optional.of(hashes).filter(it -> !it.isEmpty()));
   }
 }

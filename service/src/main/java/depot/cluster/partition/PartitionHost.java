@@ -85,7 +85,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
 
   private final PartitionMaintenance maintenance;
   private volatile Optional<SummaryUpkeep> upkeep = Optional.empty();
- private volatile Optional<SummarySource> otherSummaries = Optional.empty();
+  private volatile Optional<SummarySource> otherSummaries = Optional.empty();
 
   /// Starts with no replica.
   ///
@@ -348,7 +348,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   public Optional<String> purge(PurgePoint point) throws IOException {
     Optional<String> left = purgeReplica(point);
     // Afterwards: once the replica is done, no summary can be made from a removed drop.
- otherSummaries.ifPresent(source -> source.purge(point));
+    otherSummaries.ifPresent(source -> source.purge(point));
     if (upkeep.isPresent()) {
       upkeep
           .orElseThrow()
@@ -609,7 +609,9 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
 
   @Override
   public <R> Optional<R> answerFromSummary(PartitionQuery<R> query, PartitionSnapshot snapshot) {
-    return upkeep.flatMap(kept -> kept.summaries().answer(query, snapshot)).or(() -> otherSummaries.flatMap(source -> source.answer(query, snapshot)));
+    return upkeep
+        .flatMap(kept -> kept.summaries().answer(query, snapshot))
+        .or(() -> otherSummaries.flatMap(source -> source.answer(query, snapshot)));
   }
 
   /// Stops the background work. The working files are deleted at the next start.

@@ -1,8 +1,9 @@
 package depot.cluster.partition;
 
 import depot.query.PartitionQuery;
-import java.util.Optional;
 import depot.query.PartitionSnapshot;
+import java.util.Optional;
+
 /// Answers some queries from what a higher layer keeps of this node's replicas.
 public interface SummarySource {
   /// Empty if the query is not one of those.

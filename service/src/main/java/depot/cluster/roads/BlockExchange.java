@@ -1,27 +1,29 @@
 package depot.cluster.roads;
 
-import depot.cluster.catalog.GroupAssignment;
-import java.util.List;
-import depot.cluster.rpc.Peers;
-import java.time.Duration;
-import depot.cluster.membership.BoundedFanOut;
-import org.slf4j.LoggerFactory;
-import depot.cluster.catalog.Topology;
-import org.slf4j.Logger;
-import java.util.function.Predicate;
-import depot.cluster.rpc.Timeouts;
-import java.io.IOException;
-import depot.cluster.rpc.MessageCodec;
-import java.util.function.BooleanSupplier;
-import depot.cluster.catalog.Member;
-import depot.formats.RoadMapBlocks;
-import java.util.Optional;
-import java.util.stream.Stream;
 import depot.cluster.catalog.ClusterMap;
-import depot.cluster.rpc.RpcMethod;
+import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
-/// Moves blocks between nodes. The *keepers*, which are the catalog's members and the planners, each
-/// hold every block. So the catalog's own placement and repair choose the machines for the copies.
+import depot.cluster.catalog.Topology;
+import depot.cluster.membership.BoundedFanOut;
+import depot.cluster.rpc.MessageCodec;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.RpcMethod;
+import depot.cluster.rpc.Timeouts;
+import depot.formats.RoadMapBlocks;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Moves blocks between nodes. The *keepers*, which are the catalog's members and the planners,
+/// each hold every block. So the catalog's own placement and repair choose the machines for the
+/// copies.
 final class BlockExchange {
   private static final Logger log = LoggerFactory.getLogger(BlockExchange.class);
   private static final Duration TRANSFER = Timeouts.slowTransfer(RoadMapBlocks.BLOCK_BYTES);
@@ -29,12 +31,15 @@ final class BlockExchange {
   private static final RpcMethod<byte[], String> PUT =
       new RpcMethod<>("roads.put", MessageCodec.LOG_ENTRY, MessageCodec.json(String.class));
   private static final RpcMethod<String, Optional<byte[]>> GET =
-      new RpcMethod<>("roads.get", MessageCodec.json(String.class), MessageCodec.LOG_ENTRY.optional());
+      new RpcMethod<>(
+          "roads.get", MessageCodec.json(String.class), MessageCodec.LOG_ENTRY.optional());
 
   /// Whether a node holds all the blocks of a manifest. The second first fetches what it can.
-  private static final RpcMethod<String, Boolean> HOLDS = RpcMethod.of("roads.holds", String.class, Boolean.class);
+  private static final RpcMethod<String, Boolean> HOLDS =
+      RpcMethod.of("roads.holds", String.class, Boolean.class);
 
-  private static final RpcMethod<String, Boolean> COPY = RpcMethod.of("roads.copy", String.class, Boolean.class);
+  private static final RpcMethod<String, Boolean> COPY =
+      RpcMethod.of("roads.copy", String.class, Boolean.class);
 
   private final Topology topology;
   private final Peers peers;
@@ -53,7 +58,11 @@ final class BlockExchange {
 
   List<Member> keepers() {
     ClusterMap map = topology.map();
-    return Stream.concat(map.replicas(GroupAssignment.CATALOG).stream(), map.membersWith(NodeRole.PLANNER).stream()).distinct().toList();
+    return Stream.concat(
+            map.replicas(GroupAssignment.CATALOG).stream(),
+            map.membersWith(NodeRole.PLANNER).stream())
+        .distinct()
+        .toList();
   }
 
   boolean isKeeper() {
@@ -63,8 +72,10 @@ final class BlockExchange {
   /// Sends a block to the keepers that answer. Only [#copyToKeepers] says that it is safe.
   void spread(byte[] block) throws IOException {
     List<String> live = peers.detector().unsuspected(keepers().stream().map(Member::id).toList());
-    if (!BoundedFanOut.map(live, node -> peers.tryCall(node, PUT, block, TRANSFER).isPresent()).contains(true)) {
-      throw new IOException("no planner or member of the catalog stored a block of the road map. See 'depot status' for nodes that are down or full");
+    if (!BoundedFanOut.map(live, node -> peers.tryCall(node, PUT, block, TRANSFER).isPresent())
+        .contains(true)) {
+      throw new IOException(
+          "no planner or member of the catalog stored a block of the road map. See 'depot status' for nodes that are down or full");
     }
   }
 
@@ -75,7 +86,9 @@ final class BlockExchange {
   }
 
   /// The same, and it stays on this node's disk.
-  byte[] get(String id) throws IOException { return get(id, keepers()); }
+  byte[] get(String id) throws IOException {
+    return get(id, keepers());
+  }
 
   MapManifest manifest(String id) throws IOException {
     return MapManifest.decode(get(id));
@@ -86,7 +99,7 @@ final class BlockExchange {
     if (own.isPresent()) {
       return own.get();
     }
-byte[] block = fetch(id, sources);
+    byte[] block = fetch(id, sources);
     try {
       var _ = files.put(block);
     } catch (IOException e) {
@@ -95,22 +108,25 @@ byte[] block = fetch(id, sources);
     return block;
   }
 
-private byte[] fetch(String id, List<Member> sources) throws IOException {
+  private byte[] fetch(String id, List<Member> sources) throws IOException {
     List<String> others =
         Stream.concat(topology.map().member(lastSource).stream(), sources.stream())
             .map(Member::id)
             .filter(node -> !node.equals(topology.self().id()))
             .toList();
-    return
-        peers.select(() -> topology.nearestFirst(others))
-            .firstAnswer(node -> fetchFrom(node, id))
-            .orElseThrow(() -> new IOException(
-                "no node that answers has the block %s of a road map. See 'depot status', or add the map again".formatted(id)));
-}
+    return peers
+        .select(() -> topology.nearestFirst(others))
+        .firstAnswer(node -> fetchFrom(node, id))
+        .orElseThrow(() ->
+            new IOException(
+                "no node that answers has the block %s of a road map. See 'depot status', or add the map again"
+                    .formatted(id)));
+  }
 
   private Optional<byte[]> fetchFrom(String node, String id) {
     Optional<byte[]> block =
-        peers.tryCallUnless(node, GET, id, TRANSFER, () -> peers.detector().isSuspected(node))
+        peers
+            .tryCallUnless(node, GET, id, TRANSFER, () -> peers.detector().isSuspected(node))
             .flatMap(found -> found)
             .filter(found -> RoadMapBlocks.idOf(found).equals(id));
     block.ifPresent(_ -> lastSource = node);
@@ -119,12 +135,17 @@ private byte[] fetch(String id, List<Member> sources) throws IOException {
 
   private boolean holds(String manifest) throws IOException {
     return files.renew(manifest)
-        && files.read(manifest).filter(block -> MapManifest.decode(block).blocks().stream().allMatch(files::renew)).isPresent();
+        && files
+            .read(manifest)
+            .filter(block -> MapManifest.decode(block).blocks().stream().allMatch(files::renew))
+            .isPresent();
   }
 
-  /// Fetches what this node lacks of a map, and says whether it has all. Former keepers are asked too.
+  /// Fetches what this node lacks of a map, and says whether it has all. Former keepers are asked
+  /// too.
   boolean copy(String manifest, BooleanSupplier stop) throws IOException {
-    List<Member> sources = Stream.concat(keepers().stream(), topology.map().members().stream()).toList();
+    List<Member> sources =
+        Stream.concat(keepers().stream(), topology.map().members().stream()).toList();
     for (String id : MapManifest.decode(get(manifest, sources)).blocks()) {
       if (!files.renew(id)) {
         var _ = get(id, sources);
@@ -148,7 +169,10 @@ private byte[] fetch(String id, List<Member> sources) throws IOException {
 
   /// The keepers that hold all of a map, and are not leaving.
   List<Member> holders(String manifest, Predicate<String> worthAsking) {
-    List<Member> staying = keepers().stream().filter(node -> worthAsking.test(node.id()) && !topology.map().isLeaving(node.id())).toList();
+    List<Member> staying =
+        keepers().stream()
+            .filter(node -> worthAsking.test(node.id()) && !topology.map().isLeaving(node.id()))
+            .toList();
     return confirming(staying, HOLDS, manifest, Timeouts.CALL);
   }
 
@@ -156,11 +180,22 @@ private byte[] fetch(String id, List<Member> sources) throws IOException {
     return nodes.stream().map(Member::machine).distinct().count();
   }
 
-  private List<Member> confirming(List<Member> nodes, RpcMethod<String, Boolean> method, String manifest, Duration timeout) {
-    return BoundedFanOut.map(nodes, node ->
-            peers.tryCallUnless(node.id(), method, manifest, timeout, () -> peers.detector().isSuspected(node.id()))
-                .filter(whole -> whole)
-                .map(_ -> node))
-        .stream().flatMap(Optional::stream).toList();
+  private List<Member> confirming(
+      List<Member> nodes, RpcMethod<String, Boolean> method, String manifest, Duration timeout) {
+    return BoundedFanOut.map(
+            nodes,
+            node ->
+                peers
+                    .tryCallUnless(
+                        node.id(),
+                        method,
+                        manifest,
+                        timeout,
+                        () -> peers.detector().isSuspected(node.id()))
+                    .filter(whole -> whole)
+                    .map(_ -> node))
+        .stream()
+        .flatMap(Optional::stream)
+        .toList();
   }
 }

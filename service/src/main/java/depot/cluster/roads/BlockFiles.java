@@ -1,19 +1,20 @@
 package depot.cluster.roads;
 
 import depot.formats.RoadMapBlocks;
-import java.util.Optional;
-import java.nio.file.Path;
-import org.slf4j.Logger;
-import java.util.List;
 import depot.store.DurableFiles;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.LongSupplier;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /// This node's blocks of road maps, each in a file that is named by its SHA-256. Safe for threads.
 final class BlockFiles {
   private static final Logger log = LoggerFactory.getLogger(BlockFiles.class);
@@ -75,7 +76,10 @@ final class BlockFiles {
   }
 
   List<String> ids() throws IOException {
-    return DurableFiles.list(directory).stream().map(DurableFiles::name).filter(RoadMapBlocks::isHash).toList();
+    return DurableFiles.list(directory).stream()
+        .map(DurableFiles::name)
+        .filter(RoadMapBlocks::isHash)
+        .toList();
   }
 
   synchronized boolean isUnwantedSince(String id, long nanos) {
@@ -91,7 +95,8 @@ final class BlockFiles {
 
   private Path fileOf(String id) {
     if (!RoadMapBlocks.isHash(id)) {
-      throw new IllegalArgumentException("a block is named by its SHA-256, in 64 hexadecimal digits");
+      throw new IllegalArgumentException(
+          "a block is named by its SHA-256, in 64 hexadecimal digits");
     }
     return directory.resolve(id);
   }

@@ -1,35 +1,37 @@
 package depot.cluster.roads;
 
+import depot.cluster.catalog.Catalog;
+import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.FormatLevels;
-import depot.formats.RoadMapListing;
-import depot.search.Deadline;
-import java.nio.file.Path;
-import depot.cluster.rpc.Peers;
-import java.util.List;
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.NodeRole;
+import depot.cluster.catalog.Topology;
 import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.partition.PartitionHost;
-import depot.cluster.catalog.Topology;
-import depot.formats.BadInputException;
-import java.util.Set;
-import depot.geometry.Space;
-import depot.cluster.catalog.DiskLevel;
-import depot.cluster.rpc.Timeouts;
-import java.util.HashSet;
-import depot.runtime.PeriodicTask;
-import java.io.IOException;
-import depot.cluster.catalog.Catalog;
-import java.io.InputStream;
-import depot.formats.RoadMapBlocks;
-import depot.plan.ByRoad;
-import depot.cluster.catalog.Member;
-import java.util.Optional;
-import depot.runtime.Timing;
+import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
-import depot.cluster.catalog.NodeRole;
+import depot.cluster.rpc.Timeouts;
+import depot.formats.BadInputException;
+import depot.formats.RoadMapBlocks;
+import depot.formats.RoadMapListing;
+import depot.geometry.Space;
+import depot.plan.ByRoad;
+import depot.runtime.PeriodicTask;
+import depot.runtime.Timing;
+import depot.search.Deadline;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
 /// The cluster's road maps, from any node. An [IOException] says that too few nodes answered, and
 /// every call is safe to repeat.
 public final class ClusterRoads implements AutoCloseable {
-  private static final RpcMethod<RpcMethod.Empty, Boolean> CHANGED = RpcMethod.of("roads.changed", Boolean.class);
+  private static final RpcMethod<RpcMethod.Empty, Boolean> CHANGED =
+      RpcMethod.of("roads.changed", Boolean.class);
 
   private final Topology topology;
   private final Peers peers;
@@ -42,22 +44,27 @@ public final class ClusterRoads implements AutoCloseable {
   private final PeriodicTask upkeepTask;
 
   /// From now on the partitions answer queries for stops.
-  public ClusterRoads(Topology topology, Peers peers, Catalog catalog, PartitionHost partitions, Path directory) {
+  public ClusterRoads(
+      Topology topology, Peers peers, Catalog catalog, PartitionHost partitions, Path directory) {
     this.topology = topology;
     this.peers = peers;
-    var files = new BlockFiles(directory, () -> partitions.diskLevel() != DiskLevel.FULL, System::nanoTime);
+    var files =
+        new BlockFiles(directory, () -> partitions.diskLevel() != DiskLevel.FULL, System::nanoTime);
     list = new MapList(topology, catalog);
     blocks = new BlockExchange(topology, peers, files);
     preparer = new MapPreparer(topology, peers, files, blocks, loaded);
     snapper = new NodeSnapper(topology, partitions, list, blocks);
     partitions.answerAlsoFrom(snapper);
     upkeep = new MapUpkeep(list, files, blocks, this::getReady, System::nanoTime);
-    upkeepTask = new PeriodicTask("road-maps", Timing.Membership.RECONCILE_PERIOD, upkeep::runIfDue);
-    peers.serve(CHANGED, (_, _) -> {
-      upkeep.makeDue();
-      upkeepTask.wake();
-      return true;
-    });
+    upkeepTask =
+        new PeriodicTask("road-maps", Timing.Membership.RECONCILE_PERIOD, upkeep::runIfDue);
+    peers.serve(
+        CHANGED,
+        (_, _) -> {
+          upkeep.makeDue();
+          upkeepTask.wake();
+          return true;
+        });
   }
 
   /// As the catalog has them now.
@@ -72,7 +79,8 @@ public final class ClusterRoads implements AutoCloseable {
 
   /// What to say of a reference that [#find] does not know.
   public static String unknown(String reference) {
-    return "the cluster has no road map %s. See 'depot roads list', and add one with 'depot roads add'".formatted(BadInputException.quote(reference));
+    return "the cluster has no road map %s. See 'depot roads list', and add one with 'depot roads add'"
+        .formatted(BadInputException.quote(reference));
   }
 
   /// The ids of the blocks of a map's file.
@@ -110,15 +118,18 @@ public final class ClusterRoads implements AutoCloseable {
       return Optional.empty();
     }
     if (RoadMapBlocks.isHash(name) && !map.answersTo(name)) {
-      throw new IllegalArgumentException("this map's hash is %s, so it cannot be named %s".formatted(map.hash(), name));
+      throw new IllegalArgumentException(
+          "this map's hash is %s, so it cannot be named %s".formatted(map.hash(), name));
     }
     RoadMapListing named = map.answersTo(name) ? map : map.withNames(List.of(name));
     RoadMapListing listed =
         change(new RoadMapTable.Command(Optional.of(named), Optional.empty())).stream()
             .filter(it -> it.hash().equals(map.hash()) && it.answersTo(name))
             .findAny()
-            .orElseThrow(() -> new IllegalArgumentException(
-                "a cluster holds at most %s road maps, each with as many names. Remove one with 'depot roads remove'".formatted(RoadMapTable.MAX_ENTRIES)));
+            .orElseThrow(() ->
+                new IllegalArgumentException(
+                    "a cluster holds at most %s road maps, each with as many names. Remove one with 'depot roads remove'"
+                        .formatted(RoadMapTable.MAX_ENTRIES)));
     // Only now does nothing delete its blocks, however long this node was paused.
     blocks.copyToKeepers(map.manifest(), Timeouts.SLOW_CALL);
     return Optional.of(listed);
@@ -146,7 +157,9 @@ public final class ClusterRoads implements AutoCloseable {
   /// The maps that are on fewer machines than they should be, counting only these nodes.
   public List<String> lackingCopies(Set<String> nodes) throws IOException {
     return list().stream()
-        .filter(map -> BlockExchange.machines(blocks.holders(map.manifest(), nodes::contains)) < topology.map().copiesToKeep())
+        .filter(map ->
+            BlockExchange.machines(blocks.holders(map.manifest(), nodes::contains))
+                < topology.map().copiesToKeep())
         .map(RoadMapListing::hash)
         .toList();
   }
@@ -154,8 +167,10 @@ public final class ClusterRoads implements AutoCloseable {
   /// On a planner: a map, and the heap for some searches on it.
   ///
   /// @throws IllegalArgumentException if there is no such map, or the heap can never be enough
-  public LoadedMaps.Lease lease(String reference, int searches, Deadline deadline) throws IOException, InterruptedException {
-    RoadMapListing map = find(reference).orElseThrow(() -> new IllegalArgumentException(unknown(reference)));
+  public LoadedMaps.Lease lease(String reference, int searches, Deadline deadline)
+      throws IOException, InterruptedException {
+    RoadMapListing map =
+        find(reference).orElseThrow(() -> new IllegalArgumentException(unknown(reference)));
     List<String> file = blocksOf(map);
     return loaded.lease(file, map.bytes(), preparer.loader(file, map.bytes()), searches, deadline);
   }
@@ -186,7 +201,10 @@ public final class ClusterRoads implements AutoCloseable {
   private List<RoadMapListing> change(RoadMapTable.Command command) throws IOException {
     List<RoadMapListing> maps = list.submit(command);
     Thread.startVirtualThread(() -> {
-      var _ = BoundedFanOut.map(topology.map().members(), node -> peers.tryCall(node.id(), CHANGED, new RpcMethod.Empty(), Timeouts.CALL));
+      var _ =
+          BoundedFanOut.map(
+              topology.map().members(),
+              node -> peers.tryCall(node.id(), CHANGED, new RpcMethod.Empty(), Timeouts.CALL));
     });
     return maps;
   }
@@ -194,7 +212,9 @@ public final class ClusterRoads implements AutoCloseable {
   private void requireUsable() {
     Space space = topology.map().space();
     if (space != Space.GEO) {
-      throw new IllegalArgumentException("roads need drops with a latitude and a longitude, and this cluster's are of space " + space);
+      throw new IllegalArgumentException(
+          "roads need drops with a latitude and a longitude, and this cluster's are of space "
+              + space);
     }
     Optional<String> tooOld = topology.objectionToFormatLevel(FormatLevels.RELEASE_0_2);
     if (tooOld.isPresent()) {

@@ -1,17 +1,18 @@
 package depot.cluster.roads;
 
-import depot.search.Deadline;
-import depot.runtime.Threads;
-import java.util.concurrent.Future;
-import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.FutureTask;
 import depot.plan.RoadMap;
+import depot.runtime.Threads;
+import depot.search.Deadline;
 import java.io.IOException;
-import java.util.Optional;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+
 /// The road maps on a planner's heap. Each is there once, for all its plans. A plan on a large map
 /// takes far more than its slot's share of the heap, so it waits here for room as well.
 public final class LoadedMaps {
@@ -68,13 +69,16 @@ public final class LoadedMaps {
   }
 
   synchronized void unloadAllBut(Set<List<String>> listed) {
-    entries.entrySet().removeIf(entry -> !listed.contains(entry.getKey()) && isIdle(entry.getValue()));
+    entries
+        .entrySet()
+        .removeIf(entry -> !listed.contains(entry.getKey()) && isIdle(entry.getValue()));
   }
 
   /// A map that is not loaded by the deadline goes on loading.
   ///
   /// @throws IllegalArgumentException if the heap can never be enough, or the file is no sound map
-  Lease lease(List<String> blocks, long fileBytes, Loader loader, int searches, Deadline deadline) throws IOException, InterruptedException {
+  Lease lease(List<String> blocks, long fileBytes, Loader loader, int searches, Deadline deadline)
+      throws IOException, InterruptedException {
     long own = (long) (SEARCH_HEAP_RATIO * fileBytes) * searches;
     Entry entry = reserve(blocks, (long) (MAP_HEAP_RATIO * fileBytes), own, loader, deadline);
     boolean leased = false;
@@ -106,7 +110,9 @@ public final class LoadedMaps {
     };
   }
 
-  private synchronized Entry reserve(List<String> blocks, long mapBytes, long own, Loader loader, Deadline deadline) throws IOException, InterruptedException {
+  private synchronized Entry reserve(
+      List<String> blocks, long mapBytes, long own, Loader loader, Deadline deadline)
+      throws IOException, InterruptedException {
     if (mapBytes + own > maxBytes) {
       throw new IllegalArgumentException(
           "this takes about %s MB of a planner's heap, with the road map, and the planner has %s MB. Give the planners more, or use a smaller map or fewer values of k"
@@ -115,11 +121,15 @@ public final class LoadedMaps {
     entries.values().removeIf(entry -> entry.map.state() == Future.State.FAILED);
     while (usedBytes() + own + (entries.containsKey(blocks) ? 0 : mapBytes) > maxBytes) {
       Optional<List<String>> idle =
-          entries.entrySet().stream().filter(other -> !other.getKey().equals(blocks) && isIdle(other.getValue())).map(Map.Entry::getKey).findFirst();
+          entries.entrySet().stream()
+              .filter(other -> !other.getKey().equals(blocks) && isIdle(other.getValue()))
+              .map(Map.Entry::getKey)
+              .findFirst();
       if (idle.isPresent()) {
         entries.remove(idle.get());
       } else if (deadline.passed()) {
-        throw new IOException("other plans by road hold the planner's memory. See GET /v1/requests, and ask again");
+        throw new IOException(
+            "other plans by road hold the planner's memory. See GET /v1/requests, and ask again");
       } else {
         wait(POLL_MILLIS);
       }

@@ -1,8 +1,9 @@
 package depot.cluster.roads;
 
-import java.util.stream.Stream;
-import java.util.List;
 import depot.cluster.rpc.JsonCodec;
+import java.util.List;
+import java.util.stream.Stream;
+
 /// The blocks of one road map. It is stored as a block itself.
 ///
 /// @param file those of the map's file, in order

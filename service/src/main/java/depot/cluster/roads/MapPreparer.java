@@ -1,36 +1,38 @@
 package depot.cluster.roads;
 
-import depot.formats.RoadMapListing;
-import depot.runtime.Threads;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
-import java.time.Duration;
-import java.util.List;
-import depot.cluster.rpc.Peers;
-import java.util.concurrent.ExecutionException;
-import depot.roads.StopPages;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-import depot.cluster.catalog.Topology;
-import java.util.ArrayList;
-import java.util.concurrent.TimeoutException;
 import depot.RoadMaps;
-import depot.cluster.rpc.Timeouts;
-import java.util.concurrent.FutureTask;
-import depot.plan.RoadMap;
-import java.io.IOException;
 import depot.cluster.catalog.Member;
-import depot.formats.RoadMapBlocks;
-import java.util.Optional;
-import depot.cluster.rpc.JsonCodec;
-import java.util.Objects;
-import depot.cluster.rpc.RpcMethod;
 import depot.cluster.catalog.NodeRole;
+import depot.cluster.catalog.Topology;
+import depot.cluster.rpc.JsonCodec;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.RpcMethod;
+import depot.cluster.rpc.Timeouts;
+import depot.formats.RoadMapBlocks;
+import depot.formats.RoadMapListing;
+import depot.plan.RoadMap;
+import depot.roads.StopPages;
+import depot.runtime.Threads;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
 /// Turns the uploaded blocks of a file into a map that can be listed. A planner does it, since only
 /// a planner has the heap to read the file: it checks it, and stores its stops as pages.
 final class MapPreparer {
-  private static final RpcMethod<Upload, Reply> PREPARE = RpcMethod.of("roads.prepare", Upload.class, Reply.class);
+  private static final RpcMethod<Upload, Reply> PREPARE =
+      RpcMethod.of("roads.prepare", Upload.class, Reply.class);
   private static final Duration COPY_TIMEOUT = Duration.ofMinutes(10);
   private static final int MAX_JOBS = 16;
 
@@ -49,7 +51,8 @@ final class MapPreparer {
   private final LoadedMaps loaded;
   private final Map<Upload, Future<RoadMapListing>> jobs = new ConcurrentHashMap<>();
 
-  MapPreparer(Topology topology, Peers peers, BlockFiles files, BlockExchange blocks, LoadedMaps loaded) {
+  MapPreparer(
+      Topology topology, Peers peers, BlockFiles files, BlockExchange blocks, LoadedMaps loaded) {
     this.topology = topology;
     this.peers = peers;
     this.files = files;
@@ -63,9 +66,15 @@ final class MapPreparer {
   /// @throws IllegalArgumentException if the planner refuses it
   Optional<RoadMapListing> prepare(List<String> file) throws IOException {
     Reply reply =
-        peers.select(() -> topology.map().membersWith(NodeRole.PLANNER).stream().map(Member::id).toList())
-            .firstAnswer(node -> peers.tryCall(node, PREPARE, new Upload(file), Timeouts.CALL.plus(Timeouts.SLOW_CALL)))
-            .orElseThrow(() -> new IOException("no planner answers, and one must check the road map. See 'depot status'"));
+        peers
+            .select(() ->
+                topology.map().membersWith(NodeRole.PLANNER).stream().map(Member::id).toList())
+            .firstAnswer(node ->
+                peers.tryCall(
+                    node, PREPARE, new Upload(file), Timeouts.CALL.plus(Timeouts.SLOW_CALL)))
+            .orElseThrow(() ->
+                new IOException(
+                    "no planner answers, and one must check the road map. See 'depot status'"));
     if (reply.refusal != null) {
       throw new IllegalArgumentException(reply.refusal);
     } else if (reply.failure != null) {
@@ -75,14 +84,19 @@ final class MapPreparer {
   }
 
   private Reply poll(Upload upload) throws InterruptedException {
-    if (jobs.size() >= MAX_JOBS && !jobs.containsKey(upload) && !jobs.values().removeIf(Future::isDone)) {
+    if (jobs.size() >= MAX_JOBS
+        && !jobs.containsKey(upload)
+        && !jobs.values().removeIf(Future::isDone)) {
       return new Reply(null, null, "too many road maps are being added at once");
     }
-    Future<RoadMapListing> job = jobs.computeIfAbsent(upload, _ -> {
-      var task = new FutureTask<>(() -> run(upload.blocks));
-      Threads.daemon("prepare-road-map").start(task);
-      return task;
-    });
+    Future<RoadMapListing> job =
+        jobs.computeIfAbsent(
+            upload,
+            _ -> {
+              var task = new FutureTask<>(() -> run(upload.blocks));
+              Threads.daemon("prepare-road-map").start(task);
+              return task;
+            });
     Reply reply;
     try {
       reply = new Reply(job.get(Timeouts.CALL.toMillis(), TimeUnit.MILLISECONDS), null, null);
@@ -91,7 +105,10 @@ final class MapPreparer {
     } catch (ExecutionException e) {
       Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
       String reason = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
-      reply = cause instanceof IOException ? new Reply(null, null, reason) : new Reply(null, reason, null);
+      reply =
+          cause instanceof IOException
+              ? new Reply(null, null, reason)
+              : new Reply(null, reason, null);
     }
     jobs.remove(upload, job);
     return reply;
@@ -104,14 +121,18 @@ final class MapPreparer {
     }
     long bytes = counted;
     RoadMapListing listing;
-    try (LoadedMaps.Lease lease = loaded.lease(file, bytes, loader(file, bytes), 1, Timeouts.after(COPY_TIMEOUT))) {
+    try (LoadedMaps.Lease lease =
+        loaded.lease(file, bytes, loader(file, bytes), 1, Timeouts.after(COPY_TIMEOUT))) {
       RoadMap map = lease.map();
       var pages = new ArrayList<MapManifest.Page>();
       for (StopPages.Page page : map.stopIndex().pages()) {
         pages.add(new MapManifest.Page(files.put(page.encode()), page.box()));
       }
-      String manifest = files.put(JsonCodec.encode(new MapManifest(file, map.graph().maxLegMetres(), pages)));
-      listing = new RoadMapListing(map.hash(), List.of(), map.graph().vertices(), bytes, map.credit(), manifest);
+      String manifest =
+          files.put(JsonCodec.encode(new MapManifest(file, map.graph().maxLegMetres(), pages)));
+      listing =
+          new RoadMapListing(
+              map.hash(), List.of(), map.graph().vertices(), bytes, map.credit(), manifest);
     }
     blocks.copyToKeepers(listing.manifest(), COPY_TIMEOUT);
     return listing;

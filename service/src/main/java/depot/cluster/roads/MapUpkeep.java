@@ -1,14 +1,15 @@
 package depot.cluster.roads;
 
 import depot.formats.RoadMapListing;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.time.Duration;
-import java.util.List;
-import java.util.HashSet;
 import java.io.IOException;
-import java.util.function.LongSupplier;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /// Keeps this node's blocks in step with the catalog's list: a keeper fetches what it lacks, and
 /// every node checks its blocks in turn, and deletes those of no map. One thread runs it.
 final class MapUpkeep {
@@ -40,7 +41,12 @@ final class MapUpkeep {
   private boolean wasKeeper;
   private int nextChecked;
 
-  MapUpkeep(MapList list, BlockFiles files, BlockExchange blocks, Listener listener, LongSupplier nanoClock) {
+  MapUpkeep(
+      MapList list,
+      BlockFiles files,
+      BlockExchange blocks,
+      Listener listener,
+      LongSupplier nanoClock) {
     this.list = list;
     this.files = files;
     this.blocks = blocks;
@@ -58,8 +64,12 @@ final class MapUpkeep {
 
   void runIfDue() {
     boolean keeper = blocks.isKeeper();
-    Duration pause = (keeper ? KEEPER_PERIOD : OTHERS_PERIOD).dividedBy(lastRoundFailed ? RETRIES_PER_PERIOD : 1);
-    if (!due.getAndSet(false) && keeper == wasKeeper && nanoClock.getAsLong() - lastRoundNanos < pause.toNanos()) {
+    Duration pause =
+        (keeper ? KEEPER_PERIOD : OTHERS_PERIOD)
+            .dividedBy(lastRoundFailed ? RETRIES_PER_PERIOD : 1);
+    if (!due.getAndSet(false)
+        && keeper == wasKeeper
+        && nanoClock.getAsLong() - lastRoundNanos < pause.toNanos()) {
       return;
     }
     wasKeeper = keeper;

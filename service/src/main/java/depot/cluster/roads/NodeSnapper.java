@@ -1,34 +1,34 @@
 package depot.cluster.roads;
 
-import depot.formats.RoadMapListing;
-import depot.runtime.Threads;
-import java.time.Duration;
-import java.util.List;
-import depot.roads.StopPages;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.nio.ByteBuffer;
-import depot.cluster.partition.PartitionHost;
-import org.slf4j.LoggerFactory;
-import java.util.concurrent.CancellationException;
 import depot.cluster.catalog.Topology;
-import java.util.SequencedMap;
-import depot.cluster.partition.SummarySource;
-import java.util.concurrent.atomic.AtomicReference;
-import org.slf4j.Logger;
-import depot.query.PartitionQuery;
-import java.util.function.Predicate;
-import java.util.function.Function;
-import java.util.ArrayDeque;
+import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PurgePoint;
-import depot.runtime.PeriodicTask;
-import java.io.IOException;
+import depot.cluster.partition.SummarySource;
+import depot.formats.RoadMapListing;
+import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
-import java.util.Optional;
-import java.util.LinkedHashMap;
-import depot.runtime.Timing;
 import depot.query.StopDemandCache;
 import depot.query.StopDemandCache.Subject;
+import depot.roads.StopPages;
+import depot.runtime.PeriodicTask;
+import depot.runtime.Threads;
+import depot.runtime.Timing;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Snaps the drops of this node's replicas: for a query, and beforehand in the background, to each
 /// map that has a name and for each recent question. It fetches only the pages of stops that those
@@ -38,7 +38,8 @@ final class NodeSnapper implements SummarySource {
 
   private static final int HEAP_PER_CACHED_BYTE = 4;
 
-  /// About 20 MB for each thread that snaps. Drops come in Z-order, so few pages are in use at once.
+  /// About 20 MB for each thread that snaps. Drops come in Z-order, so few pages are in use at
+  /// once.
   private static final int MAX_PAGES_IN_MEMORY = 64;
 
   private static final int MAX_RECENT_SUBJECTS = 2;
@@ -47,7 +48,8 @@ final class NodeSnapper implements SummarySource {
   private final PartitionHost partitions;
   private final MapList list;
   private final BlockExchange blocks;
-  private final StopDemandCache cache = new StopDemandCache(Runtime.getRuntime().maxMemory() / HEAP_PER_CACHED_BYTE, this::stopsOf);
+  private final StopDemandCache cache =
+      new StopDemandCache(Runtime.getRuntime().maxMemory() / HEAP_PER_CACHED_BYTE, this::stopsOf);
   private final SequencedMap<ByteBuffer, Subject> recent = new LinkedHashMap<>();
 
   private final AtomicReference<String> lastFailure = new AtomicReference<>("");
@@ -66,11 +68,17 @@ final class NodeSnapper implements SummarySource {
 
   @Override
   public <R> Optional<R> answer(PartitionQuery<R> query, PartitionSnapshot snapshot) {
-    return Subject.of(query).map(subject -> {
-      remember(subject);
-      return cache.answer(query, snapshot, (version, reader) ->
-          partitions.read(snapshot.partition(), version, unlessCancelled(reader)).flatMap(found -> found));
-    });
+    return Subject.of(query)
+        .map(subject -> {
+          remember(subject);
+          return cache.answer(
+              query,
+              snapshot,
+              (version, reader) ->
+                  partitions
+                      .read(snapshot.partition(), version, unlessCancelled(reader))
+                      .flatMap(found -> found));
+        });
   }
 
   @Override
@@ -82,7 +90,12 @@ final class NodeSnapper implements SummarySource {
     if (task != null) {
       task.wake();
     } else if (!closed && !list.known().isEmpty()) {
-      task = PeriodicTask.withFixedDelay(Threads.daemon("snapping"), Duration.ZERO, Timing.Planning.SUMMARY_UPKEEP_DELAY, this::prepareAll);
+      task =
+          PeriodicTask.withFixedDelay(
+              Threads.daemon("snapping"),
+              Duration.ZERO,
+              Timing.Planning.SUMMARY_UPKEEP_DELAY,
+              this::prepareAll);
     }
   }
 
@@ -103,7 +116,9 @@ final class NodeSnapper implements SummarySource {
   private synchronized Map<ByteBuffer, Subject> wanted() {
     List<RoadMapListing> maps = list.known();
     var wanted = new LinkedHashMap<>(recent.reversed());
-    wanted.values().removeIf(subject -> maps.stream().noneMatch(map -> map.answersTo(subject.mapHash())));
+    wanted
+        .values()
+        .removeIf(subject -> maps.stream().noneMatch(map -> map.answersTo(subject.mapHash())));
     maps.stream()
         .filter(map -> !map.names().isEmpty())
         .map(map -> new Subject(map.hash(), List.of()))
@@ -113,9 +128,12 @@ final class NodeSnapper implements SummarySource {
 
   private void prepareAll() {
     Map<ByteBuffer, Subject> wanted = wanted();
-    cache.retain((subject, partition) -> wanted.containsKey(subject) && partitions.statistics(partition).isPresent());
+    cache.retain((subject, partition) ->
+        wanted.containsKey(subject) && partitions.statistics(partition).isPresent());
     for (Subject subject : wanted.values()) {
-      for (int partition = 0; partition < topology.map().partitions() && cache.hasRoom() && !closed; partition++) {
+      for (int partition = 0;
+          partition < topology.map().partitions() && cache.hasRoom() && !closed;
+          partition++) {
         prepare(partition, subject);
       }
     }
@@ -123,21 +141,29 @@ final class NodeSnapper implements SummarySource {
 
   private void prepare(int partition, Subject subject) {
     Runnable pace = partitions.yieldToPlans();
-    Runnable yieldPoint = () -> {
-      pace.run();
-      if (closed) {
-        throw new CancellationException("the node is shutting down");
-      }
-    };
-    Function<PartitionSnapshot, Boolean> snap = snapshot -> {
-      cache.prepare(subject, snapshot.mapSegments(segment -> segment.withYieldPoint(yieldPoint)));
-      return true;
-    };
-    var _ = partitions.statistics(partition).flatMap(now -> partitions.read(partition, now.version(), () -> {}, unlessCancelled(snap)));
+    Runnable yieldPoint =
+        () -> {
+          pace.run();
+          if (closed) {
+            throw new CancellationException("the node is shutting down");
+          }
+        };
+    Function<PartitionSnapshot, Boolean> snap =
+        snapshot -> {
+          cache.prepare(
+              subject, snapshot.mapSegments(segment -> segment.withYieldPoint(yieldPoint)));
+          return true;
+        };
+    var _ =
+        partitions
+            .statistics(partition)
+            .flatMap(
+                now -> partitions.read(partition, now.version(), () -> {}, unlessCancelled(snap)));
   }
 
   /// The store must not take a cancellation for a failed read.
-  private static <R> Function<PartitionSnapshot, Optional<R>> unlessCancelled(Function<PartitionSnapshot, R> reader) {
+  private static <R> Function<PartitionSnapshot, Optional<R>> unlessCancelled(
+      Function<PartitionSnapshot, R> reader) {
     return snapshot -> {
       try {
         return Optional.of(reader.apply(snapshot));
@@ -151,23 +177,32 @@ final class NodeSnapper implements SummarySource {
     MapManifest manifest = manifestOf(hash);
     var inMemory = new StopPages.Page[manifest.pages().size()];
     var oldestFirst = new ArrayDeque<Integer>();
-    return new StopPages(manifest.pages().stream().map(MapManifest.Page::box).toList(), manifest.maxLegMetres(), index -> {
-      if (inMemory[index] == null) {
-        inMemory[index] = page(manifest.pages().get(index).block());
-        oldestFirst.add(index);
-        if (oldestFirst.size() > MAX_PAGES_IN_MEMORY) {
-          inMemory[oldestFirst.remove()] = null;
-        }
-      }
-      return inMemory[index];
-    });
+    return new StopPages(
+        manifest.pages().stream().map(MapManifest.Page::box).toList(),
+        manifest.maxLegMetres(),
+        index -> {
+          if (inMemory[index] == null) {
+            inMemory[index] = page(manifest.pages().get(index).block());
+            oldestFirst.add(index);
+            if (oldestFirst.size() > MAX_PAGES_IN_MEMORY) {
+              inMemory[oldestFirst.remove()] = null;
+            }
+          }
+          return inMemory[index];
+        });
   }
 
   private MapManifest manifestOf(String hash) {
     try {
       Predicate<RoadMapListing> isIt = map -> map.answersTo(hash);
-      List<RoadMapListing> maps = list.known().stream().anyMatch(isIt) ? list.known() : list.current();
-      return blocks.manifest(maps.stream().filter(isIt).findAny().orElseThrow(() -> new IOException(ClusterRoads.unknown(hash))).manifest());
+      List<RoadMapListing> maps =
+          list.known().stream().anyMatch(isIt) ? list.known() : list.current();
+      return blocks.manifest(
+          maps.stream()
+              .filter(isIt)
+              .findAny()
+              .orElseThrow(() -> new IOException(ClusterRoads.unknown(hash)))
+              .manifest());
     } catch (IOException e) {
       throw cannotSnap(e);
     }

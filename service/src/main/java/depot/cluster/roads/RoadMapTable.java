@@ -1,14 +1,15 @@
 package depot.cluster.roads;
 
-import depot.cluster.catalog.FormatLevels;
-import depot.formats.RoadMapListing;
-import java.util.Optional;
-import depot.cluster.rpc.JsonCodec;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.TreeMap;
-import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.CatalogTable;
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.LeaderTime;
+import depot.cluster.rpc.JsonCodec;
+import depot.formats.RoadMapListing;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
 /// The catalog's list of road maps. Each command's reply is the whole list.
 public final class RoadMapTable implements CatalogTable {
   public static final String NAME = "roads";
@@ -44,11 +45,19 @@ public final class RoadMapTable implements CatalogTable {
     state.maps.forEach(map -> maps.put(map.hash(), map));
     command.remove.ifPresent(maps::remove);
     command.add.ifPresent(added -> {
-      maps.replaceAll((_, map) -> map.withNames(map.names().stream().filter(name -> !added.answersTo(name)).toList()));
-      maps.merge(added.hash(), added, (old, _) -> added.withNames(Stream.concat(old.names().stream(), added.names().stream()).toList()));
+      maps.replaceAll((_, map) ->
+          map.withNames(map.names().stream().filter(name -> !added.answersTo(name)).toList()));
+      maps.merge(
+          added.hash(),
+          added,
+          (old, _) ->
+              added.withNames(
+                  Stream.concat(old.names().stream(), added.names().stream()).toList()));
     });
     List<RoadMapListing> next = List.copyOf(maps.values());
-    if (!next.equals(state.maps) && next.size() <= MAX_ENTRIES && next.stream().allMatch(map -> map.names().size() <= MAX_ENTRIES)) {
+    if (!next.equals(state.maps)
+        && next.size() <= MAX_ENTRIES
+        && next.stream().allMatch(map -> map.names().size() <= MAX_ENTRIES)) {
       state = new State(state.changes + 1, next);
     }
     return JsonCodec.encode(state);

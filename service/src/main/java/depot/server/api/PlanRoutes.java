@@ -366,7 +366,9 @@ public final class PlanRoutes {
         .put("drops", header.drops())
         .put("leftOut", header.leftOut())
         .put("radius", header.radius());
- if (header.measuresTime()) { tree.put("byRoad", true); }
+    if (header.measuresTime()) {
+      tree.put("byRoad", true);
+    }
     return switch (header.kind()) {
       case PLAN ->
           tree.put("lowerBound", header.lowerBound())

@@ -1,21 +1,22 @@
 package depot.server.api;
 
-import depot.formats.RoadMapBlocks;
-import tools.jackson.databind.node.ObjectNode;
-import depot.formats.RoadMapListing;
-import java.util.concurrent.Semaphore;
-import java.util.Optional;
-import tools.jackson.core.JacksonException;
-import depot.server.http.HttpCall;
-import java.util.List;
 import depot.cluster.roads.ClusterRoads;
-import depot.server.http.ProblemException;
-import java.util.Map;
-import java.io.IOException;
+import depot.formats.RoadMapBlocks;
+import depot.formats.RoadMapListing;
+import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
+import depot.server.http.ProblemException;
 import depot.server.http.Router;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
 /// Adding, listing, reading and removing road maps.
 public record RoadRoutes(ClusterRoads roads) {
   private static final int MAX_LIST_BYTES = 2 << 20;
@@ -46,12 +47,17 @@ public record RoadRoutes(ClusterRoads roads) {
   }
 
   private HttpReply list(HttpCall call) throws IOException {
-    return HttpReply.json(200, Map.of("maps", roads.list().stream().map(map -> with(map, "holders", roads.holders(map))).toList()));
+    return HttpReply.json(
+        200,
+        Map.of(
+            "maps",
+            roads.list().stream().map(map -> with(map, "holders", roads.holders(map))).toList()));
   }
 
   private HttpReply describe(HttpCall call) throws IOException {
     String name = call.path("name");
-    RoadMapListing map = roads.find(name).orElseThrow(() -> new ProblemException(404, ClusterRoads.unknown(name)));
+    RoadMapListing map =
+        roads.find(name).orElseThrow(() -> new ProblemException(404, ClusterRoads.unknown(name)));
     return HttpReply.json(200, with(map, "blocks", roads.blocksOf(map)));
   }
 
@@ -69,12 +75,18 @@ public record RoadRoutes(ClusterRoads roads) {
   }
 
   private static List<String> blocksIn(byte[] body) {
-    var malformed = new ProblemException(400,
-        "the body must be {\"blocks\": [...]}, with the SHA-256 of each of 1 to %s blocks of a road map's file".formatted(RoadMapBlocks.MAX_BLOCKS));
+    var malformed =
+        new ProblemException(
+            400,
+            "the body must be {\"blocks\": [...]}, with the SHA-256 of each of 1 to %s blocks of a road map's file"
+                .formatted(RoadMapBlocks.MAX_BLOCKS));
     try {
       JsonNode blocks = JsonMapper.shared().readTree(body).path("blocks");
       List<String> ids = blocks.valueStream().map(JsonNode::asString).toList();
-      if (blocks.isArray() && !ids.isEmpty() && ids.size() <= RoadMapBlocks.MAX_BLOCKS && ids.stream().allMatch(RoadMapBlocks::isHash)) {
+      if (blocks.isArray()
+          && !ids.isEmpty()
+          && ids.size() <= RoadMapBlocks.MAX_BLOCKS
+          && ids.stream().allMatch(RoadMapBlocks::isHash)) {
         return ids;
       }
     } catch (JacksonException _) {
@@ -111,9 +123,10 @@ public record RoadRoutes(ClusterRoads roads) {
   private HttpReply upload(HttpCall call) throws IOException {
     byte[] block = call.body(RoadMapBlocks.BLOCK_BYTES);
     if (block.length == 0 || !RoadMapBlocks.idOf(block).equals(call.path("id"))) {
-      throw new ProblemException(400, "a block must not be empty, and is sent under its SHA-256; nothing was stored");
+      throw new ProblemException(
+          400, "a block must not be empty, and is sent under its SHA-256; nothing was stored");
     }
     roads.upload(block);
- return HttpReply.json(200, Map.of("block", call.path("id")));
+    return HttpReply.json(200, Map.of("block", call.path("id")));
   }
 }

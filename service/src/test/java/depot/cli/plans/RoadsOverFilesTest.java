@@ -174,7 +174,9 @@ class RoadsOverFilesTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() ->
             QuestionJson.read(
-                "{\"k\":2,\"direction\":\"to\"}".getBytes(UTF_8), Space.GEO, new PolygonValidator()))
+                "{\"k\":2,\"direction\":\"to\"}".getBytes(UTF_8),
+                Space.GEO,
+                new PolygonValidator()))
         .withMessageContaining("need roads");
   }
 

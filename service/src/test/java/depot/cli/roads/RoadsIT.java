@@ -1,36 +1,37 @@
 package depot.cli.roads;
 
-import depot.cluster.TestCluster;
-import java.util.concurrent.Callable;
-import depot.geometry.Points;
-import java.util.stream.Collectors;
-import java.util.concurrent.FutureTask;
-import depot.formats.PlanFiles;
-import org.junit.jupiter.api.Test;
-import depot.client.PartitionClient;
-import depot.plan.RoadMap;
-import depot.plan.Question;
-import depot.plan.ByRoad;
-import depot.RoadMaps;
-import depot.formats.RoadMapBlocks;
-import java.util.SplittableRandom;
-import java.time.ZoneOffset;
-import depot.client.ClusterConnection;
-import depot.geometry.Space;
-import depot.roads.StopPages;
-import depot.plan.Plan;
-import java.io.IOException;
-import java.time.LocalDateTime;
-import depot.client.PlanClient;
-import depot.cli.CommandRun;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import depot.client.RoadMapClient;
-import java.nio.file.Files;
-import static org.assertj.core.api.Assertions.assertThat;
 import static depot.cli.CommandRun.depot;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+
+import depot.RoadMaps;
+import depot.cli.CommandRun;
+import depot.client.ClusterConnection;
+import depot.client.PartitionClient;
+import depot.client.PlanClient;
+import depot.client.RoadMapClient;
+import depot.cluster.TestCluster;
+import depot.formats.PlanFiles;
+import depot.formats.RoadMapBlocks;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.ByRoad;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.plan.RoadMap;
+import depot.roads.StopPages;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /// One cluster goes through the life of a map.
 class RoadsIT {
@@ -51,12 +52,17 @@ class RoadsIT {
     file = directory.resolve("andorra.roads");
     depot("roads", "import", EXAMPLES.resolve("andorra.osm.pbf"), "--out", file).exits(0);
     map = RoadMaps.read(file);
-    Path config = Files.writeString(directory.resolve("depot.conf"), """
-        nightly-at = %tR UTC
-        nightly-question = {"k": 3, "seconds": 0, "roads": "andorra", "name": "nightly"}
-        """.formatted(LocalDateTime.now(ZoneOffset.UTC).minusMinutes(1)));
+    Path config =
+        Files.writeString(
+            directory.resolve("depot.conf"),
+            """
+            nightly-at = %tR UTC
+            nightly-question = {"k": 3, "seconds": 0, "roads": "andorra", "name": "nightly"}
+            """
+                .formatted(LocalDateTime.now(ZoneOffset.UTC).minusMinutes(1)));
     Path backup = directory.resolve("backup");
-    try (var first = TestCluster.up(directory.resolve("first"), 3, 2, "--", "--config", config.toString());
+    try (var first =
+            TestCluster.up(directory.resolve("first"), 3, 2, "--", "--config", config.toString());
         ClusterConnection opened = first.connect()) {
       cluster = first;
       connection = opened;
@@ -86,11 +92,14 @@ class RoadsIT {
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length - 1]++;
     Path damaged = Files.write(directory.resolve("damaged.roads"), bytes);
-    assertThat(depot("roads", "add", damaged, "--name=andorra", url()).exits(1).err()).contains("damaged");
+    assertThat(depot("roads", "add", damaged, "--name=andorra", url()).exits(1).err())
+        .contains("damaged");
     depot("roads", "add", DROPS, "--name=andorra", url()).complains("not a road map");
     depot("roads", "add", file, "--name=a/b", url()).complains("letters");
     depot("roads", "add", file, "--name=andorra", url()).exits(0);
-    assertThat(depot("roads", "list", url()).exits(0).out()).containsOnlyOnce("andorra").contains(map.hash());
+    assertThat(depot("roads", "list", url()).exits(0).out())
+        .containsOnlyOnce("andorra")
+        .contains(map.hash());
     depot("ingest", Files.copy(DROPS, directory.resolve("0.csv")), url()).exits(0);
   }
 
@@ -103,9 +112,17 @@ class RoadsIT {
     assertThat(Files.readString(out().resolve("sites.csv"))).contains("minutes", "OpenStreetMap");
 
     String question = "{\"radius\": \"30min\", \"seconds\": 0, \"roads\": \"andorra\"}";
-    assertThat(cluster.send("node-03", "POST", "/v1/plans", question).body()).contains(map.hash(), "1800");
-    await().atMost(TestCluster.TIMEOUT).ignoreExceptions().until(() ->
-        connection.getJson("/v1/plans/latest?name=nightly").at("/roads/hash").asString().equals(map.hash()));
+    assertThat(cluster.send("node-00", "POST", "/v1/plans", question).body())
+        .contains(map.hash(), "1800");
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreExceptions()
+        .until(() ->
+            connection
+                .getJson("/v1/plans/latest?name=nightly")
+                .at("/roads/hash")
+                .asString()
+                .equals(map.hash()));
     assertThat(connection.getJson("/v1/plans").findValues("byRoad")).hasSize(3);
   }
 
@@ -125,11 +142,15 @@ class RoadsIT {
 
   /// It holds replicas and a copy of the map too.
   private void loseTheFirstPlanner() throws Exception {
-    planUnderTraffic(() -> {
-      await().atMost(TestCluster.TIMEOUT).until(() -> !connection.getJson("/v1/requests").path("requests").isEmpty());
-      cluster.kill("node-01");
-      return null;
-    }, "-k=100");
+    planUnderTraffic(
+        () -> {
+          await()
+              .atMost(TestCluster.TIMEOUT)
+              .until(() -> !connection.getJson("/v1/requests").path("requests").isEmpty());
+          cluster.kill("node-01");
+          return null;
+        },
+        "-k=100");
     cluster.wipe("node-01");
     cluster.start("node-01");
     cluster.awaitHealthy();
@@ -143,7 +164,8 @@ class RoadsIT {
       }
     }
     var _ = save();
-    assertThat(plan("-k=4", "--seconds=0", "--off-map=skip").exits(1).err()).contains("no replica of partitions");
+    assertThat(plan("-k=4", "--seconds=0", "--off-map=skip").exits(1).err())
+        .contains("no replica of partitions");
     assertThat(cluster.status().problems()).anyMatch(problem -> problem.contains(map.hash()));
     var _ = new RoadMapClient(connection).add(file, "andorra");
     Question question = Question.of(4, 0).withRoads(ByRoad.named("andorra"));
@@ -161,8 +183,11 @@ class RoadsIT {
 
   private long save() throws IOException {
     int[] stops = map.stopIndex().stops();
-    int[] some = new SplittableRandom(batches).ints(50, 0, stops.length).map(it -> stops[it]).toArray();
-    return new PartitionClient(connection).save(1, "batch-" + batches++, map.graph().places(some)).version();
+    int[] some =
+        new SplittableRandom(batches).ints(50, 0, stops.length).map(it -> stops[it]).toArray();
+    return new PartitionClient(connection)
+        .save(1, "batch-" + batches++, map.graph().places(some))
+        .version();
   }
 
   private Plan planAndVerify(Object... options) throws IOException {
@@ -172,7 +197,10 @@ class RoadsIT {
   }
 
   private CommandRun plan(Object... options) {
-    return depot(Stream.concat(Stream.of("plan", "--roads=andorra", "--out", out(), url()), Stream.of(options)).toArray());
+    return depot(
+        Stream.concat(
+                Stream.of("plan", "--roads=andorra", "--out", out(), url()), Stream.of(options))
+            .toArray());
   }
 
   private Path north() throws IOException {
@@ -184,6 +212,8 @@ class RoadsIT {
   }
 
   private String url() {
-    return cluster.nodes().stream().map(node -> cluster.url(node).toString()).collect(Collectors.joining(",", "--url=", ""));
+    return cluster.nodes().stream()
+        .map(node -> cluster.url(node).toString())
+        .collect(Collectors.joining(",", "--url=", ""));
   }
 }

@@ -1,14 +1,16 @@
 package depot.cluster.roads;
 
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
 import depot.RoadMaps;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.atomic.AtomicInteger;
 import depot.search.Deadline;
 import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
 class LoadedMapsTest {
   private static final long FILE_BYTES = 100;
   private final AtomicInteger loads = new AtomicInteger();
@@ -27,28 +29,34 @@ class LoadedMapsTest {
     lease("b", 1, 60).close();
     lease("a", 1, 60).close();
     assertThat(loads).hasValue(3);
-    assertThatIllegalArgumentException().isThrownBy(() -> lease("a", 2, 60)).withMessageContaining("heap");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> lease("a", 2, 60))
+        .withMessageContaining("heap");
   }
 
   @Test
   void aFailedLoadHoldsNoRoomAndIsTriedAgain() throws Exception {
-    LoadedMaps.Loader failing = () -> {
-      throw new IOException("no block");
-    };
+    LoadedMaps.Loader failing =
+        () -> {
+          throw new IOException("no block");
+        };
     assertThatIOException()
-        .isThrownBy(() -> maps.lease(List.of("a"), FILE_BYTES, failing, 1, Deadline.after(60, System::nanoTime)))
+        .isThrownBy(() ->
+            maps.lease(List.of("a"), FILE_BYTES, failing, 1, Deadline.after(60, System::nanoTime)))
         .withMessage("no block");
     lease("a", 1, 60).close();
     assertThat(loads).hasValue(1);
   }
 
   private LoadedMaps.Lease lease(String block, int searches, double seconds) throws Exception {
-    LoadedMaps.Loader loader = () -> {
-      loads.incrementAndGet();
-      var roads = new RoadMaps.Builder();
-      var _ = roads.addVertex(0, 0, true);
-      return roads.build(_ -> {});
-    };
-    return maps.lease(List.of(block), FILE_BYTES, loader, searches, Deadline.after(seconds, System::nanoTime));
+    LoadedMaps.Loader loader =
+        () -> {
+          loads.incrementAndGet();
+          var roads = new RoadMaps.Builder();
+          var _ = roads.addVertex(0, 0, true);
+          return roads.build(_ -> {});
+        };
+    return maps.lease(
+        List.of(block), FILE_BYTES, loader, searches, Deadline.after(seconds, System::nanoTime));
   }
 }

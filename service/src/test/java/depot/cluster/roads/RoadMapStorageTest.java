@@ -1,18 +1,20 @@
 package depot.cluster.roads;
 
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import depot.cluster.FormatSamples;
-import java.util.concurrent.atomic.AtomicLong;
+import depot.cluster.catalog.LeaderTime;
 import depot.cluster.rpc.JsonCodec;
 import depot.formats.RoadMapListing;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import depot.cluster.catalog.LeaderTime;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import java.util.Optional;
 import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class RoadMapStorageTest {
   @TempDir private Path directory;
   private final RoadMapTable table = new RoadMapTable();
@@ -25,9 +27,12 @@ class RoadMapStorageTest {
     var _ = add("a", "old");
     RoadMapTable.State moved = add("b", "us");
 
-    assertThat(moved.maps()).extracting(RoadMapListing::names).containsExactly(List.of("old"), List.of("us"));
+    assertThat(moved.maps())
+        .extracting(RoadMapListing::names)
+        .containsExactly(List.of("old"), List.of("us"));
     byte[] saved = table.save();
-    assertThat(apply(new RoadMapTable.Command(Optional.empty(), Optional.of("a"))).maps()).hasSize(1);
+    assertThat(apply(new RoadMapTable.Command(Optional.empty(), Optional.of("a"))).maps())
+        .hasSize(1);
     table.restore(saved);
     assertThat(add("b", "us")).isEqualTo(moved);
   }
@@ -68,10 +73,13 @@ class RoadMapStorageTest {
   }
 
   private RoadMapTable.State add(String hash, String name) {
-    return apply(new RoadMapTable.Command(Optional.of(new RoadMapListing(hash, List.of(name), 1, 1, "", "m")), Optional.empty()));
+    return apply(
+        new RoadMapTable.Command(
+            Optional.of(new RoadMapListing(hash, List.of(name), 1, 1, "", "m")), Optional.empty()));
   }
 
   private RoadMapTable.State apply(RoadMapTable.Command command) {
-    return JsonCodec.decode(table.apply(JsonCodec.encode(command), LeaderTime.NONE), RoadMapTable.State.class);
+    return JsonCodec.decode(
+        table.apply(JsonCodec.encode(command), LeaderTime.NONE), RoadMapTable.State.class);
   }
 }
