@@ -79,7 +79,7 @@ public final class LoadedMaps {
   /// @throws IllegalArgumentException if the heap can never be enough, or the file is no sound map
   Lease lease(List<String> blocks, long fileBytes, Loader loader, int searches, Deadline deadline)
       throws IOException, InterruptedException {
-    long own = (long) (SEARCH_HEAP_RATIO * fileBytes) * searches;
+    long own = (long) (SEARCH_HEAP_RATIO * fileBytes * searches);
     Entry entry = reserve(blocks, (long) (MAP_HEAP_RATIO * fileBytes), own, loader, deadline);
     boolean leased = false;
     try {
