@@ -9,6 +9,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 
 | Entry | In short |
 |---|---|
+| [Adding partitions under traffic](decisions/adding-partitions.md) |  |
 | [An AOT cache](decisions/aot-cache.md) | Trained with each build, and named by a digest because the JDK does not notice a changed jar |
 | [Several appends in flight](decisions/appends-in-flight.md) | On a link of 40 ms, up to six evenly spaced appends take a busy partition's write from 76 ms to 46 |
 | [Reading the code as an attacker](decisions/attack-reviews.md) | What independent readings found, what they suspect, and what held |
