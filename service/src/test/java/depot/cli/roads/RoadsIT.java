@@ -30,6 +30,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,8 +49,8 @@ class RoadsIT {
   private RoadMap map;
   private int batches;
 
-  @Test
-  void plansByRoadStayRightUnderTrafficFaultsAndAnErasure() throws Exception {
+  @BeforeEach
+  void start() throws IOException {
     file = directory.resolve("andorra.roads");
     depot("roads", "import", EXAMPLES.resolve("andorra.osm.pbf"), "--out", file).exits(0);
     map = RoadMaps.read(file);
@@ -60,32 +62,41 @@ class RoadsIT {
             nightly-question = {"k": 3, "seconds": 0, "roads": "andorra", "name": "nightly"}
             """
                 .formatted(LocalDateTime.now(ZoneOffset.UTC).minusMinutes(1)));
+    cluster = TestCluster.up(directory.resolve("first"), 3, 2, "--", "--config", config.toString());
+    connection = cluster.connect();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    connection.close();
+    cluster.close();
+  }
+
+  @Test
+  void plansByRoadStayRightUnderTrafficFaultsAndAnErasure() throws Exception {
+    addTheMap();
+    everyClientIsAnswered();
+    planUnderTraffic(() -> null, "-k=4");
+    planUnderTraffic(() -> null, "--radius=10min", "--direction=to", "--within", north());
+    loseTheFirstPlanner();
+    depot("erase", "--within", north(), url()).exits(0);
+    assertThat(planAndVerify("-k=4", "--seconds=0").movement()).isNotNull();
+    loseEveryCopyOfTheStops();
+    dropsOffTheMapAreCountedAndNotLogged();
+    restoreIntoANewCluster();
+  }
+
+  private void restoreIntoANewCluster() throws IOException {
     Path backup = directory.resolve("backup");
-    try (var first =
-            TestCluster.up(directory.resolve("first"), 3, 2, "--", "--config", config.toString());
-        ClusterConnection opened = first.connect()) {
-      cluster = first;
-      connection = opened;
-      addTheMap();
-      everyClientIsAnswered();
-      planUnderTraffic(() -> null, "-k=4");
-      planUnderTraffic(() -> null, "--radius=10min", "--direction=to", "--within", north());
-      loseTheFirstPlanner();
-      depot("erase", "--within", north(), url()).exits(0);
-      assertThat(planAndVerify("-k=4", "--seconds=0").movement()).isNotNull();
-      loseEveryCopyOfTheStops();
-      dropsOffTheMapAreCountedAndNotLogged();
-      depot("backup", "--out", backup, url()).exits(0);
-    }
-    try (var second = TestCluster.up(directory.resolve("second"), 3, 2)) {
-      cluster = second;
-      depot("restore", backup, url()).exits(0);
-      var _ = planAndVerify("-k=2,3", "--seconds=0", "--off-map=skip");
-      depot("roads", "remove", "andorra", url()).exits(0);
-      assertThat(depot("roads", "list", url()).exits(0).out()).isEmpty();
-      assertThat(plan("-k=2").exits(1).err()).contains("has no road map");
-      depot("verify", out(), "--roads", file, url()).exits(0);
-    }
+    depot("backup", "--out", backup, url()).exits(0);
+    cluster.close();
+    cluster = TestCluster.up(directory.resolve("second"), 3, 2);
+    depot("restore", backup, url()).exits(0);
+    var _ = planAndVerify("-k=2,3", "--seconds=0", "--off-map=skip");
+    depot("roads", "remove", "andorra", url()).exits(0);
+    assertThat(depot("roads", "list", url()).exits(0).out()).isEmpty();
+    assertThat(plan("-k=2").exits(1).err()).contains("has no road map");
+    depot("verify", out(), "--roads", file, url()).exits(0);
   }
 
   private void addTheMap() throws IOException {
