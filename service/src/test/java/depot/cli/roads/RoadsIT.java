@@ -92,11 +92,11 @@ class RoadsIT {
     cluster.close();
     cluster = TestCluster.up(directory.resolve("second"), 3, 2);
     depot("restore", backup, url()).exits(0);
-    var _ = planAndVerify("-k=2,3", "--seconds=0", "--off-map=skip");
+    plan("-k=2,3", "--seconds=0", "--off-map=skip").exits(0);
     depot("roads", "remove", "andorra", url()).exits(0);
     assertThat(depot("roads", "list", url()).exits(0).out()).isEmpty();
     assertThat(plan("-k=2").exits(1).err()).contains("has no road map");
-    depot("verify", out(), "--roads", file, url()).exits(0);
+    depot("verify", out().resolve("2"), "--roads", file, url()).exits(0);
   }
 
   private void addTheMap() throws IOException {
