@@ -127,6 +127,7 @@ class LayersTest {
         "objectstore",
         "purge",
         "jobs",
+        "roads",
         "workers",
         "archive",
         "tree",
