@@ -124,7 +124,7 @@ public final class BoundSearch {
     Scheduler scheduler = schedule.scheduler();
     NetRefiner<Points> nets =
         NetRefiner.forBound(workingSet, problem.k(), best.minRadius(), scheduler, (net, _) -> net);
-    if (!nets.refine(scheduler)) {
+    if (!nets.refine(schedule.waitForFirstNet())) {
       return;
     }
     Points net = nets.current();
@@ -134,7 +134,7 @@ public final class BoundSearch {
       return;
     }
     double diagonal = RasterSummaries.CELL_DIAGONAL_BOUNDS * rough;
-    Optional<HoleMap> remembered = workingSet.holes().remembered(net, diagonal);
+    Optional<HoleMap> remembered = workingSet.holes().remembered(net, diagonal).filter(map -> BoundMethod.holdDiscs(map, net, rough, schedule));
     AsyncCall<Optional<HoleMap>> fetched =
         scheduler.start(() -> workingSet.holes().fetch(net, diagonal, scheduler::isOver));
     if (remembered.isPresent()) {
@@ -151,9 +151,9 @@ public final class BoundSearch {
     Predicate<HoleMap> suits = map -> BoundMethod.holdDiscs(map, net, guess, schedule);
     Optional<HoleMap> map =
         remembered.isPresent()
-            ? remembered.filter(suits)
+            ? remembered
             : weighDropsUntil(fetched, suits, weighDrops, schedule);
-    if (map.isPresent() && !scheduler.isOver()) {
+    if (map.isPresent() && (hurried || !scheduler.isOver())) {
       double bound = hurried ? guess : firstBoundWithDiscs(best);
       var summaries =
           new RasterSummaries(problem.k(), workingSet, nets, map.get(), fetched, schedule);

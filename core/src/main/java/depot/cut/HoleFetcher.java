@@ -59,17 +59,24 @@ public final class HoleFetcher implements HoleSource {
   private final OccupancyCache cache;
   private final long heapBytes;
   private final long maxPages;
+  private final boolean hurried;
 
   /// @param heapBytes about the most that the plan's searches should take
   public HoleFetcher(Cut cut, NetCache cache, long heapBytes) {
-    this(cut, cache.occupancy(), heapBytes);
+    this(cut, cache.occupancy(), heapBytes, false);
   }
 
-  private HoleFetcher(Cut cut, OccupancyCache cache, long heapBytes) {
+  private HoleFetcher(Cut cut, OccupancyCache cache, long heapBytes, boolean hurried) {
+ this.hurried = hurried;
     this.cut = cut;
     this.cache = cache;
     this.heapBytes = heapBytes;
     this.maxPages = Math.min(heapBytes / HEAP_PARTS, MAX_BITMAP_BYTES) / OccupancyBitmap.PAGE_BYTES;
+  }
+
+  /// For a short search: it begins no bitmap of a new level while a remembered one would do.
+  public HoleFetcher hurried() {
+    return new HoleFetcher(cut, cache, heapBytes, true);
   }
 
   @Override
@@ -97,9 +104,15 @@ public final class HoleFetcher implements HoleSource {
 
   @Override
   public Optional<HoleMap> remembered(Points guide, double diagonal) {
-    Extent extent = extentFor(guide, diagonal);
-    int level = extent.level();
-    List<Long> keys = extent.pageKeys();
+    return Stream.concat(
+            cache.levelsUsableFor(NestedGrid.levelFor(guide.space(), diagonal)).stream(),
+            Stream.generate(() -> extentFor(guide, diagonal).level()).limit(1))
+        .flatMap(level -> rememberedAt(level, guide).stream())
+        .findFirst();
+  }
+
+  private Optional<HoleMap> rememberedAt(int level, Points guide) {
+    List<Long> keys = OccupancyBitmap.pagesOf(guide, level);
     Map<Long, KnownPage> pages = cache.within(cut, level);
     long recent =
         keys.stream()
@@ -120,7 +133,7 @@ public final class HoleFetcher implements HoleSource {
     return cut.tryFetch(
             abandoned,
             from ->
-                new HoleFetcher(from, new OccupancyCache(), heapBytes)
+                new HoleFetcher(from, new OccupancyCache(), heapBytes, false)
                     .fetch(guide, diagonal, abandoned))
         .flatMap(map -> map);
   }
@@ -138,9 +151,11 @@ public final class HoleFetcher implements HoleSource {
   }
 
   private Extent extentFor(Points guide, double diagonal) {
-    int level = cache.levelNear(NestedGrid.levelFor(guide.space(), diagonal));
+    int wanted = NestedGrid.levelFor(guide.space(), diagonal);
+    List<Integer> usable = hurried ? cache.levelsUsableFor(wanted) : List.of();
+    int level = usable.isEmpty() ? cache.levelNear(wanted) : usable.getFirst();
     List<Long> keys = OccupancyBitmap.pagesOf(guide, level);
-    while (keys.size() > maxPages && level > 0) {
+    while (usable.isEmpty() && keys.size() > maxPages && level > 0) {
       keys = OccupancyBitmap.pagesOf(guide, --level);
     }
     return new Extent(level, keys);

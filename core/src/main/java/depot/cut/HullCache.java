@@ -1,5 +1,7 @@
 package depot.cut;
 
+import java.util.function.IntBinaryOperator;
+import java.util.Comparator;
 import depot.coreset.HullExtractor;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -32,6 +34,14 @@ public final class HullCache {
 
   /// A remembered grid serves while its exponent is no further than this outside that range.
   private static final double EXPONENT_TOLERANCE = 0.2;
+
+  /// A search that cannot wait for a fetch takes any remembered grid in this range.
+  private static final double MIN_USABLE_SIDE_RADII = 1 / 16.0;
+
+  private static final double MAX_USABLE_SIDE_RADII = 0.75;
+
+  /// Nor may the drops have grown by more than this since.
+  private static final double MAX_USABLE_GROWTH = 1.01;
 
   /// With fewer drops for each depot, few cells can be full.
   private static final int MIN_DROPS_PER_DEPOT = 1_000;
@@ -81,7 +91,7 @@ public final class HullCache {
     @Override
     public Optional<HullSummary> fetch(
         double radius, int depots, double minFullShare, boolean coarse) {
-      double units = cut.drops().space() == Space.GEO ? radius / Sphere.METRES_PER_DEGREE : radius;
+      double units = inUnits(radius);
       double minExponent = log2(MAX_SIDE_RADII * units) - 1;
       double maxExponent = log2((coarse ? MAX_COARSE_SIDE_RADII : MAX_SIDE_RADII) * units);
       if (cut.coverage().drops() < (long) MIN_DROPS_PER_DEPOT * depots
@@ -91,7 +101,7 @@ public final class HullCache {
       int exponent =
           rememberedBetween(minExponent, maxExponent).orElse((int) Math.floor(maxExponent));
       CellHulls hulls =
-          remembered(exponent)
+          grid(exponent)
               .flatMap(known -> movedTo(cut, exponent, known))
               .orElseGet(() -> fetchIfDense(exponent, depots, minFullShare));
       keep(exponent, new Remembered(hulls, cut.coverage()));
@@ -101,6 +111,41 @@ public final class HullCache {
       return hulls.size() == 0 || hulls.fullShare() < minFullShare
           ? Optional.empty()
           : Optional.of(new HullSummary(exponent, hulls));
+    }
+
+    @Override
+    public Optional<HullSummary> remembered(double radius, double minFullShare) {
+      double units = inUnits(radius);
+      return grids().entrySet().stream()
+          .filter(grid ->
+              grid.getKey() >= log2(MIN_USABLE_SIDE_RADII * units)
+                  && grid.getKey() <= log2(MAX_USABLE_SIDE_RADII * units)
+                  && grid.getValue().hulls().fullShare() >= minFullShare
+                  && cut.coverage().drops() <= MAX_USABLE_GROWTH * grid.getValue().coverage().drops()
+                  && cut.descendsFrom(grid.getValue().coverage()))
+          .min(Comparator.comparingDouble(grid -> Math.abs(grid.getKey() - log2(MAX_SIDE_RADII * units))))
+          .map(grid -> new HullSummary(grid.getKey(), grid.getValue().hulls()));
+    }
+
+    @Override
+    public Optional<Points> lacking(HullSummary summary) {
+      if (grid(summary.exponent())
+          .filter(known -> known.coverage().drops() == cut.coverage().drops() && known.hulls().equals(summary.hulls()))
+          .isPresent()) {
+        return Optional.empty();
+      }
+      Points net = guide.get();
+      IntBinaryOperator index =
+          (drop, axis) -> (int) Math.floor(Math.scalb(net.coordinate(drop, axis), -summary.exponent()));
+      return Optional.of(
+          net.select(
+              IntStream.range(0, net.size())
+                  .filter(drop -> !summary.hulls().hasCell(index.applyAsInt(drop, 1), index.applyAsInt(drop, 0)))
+                  .toArray()));
+    }
+
+    private double inUnits(double length) {
+      return cut.drops().space() == Space.GEO ? length / Sphere.METRES_PER_DEGREE : length;
     }
 
     @Override
@@ -223,7 +268,7 @@ public final class HullCache {
     return !byExponent.isEmpty();
   }
 
-  private synchronized Optional<Remembered> remembered(int exponent) {
+  private synchronized Optional<Remembered> grid(int exponent) {
     return Optional.ofNullable(byExponent.get(exponent));
   }
 

@@ -166,10 +166,10 @@ public final class NetCache {
     talliedSites = sites;
   }
 
-  /// How long a counting audit should take, if the last had within twice as many sites. Its work
+  /// How long a counting audit should take, if the last had within four times as many sites. Its work
   /// follows the length of the borders between them.
   public synchronized OptionalDouble tallySeconds(int sites) {
-    return sites <= 2 * talliedSites && talliedSites <= 2 * sites && talliedSites > 0
+    return sites <= 4 * talliedSites && talliedSites <= 4 * sites && talliedSites > 0
         ? OptionalDouble.of(tallySeconds * Math.sqrt((double) sites / talliedSites))
         : OptionalDouble.empty();
   }

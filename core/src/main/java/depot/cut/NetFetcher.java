@@ -99,6 +99,12 @@ public final class NetFetcher implements NetSource {
     return new NetFetcher(cut, cache, maxCells, Double.POSITIVE_INFINITY, 0, cache.usableFor(cut));
   }
 
+  /// The same nets, but none that is finer than the coarse and the cached ones.
+  public NetFetcher noFinerThanCached() {
+    int cells = Math.max(COARSE_CELLS, nets.isEmpty() ? 0 : finest().net().size());
+    return new NetFetcher(cut, cache, Math.min(maxCells, cells), toleratedGrowth, updatedCells, nets);
+  }
+
   @Override
   public Coreset fetch(double error, int budget) {
     int cells = Math.clamp(budget, 1, maxCells);
@@ -129,7 +135,7 @@ public final class NetFetcher implements NetSource {
 
   @Override
   public HullSource hulls() {
-    return cache.hulls().sourceFor(cut, maxCells, this::coarseNet);
+    return cache.hulls().sourceFor(cut, maxCells, () -> (updatedCells == 0 ? updatingCoarseLevels(cut, cache, maxCells) : this).coarseNet());
   }
 
   /// The finest coarse level that is at hand.

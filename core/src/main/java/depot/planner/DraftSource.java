@@ -37,6 +37,7 @@ final class DraftSource {
   private final MoveLimit limit;
 
   private @Nullable DraftPlan draft;
+  private boolean hurried;
 
   /// A lost planner's draft, until a search has tried to take it up.
   private @Nullable SearchDraft inherited;
@@ -93,6 +94,11 @@ final class DraftSource {
     return taken.filter(lost ->
         lost.cut().partitions().equals(newest.coverage().partitions())
             && newest.descendsFrom(lost.cut()));
+  }
+
+  /// A greedy draft will be made on cached nets, whatever they lack.
+  void hurry() {
+    hurried = true;
   }
 
   /// Replaces the draft. Call it before the next query, which may fail.
@@ -169,7 +175,7 @@ final class DraftSource {
     }
     boolean hasOrigin = earlier != null || context.question().from() != null;
     boolean unsearched = !hasOrigin && context.question().seconds() == 0;
-    NetSource nets = unsearched ? context.cachedNets(cut) : context.nets(cut);
+    NetSource nets = unsearched || hurried ? context.cachedNets(cut) : context.nets(cut);
     NetSource.Coreset net = nets.fetch(0, NetSizes.coarse(problem.k()));
     context.timer().charge("summarise");
     DraftPlan first =

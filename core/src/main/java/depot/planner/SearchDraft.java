@@ -11,7 +11,7 @@ import depot.plan.Coverage;
 ///
 /// @param cut the drops on which the radius and the certificate hold
 /// @param sites the new sites that the search places
-/// @param radius their audited radius
+/// @param radius their radius, which a short search only estimates
 /// @param spareSites where the sites that the search does without can stand until they are needed
 public record SearchDraft(
     Coverage cut, Points sites, double radius, Points spareSites, Certificate certificate) {}

@@ -1,5 +1,6 @@
 package depot.search;
 
+import depot.geometry.Points;
 import depot.spatial.CellHulls;
 import java.util.Optional;
 
@@ -16,6 +17,18 @@ public interface HullSource {
   /// @param minFullShare see [CellHulls#fullShare]
   /// @param coarse whether larger cells will do, which are quicker to fetch and to use
   Optional<HullSummary> fetch(double radius, int depots, double minFullShare, boolean coarse);
+
+  /// The cached hulls that suit a radius best, if any would do. They come with no query, and so may
+  /// lack the newest drops.
+  default Optional<HullSummary> remembered(double radius, double minFullShare) {
+    return Optional.empty();
+  }
+
+  /// Drops of the places that are newer than some [#remembered] hulls, if there may be any. It takes
+  /// a query of the whole cluster.
+  default Optional<Points> lacking(HullSummary summary) {
+    return Optional.empty();
+  }
 
   /// Whether an earlier plan found the drops dense enough for hulls, and those are cached.
   default boolean isCached() {

@@ -1,5 +1,6 @@
 package depot.solver;
 
+import depot.search.Solution;
 import depot.geometry.Points;
 import depot.search.Auditor.AuditFindings;
 import depot.search.Problem;
@@ -25,11 +26,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 ///
 /// A warm plan anneals from the earlier sites, with a price on moves, unless they are poor.
 ///
+/// @param lacking brings drops of the places that are newer than the region
 /// @param expectedRadius a guess at the radius that will be reached
 /// @param maxMoved the most sites that may move from the problem's origin
 record HullMethod(
     Problem problem,
     HullRegion region,
+    AsyncCall<Optional<Points>> lacking,
     double expectedRadius,
     int maxMoved,
     WorkingSet workingSet,
@@ -54,6 +57,9 @@ record HullMethod(
 
   /// An audit looks for drops beyond this share of the radius over the hulls.
   private static final double AUDIT_THRESHOLD = 0.995;
+
+  /// An audit seldom finds a radius above this multiple of that over the hulls.
+  private static final double UNAUDITED_RADIUS_RATIO = 1.01;
 
   @Override
   public String name() {
@@ -80,6 +86,15 @@ record HullMethod(
       Scheduler span, HullSchedule schedule, RemotePatches remote, ParallelLoop loop) {
     boolean limited = maxMoved < problem.k();
     boolean warm = !problem.origin().isEmpty();
+    if (incumbent.takesUnaudited() && schedule.isTooShortForAudits()) {
+      HullAnnealer annealer = fromLattice(schedule.rounds(span), loop);
+      Scheduler stage = schedule.unauditedStage();
+      int rounds = schedule.rounds(stage);
+      annealer.cool(stage.share(COOLING_SHARE), rounds, remote);
+      Optional<Cover> cover = polish(annealer, stage, rounds, POLISHING_BAND, schedule);
+      cover.ifPresent(this::offerUnaudited);
+      return cover.isPresent();
+    }
     int earlyStages = schedule.earlyStages();
     double rival = Double.POSITIVE_INFINITY;
     if (warm && earlyStages > 0) {
@@ -106,13 +121,7 @@ record HullMethod(
       if (audit != null && audit.isDone()) {
         absorb(audit, annealer, remote, span);
       }
-      rounds = Math.max(MIN_POLISHING_ROUNDS, rounds / COOLING_ROUNDS_PER_POLISHING_ROUND);
-      cover =
-          annealer.polish(
-              stage.share(1),
-              schedule.polishingLimit(),
-              rounds,
-              warm ? WARM_POLISHING_BAND : POLISHING_BAND);
+      cover = polish(annealer, stage, rounds, warm ? WARM_POLISHING_BAND : POLISHING_BAND, schedule);
       if (cover.isEmpty()) {
         return false;
       }
@@ -125,7 +134,20 @@ record HullMethod(
       cover = repaired(annealer, schedule);
       audit = cover.map(this::startAudit).orElse(null);
     }
+    if (audit != null && !audit.isDone()) {
+      cover.ifPresent(this::offerUnaudited);
+    }
     return true;
+  }
+
+  private static Optional<Cover> polish(
+      HullAnnealer annealer, Scheduler stage, int coolingRounds, double band, HullSchedule schedule) {
+    int rounds = Math.max(MIN_POLISHING_ROUNDS, coolingRounds / COOLING_ROUNDS_PER_POLISHING_ROUND);
+    return annealer.polish(stage.share(1), schedule.polishingLimit(), rounds, band);
+  }
+
+  private void offerUnaudited(Cover cover) {
+    incumbent.offerUnaudited(new Solution(cover.sites(), UNAUDITED_RADIUS_RATIO * cover.radius()));
   }
 
   private static Optional<Cover> repaired(HullAnnealer annealer, HullSchedule schedule) {
@@ -133,7 +155,9 @@ record HullMethod(
   }
 
   private HullAnnealer fromLattice(int rounds, ParallelLoop loop) {
-    return new HullAnnealer(region, problem.fixed(), problem.k(), expectedRadius, rounds, loop);
+    var annealer = new HullAnnealer(region, problem.fixed(), problem.k(), expectedRadius, rounds, loop);
+    annealer.requireOnArrival(lacking);
+    return annealer;
   }
 
   private HullAnnealer fromOrigin(ParallelLoop loop) {

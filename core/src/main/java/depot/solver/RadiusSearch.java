@@ -1,5 +1,8 @@
 package depot.solver;
 
+import depot.search.HullSource;
+import depot.geometry.Points;
+import org.jspecify.annotations.Nullable;
 import depot.geometry.Space;
 import depot.geometry.Sphere;
 import depot.plan.Siting;
@@ -76,12 +79,29 @@ public final class RadiusSearch {
       Auditor auditor,
       Scheduler scheduler,
       Consumer<Solution> better) {
+    return improve(problem, start, warm, workingSet, auditor, scheduler, better, null);
+  }
+
+  /// @param unaudited see [Incumbent#reportUnauditedTo]
+  public static Optional<String> improve(
+      Problem problem,
+      Solution start,
+      boolean warm,
+      WorkingSet workingSet,
+      Auditor auditor,
+      Scheduler scheduler,
+      Consumer<Solution> better,
+      @Nullable Consumer<Solution> unaudited) {
     if (start.radius() == 0) {
       return Optional.empty();
     }
     var schedule = new SiteSchedule(scheduler);
     try (var incumbent =
         new Incumbent(start, auditor, schedule, warm ? new MovePenalty(start, better) : better)) {
+      boolean fresh = !warm && problem.origin().isEmpty();
+      if (fresh && unaudited != null) {
+        incumbent.reportUnauditedTo(unaudited);
+      }
       if (!warm && !schedule.adoptIfSlow(auditor.latestSeconds())) {
         // Only to time an audit. If audits fail, the next one will report it.
         var _ = incumbent.startAudit(start.sites(), incumbent.radius());
@@ -93,22 +113,30 @@ public final class RadiusSearch {
         return Optional.of(nets.name());
       }
       double radius = expectedRadius(problem, start);
+      Optional<HullSummary> remembered =
+          fresh ? workingSet.hulls().remembered(radius, MIN_FULL_SHARE) : Optional.empty();
       AsyncCall<Optional<SiteMethod>> hulls =
           scheduler.start(() ->
-              fetchRegion(problem, radius, workingSet, scheduler)
-                  .map(region ->
-                      new HullMethod(
+              fetchHulls(problem, radius, remembered, workingSet.hulls(), scheduler)
+                  .map(summary -> {
+                    AsyncCall<Optional<Points>> lacking = scheduler.start(() -> workingSet.hulls().lacking(summary));
+                    scheduler.countWork(OPERATIONS_PER_HULL * summary.hulls().size());
+                    return new HullMethod(
                           problem,
-                          region,
+                          new HullRegion(problem.space(), summary),
+                          lacking,
                           radius,
                           maxMovedFromOrigin(problem, start),
                           workingSet,
                           incumbent,
-                          schedule)));
+                          schedule);
+                  }));
       boolean expected =
           workingSet.hulls().isCached() && HullSchedule.isBrief(scheduler, problem.k());
       SiteMethod used =
-          run(hulls, expected ? BRIEF_HULL_WAIT_SHARE : HULL_WAIT_SHARE, nets, scheduler);
+          remembered.isPresent()
+              ? run(hulls, HullSchedule.withAllOvertime(scheduler), HullSchedule.withAllOvertime(scheduler), nets, scheduler)
+              : run(hulls, scheduler.share(expected ? BRIEF_HULL_WAIT_SHARE : HULL_WAIT_SHARE), scheduler.share(LAST_CHANGE_SHARE), nets, scheduler);
       incumbent.awaitAuditOfLargeGain();
       return Optional.of(used.name());
     }
@@ -123,13 +151,22 @@ public final class RadiusSearch {
         && mayUseHulls(problem, start);
   }
 
+  /// Whether a fresh search could anneal against hulls without any query.
+  public static boolean canStartAtOnce(Problem problem, Solution start, HullSource hulls) {
+    return mayUseHulls(problem, start)
+        && hulls.remembered(expectedRadius(problem, start), MIN_FULL_SHARE).isPresent();
+  }
+
   /// Runs the preferred method if it turns out to exist, and the other at all other times.
+  ///
+  /// @param wait the other does not begin within this span
+  /// @param early after this span it is too late to change
   private static SiteMethod run(
       AsyncCall<Optional<SiteMethod>> preferred,
-      double waitShare,
+      Scheduler wait,
+      Scheduler early,
       SiteMethod other,
       Scheduler scheduler) {
-    Scheduler early = scheduler.share(LAST_CHANGE_SHARE);
     var chosen = new AtomicReference<SiteMethod>();
     BooleanSupplier choose =
         () -> {
@@ -138,7 +175,7 @@ public final class RadiusSearch {
           }
           return chosen.get() != null;
         };
-    var _ = scheduler.share(waitShare).await(preferred);
+    var _ = wait.await(preferred);
     if (!choose.getAsBoolean()) {
       other.improve(scheduler.until(choose));
     }
@@ -186,14 +223,15 @@ public final class RadiusSearch {
         : Math.min(start.radius(), SEARCHED_SHARE_OF_SPACING * spacing);
   }
 
-  private static Optional<HullRegion> fetchRegion(
-      Problem problem, double radius, WorkingSet workingSet, Scheduler scheduler) {
+  /// Remembered hulls serve a short search, and any other whose own are slow to arrive.
+  private static Optional<HullSummary> fetchHulls(
+      Problem problem, double radius, Optional<HullSummary> remembered, HullSource hulls, Scheduler scheduler) {
+    if (remembered.isPresent() && HullSchedule.isShort(scheduler)) {
+      return remembered;
+    }
     boolean brief = HullSchedule.isBrief(scheduler, problem.k());
-    Optional<HullSummary> summary =
-        workingSet
-            .hulls()
-            .fetch(radius, problem.k() + problem.fixed().size(), MIN_FULL_SHARE, brief);
-    summary.ifPresent(found -> scheduler.countWork(OPERATIONS_PER_HULL * found.hulls().size()));
-    return summary.map(found -> new HullRegion(problem.space(), found));
+    AsyncCall<Optional<HullSummary>> fetched =
+        scheduler.start(() -> hulls.fetch(radius, problem.k() + problem.fixed().size(), MIN_FULL_SHARE, brief));
+    return scheduler.share(remembered.isPresent() ? HULL_WAIT_SHARE : 1).await(fetched).orElse(remembered);
   }
 }

@@ -64,6 +64,10 @@ public final class CellHulls {
     return keys.length;
   }
 
+  public boolean hasCell(int column, int row) {
+    return Arrays.binarySearch(keys, keyOf(column, row)) >= 0;
+  }
+
   public long key(int cell) {
     return keys[cell];
   }

@@ -45,8 +45,7 @@ public final class HullSchedule {
   private static final double GRACE_SHARE = 0.03;
 
   /// A search that is stopped before its first sites are whole leaves the greedy ones, which reach
-  /// a third farther. So it may overrun its span by this much, or by the span's length if that is
-  /// less.
+  /// a third farther. So it may overrun its span by this much.
   private static final double MAX_OVERTIME_SECONDS = 0.5;
 
   /// Polishing may use this share of that to close violations.
@@ -55,12 +54,17 @@ public final class HullSchedule {
   /// With this much processor time for each site, a quarter of it is enough.
   private static final double AMPLE_SECONDS_PER_SITE = 0.012;
 
+  /// A search with less time than this is *short*: it cannot wait for queries of a large cluster.
+  public static final double MAX_SHORT_SECONDS = 3;
+
+  /// Where the caller audits the last sites anyway, their own audit may take this share at most.
+  private static final double MAX_AUDITED_SHARE = 0.12;
+
   private final SiteSchedule audits;
   private final Scheduler span;
   private final int sites;
   private final boolean warm;
   private final Overtime overtime;
-  private final double overtimeSeconds;
   private boolean sitesOwed;
 
   /// How many first stages the time would hold.
@@ -71,9 +75,7 @@ public final class HullSchedule {
     this.span = span;
     this.sites = sites;
     this.warm = warm;
-    this.overtimeSeconds =
-        Math.min(MAX_OVERTIME_SECONDS, span.secondsElapsed() + span.secondsLeft());
-    this.overtime = new Overtime(span, overtimeSeconds);
+    this.overtime = new Overtime(span, MAX_OVERTIME_SECONDS);
     this.sitesOwed = !warm;
     overtime.grant(sitesOwed);
     this.firstStages = span.secondsLeft() * span.threads() / sites / FIRST_STAGE_SECONDS_PER_SITE;
@@ -83,6 +85,15 @@ public final class HullSchedule {
   public static boolean isBrief(Scheduler span, int sites) {
     return span.secondsLeft() * span.threads() / sites
         < MAX_BRIEF_FIRST_STAGES * FIRST_STAGE_SECONDS_PER_SITE;
+  }
+
+  public static boolean isShort(Scheduler span) {
+    return span.secondsLeft() < MAX_SHORT_SECONDS;
+  }
+
+  /// The longest that a fresh search may last.
+  public static Scheduler withAllOvertime(Scheduler span) {
+    return span.with(span.deadline().extendedBy(MAX_OVERTIME_SECONDS));
   }
 
   /// Whether a quarter of a span's threads would do about as well as more.
@@ -118,18 +129,32 @@ public final class HullSchedule {
   /// The span of a stage that is followed by this many more.
   public Scheduler stage(int following) {
     double left = span.secondsLeft();
+    double seconds = Math.max(left / 3, left - secondsForAudits());
+    double exponent = following == 0 ? 0 : (double) following / earlyStages();
+    return span.forSeconds(seconds / StrictMath.pow(firstStages, exponent));
+  }
+
+  /// Whether a search that needs no audit of its own gains more by doing without.
+  public boolean isTooShortForAudits() {
+    return isShort(span) && secondsForAudits() >= MAX_AUDITED_SHARE * span.secondsLeft();
+  }
+
+  /// The only stage of such a search. One that starts late takes some of the overtime.
+  public Scheduler unauditedStage() {
+    double left = span.secondsLeft();
+    return span.forSeconds(Math.max((1 - MIN_RESERVED_SHARE) * left, (span.secondsElapsed() + left) / 3));
+  }
+
+  private double secondsForAudits() {
+    double left = span.secondsLeft();
     double audit = audits.auditSeconds();
     double reserve =
         Math.max(
             MIN_RESERVED_AUDITS * audit,
             Math.min(RESERVED_AUDITS * audit, MAX_RESERVED_SHARE * left));
-    double reserved =
-        earlyStages() == 0
+    return earlyStages() == 0
             ? Math.max(SINGLE_STAGE_RESERVED_SHARE * left, SINGLE_STAGE_RESERVED_AUDITS * audit)
             : MIN_RESERVED_SHARE * left + reserve;
-    double seconds = Math.max(left / 3, left - reserved);
-    double exponent = following == 0 ? 0 : (double) following / earlyStages();
-    return span.forSeconds(seconds / StrictMath.pow(firstStages, exponent));
   }
 
   /// The number of rounds into which a stage is divided.
@@ -147,7 +172,7 @@ public final class HullSchedule {
   /// The span from now until which polishing may overrun its stage.
   public Scheduler polishingLimit() {
     return sitesOwed
-        ? span.with(span.deadline().extendedBy(POLISHING_OVERTIME_SHARE * overtimeSeconds))
+        ? span.with(span.deadline().extendedBy(POLISHING_OVERTIME_SHARE * MAX_OVERTIME_SECONDS))
         : beforeLastAudit().share(REPAIR_SHARE);
   }
 

@@ -157,6 +157,11 @@ public final class RasterLpSchedule {
         : Optional.empty();
   }
 
+  /// On a busy machine, even a cached net may come after the end of a short span.
+  public Scheduler waitForFirstNet() {
+    return scheduler.forSeconds(Math.max(scheduler.secondsLeft(), MIN_OVERTIME_SECONDS));
+  }
+
   /// How long to wait for a map of holes before doing something else.
   public Scheduler waitForHoles() {
     return scheduler().share(Math.min(HOLE_WAIT_SHARE, HOLE_WAIT_SHARE * STAGE_RATIO / workLeft()));

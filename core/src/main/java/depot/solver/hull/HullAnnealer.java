@@ -1,5 +1,7 @@
 package depot.solver.hull;
 
+import depot.search.schedule.AsyncCall;
+import org.jspecify.annotations.Nullable;
 import depot.geometry.Points;
 import depot.search.schedule.HullSchedule;
 import depot.search.schedule.ParallelLoop;
@@ -147,6 +149,7 @@ public final class HullAnnealer {
   private int moveBudget;
   private double movePriceShare = FIRST_MOVE_PRICE;
   private RimPoints rim;
+  private @Nullable AsyncCall<Optional<Points>> expected;
 
   /// The new sites and the fixed depots.
   private List<Site> sites = new ArrayList<>();
@@ -246,6 +249,22 @@ public final class HullAnnealer {
     rim = rim.with(region.surface().framesOf(points));
   }
 
+  /// The same for points that are still being fetched. Cooling takes them in between its rounds.
+  public void requireOnArrival(AsyncCall<Optional<Points>> points) {
+    expected = points;
+  }
+
+  private boolean takeArrivals(Scheduler phase, RemotePatches remote) {
+    if (expected == null || !expected.isDone()) {
+      return false;
+    }
+    Optional<Points> arrived = phase.await(expected).orElseThrow();
+    expected = null;
+    arrived.ifPresent(this::require);
+    arrived.ifPresent(remote::require);
+    return arrived.isPresent();
+  }
+
   private int count() {
     return sites.size() - fixedCount;
   }
@@ -262,7 +281,7 @@ public final class HullAnnealer {
     wantedCount = k * (1 - spareShare);
     var weights = new PenaltyWeights(sites.size(), radius);
     for (int round = 0; !phase.isOver(); round++) {
-      if (round % ROUNDS_BETWEEN_GAP_CHECKS == 0) {
+      if (takeArrivals(phase, remote) || round % ROUNDS_BETWEEN_GAP_CHECKS == 0) {
         fillGaps();
       }
       double progress = phase.progress();
@@ -302,6 +321,7 @@ public final class HullAnnealer {
       weights.decay(rate * cooling.weightDecay());
       steerMovePrice(rate);
     }
+    var _ = takeArrivals(phase, remote);
   }
 
   private double excess() {

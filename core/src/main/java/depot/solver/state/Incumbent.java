@@ -26,6 +26,7 @@ public final class Incumbent implements AutoCloseable {
   private Solution best;
   private boolean closed;
   private volatile @Nullable Audit latest;
+  private @Nullable Consumer<Solution> unaudited;
 
   public Incumbent(
       Solution start, Auditor auditor, SiteSchedule schedule, Consumer<Solution> better) {
@@ -34,6 +35,25 @@ public final class Incumbent implements AutoCloseable {
     this.better = better;
     space = start.sites().space();
     best = start;
+  }
+
+  /// For a search whose result will be audited anyway. Its last sites may then go without an audit
+  /// of their own, and with an estimate of their radius.
+  public void reportUnauditedTo(Consumer<Solution> caller) {
+    unaudited = caller;
+  }
+
+  public boolean takesUnaudited() {
+    return unaudited != null;
+  }
+
+  /// Reports a search's last sites, if the caller takes such and they are likely to be the best.
+  public synchronized void offerUnaudited(Solution estimate) {
+    if (unaudited != null && estimate.radius() < best.radius()) {
+      unaudited.accept(estimate);
+      latest = null;
+      closed = true;
+    }
   }
 
   public synchronized double radius() {
