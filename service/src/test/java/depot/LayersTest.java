@@ -125,7 +125,6 @@ class LayersTest {
         "cluster",
         "purge",
         "jobs",
-        "workers",
         "archive",
         "tree",
         "partition",

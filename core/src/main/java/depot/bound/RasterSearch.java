@@ -174,7 +174,7 @@ final class RasterSearch {
   /// The bound at which the weight that a proof leaves should be just above k.
   private double steered(RasterLp lp, Round round, double lossFactor) {
     int k = problem.k();
-    double ratio = lp.totalWeight() / (k * (1 + lossFactor * lp.expectedLoss(round)));
+    double ratio = lp.totalWeight() / (k * (1 + lossFactor * round.expectedLoss(lp.meanOverload())));
     double error = Math.abs(ratio - 1);
     boolean ending = round.step() <= MIN_STEP_TO_STEER;
     if (lp.rounds() == 0 || (ending && ratio > 1 && error < MAX_SETTLED_ERROR)) {

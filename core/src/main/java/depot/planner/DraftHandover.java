@@ -1,10 +1,8 @@
 package depot.planner;
 
-import depot.search.Workers;
 import java.util.Optional;
 
-/// Passes the drafts of one question from a planner to the one that may have to replace it, and
-/// names the other nodes that may help its search.
+/// Passes the drafts of one question from a planner to the one that may have to replace it.
 public interface DraftHandover {
   /// For a planner that has no predecessor and no standby.
   DraftHandover NONE =
@@ -29,7 +27,7 @@ public interface DraftHandover {
 
   /// The same handover, with a [#prepared] draft.
   default DraftHandover withPrepared(Optional<SearchDraft> prepared) {
-    return new AssistedHandover(this, prepared, workers());
+    return new PreparedHandover(this, prepared);
   }
 
   /// Called by the searches with each better draft, so it must not block.
@@ -39,14 +37,5 @@ public interface DraftHandover {
   /// own, since a certificate holds for no greater k.
   default DraftHandover forK(int k) {
     return NONE;
-  }
-
-  default Workers workers() {
-    return Workers.NONE;
-  }
-
-  /// The same, with workers. The handover of one of several values of k has none.
-  default DraftHandover with(Workers workers) {
-    return new AssistedHandover(this, prepared(), workers);
   }
 }

@@ -56,9 +56,9 @@ record StrategyContext(
     return Scheduler.unlimited(question.effectiveThreads(), planner.seed());
   }
 
-  /// The question's threads and workers, for some seconds from now.
+  /// The question's threads, for some seconds from now.
   Scheduler scheduler(double seconds) {
     return new Scheduler(
-        question.effectiveThreads(), deadline.fromNow(seconds), planner.seed(), handover.workers());
+        question.effectiveThreads(), deadline.fromNow(seconds), planner.seed());
   }
 }

@@ -13,7 +13,6 @@ import depot.search.workingset.WorkingSet;
 import depot.solver.hull.HullAnnealer;
 import depot.solver.hull.HullAnnealer.Cover;
 import depot.solver.hull.HullRegion;
-import depot.solver.hull.RemotePatches;
 import depot.solver.state.Incumbent;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -70,27 +69,19 @@ record HullMethod(
   public boolean improve(Scheduler span) {
     var serves = new AtomicBoolean(true);
     var schedule = new HullSchedule(audits, span, problem.k(), !problem.origin().isEmpty());
-    try (var remote = new RemotePatches(region, span)) {
-      if (problem.origin().isEmpty()) {
-        // The workers build their regions while the first sites are laid.
-        var _ = remote.idle();
-      }
-      schedule
-          .withOvertime()
-          .runAbortably(loop -> serves.set(anneal(span, schedule, remote, loop)));
-    }
+    schedule.withOvertime().runAbortably(loop -> serves.set(anneal(span, schedule, loop)));
     return serves.get();
   }
 
   private boolean anneal(
-      Scheduler span, HullSchedule schedule, RemotePatches remote, ParallelLoop loop) {
+      Scheduler span, HullSchedule schedule, ParallelLoop loop) {
     boolean limited = maxMoved < problem.k();
     boolean warm = !problem.origin().isEmpty();
     if (incumbent.takesUnaudited() && schedule.isTooShortForAudits()) {
       HullAnnealer annealer = fromLattice(schedule.rounds(span), loop);
       Scheduler stage = schedule.unauditedStage();
       int rounds = schedule.rounds(stage);
-      annealer.cool(stage.share(COOLING_SHARE), rounds, remote);
+      annealer.cool(stage.share(COOLING_SHARE), rounds);
       Optional<Cover> cover = polish(annealer, stage, rounds, POLISHING_BAND, schedule);
       cover.ifPresent(this::offerUnaudited);
       return cover.isPresent();
@@ -98,7 +89,7 @@ record HullMethod(
     int earlyStages = schedule.earlyStages();
     double rival = Double.POSITIVE_INFINITY;
     if (warm && earlyStages > 0) {
-      rival = quickRadiusFromLattice(schedule, remote, loop);
+      rival = quickRadiusFromLattice(schedule, loop);
       warm = fromOrigin(loop).targetRadius() <= rival;
       earlyStages = Math.max(1, earlyStages - 1);
     }
@@ -117,9 +108,9 @@ record HullMethod(
       }
       Scheduler stage = schedule.stage(following);
       int rounds = schedule.rounds(stage);
-      annealer.cool(stage.share(COOLING_SHARE), rounds, remote);
+      annealer.cool(stage.share(COOLING_SHARE), rounds);
       if (audit != null && audit.isDone()) {
-        absorb(audit, annealer, remote, span);
+        absorb(audit, annealer, span);
       }
       cover = polish(annealer, stage, rounds, warm ? WARM_POLISHING_BAND : POLISHING_BAND, schedule);
       if (cover.isEmpty()) {
@@ -129,7 +120,7 @@ record HullMethod(
       audit = limited && annealer.countMoved() > maxMoved ? null : startAudit(cover.get());
     }
     Scheduler wait = schedule.withGrace();
-    while (audit != null && cover.isPresent() && absorb(audit, annealer, remote, wait)) {
+    while (audit != null && cover.isPresent() && absorb(audit, annealer, wait)) {
       wait = span;
       cover = repaired(annealer, schedule);
       audit = cover.map(this::startAudit).orElse(null);
@@ -171,11 +162,11 @@ record HullMethod(
   /// more, which pays the [MovePenalty]. So earlier sites with a longer radius are not worth
   /// keeping.
   private double quickRadiusFromLattice(
-      HullSchedule schedule, RemotePatches remote, ParallelLoop loop) {
+      HullSchedule schedule, ParallelLoop loop) {
     Scheduler stage = schedule.stage(schedule.earlyStages());
     int rounds = schedule.rounds(stage);
     HullAnnealer annealer = fromLattice(rounds, loop);
-    annealer.cool(stage.share(COOLING_SHARE), rounds, remote);
+    annealer.cool(stage.share(COOLING_SHARE), rounds);
     return annealer
         .polish(stage.share(1), stage.share(1), MIN_POLISHING_ROUNDS, POLISHING_BAND)
         .map(Cover::radius)
@@ -189,10 +180,9 @@ record HullMethod(
 
   /// Waits for an audit, passes on its violators, and says whether it ended in time.
   private boolean absorb(
-      AsyncCall<AuditFindings> audit, HullAnnealer annealer, RemotePatches remote, Scheduler span) {
+      AsyncCall<AuditFindings> audit, HullAnnealer annealer, Scheduler span) {
     Optional<Points> violators = span.await(audit).map(AuditFindings::violators);
     violators.ifPresent(annealer::require);
-    violators.ifPresent(remote::require);
     violators.ifPresent(workingSet::add);
     return violators.isPresent();
   }

@@ -19,7 +19,6 @@ import depot.cluster.partition.PartitionHost;
 import depot.cluster.purge.NodePurge;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
-import depot.cluster.workers.WorkerHost;
 import depot.raft.Replica;
 import depot.raft.StateMachine;
 import depot.runtime.PeriodicTask;
@@ -60,8 +59,6 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final PlanningServices planning;
   private final RecordRoutes recordRoutes;
   private final JitWarmUp warmUp;
-  private final WorkerHost worker;
-  private final PeriodicTask workerUpkeep;
   private final String allowedAreaDigest;
 
   NodeServices(
@@ -107,10 +104,6 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes, purge);
     expiryRoutes = new ExpiryRoutes(partitions, partitionRoutes, InstantSource.system());
     warmUp = new JitWarmUp(topology, partitions, planning);
-    worker = new WorkerHost(topology, peers);
-    workerUpkeep =
-        new PeriodicTask(
-            "worker-lease", WorkerHost.IDLE_LEASE, () -> worker.maintain(partitions::dropsHeld));
   }
 
   /// Stores only measure intervals, and delete old versions by them, so their clock must not jump.
@@ -193,8 +186,6 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   @Override
   public void close() {
     warmUp.close();
-    workerUpkeep.close();
-    worker.close();
     planning.close();
     partitions.close();
   }

@@ -1,5 +1,6 @@
 package depot.bound.raster;
 
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
@@ -8,8 +9,6 @@ import depot.search.HoleMap;
 import depot.search.Problem;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.RasterLpSchedule;
-import depot.search.schedule.SharedJob;
-import depot.search.schedule.WorkerGroup;
 import depot.spatial.KdTree;
 import depot.spatial.Slack;
 import depot.spatial.Vectors;
@@ -28,7 +27,11 @@ import java.util.stream.LongStream;
 ///
 /// It is solved by the proximal point method, with one sweep of the [TileSolver] for each step. The
 /// solver is heuristic. A bound rests on the [TileProof] and the [HoleMap] alone.
-public final class RasterLp extends TiledLp {
+public final class RasterLp {
+  /// Twice the margin that a certificate with discs must leave, on weights and on distances.
+  static final double MARGIN = 1 + 2 * Slack.CHECKABLE;
+
+
   /// On the sphere, the error of a vector is a billionth of this.
   private static final double MIN_BOUND_METRES = 20;
 
@@ -56,25 +59,35 @@ public final class RasterLp extends TiledLp {
   private static final float DISC_STEP_FLOOR = 0.05f;
   private static final float DISC_STEP_FACTOR = 2;
 
-  /// A proof removes up to this much more of the weight at the borders between shards.
-  private static final double BORDER_LOSS_SHARE = 0.0007;
-
   private static final double CERTIFICATE_UNITS_PER_WEIGHT = 0x1p24;
 
+  /// What a sweep visits.
+  private enum Sweep {
+    ALL_BALLS,
+    /// Only the balls that are full or in the cover.
+    ACTIVE_BALLS,
+    /// All balls, and a raster on which new ones are sought.
+    SCAN
+  }
+
+  final Space space;
+  final double side;
+  final KernelTables kernels;
   final TileSet tiles;
   HoleMap holes;
-  int maxShards;
 
   private final ParallelLoop loop;
-  private final WorkerGroup group;
   private final int k;
   private final Vectors depots;
   private final KdTree depotTree;
   private final double minBound;
   private final double maxBound;
+  private final List<TileWorker> workers = new ArrayList<>();
   private final List<RowPricing> pricings = new ArrayList<>();
   private int rounds;
-  private boolean wasSharded;
+  private double bound;
+  private Round round = Round.generating(Round.Effort.of(1), 0);
+  private RowArrays rows = new RowArrays(0);
 
   /// The rows of [#startFrom], until the first candidates give them their tiles.
   private List<Row> inherited = List.of();
@@ -82,17 +95,14 @@ public final class RasterLp extends TiledLp {
   /// @param work that of the whole search: see [Round.Effort#of]
   public RasterLp(
       Problem problem, double firstBound, HoleMap holes, double work, ParallelLoop loop) {
-    this(problem, LpScale.of(problem.space(), firstBound, work), holes, loop);
+    var scale = LpScale.of(problem.space(), firstBound, work);
+    space = scale.space();
+    side = scale.side();
+    kernels = scale.newTables();
     bound = firstBound;
-  }
-
-  private RasterLp(Problem problem, LpScale scale, HoleMap holes, ParallelLoop loop) {
-    super(scale, scale.newTables());
     this.holes = holes;
     this.loop = loop;
-    group = new WorkerGroup(loop, () -> new ShardTask(this));
     k = problem.k();
-    maxShards = RasterLpSchedule.maxShards(k);
     depots = Vectors.of(problem.fixed());
     depotTree = new KdTree(depots);
     minBound = scale.minBound();
@@ -105,10 +115,21 @@ public final class RasterLp extends TiledLp {
     }
   }
 
-  @Override
-  void forEachTile(BiConsumer<TileWorker, Tile> task) {
-    tiles.forEach(workers, task);
+  Round round() {
+    return round;
   }
+
+  RowArrays rows() {
+    return rows;
+  }
+
+  double reachChord(int size, double hole) {
+    return kernels.reachChord(size, KernelTables.scale(space, size, bound + hole));
+  }
+
+  private double dropChord() {
+ return space.toChord(MARGIN * bound);
+}
 
   private RowPricing pricing(TileWorker worker) {
     return pricings.get(workers.indexOf(worker));
@@ -227,21 +248,23 @@ public final class RasterLp extends TiledLp {
     tiles.forEach(workers, (worker, tile) -> pricing(worker).renew(tile));
     round = next;
     numberRows();
-    List<Sweep> sweeps = sweeps(first);
-    sharded().ifPresentOrElse(shards -> shards.solve(sweeps), () -> solve(sweeps));
-  }
-
-  private Optional<ShardedRound> sharded() {
-    Optional<SharedJob> job = group.begin(maxShards);
-    wasSharded = job.isPresent();
-    return job.map(parts -> new ShardedRound(this, tiles.all(), parts, loop));
-  }
-
-  private void solve(List<Sweep> sweeps) {
-    build();
-    for (Sweep sweep : sweeps) {
+    tiles.forEach(workers, (worker, tile) -> worker.solver.build(tile));
+    for (Sweep sweep : sweeps(first)) {
       sweep(sweep);
       rows.moveAnchors();
+    }
+  }
+
+  private void sweep(Sweep sweep) {
+    if (sweep == Sweep.SCAN) {
+      for (TileWorker worker : workers) {
+        worker.solver.overloadSum = 0;
+        worker.solver.overloadCount = 0;
+      }
+      tiles.forEach(workers, (worker, tile) -> worker.solver.sweepAndAddBalls(tile));
+    } else {
+      float ignoreBelow = sweep == Sweep.ALL_BALLS ? -1 : 1 - round.tolerance();
+      tiles.forEach(workers, (worker, tile) -> worker.solver.sweep(tile, ignoreBelow));
     }
   }
 
@@ -260,18 +283,14 @@ public final class RasterLp extends TiledLp {
 
   /// By how much the balls that the last round added were too heavy, on average.
   public double meanOverload() {
-    return overloadSum / (1 + overloadCount);
-  }
-
-  /// See [Round#expectedLoss].
-  public double expectedLoss(Round next) {
-    return next.expectedLoss(meanOverload()) + (wasSharded ? BORDER_LOSS_SHARE : 0);
+    return workers.stream().mapToDouble(worker -> worker.solver.overloadSum).sum()
+        / (1 + workers.stream().mapToInt(worker -> worker.solver.overloadCount).sum());
   }
 
   /// Makes the weights of the last round feasible. Returns their certificate, if they still add up
   /// to more than k.
   public Optional<Certificate> prove() {
-    sharded().ifPresentOrElse(ShardedRound::makeFeasible, this::makeFeasible);
+    makeFeasible();
     var units = new long[rows.anchors.length];
     double total = 0;
     for (int row = 0; row < units.length; row++) {
@@ -281,6 +300,21 @@ public final class RasterLp extends TiledLp {
     return total > k * CERTIFICATE_UNITS_PER_WEIGHT * TileProof.MAX_BALL_WEIGHT * MARGIN
         ? Optional.of(certificate(units))
         : Optional.empty();
+  }
+
+  /// Lowers the anchors until no ball is too heavy.
+  private void makeFeasible() {
+    // A weight that is not a number becomes 0.
+    var proved = new AtomicIntegerArray(rows.anchors.length);
+    for (int row = 0; row < rows.anchors.length; row++) {
+      proved.set(
+          row, rows.anchors[row] > 0 ? Float.floatToIntBits(Math.min(rows.anchors[row], 8)) : 0);
+    }
+    int lines = round.effort().proofLines();
+    tiles.forEach(workers, (worker, tile) -> worker.proof.prove(tile, lines, proved));
+    for (int row = 0; row < rows.anchors.length; row++) {
+      rows.anchors[row] = Float.intBitsToFloat(proved.get(row));
+    }
   }
 
   private Certificate certificate(long[] units) {
@@ -375,9 +409,12 @@ public final class RasterLp extends TiledLp {
         });
   }
 
-  @Override
-  void place(Row row, int number, double dropChord) {
-    super.place(row, number, dropChord);
+  private  void place(Row row, int number, double dropChord) {
+    rows.rows[number] = row;
+    System.arraycopy(row.vector, 0, rows.vectors, 3 * number, 3);
+    rows.reachChords[number] = row.isDrop() ? dropChord : reachChord(row.size, row.hole);
+    rows.tables[number] = row.isDrop() ? -1 : KernelTables.offset(row.size);
+    rows.anchors[number] = row.weight;
     rows.worths[number] = worth(row);
     float dropFloor = row.age == 0 ? NEW_DROP_STEP_FLOOR : DROP_STEP_FLOOR;
     rows.steps[number] =

@@ -120,37 +120,6 @@ final class Tile {
       }
       count = kept;
     }
-
-    int maxBytes() {
-      return Integer.BYTES + count * (3 * Short.BYTES + 1);
-    }
-
-    /// `count:4 (x:2 y:2 idleRounds:1 value:2)*`, in half-precision floats, which hold the points
-    /// of the raster exactly. A ball of the cover has −1 idle rounds, and its value is its share.
-    /// That of any other is its weight less 1.
-    void write(ByteBuffer bytes) {
-      bytes.putInt(count);
-      for (int ball = 0; ball < count; ball++) {
-        boolean covering = covers[ball] > 0;
-        bytes.putShort(Float.floatToFloat16(xs[ball])).putShort(Float.floatToFloat16(ys[ball]));
-        bytes.put((byte) (covering ? -1 : idleRounds[ball]));
-        bytes.putShort(Float.floatToFloat16(covering ? covers[ball] : weights[ball] - 1));
-      }
-    }
-
-    /// Replaces them all by those that were written.
-    void read(ByteBuffer bytes) {
-      count = 0;
-      for (int left = bytes.getInt(); left > 0; left--) {
-        float x = Float.float16ToFloat(bytes.getShort());
-        float y = Float.float16ToFloat(bytes.getShort());
-        int idle = bytes.get();
-        float value = Float.float16ToFloat(bytes.getShort());
-        int ball = add(x, y, idle < 0 ? value : 0);
-        weights[ball] = idle < 0 ? 1 : 1 + value;
-        idleRounds[ball] = Math.max(0, idle);
-      }
-    }
   }
 
   final long key;
@@ -185,11 +154,6 @@ final class Tile {
 
   int firstDisc;
   int endRow;
-
-  /// Its place in the latest [Sharding], and the operations that its last [Shard] counted for it.
-  int shard;
-
-  long work;
 
   final NearRows nearDrops = new NearRows();
   final NearRows nearDiscs = new NearRows();

@@ -27,7 +27,7 @@ final class TileSolver {
 
   int overloadCount;
 
-  private final TiledLp lp;
+  private final RasterLp lp;
   private final TileWorker worker;
   private final double[] seen = new double[2];
   private int[] dropValues = {};
@@ -38,7 +38,7 @@ final class TileSolver {
   private int[] entries = {};
   private float[] kernels = {};
 
-  TileSolver(TiledLp lp, TileWorker worker) {
+  TileSolver(RasterLp lp, TileWorker worker) {
     this.lp = lp;
     this.worker = worker;
   }

@@ -5,7 +5,7 @@ import java.util.SplittableRandom;
 /// What one thread needs to work on a tile.
 final class TileWorker {
   /// A [Shard] seeds it anew for each task.
-  SplittableRandom random;
+  final SplittableRandom random;
 
   final TileSolver solver;
   final Raster raster;
@@ -14,7 +14,7 @@ final class TileWorker {
   /// For a `WorkClock`.
   long operations;
 
-  TileWorker(TiledLp lp, SplittableRandom random) {
+  TileWorker(RasterLp lp, SplittableRandom random) {
     this.random = random;
     raster = new Raster(lp.kernels, this);
     solver = new TileSolver(lp, this);

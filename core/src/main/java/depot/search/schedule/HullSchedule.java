@@ -98,8 +98,7 @@ public final class HullSchedule {
 
   /// Whether a quarter of a span's threads would do about as well as more.
   public static boolean isAmple(Scheduler span, int sites) {
-    int threads = span.threads() + span.workers().ready().size();
-    return span.secondsLeft() * threads / sites >= AMPLE_SECONDS_PER_SITE;
+    return span.secondsLeft() * span.threads() / sites >= AMPLE_SECONDS_PER_SITE;
   }
 
   /// The whole span, and some overtime until a fresh search has given its first sites.

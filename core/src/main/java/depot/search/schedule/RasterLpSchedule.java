@@ -72,12 +72,6 @@ public final class RasterLpSchedule {
   /// Any other proof may be at least this late.
   private static final double MIN_OVERTIME_SECONDS = 0.1;
 
-  /// Workers cannot take this share of a stage's work: pricing, and their messages.
-  private static final double UNSHARED_WORK_SHARE = 0.35;
-
-  /// A smaller shard would spend most of a round on messages.
-  private static final int MIN_SITES_PER_SHARD = 25;
-
   private final Scheduler scheduler;
   private final Overtime overtime;
   private final double laterOvertimeSeconds;
@@ -101,14 +95,7 @@ public final class RasterLpSchedule {
     this.stage = scheduler;
     this.minStageSeconds =
         MIN_STAGE_SECONDS_PER_SITE
-            * k
-            * (UNSHARED_WORK_SHARE / scheduler.threads()
-                + (1 - UNSHARED_WORK_SHARE) / WorkerGroup.expectedThreads(scheduler, maxShards(k)));
-  }
-
-  /// The most parts into which a round is divided among threads and workers.
-  public static int maxShards(int k) {
-    return k / MIN_SITES_PER_SHARD;
+            * k/ scheduler.threads();
   }
 
   /// The whole span.

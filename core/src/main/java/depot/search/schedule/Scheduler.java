@@ -1,7 +1,6 @@
 package depot.search.schedule;
 
 import depot.search.Deadline;
-import depot.search.Workers;
 import java.util.ArrayList;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -25,30 +24,19 @@ public final class Scheduler {
   private final int threads;
   private final Deadline deadline;
   private final long seed;
-  private final Workers workers;
 
   public Scheduler(int threads, Deadline deadline, long seed) {
-    this(threads, deadline, seed, Workers.NONE);
-  }
-
-  /// @param workers threads of other nodes, beside this process's `threads`
-  public Scheduler(int threads, Deadline deadline, long seed, Workers workers) {
     if (threads < 1) {
       throw new IllegalArgumentException("threads must be at least 1, not " + threads);
     }
     this.threads = threads;
     this.deadline = deadline;
     this.seed = seed;
-    this.workers = workers;
   }
 
   /// For work that is small and ends by itself.
   public static Scheduler unlimited(int threads, long seed) {
     return new Scheduler(threads, Deadline.after(1, () -> 0), seed);
-  }
-
-  public Scheduler withWorkers(Workers others) {
-    return new Scheduler(threads, deadline, seed, others);
   }
 
   public int threads() {
@@ -140,14 +128,13 @@ public final class Scheduler {
       return;
     }
     int boundThreads = (int) (boundShare * threads);
-    var split = WorkerSplit.of(workers, boundThreads);
     runConcurrently(
         2,
         (shared, side) -> {
           if (side == 0) {
-            sites.accept(new Scheduler(threads - boundThreads, shared, seed, split.sites()));
+            sites.accept(new Scheduler(threads - boundThreads, shared, seed));
           } else {
-            bound.accept(new Scheduler(boundThreads, shared, seed, split.bound()));
+            bound.accept(new Scheduler(boundThreads, shared, seed));
           }
         });
   }
@@ -187,10 +174,6 @@ public final class Scheduler {
     return deadline.secondsElapsed();
   }
 
-  Workers workers() {
-    return workers;
-  }
-
   long seed() {
     return seed;
   }
@@ -205,6 +188,6 @@ public final class Scheduler {
   }
 
   Scheduler with(Deadline other) {
-    return new Scheduler(threads, other, seed, workers);
+    return new Scheduler(threads, other, seed);
   }
 }

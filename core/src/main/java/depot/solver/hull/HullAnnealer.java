@@ -6,7 +6,6 @@ import depot.geometry.Points;
 import depot.search.schedule.HullSchedule;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.Scheduler;
-import depot.search.schedule.TimedTasks.Task;
 import depot.spatial.KdTree;
 import depot.spatial.Vec;
 import depot.spatial.Vectors;
@@ -254,14 +253,13 @@ public final class HullAnnealer {
     expected = points;
   }
 
-  private boolean takeArrivals(Scheduler phase, RemotePatches remote) {
+  private boolean takeArrivals(Scheduler phase) {
     if (expected == null || !expected.isDone()) {
       return false;
     }
     Optional<Points> arrived = phase.await(expected).orElseThrow();
     expected = null;
     arrived.ifPresent(this::require);
-    arrived.ifPresent(remote::require);
     return arrived.isPresent();
   }
 
@@ -269,9 +267,8 @@ public final class HullAnnealer {
     return sites.size() - fixedCount;
   }
 
-  /// Lowers the temperature to zero over a phase. The count may then be a little over or under k. A
-  /// fresh start gives patches to its workers. A warm one counts its moves in all patches at once.
-  public void cool(Scheduler phase, int rounds, RemotePatches remote) {
+  /// Lowers the temperature to zero over a phase. The count may then be a little over or under k.
+  public void cool(Scheduler phase, int rounds) {
     double rate = Math.min(1, NOMINAL_ROUNDS / rounds);
     // A long cooling would otherwise spend half of its time on finding the radius.
     double radiusGain = RADIUS_GAIN * Math.min(1, 2 * NOMINAL_ROUNDS / rounds);
@@ -281,27 +278,14 @@ public final class HullAnnealer {
     wantedCount = k * (1 - spareShare);
     var weights = new PenaltyWeights(sites.size(), radius);
     for (int round = 0; !phase.isOver(); round++) {
-      if (takeArrivals(phase, remote) || round % ROUNDS_BETWEEN_GAP_CHECKS == 0) {
+      if (takeArrivals(phase) || round % ROUNDS_BETWEEN_GAP_CHECKS == 0) {
         fillGaps();
       }
       double progress = phase.progress();
       double band = radius * geometric(cooling.firstBand(), LAST_BAND, progress);
       var objective = objective(weights, band);
-      List<Task> workers = moves.applies() || round == 0 ? List.of() : remote.idle();
-      List<Patch> all = split(workers.size());
-      List<Patch> patches =
-          all.subList(0, workers.isEmpty() ? all.size() : Math.min(all.size(), loop.threads()));
-      MetropolisWalk.Conditions conditions = conditions(progress, band, rate, all.size());
-      Scheduler whole = HullSchedule.slice(phase, 1.0 / rounds);
-      var replies = new ArrayList<Runnable>();
-      for (int left = all.size(); left > patches.size(); left--) {
-        // A worker cannot draw on the common count of spare sites, so it gets its share now.
-        int spare =
-            Math.floorDiv(conditions.spareSites().get() + loop.random().nextInt(left), left);
-        conditions.spareSites().addAndGet(-spare);
-        Task worker = workers.get(replies.size());
-        replies.add(remote.start(worker, all.get(left - 1), objective, conditions, spare, whole));
-      }
+      List<Patch> patches = split();
+      MetropolisWalk.Conditions conditions = conditions(progress, band, rate, patches.size());
       double share = Math.min(1, (double) loop.threads() / patches.size()) / rounds;
       int sweeps = round == 0 ? FIRST_SWEEPS : cooling.sweeps();
       loop.forEach(
@@ -315,13 +299,12 @@ public final class HullAnnealer {
             }
             new MetropolisWalk(relaxer, objective, conditions).run(slice);
           });
-      replies.forEach(Runnable::run);
-      gather(all);
+      gather(patches);
       radius *= 1 + radiusGain * Math.clamp(excess(), -MAX_EXCESS, MAX_EXCESS);
       weights.decay(rate * cooling.weightDecay());
       steerMovePrice(rate);
     }
-    var _ = takeArrivals(phase, remote);
+    var _ = takeArrivals(phase);
   }
 
   private double excess() {
@@ -515,12 +498,8 @@ public final class HullAnnealer {
   }
 
   private List<Patch> split() {
-    return split(0);
-  }
-
-  private List<Patch> split(int workers) {
     loop.countWork((long) Patch.OPERATIONS_PER_SITE * sites.size());
-    return Patch.split(sites, radius, loop.threads(), workers, loop.random());
+    return Patch.split(sites, radius, loop.threads(), loop.random());
   }
 
   private void forEach(List<Patch> patches, Objective objective, Consumer<Relaxer> task) {

@@ -40,7 +40,6 @@ public final class HullRegion {
     double normalY;
   }
 
-  private final HullSummary summary;
   private final Surface surface;
   private final int halfColumns;
   private final long[] tileKeys;
@@ -55,7 +54,6 @@ public final class HullRegion {
   private final Vectors samples;
 
   public HullRegion(Space space, HullSummary summary) {
-    this.summary = summary;
     CellHulls hulls = summary.hulls();
     surface = Surface.of(space, summary.exponent());
     halfColumns = (int) Math.min(CellHulls.MAX_INDEX, surface.columns() / 2);
@@ -204,10 +202,6 @@ public final class HullRegion {
             : (int) (Math.floorMod((long) column + halfColumns, 2L * halfColumns) - halfColumns);
     int[] tile = tiles[slotOf(wrapped, row)];
     return tile == null ? -1 : tile[(row & TILE_MASK) << TILE_BITS | (wrapped & TILE_MASK)] - 1;
-  }
-
-  HullSummary summary() {
-    return summary;
   }
 
   Surface surface() {

@@ -26,8 +26,6 @@ final class Patch {
   /// The work of finding one site's neighbours, for a [depot.search.schedule.WorkClock].
   static final int OPERATIONS_PER_SITE = 2_000;
 
-  static final int VECTOR_BYTES = 3 * Double.BYTES;
-
   /// The points `p` with `p · normal ≥ offset`.
   private record HalfSpace(double[] normal, double offset) {
     double depth(Frame point) {
@@ -63,15 +61,13 @@ final class Patch {
   }
 
   /// Cuts the map at random into patches with about as many sites each, the same number for every
-  /// thread, or one for each thread and worker if there are workers. Each site is owned by exactly
+  /// thread. Each site is owned by exactly
   /// one. Call [#findNeighbours] on a patch before using it.
   static List<Patch> split(
-      List<Site> sites, double radius, int threads, int workers, SplittableRandom random) {
+      List<Site> sites, double radius, int threads, SplittableRandom random) {
     int maxCount = Math.max(1, 3 * sites.size() / SITES_PER_PATCH);
     int count =
-        workers > 0
-            ? threads + workers
-            : threads * Math.ceilDiv(sites.size(), SITES_PER_PATCH * threads);
+        threads * Math.ceilDiv(sites.size(), SITES_PER_PATCH * threads);
     var patches = new ArrayList<Patch>();
     split(sites, List.of(), Math.min(count, maxCount), radius, random, patches);
     return patches;
@@ -146,62 +142,6 @@ final class Patch {
       depth = Math.min(depth, cut.depth(point));
     }
     return depth;
-  }
-
-  int maxBytes() {
-    return 2 * Long.BYTES + (VECTOR_BYTES + Double.BYTES) * (cuts.size() + all.size());
-  }
-
-  /// `seed:8 count:4 (normal:24 offset:8)* count:4 (vector:24 fixed:1)*`
-  void write(ByteBuffer bytes) {
-    bytes.putLong(random.nextLong()).putInt(cuts.size());
-    cuts.forEach(cut -> writeVector(cut.normal, bytes).putDouble(cut.offset));
-    writeSites(all, bytes);
-  }
-
-  static Patch read(ByteBuffer bytes, Surface surface, double radius) {
-    var random = new SplittableRandom(bytes.getLong());
-    var cuts = new ArrayList<HalfSpace>();
-    for (int left = bytes.getInt(); left > 0; left--) {
-      cuts.add(new HalfSpace(readVector(bytes), bytes.getDouble()));
-    }
-    return new Patch(readSites(bytes, surface), cuts, radius, random);
-  }
-
-  void writeOwn(ByteBuffer bytes) {
-    writeSites(own.stream().filter(site -> site.present).toList(), bytes);
-  }
-
-  /// Takes the own sites of a copy of this patch. Only [#own] is of use afterwards.
-  void readOwn(ByteBuffer bytes, Surface surface) {
-    own.clear();
-    own.addAll(readSites(bytes, surface));
-  }
-
-  private static void writeSites(List<Site> sites, ByteBuffer bytes) {
-    bytes.putInt(sites.size());
-    sites.forEach(site -> writeVector(site.frame.vector(), bytes).put((byte) (site.fixed ? 1 : 0)));
-  }
-
-  /// The vectors are kept exactly, so that both ends agree on which side of a cut a site lies.
-  private static List<Site> readSites(ByteBuffer bytes, Surface surface) {
-    var sites = new ArrayList<Site>();
-    for (int left = bytes.getInt(); left > 0; left--) {
-      double[] at = readVector(bytes);
-      Frame near = surface.frameAt(at);
-      sites.add(
-          new Site(
-              new Frame(surface, at[0], at[1], at[2], near.column, near.row), bytes.get() != 0));
-    }
-    return sites;
-  }
-
-  static ByteBuffer writeVector(double[] vector, ByteBuffer bytes) {
-    return bytes.putDouble(vector[0]).putDouble(vector[1]).putDouble(vector[2]);
-  }
-
-  static double[] readVector(ByteBuffer bytes) {
-    return new double[] {bytes.getDouble(), bytes.getDouble(), bytes.getDouble()};
   }
 
   boolean contains(Frame point) {

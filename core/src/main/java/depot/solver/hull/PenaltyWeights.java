@@ -1,11 +1,6 @@
 package depot.solver.hull;
 
-import depot.search.schedule.WorkerTask;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /// For each place, the weight of a distance beyond the target radius. It grows where such distances
 /// persist, as in guided local search, so that annealing lowers the maximum and not only the mean.
@@ -22,19 +17,10 @@ final class PenaltyWeights {
   private final boolean[] raised;
   private final double cubesPerUnit;
 
-  /// Made once in a round, for all of its workers.
-  private @Nullable ByteBuffer encoded;
-
   PenaltyWeights(int sites, double radius) {
-    this(
-        new float[Integer.highestOneBit(2 * SLOTS_PER_SITE * sites)],
-        1 / (CUBE_SIDE_RADII * radius));
-  }
-
-  private PenaltyWeights(float[] weights, double cubesPerUnit) {
-    this.weights = weights;
-    this.cubesPerUnit = cubesPerUnit;
+    weights = new float[Integer.highestOneBit(2 * SLOTS_PER_SITE * sites)];
     raised = new boolean[weights.length];
+    cubesPerUnit = 1 / (CUBE_SIDE_RADII * radius);
     setAll(MIN_WEIGHT);
   }
 
@@ -60,50 +46,10 @@ final class PenaltyWeights {
 
   /// Ends a round, in which every weight loses this share.
   void decay(double share) {
-    encoded = null;
     Arrays.fill(raised, false);
     for (int slot = 0; slot < weights.length; slot++) {
       weights[slot] = Math.max(MIN_WEIGHT, (float) (weights[slot] * (1 - share)));
     }
-  }
-
-  /// The table as the round began: `slots:4 cubesPerUnit:8 count:4 (slot:4 weight:4)*`.
-  ByteBuffer encoded() {
-    if (encoded == null) {
-      ByteBuffer heavy = encode(slot -> weights[slot] > MIN_WEIGHT);
-      encoded = WorkerTask.allocate(Integer.BYTES + Double.BYTES + heavy.remaining());
-      encoded.putInt(weights.length).putDouble(cubesPerUnit).put(heavy).flip();
-    }
-    return encoded.duplicate();
-  }
-
-  static PenaltyWeights read(ByteBuffer bytes) {
-    var table = new PenaltyWeights(new float[bytes.getInt()], bytes.getDouble());
-    table.readChanges(bytes);
-    return table;
-  }
-
-  /// The weights that were raised in this round, for [#readChanges].
-  ByteBuffer encodeRaised() {
-    return encode(slot -> raised[slot]);
-  }
-
-  void readChanges(ByteBuffer bytes) {
-    for (int left = bytes.getInt(); left > 0; left--) {
-      int slot = bytes.getInt();
-      weights[slot] = Math.max(weights[slot], bytes.getFloat());
-    }
-  }
-
-  private ByteBuffer encode(IntPredicate chosen) {
-    int[] slots = IntStream.range(0, weights.length).filter(chosen).toArray();
-    ByteBuffer bytes =
-        WorkerTask.allocate(Integer.BYTES + (Integer.BYTES + Float.BYTES) * slots.length);
-    bytes.putInt(slots.length);
-    for (int slot : slots) {
-      bytes.putInt(slot).putFloat(weights[slot]);
-    }
-    return bytes.flip();
   }
 
   void setAll(float weight) {

@@ -8,9 +8,7 @@ import depot.plan.Certificate;
 import depot.plan.Siting;
 import depot.search.HoleMap;
 import depot.search.Problem;
-import depot.search.Worker;
 import depot.search.schedule.Scheduler;
-import depot.search.schedule.TaskHost;
 import depot.verify.CertificateCheck;
 import java.util.Arrays;
 import java.util.List;
@@ -52,46 +50,6 @@ class RasterLpTest {
   })
   void aProofLeavesNoBallTooHeavyHoweverPoorTheWeights(
       double latitude, double longitude, double bound, double holeBounds, int rounds, double work) {
-    checkProof(latitude, longitude, bound, holeBounds, rounds, work, 0, 0);
-  }
-
-  /// With 60 workers a shard has about three tiles, so every ball holds rows of other shards.
-  @ParameterizedTest
-  @CsvSource({
-    "90, 0, 30000, Infinity, 3, 2, 60, 60",
-    "90, 0, 30000, 0.01, 2, 0.2, 5, 60",
-    "-89, 170, 600000, 0.07, 3, 2, 0, 9",
-    "0, 180, 600000, 0.01, 4, 2, 9, 0",
-    "45, -180, 25, 0.03, 4, 2, 20, 20"
-  })
-  void norDoesOneOnWorkersThatComeAndGo(
-      double latitude,
-      double longitude,
-      double bound,
-      double holeBounds,
-      int rounds,
-      double work,
-      int inRounds,
-      int inProof) {
-    checkProof(latitude, longitude, bound, holeBounds, rounds, work, inRounds, inProof);
-  }
-
-  private static void checkProof(
-      double latitude,
-      double longitude,
-      double bound,
-      double holeBounds,
-      int rounds,
-      double work,
-      int workersInRounds,
-      int workersInProof) {
-    var tilesOnWorkers = new AtomicInteger();
-    List<Worker> workers =
-        Stream.generate(() ->
-                new TaskHost(new ShardTask()).onCallersThread(tilesOnWorkers::incrementAndGet))
-            .limit(60)
-            .toList();
-    var ready = new AtomicInteger(workersInRounds);
     var chart = new Chart(Space.GEO, new double[] {latitude, longitude}, bound);
     var random = new SplittableRandom(rounds);
     var drops = new Points.Builder(Space.GEO);
@@ -106,21 +64,16 @@ class RasterLpTest {
 
     Certificate proved =
         Scheduler.unlimited(2, 1)
-            .withWorkers(() -> workers.subList(0, ready.get()))
             .compute(loop -> {
               var lp =
                   new RasterLp(problem, bound, new SameEverywhere(holeBounds * bound), work, loop);
-              lp.maxShards = Integer.MAX_VALUE;
               lp.setCandidates(drops.build(), drops.build());
               for (int round = 0; round < rounds; round++) {
                 lp.run(Round.generating(Round.Effort.of(work), 0.6), bound);
               }
-              ready.set(workersInProof);
-              tilesOnWorkers.set(0);
               return lp.prove().orElseThrow();
             });
 
-    assertThat(tilesOnWorkers.get() > 0).isEqualTo(workersInProof > 0);
     assertThat(proved.discs().isEmpty()).isEqualTo(Double.isInfinite(holeBounds));
     long total =
         Arrays.stream(proved.weights()).sum() + Arrays.stream(proved.discs().weights()).sum();

@@ -4,7 +4,6 @@ import static depot.lab.benchmark.MeasurementPrinter.print;
 
 import depot.cli.local.FleetLayout;
 import depot.client.ClusterException;
-import depot.cluster.workers.WorkerPlacement;
 import depot.formats.PlanFiles;
 import depot.lab.DepotProcess;
 import depot.lab.benchmark.BenchmarkCluster.Timed;
@@ -54,11 +53,6 @@ public final class RegionsBenchmark implements Callable<Integer> {
 
   @Option(names = "--threads", description = "The planners' cores.")
   private int threads = Math.min(8, CORES);
-
-  // Should gain 0.004 of the factor. None by default, because no run has shown that. Give it to try
-  // again. See journal/decisions/search-on-workers.md.
-  @Option(names = "--workers", description = "How many data machines a search may use as well.")
-  private int workers;
 
   @Option(names = "--fan-in", description = "The most children of a node in the tree.")
   private int fanIn = 4;
@@ -113,7 +107,7 @@ public final class RegionsBenchmark implements Callable<Integer> {
       FileTrees.copy(copy, directory);
     }
     print("%s, %d machines, seed %d; logs in %s", options, machines, options.seed, directory);
-    try (var rig = new RegionsRig(layout, roundTripMillis, nodeOptions());
+    try (var rig = new RegionsRig(layout, roundTripMillis, javaOptions);
         var bench = new BenchmarkCluster(options, options.seed, directory, rig::start)) {
       if (!Files.exists(copy)) {
         print("backfill: %.1f million drops a second", bench.ingest() / 1e6);
@@ -126,17 +120,6 @@ public final class RegionsBenchmark implements Callable<Integer> {
       rig.confine(bench.clusterFile());
       return askAll(bench, rig, directory) ? 0 : 1;
     }
-  }
-
-  private int threadLimit() {
-    return threads + workers;
-  }
-
-  private List<String> nodeOptions() {
-    var all = new ArrayList<>(javaOptions);
-    all.add("-D%s=%s".formatted(WorkerPlacement.ENABLED_PROPERTY, workers > 0));
-    all.add("-D%s=true".formatted(WorkerPlacement.OWN_CORES_PROPERTY));
-    return all;
   }
 
   private Path keptDirectory() {
@@ -170,7 +153,7 @@ public final class RegionsBenchmark implements Callable<Integer> {
         Question question =
             Question.of(options.k, seconds)
                 .withFresh(!kind.equals("warm"))
-                .withThreads(threadLimit());
+                .withThreads(threads);
         try {
           Timed timed =
               switch (kind) {
@@ -208,7 +191,7 @@ public final class RegionsBenchmark implements Callable<Integer> {
         new ArrayList<Object>(
             List.of("plan", "--fresh", "-k", options.k, "--seconds", seconds, "--out", out));
     arguments.addAll(
-        List.of("--threads", threadLimit(), "--url", bench.clusterFile().nodes().getFirst().url()));
+        List.of("--threads", threads, "--url", bench.clusterFile().nodes().getFirst().url()));
     arguments.addAll(bench.credentialOptions());
     long startNanos = System.nanoTime();
     DepotProcess.launch(arguments.toArray());

@@ -2,11 +2,8 @@ package depot.cluster.jobs;
 
 import depot.cluster.archive.Requester;
 import depot.cluster.tree.Reach;
-import depot.cluster.workers.ClusterWorkers;
-import depot.cluster.workers.WorkerPlacement;
 import depot.cut.RefusalDeadline;
 import depot.plan.Question;
-import depot.planner.WorkerTasks;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.util.Comparator;
@@ -148,7 +145,6 @@ final class AttemptLoop {
     private final PlannerCapacity.Slot slot;
     private final Deadline deadline;
     private final DraftSender drafts;
-    private final ClusterWorkers workers;
     private PlanJobServer.@Nullable Attempts attempts;
     private volatile boolean cutOff;
 
@@ -165,12 +161,6 @@ final class AttemptLoop {
       var uncancelled =
           new Deadline(deadline.clock(), deadline.startNanos(), deadline.endNanos(), () -> false);
       drafts = DraftSender.start(context.planners(), key, uncancelled, taken);
-      workers =
-          new ClusterWorkers(
-              new WorkerPlacement(context.planners().topology()),
-              context.planners().peers(),
-              WorkerTasks.maxWorkers(question, slot.threads()),
-              job.requester != Requester.USER);
     }
 
     Optional<RequestState> attempt() {
@@ -185,7 +175,7 @@ final class AttemptLoop {
                     deadline.orWhen(this::isInterrupted),
                     slot.heapBytes(),
                     progress -> job.status.post(new RequestState.Working(node, progress)),
-                    drafts.with(workers));
+                    drafts);
       }
       return attempts.next();
     }
@@ -200,7 +190,6 @@ final class AttemptLoop {
 
     void close() {
       try (slot;
-          workers;
           var _ = attempts) {
         keptDrafts = cutOff ? drafts.latest() : Map.of();
         drafts.stop(

@@ -1,10 +1,9 @@
 package depot.planner;
 
-import depot.search.Workers;
 import java.util.Optional;
 
-/// A handover of drafts, with the help that a cluster gives to the same search.
-record AssistedHandover(DraftHandover drafts, Optional<SearchDraft> prepared, Workers workers)
+/// A handover of drafts, with that of a background search.
+record PreparedHandover(DraftHandover drafts, Optional<SearchDraft> prepared)
     implements DraftHandover {
   @Override
   public Optional<SearchDraft> inherited() {
