@@ -123,7 +123,7 @@ public final class HullCache {
                   && grid.getValue().hulls().fullShare() >= minFullShare
                   && cut.coverage().drops() <= MAX_USABLE_GROWTH * grid.getValue().coverage().drops()
                   && cut.descendsFrom(grid.getValue().coverage()))
-          .min(Comparator.comparingDouble(grid -> Math.abs(grid.getKey() - log2(MAX_SIDE_RADII * units))))
+          .min(Comparator.comparingDouble(grid -> Math.abs(grid.getKey() - log2(MAX_SIDE_RADII * units / 2))))
           .map(grid -> new HullSummary(grid.getKey(), grid.getValue().hulls()));
     }
 

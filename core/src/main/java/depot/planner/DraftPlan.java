@@ -53,6 +53,12 @@ record DraftPlan(
     return new DraftPlan(problem, sites, greedy.certificate(), cut.coverage(), false);
   }
 
+  /// Farthest-first alone, for sites that a search is about to replace.
+  static DraftPlan solveRoughly(Problem problem, Points working, Cut cut) {
+    GreedySolution greedy = GreedySolution.on(working, problem, cut::isCancelled);
+    return new DraftPlan(problem, greedy.sites(), greedy.certificate(), cut.coverage(), false);
+  }
+
   /// Takes more care over sites that no search will improve. A net's points lie in a corner of
   /// their cells, so sites are centred on the cells' middles, which are half as far from any drop.
   static DraftPlan solveUnsearched(Problem problem, NetSource.Coreset net, Cut cut) {

@@ -96,7 +96,7 @@ final class DraftSource {
             && newest.descendsFrom(lost.cut()));
   }
 
-  /// A greedy draft will be made on cached nets, whatever they lack.
+  /// A greedy draft will be made quickly, and on cached nets, whatever they lack.
   void hurry() {
     hurried = true;
   }
@@ -183,7 +183,7 @@ final class DraftSource {
             ? fromOrigin(net.points(), cut)
             : unsearched
                 ? DraftPlan.solveUnsearched(problem, net, cut)
-                : DraftPlan.solve(problem, net.points(), cut);
+                : hurried ? DraftPlan.solveRoughly(problem, net.points(), cut) : DraftPlan.solve(problem, net.points(), cut);
     context.timer().charge("solve");
     return first;
   }

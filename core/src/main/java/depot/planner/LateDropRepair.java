@@ -143,11 +143,7 @@ final class LateDropRepair {
     boolean warm = !limit.origin().isEmpty() || drafts.preparedRadius().isPresent();
     unchangedSites = warm ? start.sites() : limit.origin();
     int k = problem.k();
-    int wanted =
-        cut.drops().acceptsWrites() && !limit.binds()
-            ? Math.min(
-                k / MIN_SITES_PER_SPARE, Math.max(USUAL_SPARE_SITES, k / MAX_SITES_PER_SPARE))
-            : 0;
+    int wanted = wantedSpareSites(cut);
     if (wanted == 0 && !warm) {
       return start;
     }
@@ -166,6 +162,20 @@ final class LateDropRepair {
     spareSites = Math.min(wanted, k - sites.size());
     context.timer().charge("solve");
     return start.withSites(sites);
+  }
+
+  /// Sets the last picks of farthest-first aside, which are missed least.
+  DraftPlan withoutLastPicks(DraftPlan greedy, Cut cut) {
+    Points sites = DraftPlan.firstOf(greedy.sites(), problem.k() - wantedSpareSites(cut));
+    spareSites = wantedSpareSites(cut);
+    return greedy.withSites(sites);
+  }
+
+  private int wantedSpareSites(Cut cut) {
+    int k = problem.k();
+    return cut.drops().acceptsWrites() && !limit.binds()
+        ? Math.min(k / MIN_SITES_PER_SPARE, Math.max(USUAL_SPARE_SITES, k / MAX_SITES_PER_SPARE))
+        : 0;
   }
 
   /// Time for the repair that late drops may need. See journal/decisions/ending-on-time.md.

@@ -41,6 +41,9 @@ record HullMethod(
   /// The share of a stage that goes to cooling. The rest is for polishing.
   private static final double COOLING_SHARE = 0.88;
 
+  /// The same in a short search, whose polishing would otherwise have only a round or two.
+  private static final double SHORT_COOLING_SHARE = 0.78;
+
   private static final int COOLING_ROUNDS_PER_POLISHING_ROUND = 4;
   private static final int MIN_POLISHING_ROUNDS = 8;
 
@@ -81,7 +84,7 @@ record HullMethod(
       HullAnnealer annealer = fromLattice(schedule.rounds(span), loop);
       Scheduler stage = schedule.unauditedStage();
       int rounds = schedule.rounds(stage);
-      annealer.cool(stage.share(COOLING_SHARE), rounds);
+      annealer.cool(stage.share(SHORT_COOLING_SHARE), schedule.coolingLimit(stage), rounds);
       Optional<Cover> cover = polish(annealer, stage, rounds, POLISHING_BAND, schedule);
       cover.ifPresent(this::offerUnaudited);
       return cover.isPresent();
@@ -108,7 +111,7 @@ record HullMethod(
       }
       Scheduler stage = schedule.stage(following);
       int rounds = schedule.rounds(stage);
-      annealer.cool(stage.share(COOLING_SHARE), rounds);
+      annealer.cool(stage.share(COOLING_SHARE), schedule.coolingLimit(stage), rounds);
       if (audit != null && audit.isDone()) {
         absorb(audit, annealer, span);
       }
@@ -166,7 +169,7 @@ record HullMethod(
     Scheduler stage = schedule.stage(schedule.earlyStages());
     int rounds = schedule.rounds(stage);
     HullAnnealer annealer = fromLattice(rounds, loop);
-    annealer.cool(stage.share(COOLING_SHARE), rounds);
+    annealer.cool(stage.share(COOLING_SHARE), schedule.coolingLimit(stage), rounds);
     return annealer
         .polish(stage.share(1), stage.share(1), MIN_POLISHING_ROUNDS, POLISHING_BAND)
         .map(Cover::radius)

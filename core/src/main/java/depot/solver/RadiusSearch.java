@@ -123,7 +123,7 @@ public final class RadiusSearch {
                     scheduler.countWork(OPERATIONS_PER_HULL * summary.hulls().size());
                     return new HullMethod(
                           problem,
-                          new HullRegion(problem.space(), summary),
+                          scheduler.compute(_ -> new HullRegion(problem.space(), summary)),
                           lacking,
                           radius,
                           maxMovedFromOrigin(problem, start),

@@ -46,10 +46,12 @@ public final class HullSchedule {
 
   /// A search that is stopped before its first sites are whole leaves the greedy ones, which reach
   /// a third farther. So it may overrun its span by this much.
-  private static final double MAX_OVERTIME_SECONDS = 0.5;
+  private static final double MAX_OVERTIME_SECONDS = 1;
 
-  /// Polishing may use this share of that to close violations.
-  private static final double POLISHING_OVERTIME_SHARE = 0.2;
+  /// Cooling, and then polishing, may end this late if they have had too few rounds.
+  private static final double COOLING_OVERTIME_SECONDS = 0.25;
+
+  private static final double POLISHING_OVERTIME_SECONDS = 0.5;
 
   /// With this much processor time for each site, a quarter of it is enough.
   private static final double AMPLE_SECONDS_PER_SITE = 0.012;
@@ -168,10 +170,19 @@ public final class HullSchedule {
     return usable.isOver() ? Optional.empty() : Optional.of(usable.share(REPAIR_SHARE));
   }
 
+  /// The span from now until which cooling may overrun its share of a stage.
+  public Scheduler coolingLimit(Scheduler stage) {
+    return sitesOwed ? lateBy(COOLING_OVERTIME_SECONDS) : stage.share(1);
+  }
+
+  private Scheduler lateBy(double seconds) {
+    return span.forSeconds(span.deadline().extendedBy(seconds).secondsLeft());
+  }
+
   /// The span from now until which polishing may overrun its stage.
   public Scheduler polishingLimit() {
     return sitesOwed
-        ? span.with(span.deadline().extendedBy(POLISHING_OVERTIME_SHARE * MAX_OVERTIME_SECONDS))
+        ? lateBy(POLISHING_OVERTIME_SECONDS)
         : beforeLastAudit().share(REPAIR_SHARE);
   }
 

@@ -69,6 +69,9 @@ public final class RasterLpSchedule {
 
   private static final double FIRST_PROOF_OVERTIME_SHARE = 0.2;
 
+  /// A first stage that begins late still has this long. A few rounds gain it a tenth of the bound.
+  private static final double MIN_FIRST_STAGE_SECONDS = 0.07;
+
   /// Any other proof may be at least this late.
   private static final double MIN_OVERTIME_SECONDS = 0.1;
 
@@ -170,6 +173,7 @@ public final class RasterLpSchedule {
     converging = false;
     safeguarded = weighted;
     stageSeconds = Math.min(work * minStageSeconds, scheduler.secondsLeft());
+    stageSeconds = weighted ? stageSeconds : Math.max(stageSeconds, MIN_FIRST_STAGE_SECONDS);
     stage = scheduler.forSeconds(stageSeconds);
     overtime.grant(!safeguarded);
     return work;

@@ -61,7 +61,10 @@ public final class HullAnnealer {
   /// short search ends at a longer radius, and the lattice's spacing should be right for that.
   private static final double START_SHARE = 0.99;
 
-  private static final double START_SHORTFALL_ROUNDS = 0.4;
+  private static final double START_SHORTFALL_ROUNDS = 0.25;
+
+  /// With fewer rounds, the radius is no shorter than that of greedy sites.
+  private static final int MIN_COOLING_ROUNDS = 6;
 
   private static final int FIRST_SWEEPS = 10;
   private static final int ROUNDS_BETWEEN_GAP_CHECKS = 8;
@@ -77,11 +80,14 @@ public final class HullAnnealer {
 
   private static final double POLISH_TARGET = 0.998;
 
-  /// A feature beyond this many radii is a *violation*, which sweeps alone are slow to close. While
-  /// there is one, polishing has at least this many rounds, even if its phase is over.
+  /// A feature beyond this many radii is a *violation*, which sweeps alone are slow to close.
   private static final double VIOLATION_RADII = 1.04;
 
-  private static final int MIN_ROUNDS_WITH_VIOLATIONS = 4;
+  /// While a feature is beyond this many radii, polishing has at least so many rounds, even if its
+  /// phase is over.
+  private static final double POLISHED_RADII = 1.02;
+
+  private static final int MIN_ROUNDS_UNLESS_POLISHED = 8;
   private static final int MAX_SWAPS_PER_ROUND = 2;
   private static final int SPARE_SITES_PER_INSERTION = 4;
   private static final int MAX_REMOVAL_PASSES = 8;
@@ -268,7 +274,9 @@ public final class HullAnnealer {
   }
 
   /// Lowers the temperature to zero over a phase. The count may then be a little over or under k.
-  public void cool(Scheduler phase, int rounds) {
+  ///
+  /// @param limit a span that the fewest useful rounds may use up, if it outlasts the phase
+  public void cool(Scheduler phase, Scheduler limit, int rounds) {
     double rate = Math.min(1, NOMINAL_ROUNDS / rounds);
     // A long cooling would otherwise spend half of its time on finding the radius.
     double radiusGain = RADIUS_GAIN * Math.min(1, 2 * NOMINAL_ROUNDS / rounds);
@@ -277,11 +285,11 @@ public final class HullAnnealer {
         moves.applies() ? 0 : Math.max(MIN_SPARE_SHARE, SPARE_SHARE_ROUNDS / rounds);
     wantedCount = k * (1 - spareShare);
     var weights = new PenaltyWeights(sites.size(), radius);
-    for (int round = 0; !phase.isOver(); round++) {
+    for (int round = 0; !phase.isOver() || (round < MIN_COOLING_ROUNDS && !limit.isOver()); round++) {
       if (takeArrivals(phase) || round % ROUNDS_BETWEEN_GAP_CHECKS == 0) {
         fillGaps();
       }
-      double progress = phase.progress();
+      double progress = Math.min(phase.progress(), Math.max(limit.progress(), (double) round / MIN_COOLING_ROUNDS));
       double band = radius * geometric(cooling.firstBand(), LAST_BAND, progress);
       var objective = objective(weights, band);
       List<Patch> patches = split();
@@ -359,8 +367,8 @@ public final class HullAnnealer {
         best = sites;
         bestRadius = reached;
       }
-      boolean violation = bestRadius > VIOLATION_RADII * radius;
-      if (phase.isOver() && (!violation || round >= MIN_ROUNDS_WITH_VIOLATIONS || limit.isOver())) {
+      boolean polished = bestRadius <= POLISHED_RADII * radius;
+      if (phase.isOver() && (polished || round >= MIN_ROUNDS_UNLESS_POLISHED || limit.isOver())) {
         return restore(best, bestRadius);
       }
       double goal = Math.min(VIOLATION_RADII * radius, POLISH_TARGET * bestRadius);

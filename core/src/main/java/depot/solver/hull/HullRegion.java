@@ -1,5 +1,6 @@
 package depot.solver.hull;
 
+import java.util.stream.IntStream;
 import depot.geometry.Space;
 import depot.search.HullSource.HullSummary;
 import depot.spatial.CellHulls;
@@ -26,6 +27,8 @@ public final class HullRegion {
 
   /// Polygons are widened by this, so that a hull of two vertices can be hit.
   private static final float POLYGON_MARGIN = 1e-4f;
+
+  private static final int MIN_CELLS_PER_TASK = 4_096;
 
   private static final float[] SOLID = {};
 
@@ -63,17 +66,35 @@ public final class HullRegion {
     }
     tileKeys = new long[4 * Integer.highestOneBit(tileCount)];
     tiles = new int[tileKeys.length][];
+    var firstCells = new ArrayList<>(List.of(0));
     var reached = new byte[hulls.size()];
     for (int cell = 0; cell < hulls.size(); cell++) {
       index(hulls.column(cell), hulls.row(cell), cell);
-      reached[cell] = (byte) hulls.reachedCorners(cell);
+      if (cell - firstCells.getLast() >= MIN_CELLS_PER_TASK && startsGroup(hulls, cell, BLOCK_KEY_BITS)) {
+        firstCells.add(cell);
+      }
     }
+    firstCells.add(hulls.size());
+    IntStream.range(0, hulls.size()).parallel().forEach(cell -> reached[cell] = (byte) hulls.reachedCorners(cell));
     polygons = new float[hulls.size()][];
+    List<Part> parts =
+        IntStream.range(1, firstCells.size())
+            .parallel()
+            .mapToObj(part -> addCells(hulls, firstCells.get(part - 1), firstCells.get(part), reached))
+            .toList();
+    // The first cell has an empty one below it, so there is a block.
+    rim = new RimPoints(parts.stream().flatMap(part -> part.blocks().stream()).toList());
+    samples = Vectors.VectorList.join(Space.EUCLIDEAN_3, parts.stream().map(Part::samples).toList());
+  }
+
+  private record Part(List<RimPoints.Block> blocks, Vectors.VectorList samples) {}
+
+  private Part addCells(CellHulls hulls, int from, int to, byte[] reached) {
     var sampleList = new Vectors.VectorList();
     var blocks = new ArrayList<RimPoints.Block>();
     var points = new ArrayList<double[]>();
     var hull = new HullBuilder();
-    for (int cell = 0; cell < hulls.size(); cell++) {
+    for (int cell = from; cell < to; cell++) {
       if (startsGroup(hulls, cell, BLOCK_KEY_BITS)) {
         sampleList.add(vectorOf(hulls, cell, hulls.vertex(cell, 0)));
       }
@@ -84,9 +105,7 @@ public final class HullRegion {
         points.clear();
       }
     }
-    // The first cell has an empty one below it, so there is a block.
-    rim = new RimPoints(blocks);
-    samples = Vectors.VectorList.join(Space.EUCLIDEAN_3, List.of(sampleList));
+    return new Part(blocks, sampleList);
   }
 
   private static boolean startsGroup(CellHulls hulls, int cell, int keyBits) {

@@ -40,6 +40,9 @@ final class MetropolisWalk {
   /// A weight grows at the full rate where a feature is this many bands beyond the radius.
   private static final double FULL_GROWTH_BANDS = 0.4;
 
+  /// A late round still makes this many trials, which take about as long as the rest of it.
+  private static final double MIN_TRIALS_PER_SITE = 0.1;
+
   /// What all patches share in a round.
   ///
   /// @param price the energy that one site is worth
@@ -77,7 +80,7 @@ final class MetropolisWalk {
     raiseWeights();
     relaxer.evaluateAll();
     span.countWork(relaxer.takeOperations());
-    while (!candidates.isEmpty() && !span.isOver()) {
+    for (int trial = 0; !candidates.isEmpty() && (trial < MIN_TRIALS_PER_SITE * candidates.size() || !span.isOver()); trial++) {
       double limit = conditions.temperature() * random.nextExponential();
       double price = conditions.price() * StrictMath.exp(conditions.priceGrowth() * netInsertions);
       double kind = random.nextDouble();

@@ -20,10 +20,14 @@ final class RimPoints {
     static Block of(List<double[]> points) {
       var centre = new double[3];
       var packed = new double[3 * points.size()];
-      for (int i = 0; i < packed.length; i++) {
-        packed[i] = points.get(i / 3)[i % 3];
-        centre[i % 3] += packed[i] / points.size();
+      for (int i = 0; i < points.size(); i++) {
+        double[] point = points.get(i);
+        for (int axis = 0; axis < 3; axis++) {
+          packed[3 * i + axis] = point[axis];
+          centre[axis] += point[axis];
+        }
       }
+      centre = Vec.scaled(centre, 1.0 / points.size());
       double squaredRadius = 0;
       for (double[] point : points) {
         squaredRadius = Math.max(squaredRadius, Vec.squaredChord(point, centre));

@@ -28,11 +28,11 @@ record Surface(Space space, double side, double curvature) {
     if (curvature == 0) {
       return new double[] {column, row, 0};
     }
-    double fromAxis = StrictMath.cos(row * curvature) / curvature;
+    double latitude = row * side;
+    double longitude = column * side - 360 * Math.rint(column * side / 360);
+    double fromAxis = Sphere.cos(latitude) / curvature;
     return new double[] {
-      fromAxis * StrictMath.cos(column * curvature),
-      fromAxis * StrictMath.sin(column * curvature),
-      StrictMath.sin(row * curvature) / curvature
+      fromAxis * Sphere.cos(longitude), fromAxis * Sphere.sin(longitude), Sphere.sin(latitude) / curvature
     };
   }
 

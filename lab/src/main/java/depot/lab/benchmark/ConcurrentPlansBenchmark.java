@@ -100,6 +100,12 @@ public final class ConcurrentPlansBenchmark implements Callable<Integer> {
           print("the slowest what-if:");
           describe(slowest);
         });
+    whatIfs.stream()
+        .max(Comparator.comparingDouble(timed -> timed.plan().factor()))
+        .ifPresent(worst -> {
+          print("the worst what-if:");
+          describe(worst);
+        });
     MeasurementPrinter.spread("reads", reads.stream().mapToDouble(Double::doubleValue));
     MeasurementPrinter.spread("what-ifs", whatIfs.stream().mapToDouble(Timed::seconds));
     MeasurementPrinter.spread(
