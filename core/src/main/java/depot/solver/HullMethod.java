@@ -93,7 +93,7 @@ record HullMethod(
     double rival = Double.POSITIVE_INFINITY;
     if (warm && earlyStages > 0) {
       rival = quickRadiusFromLattice(schedule, loop);
-      warm = fromOrigin(loop).targetRadius() <= rival;
+      warm = fromOrigin(loop).targetRadius() <= (1 + MovePenalty.PENALTY_FOR_MOVING_ALL) * rival;
       earlyStages = Math.max(1, earlyStages - 1);
     }
     if (limited && (!warm || earlyStages == 0)) {
@@ -161,9 +161,7 @@ record HullMethod(
     return annealer;
   }
 
-  /// What the shortest stage reaches if all sites may move. A long one would gain a few per cent
-  /// more, which pays the [MovePenalty]. So earlier sites with a longer radius are not worth
-  /// keeping.
+  /// What the shortest stage reaches if all sites may move. Earlier sites are not worth keeping if they are worse by more than the [MovePenalty].
   private double quickRadiusFromLattice(
       HullSchedule schedule, ParallelLoop loop) {
     Scheduler stage = schedule.stage(schedule.earlyStages());
