@@ -26,6 +26,8 @@ public enum BoundMethod {
   SWEEP("bound by sweep"),
   /// Weights on drops and solid discs, proved on a raster.
   SOLID_DISCS("bound by solid discs"),
+  /// The same proof, where no disc fits or no map of holes was at hand.
+  RASTER("bound on a raster"),
   /// Weights on drops in three or four dimensions, proved by branch and bound.
   VOLUME("bound in a volume"),
   /// The same proof, of weights that are fitted to soft balls on a lattice.
@@ -40,14 +42,9 @@ public enum BoundMethod {
   /// Sparser drops leave holes too wide for any disc.
   private static final long MIN_SOLID_DROPS_PER_SITE = 2_000;
 
-  /// Discs gain enough where this share of the area has holes of under so many bounds.
-  private static final double MIN_SOLID_SHARE = 0.15;
-
-  /// With so few discs, the raster beats the sweep only in a long search.
-  private static final double MIN_SOLID_SHARE_IN_LONG_SEARCH = 0.04;
-
-  /// Where more of the rows are drops, a lone stage is too often late.
-  private static final double MIN_SOLID_SHARE_IN_ONE_STAGE = 0.4;
+  /// In a long search the raster beats the sweep only where this share of the area has holes of
+  /// under so many bounds.
+  private static final double MIN_SOLID_SHARE = 0.04;
 
   private static final double NARROW_HOLE_BOUNDS = 0.05;
   private static final int SOLID_SAMPLES = 256;
@@ -114,18 +111,20 @@ public enum BoundMethod {
     return RasterLp.serves(problem.space(), bound) && isSolid(problem, net, bound, loop);
   }
 
-  /// The last test: whether the smallest disc has narrow holes around enough of a net's drops.
-  static boolean holdDiscs(HoleMap holes, Points net, double bound, RasterLpSchedule schedule) {
+  /// The last test. A short search with no weights to start from does without it: even on drops
+  /// alone, the raster is then twice as quick as the sweep.
+  static boolean holdDiscs(HoleMap holes, Points net, double bound) {
+    return solidShare(holes, net, bound) >= MIN_SOLID_SHARE;
+  }
+
+  /// The share of a net's drops around which the smallest disc has narrow holes.
+  static double solidShare(HoleMap holes, Points net, double bound) {
     long solid =
         LongStream.range(0, SOLID_SAMPLES)
             .mapToObj(sample -> net.at((int) (sample * net.size() / SOLID_SAMPLES)))
             .filter(drop -> holes.estimate(drop, bound / 2) < NARROW_HOLE_BOUNDS * bound)
             .count();
-    double minShare =
-        schedule.isLong()
-            ? MIN_SOLID_SHARE_IN_LONG_SEARCH
-            : schedule.hasTimeForTwoStages() ? MIN_SOLID_SHARE : MIN_SOLID_SHARE_IN_ONE_STAGE;
-    return solid >= minShare * SOLID_SAMPLES;
+    return (double) solid / SOLID_SAMPLES;
   }
 
   /// The first of three tests for [#SOFT_BALLS], by what is known before any query.

@@ -50,6 +50,9 @@ public final class BoundSearch {
   /// A short stage with discs reaches about this share of a full one's bound.
   private static final double QUICK_AIM = 0.96;
 
+  /// And one in which no disc fits, this share.
+  private static final double QUICK_AIM_WITHOUT_DISCS = 0.92;
+
   /// The first radius, as a multiple of the bound that is known. Weights beat a greedy packing by
   /// about this much, and the [RadiusController] corrects the guess.
   private static final double FIRST_GAIN_ON_SURFACE = 1.08;
@@ -101,21 +104,29 @@ public final class BoundSearch {
       return raised && best.minRadius() == bound ? BoundMethod.SOFT_BALLS : BoundMethod.VOLUME;
     }
     var schedule = new RasterLpSchedule(scheduler, problem.k());
+    boolean onRaster = false;
     if (start.lowerBound() > 0
         && !best.isGapClosed()
         && (start.discs().isEmpty() || schedule.hasTimeForFullStage())
         && BoundMethod.mayUseDiscs(problem, workingSet.holes(), schedule)) {
-      searchWithDiscs(problem, workingSet, best, weighDrops, schedule);
-    } else {
+      onRaster = searchWithDiscs(problem, workingSet, best, weighDrops, schedule);
+    }
+    double bound = best.minRadius();
+    if (!onRaster || schedule.hasTimeForFullStage()) {
       weighDrops.accept(scheduler);
     }
-    return best.best().discs().isEmpty() ? BoundMethod.forDrops(problem) : BoundMethod.SOLID_DISCS;
+    if (!best.best().discs().isEmpty()) {
+      return BoundMethod.SOLID_DISCS;
+    }
+    return onRaster && best.minRadius() == bound
+        ? BoundMethod.RASTER
+        : BoundMethod.forDrops(problem);
   }
 
-  /// Starts with discs at once on a remembered map of holes. Otherwise it weighs drops alone while
-  /// the map is fetched, which gives an early certificate, and goes on with discs if the map has
-  /// arrived in time. Either map must show that discs suit the drops.
-  private static void searchWithDiscs(
+  /// Starts on a raster at once if a map of holes is remembered, or would come too late. Otherwise
+  /// it weighs drops alone while the map is fetched, which gives an early certificate, and goes on
+  /// with discs if the map has arrived in time. Returns whether the raster raised the bound.
+  private static boolean searchWithDiscs(
       Problem problem,
       WorkingSet workingSet,
       BestCertificate best,
@@ -125,44 +136,49 @@ public final class BoundSearch {
     NetRefiner<Points> nets =
         NetRefiner.forBound(workingSet, problem.k(), best.minRadius(), scheduler, (net, _) -> net);
     if (!nets.refine(schedule.waitForFirstNet())) {
-      return;
+      return false;
     }
     Points net = nets.current();
     double rough = roughBoundWithDiscs(best);
     if (!scheduler.compute(loop -> BoundMethod.fillAreas(problem, net, rough, loop))) {
-      weighDrops.accept(scheduler);
-      return;
+      return false;
     }
     double diagonal = RasterSummaries.CELL_DIAGONAL_BOUNDS * rough;
-    Optional<HoleMap> remembered = workingSet.holes().remembered(net, diagonal).filter(map -> BoundMethod.holdDiscs(map, net, rough, schedule));
+    boolean quick = !best.isWeighted() && !schedule.hasTimeForTwoStages();
+    Predicate<HoleMap> suits = found -> quick || BoundMethod.holdDiscs(found, net, rough);
+    Optional<HoleMap> map = workingSet.holes().remembered(net, diagonal).filter(suits);
     AsyncCall<Optional<HoleMap>> fetched =
         scheduler.start(() -> workingSet.holes().fetch(net, diagonal, scheduler::isOver));
-    if (remembered.isPresent()) {
+    if (map.isEmpty() && quick && !schedule.hasTimeToWaitForHoles()) {
+      map = schedule.waitForHoles().await(fetched).orElse(Optional.of(HoleMap.UNKNOWN));
+    }
+    if (map.isPresent()) {
       RasterSummaries.requestNet(nets, problem.k(), rough, schedule);
     }
     // A packing gives an early bound and a better guess, but takes as long as a round.
-    boolean weighted = best.isWeighted();
-    boolean hurried = !weighted && remembered.isPresent();
-    if (!weighted && !hurried) {
+    boolean hurried = !best.isWeighted() && map.isPresent();
+    if (!best.isWeighted() && !hurried) {
       double chord = problem.space().toChord(best.minRadius());
       scheduler.runAbortably(loop -> pack(problem, PricingPool.of(net, chord), best, loop));
     }
-    double guess = hurried ? QUICK_AIM * rough : firstBoundWithDiscs(best);
-    Predicate<HoleMap> suits = map -> BoundMethod.holdDiscs(map, net, guess, schedule);
-    Optional<HoleMap> map =
-        remembered.isPresent()
-            ? remembered
-            : weighDropsUntil(fetched, suits, weighDrops, schedule);
-    if (map.isPresent() && (hurried || !scheduler.isOver())) {
-      double bound = hurried ? guess : firstBoundWithDiscs(best);
-      var summaries =
-          new RasterSummaries(problem.k(), workingSet, nets, map.get(), fetched, schedule);
-      schedule
-          .withOvertime()
-          .runAbortably(
-              loop -> new RasterSearch(problem, summaries, best, schedule, loop).run(bound));
+    HoleMap holes =
+        map.or(() -> weighDropsUntil(fetched, suits, weighDrops, schedule)).orElse(null);
+    if (holes == null || (!hurried && scheduler.isOver())) {
+      return false;
     }
-    weighDrops.accept(scheduler);
+    double before = best.minRadius();
+    double bound = hurried ? quickAim(holes, net, rough) : firstBoundWithDiscs(best);
+    var summaries = new RasterSummaries(problem.k(), workingSet, nets, holes, fetched, schedule);
+    schedule
+        .withOvertime()
+        .runAbortably(
+            loop -> new RasterSearch(problem, summaries, best, schedule, loop).run(bound));
+    return best.minRadius() > before;
+  }
+
+  private static double quickAim(HoleMap holes, Points net, double rough) {
+    double solid = BoundMethod.solidShare(holes, net, rough);
+    return rough * (solid * QUICK_AIM + (1 - solid) * QUICK_AIM_WITHOUT_DISCS);
   }
 
   /// Returns the map if it suits, and has arrived with time to spare for a stage.

@@ -24,8 +24,8 @@ final class RasterSearch {
   /// Convergence in a single round loses this many times the usual weight.
   private static final double ONE_ROUND_LOSS_FACTOR = 1.5;
 
-  /// The same, straight after the programme's first round.
-  private static final double UNPRICED_LOSS_FACTOR = 1.65;
+  /// The first round that prices rows multiplies the weight by about this.
+  private static final double FIRST_PRICING_GAIN = 1.06;
 
   /// One round advances its phase by at least this much.
   private static final double MIN_GENERATION_STRIDE = 1.0 / 400;
@@ -119,10 +119,7 @@ final class RasterSearch {
       var next = Round.generating(effort, start + (1 - start) * progress);
       play(lp, next, 1);
       double roundsLeft = schedule.generationRoundsLeft();
-      boolean fits =
-          lp.rounds() == 1
-              ? schedule.hasTimeForFirstPricing()
-              : roundsLeft >= MIN_GENERATION_ROUNDS_LEFT;
+      boolean fits = lp.rounds() == 1 || roundsLeft >= MIN_GENERATION_ROUNDS_LEFT;
       if (progress == 1 || !fits) {
         return;
       }
@@ -133,8 +130,7 @@ final class RasterSearch {
   private void converge(RasterLp lp, Effort effort) {
     for (double progress = 0; progress < 1; ) {
       double next = advance(progress, schedule.convergenceRoundsLeft(), MIN_CONVERGENCE_STRIDE);
-      double alone = lp.rounds() == 1 ? UNPRICED_LOSS_FACTOR : ONE_ROUND_LOSS_FACTOR;
-      play(lp, Round.converging(effort, next), next - progress == 1 ? alone : 1);
+      play(lp, Round.converging(effort, next), next - progress == 1 ? ONE_ROUND_LOSS_FACTOR : 1);
       progress = next;
     }
   }
@@ -174,7 +170,9 @@ final class RasterSearch {
   /// The bound at which the weight that a proof leaves should be just above k.
   private double steered(RasterLp lp, Round round, double lossFactor) {
     int k = problem.k();
-    double ratio = lp.totalWeight() / (k * (1 + lossFactor * round.expectedLoss(lp.meanOverload())));
+    double gain = lp.rounds() == 1 && best.best().discs().isEmpty() ? FIRST_PRICING_GAIN : 1;
+    double ratio =
+        gain * lp.totalWeight() / (k * (1 + lossFactor * round.expectedLoss(lp.meanOverload())));
     double error = Math.abs(ratio - 1);
     boolean ending = round.step() <= MIN_STEP_TO_STEER;
     if (lp.rounds() == 0 || (ending && ratio > 1 && error < MAX_SETTLED_ERROR)) {

@@ -67,7 +67,7 @@ public final class HoleFetcher implements HoleSource {
   }
 
   private HoleFetcher(Cut cut, OccupancyCache cache, long heapBytes, boolean hurried) {
- this.hurried = hurried;
+    this.hurried = hurried;
     this.cut = cut;
     this.cache = cache;
     this.heapBytes = heapBytes;

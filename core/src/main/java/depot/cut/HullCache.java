@@ -1,7 +1,5 @@
 package depot.cut;
 
-import java.util.function.IntBinaryOperator;
-import java.util.Comparator;
 import depot.coreset.HullExtractor;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -12,12 +10,14 @@ import depot.query.HullQuery;
 import depot.search.HullSource;
 import depot.search.HullSource.HullSummary;
 import depot.spatial.CellHulls;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntBinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -67,8 +67,10 @@ public final class HullCache {
 
   private final SequencedMap<Integer, Remembered> byExponent = new LinkedHashMap<>();
 
-  /// By exponent, how many drops there were when a sample was last too sparse, or overflowed.
-  private final Map<Integer, Long> sparseAtDrops = new ConcurrentHashMap<>();
+  private record Sample(long drops, double fullShare) {}
+
+  /// By exponent, the last sample that was too sparse, or overflowed.
+  private final Map<Integer, Sample> sparseSamples = new ConcurrentHashMap<>();
 
   /// @param maxNetCells the largest net for which the plan has memory
   /// @param guide gives a coarse net of the cut, for the places that a [PartitionSampling] misses
@@ -121,26 +123,35 @@ public final class HullCache {
               grid.getKey() >= log2(MIN_USABLE_SIDE_RADII * units)
                   && grid.getKey() <= log2(MAX_USABLE_SIDE_RADII * units)
                   && grid.getValue().hulls().fullShare() >= minFullShare
-                  && cut.coverage().drops() <= MAX_USABLE_GROWTH * grid.getValue().coverage().drops()
+                  && cut.coverage().drops()
+                      <= MAX_USABLE_GROWTH * grid.getValue().coverage().drops()
                   && cut.descendsFrom(grid.getValue().coverage()))
-          .min(Comparator.comparingDouble(grid -> Math.abs(grid.getKey() - log2(MAX_SIDE_RADII * units / 2))))
+          .min(
+              Comparator.comparingDouble(
+                  grid -> Math.abs(grid.getKey() - log2(MAX_SIDE_RADII * units / 2))))
           .map(grid -> new HullSummary(grid.getKey(), grid.getValue().hulls()));
     }
 
     @Override
     public Optional<Points> lacking(HullSummary summary) {
       if (grid(summary.exponent())
-          .filter(known -> known.coverage().drops() == cut.coverage().drops() && known.hulls().equals(summary.hulls()))
+          .filter(known ->
+              known.coverage().drops() == cut.coverage().drops()
+                  && known.hulls().equals(summary.hulls()))
           .isPresent()) {
         return Optional.empty();
       }
       Points net = guide.get();
       IntBinaryOperator index =
-          (drop, axis) -> (int) Math.floor(Math.scalb(net.coordinate(drop, axis), -summary.exponent()));
+          (drop, axis) ->
+              (int) Math.floor(Math.scalb(net.coordinate(drop, axis), -summary.exponent()));
       return Optional.of(
           net.select(
               IntStream.range(0, net.size())
-                  .filter(drop -> !summary.hulls().hasCell(index.applyAsInt(drop, 1), index.applyAsInt(drop, 0)))
+                  .filter(drop ->
+                      !summary
+                          .hulls()
+                          .hasCell(index.applyAsInt(drop, 1), index.applyAsInt(drop, 0)))
                   .toArray()));
     }
 
@@ -149,20 +160,23 @@ public final class HullCache {
     }
 
     @Override
-    public boolean isCached() {
-      return hasGrid();
+    public boolean isCached(double minFullShare) {
+      return grids().values().stream().anyMatch(grid -> grid.hulls().fullShare() >= minFullShare);
     }
 
     /// Starts with a sample. No cells if it is too sparse, and an overflow if it has too many.
     private CellHulls fetchIfDense(int exponent, int depots, double minFullShare) {
       long drops = cut.coverage().drops();
-      if (drops < GROWTH_TO_SAMPLE_AGAIN * sparseAtDrops.getOrDefault(exponent, 0L)) {
+      Sample last = sparseSamples.get(exponent);
+      if (last != null
+          && last.fullShare() < minFullShare
+          && drops < GROWTH_TO_SAMPLE_AGAIN * last.drops()) {
         return CellHulls.EMPTY;
       }
       int sampled = Math.min(Long.SIZE, Math.ceilDiv(Long.SIZE * SAMPLED_DEPOTS, depots));
       CellHulls sample = ask(cut, exponent, slices(0, sampled), Coverage.NONE);
       if (sample.fullShare() < minFullShare) {
-        sparseAtDrops.put(exponent, drops);
+        sparseSamples.put(exponent, new Sample(drops, sample.fullShare()));
         return CellHulls.EMPTY;
       }
       long expectedCells = (long) sample.size() * Long.SIZE / sampled;
@@ -225,8 +239,11 @@ public final class HullCache {
     if (changed.coverage().entries().isEmpty()) {
       return known.hulls();
     }
-    // Compaction may have merged a new drop into a segment with all the old ones.
-    CellHulls growth = askInParts(changed, exponent, 0, known.hulls().size(), known.coverage());
+    CellHulls growth = ask(changed, exponent, HullExtractor.ALL_SLICES, known.coverage());
+    if (growth.overflows()) {
+      // Compaction may have merged a new drop into a segment with all the old ones.
+      growth = askInParts(changed, exponent, 0, known.hulls().size(), known.coverage());
+    }
     return known.hulls().merge(growth, 2 * MAX_CELLS);
   }
 
@@ -262,10 +279,6 @@ public final class HullCache {
 
   synchronized List<Coverage> coverages() {
     return byExponent.values().stream().map(Remembered::coverage).toList();
-  }
-
-  private synchronized boolean hasGrid() {
-    return !byExponent.isEmpty();
   }
 
   private synchronized Optional<Remembered> grid(int exponent) {

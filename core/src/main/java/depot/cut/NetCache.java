@@ -166,8 +166,8 @@ public final class NetCache {
     talliedSites = sites;
   }
 
-  /// How long a counting audit should take, if the last had within four times as many sites. Its work
-  /// follows the length of the borders between them.
+  /// How long a counting audit should take, if the last had within four times as many sites. Its
+  /// work follows the length of the borders between them.
   public synchronized OptionalDouble tallySeconds(int sites) {
     return sites <= 4 * talliedSites && talliedSites <= 4 * sites && talliedSites > 0
         ? OptionalDouble.of(tallySeconds * Math.sqrt((double) sites / talliedSites))

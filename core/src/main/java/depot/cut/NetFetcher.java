@@ -102,7 +102,8 @@ public final class NetFetcher implements NetSource {
   /// The same nets, but none that is finer than the coarse and the cached ones.
   public NetFetcher noFinerThanCached() {
     int cells = Math.max(COARSE_CELLS, nets.isEmpty() ? 0 : finest().net().size());
-    return new NetFetcher(cut, cache, Math.min(maxCells, cells), toleratedGrowth, updatedCells, nets);
+    return new NetFetcher(
+        cut, cache, Math.min(maxCells, cells), toleratedGrowth, updatedCells, nets);
   }
 
   @Override
@@ -135,7 +136,14 @@ public final class NetFetcher implements NetSource {
 
   @Override
   public HullSource hulls() {
-    return cache.hulls().sourceFor(cut, maxCells, () -> (updatedCells == 0 ? updatingCoarseLevels(cut, cache, maxCells) : this).coarseNet());
+    return cache
+        .hulls()
+        .sourceFor(
+            cut,
+            maxCells,
+            () ->
+                (updatedCells == 0 ? updatingCoarseLevels(cut, cache, maxCells) : this)
+                    .coarseNet());
   }
 
   /// The finest coarse level that is at hand.

@@ -40,8 +40,8 @@ final class OccupancyCache {
         .orElse(wanted);
   }
 
-  /// The remembered levels from which a search can start, the best first. A cell of the coarsest has
-  /// four times the wanted diagonal, which loses about 1% of the bound.
+  /// The remembered levels from which a search can start, the best first. A cell of the coarsest
+  /// has four times the wanted diagonal, which loses about 1% of the bound.
   synchronized List<Integer> levelsUsableFor(int wanted) {
     return IntStream.of(0, 1, -1, 2, -2, 3, -3, -4)
         .mapToObj(offset -> wanted + offset)

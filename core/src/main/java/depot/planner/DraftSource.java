@@ -183,7 +183,9 @@ final class DraftSource {
             ? fromOrigin(net.points(), cut)
             : unsearched
                 ? DraftPlan.solveUnsearched(problem, net, cut)
-                : hurried ? DraftPlan.solveRoughly(problem, net.points(), cut) : DraftPlan.solve(problem, net.points(), cut);
+                : hurried
+                    ? DraftPlan.solveRoughly(problem, net.points(), cut)
+                    : DraftPlan.solve(problem, net.points(), cut);
     context.timer().charge("solve");
     return first;
   }

@@ -69,6 +69,9 @@ final class LateDropRepair {
   /// cluster to itself, no search could close such a gap.
   private static final double MAX_GAP_OF_SPARE_RADII = 1.5;
 
+  /// The same in greedy bounds, of which every pick is at least two from the others.
+  private static final double MAX_GAP_OF_LAST_PICK_BOUNDS = 2.1;
+
   /// The error of the net of the drops that arrived during the search.
   private static final double ARRIVAL_ERROR_RADII = 0.125;
 
@@ -178,6 +181,10 @@ final class LateDropRepair {
   /// Sets the last picks of farthest-first aside, which are missed least.
   DraftPlan withoutLastPicks(DraftPlan greedy, Cut cut) {
     Points sites = DraftPlan.firstOf(greedy.sites(), problem.k() - wantedSpareSites(cut));
+    if (exchange.radius(sites, greedy.sites())
+        > MAX_GAP_OF_LAST_PICK_BOUNDS * greedy.certificate().lowerBound()) {
+      return greedy;
+    }
     spareSites = wantedSpareSites(cut);
     return greedy.withSites(sites);
   }

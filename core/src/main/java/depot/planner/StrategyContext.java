@@ -58,7 +58,6 @@ record StrategyContext(
 
   /// The question's threads, for some seconds from now.
   Scheduler scheduler(double seconds) {
-    return new Scheduler(
-        question.effectiveThreads(), deadline.fromNow(seconds), planner.seed());
+    return new Scheduler(question.effectiveThreads(), deadline.fromNow(seconds), planner.seed());
   }
 }

@@ -40,7 +40,8 @@ public interface HoleSource {
   /// @param abandoned asked between queries
   Optional<HoleMap> fetch(Points guide, double diagonal, BooleanSupplier abandoned);
 
-  /// A map that earlier plans have left, if it lacks few drops. It may be coarser or finer than what [#fetch] would give.
+  /// A map that earlier plans have left, if it lacks few drops. It may be coarser or finer than
+  /// what [#fetch] would give.
   default Optional<HoleMap> remembered(Points guide, double diagonal) {
     return Optional.empty();
   }

@@ -24,14 +24,14 @@ public interface HullSource {
     return Optional.empty();
   }
 
-  /// Drops of the places that are newer than some [#remembered] hulls, if there may be any. It takes
-  /// a query of the whole cluster.
+  /// Drops of the places that are newer than some [#remembered] hulls, if there may be any. It
+  /// takes a query of the whole cluster.
   default Optional<Points> lacking(HullSummary summary) {
     return Optional.empty();
   }
 
   /// Whether an earlier plan found the drops dense enough for hulls, and those are cached.
-  default boolean isCached() {
+  default boolean isCached(double minFullShare) {
     return false;
   }
 

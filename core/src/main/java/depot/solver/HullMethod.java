@@ -1,9 +1,9 @@
 package depot.solver;
 
-import depot.search.Solution;
 import depot.geometry.Points;
 import depot.search.Auditor.AuditFindings;
 import depot.search.Problem;
+import depot.search.Solution;
 import depot.search.schedule.AsyncCall;
 import depot.search.schedule.HullSchedule;
 import depot.search.schedule.ParallelLoop;
@@ -76,8 +76,7 @@ record HullMethod(
     return serves.get();
   }
 
-  private boolean anneal(
-      Scheduler span, HullSchedule schedule, ParallelLoop loop) {
+  private boolean anneal(Scheduler span, HullSchedule schedule, ParallelLoop loop) {
     boolean limited = maxMoved < problem.k();
     boolean warm = !problem.origin().isEmpty();
     if (incumbent.takesUnaudited() && schedule.isTooShortForAudits()) {
@@ -115,7 +114,8 @@ record HullMethod(
       if (audit != null && audit.isDone()) {
         absorb(audit, annealer, span);
       }
-      cover = polish(annealer, stage, rounds, warm ? WARM_POLISHING_BAND : POLISHING_BAND, schedule);
+      cover =
+          polish(annealer, stage, rounds, warm ? WARM_POLISHING_BAND : POLISHING_BAND, schedule);
       if (cover.isEmpty()) {
         return false;
       }
@@ -135,7 +135,11 @@ record HullMethod(
   }
 
   private static Optional<Cover> polish(
-      HullAnnealer annealer, Scheduler stage, int coolingRounds, double band, HullSchedule schedule) {
+      HullAnnealer annealer,
+      Scheduler stage,
+      int coolingRounds,
+      double band,
+      HullSchedule schedule) {
     int rounds = Math.max(MIN_POLISHING_ROUNDS, coolingRounds / COOLING_ROUNDS_PER_POLISHING_ROUND);
     return annealer.polish(stage.share(1), schedule.polishingLimit(), rounds, band);
   }
@@ -149,7 +153,8 @@ record HullMethod(
   }
 
   private HullAnnealer fromLattice(int rounds, ParallelLoop loop) {
-    var annealer = new HullAnnealer(region, problem.fixed(), problem.k(), expectedRadius, rounds, loop);
+    var annealer =
+        new HullAnnealer(region, problem.fixed(), problem.k(), expectedRadius, rounds, loop);
     annealer.requireOnArrival(lacking);
     return annealer;
   }
@@ -161,9 +166,9 @@ record HullMethod(
     return annealer;
   }
 
-  /// What the shortest stage reaches if all sites may move. Earlier sites are not worth keeping if they are worse by more than the [MovePenalty].
-  private double quickRadiusFromLattice(
-      HullSchedule schedule, ParallelLoop loop) {
+  /// What the shortest stage reaches if all sites may move. Earlier sites are not worth keeping if
+  /// they are worse by more than the [MovePenalty].
+  private double quickRadiusFromLattice(HullSchedule schedule, ParallelLoop loop) {
     Scheduler stage = schedule.stage(schedule.earlyStages());
     int rounds = schedule.rounds(stage);
     HullAnnealer annealer = fromLattice(rounds, loop);
@@ -180,8 +185,7 @@ record HullMethod(
   }
 
   /// Waits for an audit, passes on its violators, and says whether it ended in time.
-  private boolean absorb(
-      AsyncCall<AuditFindings> audit, HullAnnealer annealer, Scheduler span) {
+  private boolean absorb(AsyncCall<AuditFindings> audit, HullAnnealer annealer, Scheduler span) {
     Optional<Points> violators = span.await(audit).map(AuditFindings::violators);
     violators.ifPresent(annealer::require);
     violators.ifPresent(workingSet::add);

@@ -1,12 +1,11 @@
 package depot.solver;
 
-import depot.search.HullSource;
 import depot.geometry.Points;
-import org.jspecify.annotations.Nullable;
 import depot.geometry.Space;
 import depot.geometry.Sphere;
 import depot.plan.Siting;
 import depot.search.Auditor;
+import depot.search.HullSource;
 import depot.search.HullSource.HullSummary;
 import depot.search.Problem;
 import depot.search.Solution;
@@ -24,6 +23,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// The anytime search for sites with a smaller radius. It trusts nothing but audits: they give the
 /// radius of some sites, and the drops that a summary lacks.
@@ -35,6 +35,9 @@ import java.util.stream.IntStream;
 public final class RadiusSearch {
   /// The share of the cells that must be full.
   private static final double MIN_FULL_SHARE = 0.45;
+
+  /// The same for a brief search. Hulls then lose less than a cover search has time to gain.
+  private static final double MIN_BRIEF_FULL_SHARE = 0.03;
 
   /// Fewer sites are mostly on the boundary, where a lattice does not help.
   private static final int MIN_SITES_FOR_HULLS = 100;
@@ -102,7 +105,7 @@ public final class RadiusSearch {
       if (fresh && unaudited != null) {
         incumbent.reportUnauditedTo(unaudited);
       }
-      if (!warm && !schedule.adoptIfSlow(auditor.latestSeconds())) {
+      if (!warm && !schedule.adoptIfSlow(auditor.latestSeconds(), incumbent.takesUnaudited())) {
         // Only to time an audit. If audits fail, the next one will report it.
         var _ = incumbent.startAudit(start.sites(), incumbent.radius());
       }
@@ -113,30 +116,43 @@ public final class RadiusSearch {
         return Optional.of(nets.name());
       }
       double radius = expectedRadius(problem, start);
+      double minFullShare =
+          incumbent.takesUnaudited() ? minFullShare(problem, scheduler) : MIN_FULL_SHARE;
       Optional<HullSummary> remembered =
-          fresh ? workingSet.hulls().remembered(radius, MIN_FULL_SHARE) : Optional.empty();
+          fresh ? workingSet.hulls().remembered(radius, minFullShare) : Optional.empty();
       AsyncCall<Optional<SiteMethod>> hulls =
           scheduler.start(() ->
-              fetchHulls(problem, radius, remembered, workingSet.hulls(), scheduler)
+              fetchHulls(problem, radius, minFullShare, remembered, workingSet.hulls(), scheduler)
                   .map(summary -> {
-                    AsyncCall<Optional<Points>> lacking = scheduler.start(() -> workingSet.hulls().lacking(summary));
+                    AsyncCall<Optional<Points>> lacking =
+                        scheduler.start(() -> workingSet.hulls().lacking(summary));
                     scheduler.countWork(OPERATIONS_PER_HULL * summary.hulls().size());
                     return new HullMethod(
-                          problem,
-                          scheduler.compute(_ -> new HullRegion(problem.space(), summary)),
-                          lacking,
-                          radius,
-                          maxMovedFromOrigin(problem, start),
-                          workingSet,
-                          incumbent,
-                          schedule);
+                        problem,
+                        scheduler.compute(_ -> new HullRegion(problem.space(), summary)),
+                        lacking,
+                        radius,
+                        maxMovedFromOrigin(problem, start),
+                        workingSet,
+                        incumbent,
+                        schedule);
                   }));
       boolean expected =
-          workingSet.hulls().isCached() && HullSchedule.isBrief(scheduler, problem.k());
+          workingSet.hulls().isCached(minFullShare) && HullSchedule.isBrief(scheduler, problem.k());
       SiteMethod used =
           remembered.isPresent()
-              ? run(hulls, HullSchedule.withAllOvertime(scheduler), HullSchedule.withAllOvertime(scheduler), nets, scheduler)
-              : run(hulls, scheduler.share(expected ? BRIEF_HULL_WAIT_SHARE : HULL_WAIT_SHARE), scheduler.share(LAST_CHANGE_SHARE), nets, scheduler);
+              ? run(
+                  hulls,
+                  HullSchedule.withAllOvertime(scheduler),
+                  HullSchedule.withAllOvertime(scheduler),
+                  nets,
+                  scheduler)
+              : run(
+                  hulls,
+                  scheduler.share(expected ? BRIEF_HULL_WAIT_SHARE : HULL_WAIT_SHARE),
+                  scheduler.share(LAST_CHANGE_SHARE),
+                  nets,
+                  scheduler);
       incumbent.awaitAuditOfLargeGain();
       return Optional.of(used.name());
     }
@@ -146,15 +162,22 @@ public final class RadiusSearch {
   /// with only a quarter of a scheduler's threads.
   public static boolean needsFewThreads(
       Problem problem, Solution start, WorkingSet workingSet, Scheduler scheduler) {
-    return workingSet.hulls().isCached()
+    return workingSet.hulls().isCached(MIN_FULL_SHARE)
         && HullSchedule.isAmple(scheduler, problem.k())
         && mayUseHulls(problem, start);
   }
 
   /// Whether a fresh search could anneal against hulls without any query.
-  public static boolean canStartAtOnce(Problem problem, Solution start, HullSource hulls) {
+  public static boolean canStartAtOnce(
+      Problem problem, Solution start, HullSource hulls, Scheduler scheduler) {
     return mayUseHulls(problem, start)
-        && hulls.remembered(expectedRadius(problem, start), MIN_FULL_SHARE).isPresent();
+        && hulls
+            .remembered(expectedRadius(problem, start), minFullShare(problem, scheduler))
+            .isPresent();
+  }
+
+  private static double minFullShare(Problem problem, Scheduler scheduler) {
+    return HullSchedule.isBrief(scheduler, problem.k()) ? MIN_BRIEF_FULL_SHARE : MIN_FULL_SHARE;
   }
 
   /// Runs the preferred method if it turns out to exist, and the other at all other times.
@@ -225,13 +248,22 @@ public final class RadiusSearch {
 
   /// Remembered hulls serve a short search, and any other whose own are slow to arrive.
   private static Optional<HullSummary> fetchHulls(
-      Problem problem, double radius, Optional<HullSummary> remembered, HullSource hulls, Scheduler scheduler) {
+      Problem problem,
+      double radius,
+      double minFullShare,
+      Optional<HullSummary> remembered,
+      HullSource hulls,
+      Scheduler scheduler) {
     if (remembered.isPresent() && HullSchedule.isShort(scheduler)) {
       return remembered;
     }
     boolean brief = HullSchedule.isBrief(scheduler, problem.k());
     AsyncCall<Optional<HullSummary>> fetched =
-        scheduler.start(() -> hulls.fetch(radius, problem.k() + problem.fixed().size(), MIN_FULL_SHARE, brief));
-    return scheduler.share(remembered.isPresent() ? HULL_WAIT_SHARE : 1).await(fetched).orElse(remembered);
+        scheduler.start(
+            () -> hulls.fetch(radius, problem.k() + problem.fixed().size(), minFullShare, brief));
+    return scheduler
+        .share(remembered.isPresent() ? HULL_WAIT_SHARE : 1)
+        .await(fetched)
+        .orElse(remembered);
   }
 }

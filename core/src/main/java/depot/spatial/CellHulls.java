@@ -2,6 +2,7 @@ package depot.spatial;
 
 import java.util.Arrays;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
 /// The convex hull of the drops in each occupied cell of a square grid, on a surface. Immutable.
 ///
@@ -36,6 +37,9 @@ public final class CellHulls {
   private final byte[] places;
   private final int[] starts;
   private final char[] vertices;
+
+  /// Negative until they have been counted.
+  private volatile int fullCells = -1;
 
   private CellHulls(long[] keys, byte[] places, int[] starts, char[] vertices) {
     this.keys = keys;
@@ -110,11 +114,14 @@ public final class CellHulls {
 
   /// The share of the cells that are *full*: their drops come near all four corners.
   public double fullShare() {
-    int full = 0;
-    for (int cell = 0; cell < size(); cell++) {
-      full += reachedCorners(cell) == ALL_CORNERS ? 1 : 0;
+    if (fullCells < 0) {
+      fullCells =
+          (int)
+              IntStream.range(0, size())
+                  .filter(cell -> reachedCorners(cell) == ALL_CORNERS)
+                  .count();
     }
-    return full / Math.max(1.0, size());
+    return fullCells / Math.max(1.0, size());
   }
 
   /// The hulls of both sets of drops, or [#OVERFLOW] if they have more than `maxCells` cells.

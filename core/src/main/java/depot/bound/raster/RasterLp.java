@@ -1,6 +1,5 @@
 package depot.bound.raster;
 
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
@@ -8,7 +7,6 @@ import depot.plan.SolidDiscs;
 import depot.search.HoleMap;
 import depot.search.Problem;
 import depot.search.schedule.ParallelLoop;
-import depot.search.schedule.RasterLpSchedule;
 import depot.spatial.KdTree;
 import depot.spatial.Slack;
 import depot.spatial.Vectors;
@@ -18,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -30,7 +29,6 @@ import java.util.stream.LongStream;
 public final class RasterLp {
   /// Twice the margin that a certificate with discs must leave, on weights and on distances.
   static final double MARGIN = 1 + 2 * Slack.CHECKABLE;
-
 
   /// On the sphere, the error of a vector is a billionth of this.
   private static final double MIN_BOUND_METRES = 20;
@@ -128,8 +126,8 @@ public final class RasterLp {
   }
 
   private double dropChord() {
- return space.toChord(MARGIN * bound);
-}
+    return space.toChord(MARGIN * bound);
+  }
 
   private RowPricing pricing(TileWorker worker) {
     return pricings.get(workers.indexOf(worker));
@@ -409,7 +407,7 @@ public final class RasterLp {
         });
   }
 
-  private  void place(Row row, int number, double dropChord) {
+  private void place(Row row, int number, double dropChord) {
     rows.rows[number] = row;
     System.arraycopy(row.vector, 0, rows.vectors, 3 * number, 3);
     rows.reachChords[number] = row.isDrop() ? dropChord : reachChord(row.size, row.hole);

@@ -2,7 +2,6 @@ package depot.bound.raster;
 
 import depot.search.VectorSwitch;
 import depot.spatial.Vectors;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

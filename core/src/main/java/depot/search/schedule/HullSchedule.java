@@ -143,7 +143,8 @@ public final class HullSchedule {
   /// The only stage of such a search. One that starts late takes some of the overtime.
   public Scheduler unauditedStage() {
     double left = span.secondsLeft();
-    return span.forSeconds(Math.max((1 - MIN_RESERVED_SHARE) * left, (span.secondsElapsed() + left) / 3));
+    return span.forSeconds(
+        Math.max((1 - MIN_RESERVED_SHARE) * left, (span.secondsElapsed() + left) / 3));
   }
 
   private double secondsForAudits() {
@@ -154,8 +155,8 @@ public final class HullSchedule {
             MIN_RESERVED_AUDITS * audit,
             Math.min(RESERVED_AUDITS * audit, MAX_RESERVED_SHARE * left));
     return earlyStages() == 0
-            ? Math.max(SINGLE_STAGE_RESERVED_SHARE * left, SINGLE_STAGE_RESERVED_AUDITS * audit)
-            : MIN_RESERVED_SHARE * left + reserve;
+        ? Math.max(SINGLE_STAGE_RESERVED_SHARE * left, SINGLE_STAGE_RESERVED_AUDITS * audit)
+        : MIN_RESERVED_SHARE * left + reserve;
   }
 
   /// The number of rounds into which a stage is divided.
@@ -181,9 +182,7 @@ public final class HullSchedule {
 
   /// The span from now until which polishing may overrun its stage.
   public Scheduler polishingLimit() {
-    return sitesOwed
-        ? lateBy(POLISHING_OVERTIME_SECONDS)
-        : beforeLastAudit().share(REPAIR_SHARE);
+    return sitesOwed ? lateBy(POLISHING_OVERTIME_SECONDS) : beforeLastAudit().share(REPAIR_SHARE);
   }
 
   /// The span from now after which there is just time for one audit.

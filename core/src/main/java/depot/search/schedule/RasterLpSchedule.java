@@ -33,9 +33,6 @@ public final class RasterLpSchedule {
   /// With this much work in all, a safeguard costs the last stage next to nothing.
   private static final double MIN_WORK_FOR_TWO_STAGES = 3.5;
 
-  /// With this much, the raster matches the sweep on drops alone, even on cores half as fast.
-  private static final double MIN_WORK_OF_LONG_SEARCH = 6.5;
-
   /// The last stage has at least this many times the work of the one before.
   private static final double STAGE_RATIO = 8;
 
@@ -96,9 +93,7 @@ public final class RasterLpSchedule {
     this.laterOvertimeSeconds =
         Math.max(MIN_OVERTIME_SECONDS, BoundSchedule.MAX_OVERTIME_SHARE * seconds);
     this.stage = scheduler;
-    this.minStageSeconds =
-        MIN_STAGE_SECONDS_PER_SITE
-            * k/ scheduler.threads();
+    this.minStageSeconds = MIN_STAGE_SECONDS_PER_SITE * k / scheduler.threads();
   }
 
   /// The whole span.
@@ -128,12 +123,13 @@ public final class RasterLpSchedule {
     return workLeft() >= MIN_WORK_TO_SWITCH;
   }
 
-  public boolean hasTimeForTwoStages() {
-    return workLeft() >= MIN_WORK_FOR_TWO_STAGES;
+  /// Whether a map of holes that is slow to arrive could still be of use.
+  public boolean hasTimeToWaitForHoles() {
+    return workLeft() >= 2 * MIN_WORK_TO_SWITCH;
   }
 
-  public boolean isLong() {
-    return workLeft() >= MIN_WORK_OF_LONG_SEARCH;
+  public boolean hasTimeForTwoStages() {
+    return workLeft() >= MIN_WORK_FOR_TWO_STAGES;
   }
 
   public boolean hasTimeForFullStage() {
@@ -197,12 +193,6 @@ public final class RasterLpSchedule {
             Math.max(CONVERGENCE_SHARE * stageSeconds, MIN_CONVERGENCE_ROUNDS * roundSeconds),
             MIN_CONVERGENCE_PROOFS * proofSeconds);
     return (stage.secondsLeft() - convergence - RESERVED_PROOFS * proofSeconds) / roundSeconds;
-  }
-
-  /// The first round that prices rows gains about 4% of the bound. So it may take a round's time
-  /// from convergence, and one that is too short to matter to the plan is never left out.
-  public boolean hasTimeForFirstPricing() {
-    return generationRoundsLeft() >= -1 || roundSeconds < MIN_OVERTIME_SECONDS;
   }
 
   /// From here on, any stage may run into overtime.

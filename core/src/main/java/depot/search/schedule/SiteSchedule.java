@@ -75,8 +75,10 @@ public final class SiteSchedule {
 
   /// Takes the time of an earlier audit as its own, and says so, if audits are too slow to run one
   /// just to time it.
-  public boolean adoptIfSlow(double earlierAuditSeconds) {
-    boolean slow = earlierAuditSeconds >= SLOW_AUDIT_SECONDS;
+  ///
+  /// @param optional whether the search could do without audits, so that a rough time is enough
+  public boolean adoptIfSlow(double earlierAuditSeconds, boolean optional) {
+    boolean slow = earlierAuditSeconds >= SLOW_AUDIT_SECONDS / (optional ? 4 : 1);
     if (slow) {
       recordAudit(earlierAuditSeconds);
     }

@@ -1,8 +1,7 @@
 package depot.solver.hull;
 
-import depot.search.schedule.AsyncCall;
-import org.jspecify.annotations.Nullable;
 import depot.geometry.Points;
+import depot.search.schedule.AsyncCall;
 import depot.search.schedule.HullSchedule;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.Scheduler;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// Anneals sites against a [HullRegion], in rounds. Each round cuts the map into new patches, and
 /// gives each a [MetropolisWalk].
@@ -285,11 +285,15 @@ public final class HullAnnealer {
         moves.applies() ? 0 : Math.max(MIN_SPARE_SHARE, SPARE_SHARE_ROUNDS / rounds);
     wantedCount = k * (1 - spareShare);
     var weights = new PenaltyWeights(sites.size(), radius);
-    for (int round = 0; !phase.isOver() || (round < MIN_COOLING_ROUNDS && !limit.isOver()); round++) {
+    for (int round = 0;
+        !phase.isOver() || (round < MIN_COOLING_ROUNDS && !limit.isOver());
+        round++) {
       if (takeArrivals(phase) || round % ROUNDS_BETWEEN_GAP_CHECKS == 0) {
         fillGaps();
       }
-      double progress = Math.min(phase.progress(), Math.max(limit.progress(), (double) round / MIN_COOLING_ROUNDS));
+      double progress =
+          Math.min(
+              phase.progress(), Math.max(limit.progress(), (double) round / MIN_COOLING_ROUNDS));
       double band = radius * geometric(cooling.firstBand(), LAST_BAND, progress);
       var objective = objective(weights, band);
       List<Patch> patches = split();

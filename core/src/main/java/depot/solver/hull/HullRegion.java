@@ -1,6 +1,5 @@
 package depot.solver.hull;
 
-import java.util.stream.IntStream;
 import depot.geometry.Space;
 import depot.search.HullSource.HullSummary;
 import depot.spatial.CellHulls;
@@ -8,6 +7,7 @@ import depot.spatial.HullBuilder;
 import depot.spatial.Vectors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /// The area that the sites must cover, made from [CellHulls]. Immutable.
 ///
@@ -70,21 +70,26 @@ public final class HullRegion {
     var reached = new byte[hulls.size()];
     for (int cell = 0; cell < hulls.size(); cell++) {
       index(hulls.column(cell), hulls.row(cell), cell);
-      if (cell - firstCells.getLast() >= MIN_CELLS_PER_TASK && startsGroup(hulls, cell, BLOCK_KEY_BITS)) {
+      if (cell - firstCells.getLast() >= MIN_CELLS_PER_TASK
+          && startsGroup(hulls, cell, BLOCK_KEY_BITS)) {
         firstCells.add(cell);
       }
     }
     firstCells.add(hulls.size());
-    IntStream.range(0, hulls.size()).parallel().forEach(cell -> reached[cell] = (byte) hulls.reachedCorners(cell));
+    IntStream.range(0, hulls.size())
+        .parallel()
+        .forEach(cell -> reached[cell] = (byte) hulls.reachedCorners(cell));
     polygons = new float[hulls.size()][];
     List<Part> parts =
         IntStream.range(1, firstCells.size())
             .parallel()
-            .mapToObj(part -> addCells(hulls, firstCells.get(part - 1), firstCells.get(part), reached))
+            .mapToObj(
+                part -> addCells(hulls, firstCells.get(part - 1), firstCells.get(part), reached))
             .toList();
     // The first cell has an empty one below it, so there is a block.
     rim = new RimPoints(parts.stream().flatMap(part -> part.blocks().stream()).toList());
-    samples = Vectors.VectorList.join(Space.EUCLIDEAN_3, parts.stream().map(Part::samples).toList());
+    samples =
+        Vectors.VectorList.join(Space.EUCLIDEAN_3, parts.stream().map(Part::samples).toList());
   }
 
   private record Part(List<RimPoints.Block> blocks, Vectors.VectorList samples) {}

@@ -80,7 +80,10 @@ final class MetropolisWalk {
     raiseWeights();
     relaxer.evaluateAll();
     span.countWork(relaxer.takeOperations());
-    for (int trial = 0; !candidates.isEmpty() && (trial < MIN_TRIALS_PER_SITE * candidates.size() || !span.isOver()); trial++) {
+    for (int trial = 0;
+        !candidates.isEmpty()
+            && (trial < MIN_TRIALS_PER_SITE * candidates.size() || !span.isOver());
+        trial++) {
       double limit = conditions.temperature() * random.nextExponential();
       double price = conditions.price() * StrictMath.exp(conditions.priceGrowth() * netInsertions);
       double kind = random.nextDouble();

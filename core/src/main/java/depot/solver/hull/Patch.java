@@ -1,7 +1,6 @@
 package depot.solver.hull;
 
 import depot.spatial.Vec;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -61,13 +60,10 @@ final class Patch {
   }
 
   /// Cuts the map at random into patches with about as many sites each, the same number for every
-  /// thread. Each site is owned by exactly
-  /// one. Call [#findNeighbours] on a patch before using it.
-  static List<Patch> split(
-      List<Site> sites, double radius, int threads, SplittableRandom random) {
+  /// thread. Each site is owned by exactly one. Call [#findNeighbours] on a patch before using it.
+  static List<Patch> split(List<Site> sites, double radius, int threads, SplittableRandom random) {
     int maxCount = Math.max(1, 3 * sites.size() / SITES_PER_PATCH);
-    int count =
-        threads * Math.ceilDiv(sites.size(), SITES_PER_PATCH * threads);
+    int count = threads * Math.ceilDiv(sites.size(), SITES_PER_PATCH * threads);
     var patches = new ArrayList<Patch>();
     split(sites, List.of(), Math.min(count, maxCount), radius, random, patches);
     return patches;

@@ -32,7 +32,9 @@ record Surface(Space space, double side, double curvature) {
     double longitude = column * side - 360 * Math.rint(column * side / 360);
     double fromAxis = Sphere.cos(latitude) / curvature;
     return new double[] {
-      fromAxis * Sphere.cos(longitude), fromAxis * Sphere.sin(longitude), Sphere.sin(latitude) / curvature
+      fromAxis * Sphere.cos(longitude),
+      fromAxis * Sphere.sin(longitude),
+      Sphere.sin(latitude) / curvature
     };
   }
 

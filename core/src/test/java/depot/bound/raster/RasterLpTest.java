@@ -11,10 +11,7 @@ import depot.search.Problem;
 import depot.search.schedule.Scheduler;
 import depot.verify.CertificateCheck;
 import java.util.Arrays;
-import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

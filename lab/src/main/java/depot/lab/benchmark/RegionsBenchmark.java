@@ -151,9 +151,7 @@ public final class RegionsBenchmark implements Callable<Integer> {
           continue;
         }
         Question question =
-            Question.of(options.k, seconds)
-                .withFresh(!kind.equals("warm"))
-                .withThreads(threads);
+            Question.of(options.k, seconds).withFresh(!kind.equals("warm")).withThreads(threads);
         try {
           Timed timed =
               switch (kind) {

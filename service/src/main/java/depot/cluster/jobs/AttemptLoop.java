@@ -1,6 +1,5 @@
 package depot.cluster.jobs;
 
-import depot.cluster.archive.Requester;
 import depot.cluster.tree.Reach;
 import depot.cut.RefusalDeadline;
 import depot.plan.Question;
