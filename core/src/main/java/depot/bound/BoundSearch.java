@@ -150,7 +150,7 @@ public final class BoundSearch {
     AsyncCall<Optional<HoleMap>> fetched =
         scheduler.start(() -> workingSet.holes().fetch(net, diagonal, scheduler::isOver));
     if (map.isEmpty() && quick && !schedule.hasTimeToWaitForHoles()) {
-      map = schedule.waitForHoles().await(fetched).orElse(Optional.of(HoleMap.UNKNOWN));
+      map = Optional.of(HoleMap.UNKNOWN);
     }
     if (map.isPresent()) {
       RasterSummaries.requestNet(nets, problem.k(), rough, schedule);

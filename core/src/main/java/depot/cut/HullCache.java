@@ -175,6 +175,10 @@ public final class HullCache {
       }
       int sampled = Math.min(Long.SIZE, Math.ceilDiv(Long.SIZE * SAMPLED_DEPOTS, depots));
       CellHulls sample = ask(cut, exponent, slices(0, sampled), Coverage.NONE);
+      if (sample.size() == 0 && !sample.overflows() && sampled < Long.SIZE) {
+        // A small area may lie in the other slices alone.
+        return fetchIfDense(exponent, SAMPLED_DEPOTS, minFullShare);
+      }
       if (sample.fullShare() < minFullShare) {
         sparseSamples.put(exponent, new Sample(drops, sample.fullShare()));
         return CellHulls.EMPTY;

@@ -60,6 +60,9 @@ record HullMethod(
   /// An audit looks for drops beyond this share of the radius over the hulls.
   private static final double AUDIT_THRESHOLD = 0.995;
 
+  /// The same in a search of one stage, whose coarse hulls may overstate the radius.
+  private static final double COARSE_AUDIT_THRESHOLD = 0.98;
+
   /// An audit seldom finds a radius above this multiple of that over the hulls.
   private static final double UNAUDITED_RADIUS_RATIO = 1.01;
 
@@ -120,13 +123,14 @@ record HullMethod(
         return false;
       }
       schedule.endOvertime();
-      audit = limited && annealer.countMoved() > maxMoved ? null : startAudit(cover.get());
+      audit =
+          limited && annealer.countMoved() > maxMoved ? null : startAudit(cover.get(), schedule);
     }
     Scheduler wait = schedule.withGrace();
     while (audit != null && cover.isPresent() && absorb(audit, annealer, wait)) {
       wait = span;
       cover = repaired(annealer, schedule);
-      audit = cover.map(this::startAudit).orElse(null);
+      audit = cover.map(it -> startAudit(it, schedule)).orElse(null);
     }
     if (audit != null && !audit.isDone()) {
       cover.ifPresent(this::offerUnaudited);
@@ -179,8 +183,9 @@ record HullMethod(
         .orElse(Double.POSITIVE_INFINITY);
   }
 
-  private AsyncCall<AuditFindings> startAudit(Cover cover) {
-    double threshold = AUDIT_THRESHOLD * problem.space().toChord(cover.radius());
+  private AsyncCall<AuditFindings> startAudit(Cover cover, HullSchedule schedule) {
+    double share = schedule.earlyStages() == 0 ? COARSE_AUDIT_THRESHOLD : AUDIT_THRESHOLD;
+    double threshold = share * problem.space().toChord(cover.radius());
     return incumbent.startAudit(cover.sites(), Math.min(threshold, incumbent.radius()));
   }
 

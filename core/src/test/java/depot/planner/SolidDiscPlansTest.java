@@ -64,6 +64,7 @@ class SolidDiscPlansTest {
   private static final int DROPS = 120_000;
   private static final Question QUESTION = Question.of(16, 0.4).withThreads(1);
 
+  private static final Question TOO_SHORT_FOR_NEW_DISCS = QUESTION.withSeconds(0.001);
   private static final double QUICK_SECONDS = 0.08;
   private static final Points SQUARE = square(DROPS, 1);
   private static final Points FRAME = where(SQUARE, drop -> !isInPatch(drop));
@@ -292,7 +293,9 @@ class SolidDiscPlansTest {
     // The same version, and no fewer drops.
     batches.set(1, List.of(where(square(PATCH.size() * 2, 3), drop -> !isInPatch(drop))));
 
-    assertThat(plan(QUESTION.withSeconds(0.01), before).certificate().discs().count()).isZero();
+    assertThat(plan(TOO_SHORT_FOR_NEW_DISCS, before).certificate().discs().count()).isZero();
+    assertThat(plan(QUESTION.withSeconds(0.01), before).certificate())
+        .isNotSameAs(before.certificate());
     withDiscs(plan(QUESTION, null));
   }
 
@@ -303,7 +306,9 @@ class SolidDiscPlansTest {
     patchErased = true;
 
     assertThat(takenOver(QUESTION, draft, 0).certificate().discs().count()).isZero();
-    assertThat(plan(QUESTION.withSeconds(0.01), before).certificate().discs().count()).isZero();
+    assertThat(plan(TOO_SHORT_FOR_NEW_DISCS, before).certificate().discs().count()).isZero();
+    assertThat(plan(QUESTION.withSeconds(0.01), before).certificate())
+        .isNotSameAs(before.certificate());
     withDiscs(plan(QUESTION, before));
   }
 

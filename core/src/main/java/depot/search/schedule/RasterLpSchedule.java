@@ -20,6 +20,9 @@ public final class RasterLpSchedule {
   /// A map of holes that has just been fetched has computed nothing yet, and the code may be cold.
   private static final double MIN_WORK_TO_SWITCH = 0.9;
 
+  /// With less, a search does without a map that it would have to fetch.
+  private static final double MIN_WORK_TO_WAIT = 1.2;
+
   /// A search with less work cannot wait for a fine net to be fetched.
   public static final double MIN_FULL_WORK = 0.95;
 
@@ -125,7 +128,7 @@ public final class RasterLpSchedule {
 
   /// Whether a map of holes that is slow to arrive could still be of use.
   public boolean hasTimeToWaitForHoles() {
-    return workLeft() >= 2 * MIN_WORK_TO_SWITCH;
+    return workLeft() >= MIN_WORK_TO_WAIT;
   }
 
   public boolean hasTimeForTwoStages() {

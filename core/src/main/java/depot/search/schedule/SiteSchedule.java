@@ -78,11 +78,11 @@ public final class SiteSchedule {
   ///
   /// @param optional whether the search could do without audits, so that a rough time is enough
   public boolean adoptIfSlow(double earlierAuditSeconds, boolean optional) {
-    boolean slow = earlierAuditSeconds >= SLOW_AUDIT_SECONDS / (optional ? 4 : 1);
-    if (slow) {
+    boolean adopted = optional || earlierAuditSeconds >= SLOW_AUDIT_SECONDS;
+    if (adopted) {
       recordAudit(earlierAuditSeconds);
     }
-    return slow;
+    return adopted;
   }
 
   /// The size of the finest net that the time left can make use of.
