@@ -90,7 +90,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Areas, and questions of many megabytes](decisions/scopes-and-large-questions.md) | Clip the index below the traversals; send a large question once |
 | [Seams for new questions](decisions/seams-for-new-questions.md) | A question is made of parts and a set of rules; each layer lists the rules in one place, and queries own their bytes |
 | [How sites are searched for](decisions/search-method.md) | A cover search, after annealing in volumes; a penalty search lost |
-| [The search on other nodes](decisions/search-on-workers.md) |  |
+| [The search on other nodes](decisions/search-on-workers.md) | Built for both searches, and removed: even with no network it gained at most 0.0015 |
 | [One scheduler and one working set](decisions/search-structure.md) | Algorithms never read the clock; both searches share nets, a sweep and a loop |
 | [One structure for storage, index and net](decisions/segments.md) | Drops in Z-order under the grid's own tree |
 | [Serving only from format level 4](decisions/serving-from-level-4.md) |  |

@@ -1,5 +1,9 @@
 # The search on other nodes
 
+> Built for both searches, and removed: even with no network it gained at most 0.0015
+
+The code, with its tests, is in commit d7005324.
+
 A zone of a hundred-machine cluster has an 8-core planner and about 33 idle one-core machines. The search used only the planner.
 At full density and k = 2,000 the bound reaches 34.58 km in 21 processor seconds, and 34.81 in 82. The radius falls from 37.05 km at two seconds to 36.74 at ten.
 
@@ -50,7 +54,7 @@ One machine of 32 virtual cores ran a planner on 8, and 24 data nodes on one eac
 
 The second series ran in that order while the cluster was still warming, so its later rows only look better. With workers, the slowest writes of a two-second plan took up to 0.4 s, against 0.09 without.
 
-**So workers are off,** unless every node has `-Ddepot.workers=true`. `lab/run regions --workers N` sets that. No option is offered to users.
+They [lost on 99 machines](three-zones-run.md#the-answers) too.
 
 - **Thirty threads were no quicker than six.** A sharded round took 130 to 550 ms, and a local one 70 to 520. A proof took 260 to 460 ms, against 350 to 500, where the limit is about 90.
 - We blamed the yielding. Removing it showed no gain, though that series is too noisy to say.
@@ -68,7 +72,29 @@ The independent check's prover confirmed all 24 plans, of which 20 had used work
 Once, with one of three data nodes paused for 2.5 s, a five-second plan took 14.6 s and a write 9.6 s. The cause is unknown. In 34 more such pauses, 6 of them with workers in use,
 the slowest plan took 5.7 s and the slowest write that we saw 2.6 s.
 
-## The question for separate machines
+## Why not
 
-Does a shard take a thirtieth of a round's processor time there? If so, the estimates above should hold. Compare a shard's processor time with its wall time first.
-Three and four dimensions were not tried.
+We suspected cold code on one-core workers, large messages and stragglers. So we took all three away: one warm process on a quiet 32-core AMD EPYC, a thread for each worker, and messages passed in memory.
+Each search had 7.7 s, as in a ten-second plan on 99 machines, on 667 million `courier-dense` drops with k = 2,000.
+
+| Three runs, km | | Processor seconds | Gain in the factor |
+|---|---|--:|--:|
+| The bound, on six threads | 34.713, 34.714, 34.715 | 47 | |
+| ... and 22 workers, in 280 MB of messages | 34.723, 34.720, 34.720 | 81 | **0.0002** |
+| ... on 28 threads that share their memory | 34.808, 34.809, 34.798 | 170 | 0.0028 |
+| The radius, on two threads | 36.705, 36.667, 36.667 | 17 | |
+| ... and 11 workers | 36.649, 36.610, 36.621 | 69 | **0.0015** |
+| ... and 22 workers | 36.602, 36.647, 36.767 | 110 | 0.0002 |
+| ... with three times the rounds | 36.659, 36.699, 36.699 | 83 | None |
+| ... on 24 threads that share their memory | 36.693, 36.707, 36.648 | 90 | None |
+
+So all three guesses were wrong.
+
+- **Shards kept only 11 of 28 cores busy.** The planner prices, routes rows and sums changes alone, and every exchange waits for the slowest shard. Without those waits the design's limit is twice the work, which is worth 0.0016.
+- **The annealer gains nothing from more patches.** More of their sites are held still at a cut, and the radius is decided by polishing and repairs.
+
+More *time* still gains: eight threads proved 1.0586 in 10 s, 1.0515 in 40 s and 1.0493 in 60 s, one run each. But from 25 s on, the bound takes a net of four times the cells, a finer bitmap and a finer raster.
+On the summaries of a ten-second plan, 3.6 times the work gains only the 0.0028 above. A bitmap of half the diagonal, which needs four times the memory, gained 0.001 in two runs.
+
+**Choice: both halves are removed.** The best case, 0.0015 before any network, does not pay for a protocol, a rehearsal on every data node, and writes that waited four times as long.
+Only workers that keep their part of the summaries and price too could gain more, about 0.003. A planner with 32 cores gains the same with no code. Three and four dimensions were not tried.
