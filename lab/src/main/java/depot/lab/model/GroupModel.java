@@ -140,14 +140,8 @@ final class GroupModel implements Model {
           case BEGIN_PIN -> x.running() && now(() -> pin = pinAnswer(x));
           case DELAY_VOTE_REPLY,
               DELAY_APPEND_REPLY,
-              DELAY_FENCE,
-              DELAY_PERMIT,
-              LOSE_FILES,
-              DELETE_REPLICA,
-              DELAY_HIGH_WATER,
-              TRACK_PERMITS ->
-              false;
-          case SEAL, REPLACE, SWITCH_RULE, ADOPT -> false;
+              LOSE_FILES, COPY_PART, SYNC, SWITCH_RULE -> false;
+case ASK_WITNESS, DELAY_WITNESS, DELAY_WITNESS_REPLY, MARK_TAIL, OMIT -> false;
         };
     if (taken) {
       checkPins();

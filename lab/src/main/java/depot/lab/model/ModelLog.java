@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /// An immutable Raft log, represented by its last entry. An entry is a command or a list of
 /// members. Entries are compared by identity, so two leaders of one term write different ones.
 final class ModelLog {
-  static final ModelLog EMPTY = new ModelLog(null, 0, false, Set.of(), Set.of(), false);
+  static final ModelLog EMPTY = new ModelLog(null, 0, false, Set.of(), Set.of());
 
   final int length;
   final int term;
@@ -22,8 +22,7 @@ final class ModelLog {
   /// The length of the log at its last list.
   final int listLength;
 
-  /// For the [QuorumModel]: whether the log has switched to quorums of three disks.
-  final boolean threeDisks;
+  
 
   private final ModelLog before;
   private final boolean command;
@@ -33,9 +32,7 @@ final class ModelLog {
       int term,
       boolean command,
       Set<NodeName> members,
-      Set<NodeName> previous,
-      boolean threeDisks) {
-    this.threeDisks = threeDisks;
+      Set<NodeName> previous) {
     this.before = before == null ? this : before;
     this.term = term;
     this.command = command;
@@ -47,15 +44,13 @@ final class ModelLog {
   }
 
   ModelLog withCommand(int term) {
-    return new ModelLog(this, term, true, members, previous, threeDisks);
+    return new ModelLog(this, term, true, members, previous);
   }
 
-  ModelLog withSwitch(int term) {
-    return new ModelLog(this, term, true, members, previous, true);
-  }
+  
 
   ModelLog withList(int term, Set<NodeName> list, Set<NodeName> leaving) {
-    return new ModelLog(this, term, false, list, leaving, threeDisks);
+    return new ModelLog(this, term, false, list, leaving);
   }
 
   ModelLog prefix(int count) {
@@ -106,4 +101,18 @@ final class ModelLog {
       }
     }
   }
+
+/// The old list of the last change, unless that is known to be committed. See `FormerList`.
+Set<NodeName> formerList(int commit) {
+  ModelLog next = null;
+  for (ModelLog log = this; log.length > commit; log = log.before) {
+    if (log.command && log.previous.isEmpty()) {
+      break;
+    } else if (!log.command && !log.previous.isEmpty()) {
+      return next != null && next.term == log.term ? Set.of() : log.previous;
+    }
+    next = log.command ? next : log;
+  }
+  return Set.of();
+}
 }

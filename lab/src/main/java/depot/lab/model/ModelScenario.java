@@ -24,26 +24,21 @@ enum ModelScenario {
 
   // The QuorumModel. Until its switch, a group follows the rules of format level 4.
   BEFORE_THE_SWITCH(3, 4, ""),
-  IN_SYNC_THREE(3, 3, ModelScenario.ADOPTED),
-  IN_SYNC_SPARES(3, 5, ModelScenario.ADOPTED),
+  WITNESSED_THREE(3, 3, ModelScenario.ADOPTED),
+  WITNESSED_SPARES(3, 5, ModelScenario.ADOPTED),
 
   /// A alone knows that B has acknowledged its last entry.
-  IN_SYNC_HALF_ACKNOWLEDGED(3, 4, ModelScenario.ADOPTED + ", WRITE A, APPEND A B"),
-  TRACKED_THREE(3, 3, ModelScenario.ADOPTED + ", TRACK_PERMITS A"),
-  TRACKED_SPARES(3, 5, ModelScenario.ADOPTED + ", TRACK_PERMITS A"),
-  CATALOG_OF_THREE(3, 3, ""),
+  WITNESSED_HALF_ACKNOWLEDGED(3, 4, ModelScenario.ADOPTED + ", WRITE A, APPEND A B"),
+  WITNESSED_C_OMITTED(3, 4, ModelScenario.ADOPTED + ", OMIT A C, ASK_WITNESS A"),
+CATALOG_OF_THREE(3, 3, ""),
   CATALOG_OF_FOUR(4, 4, ModelScenario.SWITCHED),
   CATALOG_OF_FIVE(5, 5, ModelScenario.SWITCHED),
   CATALOG_HALF_ACKNOWLEDGED(4, 5, ModelScenario.SWITCHED + ", WRITE A, APPEND A B"),
-  CATALOG_GROWING(3, 5, ""),
-
-  /// D is the witness.
-  WITNESSED(4, 4, ModelScenario.SWITCHED),
-  WITNESSED_SPARE(4, 5, ModelScenario.SWITCHED);
+  CATALOG_GROWING(3, 5, "");
 
   private static final String SWITCHED =
       "SWITCH_RULE A, APPEND A B, APPEND A C, APPEND A D, APPEND A E, COMMIT A";
-  private static final String ADOPTED = SWITCHED + ", ADOPT A, DELIVER A";
+  private static final String ADOPTED = SWITCHED + ", ASK_WITNESS A";
 
   private static final String C_IS_FENCED =
       "PROPOSE_FENCE A C, REQUEST_PROMISE A B, APPEND A B, COMMIT A, DELIVER A";
@@ -64,9 +59,7 @@ enum ModelScenario {
     return List.copyOf(
         protocol == Weakening.NONE
             ? EnumSet.range(THREE_NODES, CATALOG)
-            : protocol == Weakening.IN_SYNC
-                ? EnumSet.range(BEFORE_THE_SWITCH, CATALOG_GROWING)
-                : EnumSet.range(WITNESSED, WITNESSED_SPARE));
+            : EnumSet.range(BEFORE_THE_SWITCH, CATALOG_GROWING));
   }
 
   boolean isOfGroupModel() {
@@ -101,7 +94,7 @@ enum ModelScenario {
     QuorumModel.Kind kind =
         compareTo(CATALOG_OF_THREE) < 0
             ? QuorumModel.Kind.PARTITION
-            : compareTo(WITNESSED) < 0 ? QuorumModel.Kind.CATALOG : QuorumModel.Kind.WITNESSED;
+            : QuorumModel.Kind.CATALOG;
     return prepared(new QuorumModel(weakening, members, nodes, kind));
   }
 

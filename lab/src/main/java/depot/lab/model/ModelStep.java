@@ -54,18 +54,10 @@ record ModelStep(Action action, NodeName node, NodeName peer) {
     // Only in the QuorumModel.
     DELAY_VOTE_REPLY(0.7),
     DELAY_APPEND_REPLY(0.7),
-    DELAY_FENCE(0.4),
-    DELAY_PERMIT(0.4),
-    SEAL(0.4),
-    REPLACE(0.6),
-    SWITCH_RULE(1),
-    ADOPT(2),
-    LOSE_FILES(0.2),
-    DELETE_REPLICA(1),
-    DELAY_HIGH_WATER(2),
+    ASK_WITNESS(6), DELAY_WITNESS(1), DELAY_WITNESS_REPLY(1), SYNC(3), MARK_TAIL(1), SWITCH_RULE(1), LOSE_FILES(0.2), COPY_PART(1),
 
-    /// Turns the tracking of later permits on, or off again.
-    TRACK_PERMITS(0.05);
+/// The leader's later marks name the peer as omitted; or nobody, if that is the leader.
+OMIT(1);
 
     /// How often a random schedule tries it.
     final double weight;

@@ -17,13 +17,13 @@ final class Outages {
     /// All lose power, and the first never returns.
     POWER_CUT,
 
-    /// The first dies and is fenced or dropped. Then the second restarts.
+    /// The first dies and is omitted or dropped. Then the second restarts.
     RESTART_BESIDE_A_DEATH,
 
     /// The same while the first is being replaced, when Ratis would list one member more.
     RESTART_DURING_A_REPAIR,
 
-    /// The first dies and is fenced or dropped. Then the second dies.
+    /// The first dies and is omitted or dropped. Then the second dies.
     TWO_DEATHS_IN_TURN,
 
     /// Both die at once, as do a machine and a zone, or two that share a zone.
@@ -32,14 +32,14 @@ final class Outages {
     /// The first and a third die at once. Once the group has reacted, the second restarts.
     ZONE_AND_THEN_A_RESTART,
 
-    /// The first is down long enough to be fenced or dropped. Then all lose power, and the second
+    /// The group goes on without the first. Then all lose power, and the second
     /// never returns.
     STAGGERED_POWER_CUT,
 
-    /// The same, but the first is down for so long that permits are no longer tracked.
+    /// The same, but the first is down for so long that it is omitted.
     POWER_CUT_DURING_A_LONG_ABSENCE,
 
-    /// The first is fenced or dropped, and returns. The second dies before that is undone.
+    /// The first is omitted or dropped, and returns. The second dies before that is undone.
     RETURN_AND_THEN_A_DEATH
   }
 
@@ -49,7 +49,7 @@ final class Outages {
     this.model = model;
   }
 
-  /// After any schedule the group commits again: a sound partition with no untracked permit even if
+  /// After any schedule the group commits again: a sound partition with no omitted member even if
   /// power fails at that moment, and a member stays away. It then outlives a power cut, unless it
   /// is a catalog of three. The state of the log picks the victims.
   void checkProgress() {
@@ -60,9 +60,9 @@ final class Outages {
       return;
     }
     QuorumRecord record = model.registry.record();
-    if (faulty == 0 && record.adopted() && !record.permits().untracked()) {
-      List<QuorumNode> listed =
-          model.nodes.stream().filter(it -> record.members().contains(it.name)).toList();
+    List<QuorumNode> listed = members(model.acknowledged());
+boolean settled = model.nodes.stream().allMatch(it -> it.log.precedes(model.acknowledged()) || it.log.voters(0).equals(model.acknowledged().members));
+if (faulty == 0 && record.adopted() && record.omitted() == null && settled && listed.stream().allMatch(it -> it.switched)) {
       QuorumNode gone = listed.get(record.epoch() % listed.size());
       require(
           outlives(Outage.POWER_CUT, gone, gone, Action.CRASH),
@@ -82,35 +82,12 @@ final class Outages {
         "a power cut stopped the group");
   }
 
-  /// Switches to the new rule, and lifts any fence. Returns the members.
-  private List<QuorumNode> makeWhole(QuorumNode leader) {
-    if (model.kind == Kind.PARTITION) {
-      // Before its switch it may have more than three.
-      members(leader.log).forEach(member -> change(leader, member));
-    }
-    if (!leader.log.threeDisks) {
-      take(Action.SWITCH_RULE, leader, leader);
-      write(leader);
-    }
-    take(Action.ADOPT, leader, leader);
-    deliver();
-    NodeName fenced = model.registry.record().fenced();
-    if (fenced != null) {
-      QuorumNode lifter = fenced == leader.name ? handOver(leader) : leader;
-      take(Action.PROPOSE_FENCE, lifter, model.node(fenced));
-      take(Action.LIFT_FENCE, lifter, lifter);
-      write(lifter);
-      deliver();
-    }
-    return members(model.acknowledged());
-  }
-
-  private QuorumNode handOver(QuorumNode leader) {
-    return model.nodes.stream()
-        .filter(it -> !it.equals(leader) && elect(it))
-        .findFirst()
-        .orElse(leader);
-  }
+  /// Switches to the new rule, and omits nobody. Returns the members.
+private List<QuorumNode> makeWhole(QuorumNode leader) {
+ take(Action.SWITCH_RULE, leader, leader);
+ write(leader);
+ return members(model.acknowledged());
+}
 
   private List<QuorumNode> members(ModelLog log) {
     return model.nodes.stream().filter(node -> log.members.contains(node.name)).toList();
@@ -128,7 +105,7 @@ final class Outages {
         restart(second, restart);
       }
       case RESTART_DURING_A_REPAIR -> {
-        recover().ifPresent(leader -> beginRepair(leader, first));
+        recover().ifPresent(leader -> beginRepair(leader));
         restart(second, restart);
       }
       case TWO_DEATHS_IN_TURN -> {
@@ -145,8 +122,7 @@ final class Outages {
         restart(second, restart);
       }
       case STAGGERED_POWER_CUT, POWER_CUT_DURING_A_LONG_ABSENCE -> {
-        model.registry.tracksPermits = outage == Outage.STAGGERED_POWER_CUT;
-        recover().ifPresent(leader -> drop(leader, first));
+        recover().filter(_ -> model.kind == Kind.CATALOG || outage != Outage.STAGGERED_POWER_CUT).ifPresent(leader -> drop(leader, first));
         cutPower(second, first, restart);
       }
       case RETURN_AND_THEN_A_DEATH -> {
@@ -170,17 +146,14 @@ final class Outages {
     take(Action.START, node, node);
   }
 
-  private void beginRepair(QuorumNode leader, QuorumNode dead) {
-    all(Action.COPY_AS_OUTSIDER);
-    take(Action.REPLACE, leader, dead);
-    deliver();
+  private void beginRepair(QuorumNode leader) {
     model.nodes.stream()
         .filter(spare -> !leader.log.members.contains(spare.name))
         .forEach(spare -> change(leader, spare));
   }
 
-  /// The catalog drops a silent member while four remain.
-  private void drop(QuorumNode leader, QuorumNode silent) {
+  /// The catalog drops a silent member while four remain, and a partition omits it.
+private void drop(QuorumNode leader, QuorumNode silent) { take(Action.OMIT, leader, silent); write(leader);
     if (leader.log.members.size() > 4) {
       change(leader, silent);
     }
@@ -194,12 +167,7 @@ final class Outages {
 
   private Optional<QuorumNode> recoverOrRebuild() {
     return recover()
-        .or(() -> {
-          // A seal with the same members ends the fence of one that has returned.
-          model.nodes.forEach(node -> take(Action.SEAL, node, node));
-          deliver();
-          return recover();
-        })
+        
         .or(() -> {
           all(Action.COPY_AS_OUTSIDER, Action.REBUILD);
           deliver();
@@ -231,11 +199,9 @@ final class Outages {
     while (stands && node.term <= highestTerm) {
       stands = take(Action.CAMPAIGN, node, node);
     }
-    for (QuorumNode peer : members(node.log)) {
-      take(peer.up() ? Action.REQUEST_VOTE : Action.PROPOSE_FENCE, node, peer);
-    }
+    
     model.nodes.forEach(peer -> take(Action.REQUEST_VOTE, node, peer));
-    take(Action.WIN, node, node);
+    take(Action.ASK_WITNESS, node, node); take(Action.WIN, node, node);
     replicate(node);
     return write(node);
   }
@@ -246,11 +212,11 @@ final class Outages {
     return written && model.acknowledged().equals(leader.log);
   }
 
-  /// Again for the witness, and again for the second entry of a joint change.
+  /// Again for the second entry of a joint change.
   private void replicate(QuorumNode leader) {
     for (int round = 0; round < 4 && leader.role == ModelNode.Role.LEADER; round++) {
       model.nodes.forEach(peer -> take(Action.APPEND, leader, peer));
-      take(Action.COMMIT, leader, leader);
+      take(Action.COMMIT, leader, leader);take(Action.ASK_WITNESS, leader, leader);
     }
   }
 

@@ -21,13 +21,7 @@ final class QuorumGate {
   /// Answers from before it no longer count.
   void askCatalog(QuorumNode x) {
     if (hear(x, model.registry.starts())) {
-      QuorumRecord record = model.registry.noteStart(x);
-      x.record = record;
-      x.sealTerm = record.floor().term;
-      x.answers.clear();
-      if (record.adopted() && !record.members().contains(x.name)) {
-        x.repaired();
-      }
+      x.record = model.registry.noteStart(x); x.answers.clear();
     }
   }
 
@@ -40,13 +34,7 @@ final class QuorumGate {
         || (y.incomplete && !model.is(Weakening.PARTIAL_COPY_ANSWERS))) {
       return false;
     }
-    QuorumRecord record = x.record;
-    if (record != null
-        && y.sealTerm > record.floor().term
-        && !model.is(Weakening.START_KEEPS_AN_OLD_RECORD)) {
-      // The peer may have left since, and copied only a part.
-      x.record = null;
-    }
+    
     if (hear(x, y.starts)) {
       y.starts = y.starts.merged(x.starts.only(x.name));
       x.answers.put(y.name, y.disk());
@@ -62,99 +50,61 @@ final class QuorumGate {
     return x.learn(model.is(Weakening.START_INHERITS_NO_STARTS) ? starts.only(x.name) : starts);
   }
 
-  /// What is committed may be copied at any time. That does not end the wait.
-  boolean copyCommitted(QuorumNode x, QuorumNode y) {
-    if (!y.running() || model.isWitness(y.name) || x.log.contains(y.committed())) {
+  /// A newcomer copies a survivor's log. That does not end its wait.
+  boolean copy(QuorumNode x, QuorumNode y) {
+    if (!y.running() || !x.log.precedes(y.log) || !y.log.contains(x.committed()) || y.log.voters(0).contains(x.name)) {
       return false;
     }
-    x.replaceLog(y.committed());
-    x.commit = y.commit;
+    x.replaceLog(y.log);
     return true;
   }
 
-  /// A replica that its start's record leaves out.
-  boolean delete(QuorumNode x) {
-    QuorumRecord record = x.record;
-    if (record == null || !record.adopted() || record.members().contains(x.name)) {
-      return false;
-    }
-    x.load(new Disk(0, null, ModelLog.EMPTY, 0, x.starts));
-    x.startAnew();
-    return true;
-  }
-
-  /// @param withWitness false for the log that can be copied
-  private ModelLog mostAdvanced(QuorumNode x, boolean withWitness) {
-    ModelLog best = x.log;
-    for (Map.Entry<NodeName, Disk> answer : x.answers.entrySet()) {
-      if (best.precedes(answer.getValue().log())
-          && (withWitness || !model.isWitness(answer.getKey()))) {
-        best = answer.getValue().log();
-      }
-    }
-    return best;
+  /// The same for a member, which may have copied only a part so far.
+  boolean copyPart(QuorumNode x, QuorumNode y) {
+    return x.incomplete && y.running() && y.committed().contains(x.log) && Model.now(() -> x.replaceLog(y.committed().prefix(x.log.length + 1)));
   }
 
   boolean endWait(QuorumNode x) {
     QuorumRecord record = x.record;
-    if (model.kind == Kind.PARTITION && record == null) {
+    ModelLog best = x.log;
+    boolean switched = x.switched || (record != null && record.term() > 0);
+    for (Disk answer : x.answers.values()) {
+      best = best.precedes(answer.log()) ? answer.log() : best;
+      switched |= answer.switched();
+    }
+    if (record == null) {
+      boolean needsRecord = x.sealRequested || (model.kind == Kind.PARTITION && switched && !x.hasRun && !model.is(Weakening.START_THAT_HEARS_ALL_OMITS_THE_CATALOG));
+      return !needsRecord && heardEnough(x, best) && run(x, best, switched);
+    }
+    ModelLog sealed = record.sealed();
+    if (x.log.precedes(sealed) && x.log.contains(sealed.prefix(sealed.length - 2))) {
+      x.replaceLog(sealed);
+      best = best.precedes(sealed) ? sealed : best;
+    }
+    if (best.precedes(sealed) || !heardEnough(x, best)) {
       return false;
     }
-    ModelLog best = mostAdvanced(x, false);
-    if (record != null && record.adopted()) {
-      if (!model.is(Weakening.START_IGNORES_THE_FLOOR) && best.precedes(record.floor())) {
-        if (!best.contains(record.base())) {
-          return false;
-        }
-        best = record.floor();
-      }
-      if (!record.members().contains(x.name)
-          || !(heardOneInSync(x, record) || heardFencedAndHighWater(x, record, best))) {
-        return false;
-      }
-      if (!model.is(Weakening.START_IGNORES_THE_PERMITS_TERM)) {
-        x.term = Math.max(x.term, record.permits().term());
-      }
-      return run(x, best);
+    if (!model.is(Weakening.START_IGNORES_THE_WITNESS_TERM)) {
+      x.term = Math.max(x.term, record.term());
     }
-    // Beside a silent replica, a witness that is ahead of every log shows that entries are missing.
-    return best.length > 0
-        && (!best.precedes(mostAdvanced(x, true)) || silent(x, best).isEmpty())
-        && heardVoters(x, best)
-        && run(x, best);
+    return run(x, best, switched);
   }
 
-  private boolean heardOneInSync(QuorumNode x, QuorumRecord record) {
-    return x.hasRun
-        || (model.is(Weakening.START_TRUSTS_ITS_DISK) && x.log.length > 0)
-        || x.answers.keySet().stream()
-            .anyMatch(
-                model.is(Weakening.START_TRUSTS_THE_FENCED_PEER)
-                    ? record.members()::contains
-                    : record::isInSync);
+  private boolean heardEnough(QuorumNode x, ModelLog best) {
+    return best.length > 0 && (x.hasRun || silent(x, best).isEmpty()
+        || (best.voters(0).contains(x.name) ? mayMissOne(x, best) : best.isMajority(x.answers.keySet())));
   }
 
-  /// The fenced member has what was committed with it, and the catalog knows how far the rest goes.
-  private boolean heardFencedAndHighWater(QuorumNode x, QuorumRecord record, ModelLog best) {
-    QuorumRecord.Permits permits = record.permits();
-    return x.answers.keySet().stream().anyMatch(record.members()::contains)
-        && (!permits.untracked() || model.is(Weakening.START_IGNORES_AN_UNTRACKED_PERMIT))
-        && (!best.precedes(permits.highWater())
-            || model.is(Weakening.START_IGNORES_THE_HIGH_WATER));
-  }
-
-  /// For a group that has no record. It may miss one voter if every quorum has three disks.
-  private boolean heardVoters(QuorumNode x, ModelLog best) {
-    boolean outside = !best.voters(0).contains(x.name);
-    boolean threeDisks =
-        best.threeDisks
-            && model.kind != Kind.PARTITION
-            && (best.lists(0).stream().allMatch(list -> list.size() > 3)
-                || model.is(Weakening.CATALOG_OF_THREE_MISSES_ONE));
-    int mayMiss = !threeDisks ? 0 : model.is(Weakening.CATALOG_START_MISSES_TWO) ? 2 : 1;
-    return x.hasRun
-        || silent(x, best).size() <= mayMiss
-        || (outside && best.isMajority(x.answers.keySet()));
+  private boolean mayMissOne(QuorumNode x, ModelLog best) {
+    QuorumRecord record = x.record;
+    Set<NodeName> missed = best.voters(0);
+    missed.removeIf(it -> it == x.name || (x.answers.containsKey(it) && (x.answers.get(it).switched() || model.is(Weakening.PARTIAL_COPY_ANSWERS))
+        && (record == null || record.omitted() != it || model.is(Weakening.START_TRUSTS_THE_OMITTED_PEER))));
+    boolean threeDisks = model.kind == Kind.CATALOG
+        ? best.lists(0).stream().allMatch(list -> list.size() > 3) || model.is(Weakening.CATALOG_OF_THREE_MISSES_ONE)
+        : record != null && record.adopted() && (!best.precedes(record.mark()) || model.is(Weakening.START_IGNORES_THE_MARK));
+    return threeDisks && missed.size() <= (model.is(Weakening.START_MISSES_TWO) ? 2 : 1)
+        && (!x.lostFiles || model.is(Weakening.REPAIR_IN_PROCESS_MISSES_ONE));
   }
 
   private static Set<NodeName> silent(QuorumNode x, ModelLog log) {
@@ -164,7 +114,7 @@ final class QuorumGate {
     return silent;
   }
 
-  private static boolean run(QuorumNode x, ModelLog log) {
+  private static boolean run(QuorumNode x, ModelLog log, boolean switched) {
     x.replaceLog(log);
     for (Disk answer : x.answers.values()) {
       x.term = Math.max(x.term, answer.term());
@@ -176,7 +126,7 @@ final class QuorumGate {
         x.owed == null || log.contains(x.owed) || !log.members.contains(x.name),
         "a replica with a faulty disk ran before it had caught up");
     x.repaired();
-    x.hasRun = true;
+    x.hasRun = true; x.switched = switched; x.sealRequested = false;
     x.become(Role.FOLLOWER);
     return true;
   }

@@ -1,5 +1,6 @@
 package depot.lab.model;
 
+import java.util.concurrent.Executor;
 import static depot.lab.model.Model.now;
 import static depot.lab.model.ModelViolation.require;
 
@@ -12,8 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/// One group under the rules of `journal/decisions/three-disks.md`, which the service does not yet
-/// follow. This class has the faults and the invariants. The rules are in [QuorumRaft],
+/// One group under the rules of `journal/decisions/three-disks.md`. This class has the faults and the invariants. The rules are in [QuorumRaft],
 /// [QuorumGate] and [QuorumRegistry].
 ///
 /// Requests, replies and commands to the catalog can be late, repeated or lost. To a partition, the
@@ -23,11 +23,7 @@ import java.util.function.Predicate;
 final class QuorumModel implements Model {
   enum Kind {
     PARTITION,
-    CATALOG,
-
-    /// A partition whose member D is a witness: it votes, but never leads and supplies no entries.
-    WITNESSED
-  }
+    CATALOG }
 
   /// Checkpoints, declared losses, promises and cached records are only in the [GroupModel].
   static final Set<Action> OMITTED =
@@ -41,7 +37,7 @@ final class QuorumModel implements Model {
           Action.REQUEST_PROMISE,
           Action.READ_RECORD,
           Action.READ_CACHED_RECORD,
-          Action.BEGIN_CHANGE);
+          Action.LIFT_FENCE, Action.PROPOSE_FENCE, Action.BEGIN_CHANGE);
 
   final Kind kind;
   final List<QuorumNode> nodes;
@@ -64,8 +60,8 @@ final class QuorumModel implements Model {
         ModelLog.EMPTY.withList(1, names(node -> node.name.ordinal() < members), Set.of());
     acknowledged = founding.withCommand(1);
     for (QuorumNode node : nodes.subList(0, members)) {
-      node.backup = new Disk(1, NodeName.A, founding, 1, StartVector.NONE);
-      node.load(new Disk(1, NodeName.A, acknowledged, acknowledged.length, StartVector.NONE));
+      node.backup = new Disk(1, NodeName.A, founding, 1, StartVector.NONE, false);
+      node.load(new Disk(1, NodeName.A, acknowledged, acknowledged.length, StartVector.NONE, false));
       node.role = node.name == NodeName.A ? Role.LEADER : Role.FOLLOWER;
       node.hasRun = true;
     }
@@ -75,9 +71,7 @@ final class QuorumModel implements Model {
     return weakening == other;
   }
 
-  boolean isWitness(NodeName name) {
-    return kind == Kind.WITNESSED && name == NodeName.D;
-  }
+  
 
   QuorumNode node(NodeName name) {
     return nodes.get(name.ordinal());
@@ -116,7 +110,7 @@ final class QuorumModel implements Model {
     boolean leads = x.role == Role.LEADER && !x.equals(y);
     boolean stands = x.role == Role.CANDIDATE && !x.equals(y);
     boolean waits = x.role == Role.WAITING;
-    boolean fences = (leads || stands) && kind == Kind.PARTITION && x.log.threeDisks;
+    boolean witnessed = kind == Kind.PARTITION && x.switched;
     boolean taken =
         switch (step.action()) {
           case CAMPAIGN -> raft.campaign(x);
@@ -129,11 +123,10 @@ final class QuorumModel implements Model {
           case APPEND_ONE -> leads && now(raft.append(x, y, oneMore(x, y), Runnable::run));
           case DELAY_APPEND -> leads && delayed.add(raft.append(x, y, x.log, Runnable::run));
           case DELAY_APPEND_REPLY -> leads && now(raft.append(x, y, x.log, delayed::add));
-          case COMMIT -> raft.commit(x, Runnable::run);
-          case DELAY_HIGH_WATER -> raft.commit(x, delayed::add);
-          case TRACK_PERMITS -> now(() -> registry.tracksPermits = !registry.tracksPermits);
+          case COMMIT -> raft.commit(x);
+case SYNC -> x.role == Role.LEADER && now(() -> x.syncedLength = x.log.length);
           case LOSE_FILES -> x.running() && loseFiles(x);
-          case DELETE_REPLICA -> waits && gate.delete(x);
+          case COPY_PART -> waits && gate.copyPart(x, y);
           case ADD_OR_REMOVE -> leads && raft.addOrRemove(x, y);
           case SWITCH_RULE -> raft.switchRule(x);
           case DELIVER -> delayed.deliver(step.peer().ordinal());
@@ -147,25 +140,23 @@ final class QuorumModel implements Model {
           case START -> !x.up() && now(x::startAnew);
           case ASK_CATALOG -> waits && kind == Kind.PARTITION && now(() -> gate.askCatalog(x));
           case ASK_PEER -> waits && gate.askPeer(x, y);
-          case COPY_AS_OUTSIDER -> waits && gate.copyCommitted(x, y);
+          case COPY_AS_OUTSIDER -> waits && gate.copy(x, y);
           case END_WAIT -> waits && gate.endWait(x);
-          case PROPOSE_FENCE -> fences && now(registry.fence(x, y, Runnable::run));
-          case DELAY_FENCE -> fences && delayed.add(registry.fence(x, y, Runnable::run));
-          case DELAY_PERMIT -> fences && now(registry.fence(x, y, delayed::add));
-          case LIFT_FENCE -> registry.beginLift(x);
-          case ADOPT -> kind == Kind.PARTITION && registry.adopt(x);
-          case SEAL -> registry.seal(x, Set.of());
-          case REPLACE -> !x.equals(y) && registry.seal(x, Set.of(y.name));
-          case REBUILD ->
-              registry.seal(x, names(it -> !it.equals(x) && x.log.members.contains(it.name)));
-          case BEGIN_PIN -> plan(x);
+          case ASK_WITNESS -> witnessed && askWitness(x, Runnable::run, Runnable::run);
+case DELAY_WITNESS -> witnessed && askWitness(x, delayed::add, Runnable::run);
+case DELAY_WITNESS_REPLY -> witnessed && askWitness(x, Runnable::run, delayed::add);
+case OMIT -> witnessed && x.role == Role.LEADER && now(() -> x.wantsToOmit = leads ? y.name : null);
+case REBUILD -> registry.seal(x);
+case MARK_TAIL -> witnessed && registry.markTail(x);
+case BEGIN_PIN -> registry.applyMark(x);
+case PROPOSE_FENCE, LIFT_FENCE -> false;
           case CHECKPOINT, COPY_CHECKPOINT, DECLARE_LOST, ACTIVATE, ROLL_BACK_CATALOG -> false;
           case DELAY_PROMISE, REQUEST_PROMISE, READ_RECORD, READ_CACHED_RECORD, BEGIN_CHANGE ->
               false;
         };
     for (QuorumNode node : nodes) {
       require(
-          !taken || !isSurvivor(node) || node.log.contains(acknowledged),
+          !taken || !registry.vouches(node) || node.log.precedes(registry.record().mark()) || lengthToPin(node) >= acknowledged.length,
           "a plan from one survivor would omit an acknowledged entry");
     }
     return taken;
@@ -175,22 +166,15 @@ final class QuorumModel implements Model {
     return leader.log.prefix(leader.log.sharedWith(follower.log).length + 1);
   }
 
-  /// Whether its log alone has every acknowledged entry.
-  private boolean isSurvivor(QuorumNode x) {
-    QuorumRecord record = registry.record();
-    return x.running() && record.isInSync(x.name) && !x.log.precedes(record.floor());
-  }
+  private boolean askWitness(QuorumNode x, Executor requests, Executor replies) {
+ return x.role == Role.CANDIDATE ? now(() -> requests.execute(registry.vote(x, replies))) : raft.mark(x, requests, replies);
+}
 
-  /// A plan from one survivor. It covers the whole log, so all of that must be committed or sealed.
-  private boolean plan(QuorumNode x) {
-    boolean decided = x.log.length <= Math.max(x.commit, registry.record().floor().length);
-    return isSurvivor(x)
-        && (decided || is(Weakening.PLAN_COVERS_AN_UNSEALED_TAIL))
-        && now(() -> {
-          acknowledge(x.log);
-          x.commit = x.log.length;
-        });
-  }
+/// What a survivor must have applied before it pins. A former leader knows what it has committed.
+private int lengthToPin(QuorumNode x) {
+ boolean ledLastTerm = x.ledTerm == x.log.term && x.committed().term == x.log.term;
+ return Math.max(ledLastTerm ? x.commit : x.log.length, registry.record().mark().length);
+}
 
   private boolean crash(QuorumNode x, Disk left) {
     x.load(left);
@@ -199,14 +183,13 @@ final class QuorumModel implements Model {
     }
     x.stop();
     x.role = Role.DOWN;
-    x.hasRun = false;
-    return true;
+    x.hasRun = false; x.sealRequested = false; return true;
   }
 
   /// A leader sends its entries before it syncs them, but syncs them before it commits.
   private boolean crashLosingTail(QuorumNode x) {
     int synced = Math.max(Math.max(x.commit, x.syncedLength), x.readyLength - 1);
-    if (x.role != Role.LEADER || x.log.length <= synced || kind == Kind.WITNESSED) {
+    if (x.role != Role.LEADER || x.log.length <= synced ) {
       return false;
     }
     x.log = x.log.prefix(synced);
@@ -215,30 +198,25 @@ final class QuorumModel implements Model {
 
   private boolean crashTo(QuorumNode x, Disk disk) {
     boolean empty = disk.log().length == 0;
-    boolean switched = kind == Kind.CATALOG ? acknowledged.threeDisks : registry.record().adopted();
+    
     if (nodes.stream()
         .anyMatch(
-            it -> !it.equals(x) && it.owed != null && !(switched && empty && it.incomplete))) {
+            it -> !it.equals(x) && it.owed != null && !(empty && it.incomplete))) {
       return false;
     }
     x.owed = acknowledged;
     x.incomplete = empty;
-    x.sealTerm = 0;
+    
     return crash(x, disk);
   }
 
   /// The replica's files are put back, and it starts again in the same process.
   private boolean loseFiles(QuorumNode x) {
-    StartVector starts = x.starts;
-    if (!crashTo(x, x.backup)) {
+    StartVector starts = x.starts; boolean sealRequested = x.sealRequested; if (!crashTo(x, x.backup)) {
       return false;
     }
     x.starts = starts;
-    if (is(Weakening.REPAIR_KEEPS_ITS_START)) {
-      x.stop();
-    } else {
-      x.startAnew();
-    }
+    x.stop(); x.lostFiles = true; x.sealRequested = sealRequested;
     return true;
   }
 }

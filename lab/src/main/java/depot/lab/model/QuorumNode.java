@@ -10,12 +10,10 @@ import org.jspecify.annotations.Nullable;
 /// One replica, or the witness, in the [QuorumModel].
 final class QuorumNode {
   /// @param commit the length of the log that it has applied
-  record Disk(int term, @Nullable NodeName vote, ModelLog log, int commit, StartVector starts) {
-    static final Disk EMPTY = new Disk(0, null, ModelLog.EMPTY, 0, StartVector.NONE);
-  }
+  record Disk(int term, @Nullable NodeName vote, ModelLog log, int commit, StartVector starts, boolean switched) { static final Disk EMPTY = new Disk(0, null, ModelLog.EMPTY, 0, StartVector.NONE, false); }
 
   /// A vote, or the acknowledgment of a log of this length.
-  record Reply(int start, int length) {}
+  record Reply(int start, int length, boolean switched) {}
 
   final NodeName name;
   Role role = Role.WAITING;
@@ -34,12 +32,25 @@ final class QuorumNode {
   /// Its disk was found empty, and it has not passed a start since.
   boolean incomplete;
 
-  /// The term of the latest seal that its starts have read.
-  int sealTerm;
+  /// It knows that the group has switched to quorums of three disks.
+boolean switched;
 
   // In the memory of its process.
   int start;
   boolean hasRun;
+
+/// It has lost files since it last ran, under the same start.
+boolean lostFiles;
+
+boolean sealRequested;
+
+/// The latest term that it has led in this run.
+int ledTerm;
+
+// As a follower: how much its leader has said that it has synced, and under which start.
+ModelLog syncedByLeader = ModelLog.EMPTY;
+@Nullable NodeName syncedBy;
+int syncedAs;
 
   // As a candidate, and then as the leader of that term.
   final Map<NodeName, Reply> replies = new EnumMap<>(NodeName.class);
@@ -48,17 +59,15 @@ final class QuorumNode {
   /// As the leader, it has synced this much of its log in order to count itself.
   int syncedLength;
 
-  /// The fenced member, if the catalog has let it elect and commit without that one.
-  @Nullable NodeName permit;
+  boolean hasWitnessVote;
 
-  /// Whether the catalog must record what that permit commits.
-  boolean tracked;
+/// Of its latest mark.
+int serial;
 
-  /// Of the latest permit, even one that it has given up.
-  int permitEpoch;
+@Nullable NodeName wantsToOmit;
 
-  /// The fence may be lifted once this much is committed. Otherwise 0.
-  int liftLength;
+/// The member that the catalog has let it omit, with no mark for each commit.
+@Nullable NodeName permit;
 
   // While it waits.
   final Map<NodeName, Disk> answers = new EnumMap<>(NodeName.class);
@@ -72,7 +81,7 @@ final class QuorumNode {
   }
 
   Disk disk() {
-    return new Disk(term, vote, log, commit, starts);
+    return new Disk(term, vote, log, commit, starts, switched);
   }
 
   void load(Disk disk) {
@@ -80,7 +89,7 @@ final class QuorumNode {
     vote = disk.vote();
     log = disk.log();
     commit = disk.commit();
-    starts = disk.starts();
+    starts = disk.starts();switched = disk.switched();
   }
 
   boolean running() {
@@ -115,9 +124,7 @@ final class QuorumNode {
     answers.clear();
     record = null;
     permit = null;
-    permitEpoch = 0;
-    syncedLength = 0;
-    liftLength = 0;
+    wantsToOmit = null; hasWitnessVote = false; serial = 0; syncedLength = 0;
   }
 
   void follow(int leaderTerm) {
@@ -137,13 +144,13 @@ final class QuorumNode {
   /// Stops Raft. The process goes on.
   void stop() {
     become(Role.WAITING);
-    run++;
+    run++; ledTerm = 0; syncedBy = null;
   }
 
   /// Begins a start, which is numbered above any that it knows of.
   void startAnew() {
     stop();
-    hasRun = false;
+    hasRun = false; lostFiles = false;
     starts = starts.next(name, run);
     start = starts.of(name);
   }

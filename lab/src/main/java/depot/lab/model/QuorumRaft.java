@@ -1,5 +1,8 @@
 package depot.lab.model;
 
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import static depot.lab.model.Model.now;
 import static depot.lab.model.ModelViolation.require;
 
@@ -24,22 +27,16 @@ final class QuorumRaft {
     if (!x.running()
         || x.role == Role.LEADER
         || !x.log.members.contains(x.name)
-        || model.isWitness(x.name)) {
+        ) {
       return false;
     }
-    changeRole(x, () -> x.become(Role.CANDIDATE));
+    x.become(Role.CANDIDATE);
     x.term++;
     x.vote = x.name;
     return true;
   }
 
-  private void changeRole(QuorumNode x, Runnable change) {
-    NodeName permit = x.permit;
-    change.run();
-    if (model.is(Weakening.PERMIT_OUTLIVES_ITS_TERM)) {
-      x.permit = permit;
-    }
-  }
+  
 
   /// @param network carries the reply
   Runnable voteRequest(QuorumNode x, QuorumNode y, Executor network) {
@@ -52,7 +49,7 @@ final class QuorumRaft {
         return;
       }
       if (term > y.term) {
-        changeRole(y, () -> y.follow(term));
+        y.follow(term);
       }
       if ((y.vote == null || y.vote == x.name) && !log.precedes(y.log)) {
         y.vote = x.name;
@@ -63,10 +60,11 @@ final class QuorumRaft {
 
   /// Ratis begins a term with the new list alone, even if the joint one is not committed.
   boolean win(QuorumNode x) {
-    if (x.role != Role.CANDIDATE || !hasQuorum(x, 0, Weakening.ELECTS_ON_A_MAJORITY)) {
+    Set<NodeName> voted = holders(x, 0);
+if (x.role != Role.CANDIDATE || !isMajority(x, voted) || !(needsNoWitness(x, voted) || x.hasWitnessVote || model.is(Weakening.ELECTS_ON_A_MAJORITY))) {
       return false;
     }
-    claim(x.term);
+    claim(x.term); x.ledTerm = x.term;
     x.role = Role.LEADER;
     x.log = x.log.withList(x.term, x.log.members, Set.of());
     x.readyLength = x.log.length;
@@ -78,36 +76,33 @@ final class QuorumRaft {
     require(wonTerms.add(term), "a term had two leaders");
   }
 
-  /// A witness is told only of what the leader and a follower have synced.
-  Runnable append(QuorumNode x, QuorumNode y, ModelLog log, Executor network) {
+  Runnable append(QuorumNode x, QuorumNode y, ModelLog sent, Executor network) {
     int run = x.run;
     int term = x.term;
-    ModelLog sent = model.isWitness(y.name) ? log.prefix(longestAcknowledgment(x)) : log;
+    boolean switched = x.switched;
+boolean coversCommit = sent.length >= x.commit;
+int start = x.start;
+boolean synced = sent.length <= Math.max(x.commit, x.syncedLength) || model.is(Weakening.FOLLOWER_MARKS_AN_UNSYNCED_TAIL);
     int commit = Math.min(x.commit, sent.length);
     StartVector starts = x.starts;
     return () -> {
       if (!y.running() || !y.learn(starts) || term < y.term) {
         return;
       }
-      changeRole(y, () -> y.follow(term));
+      y.follow(term);
       if (!y.log.contains(sent)) {
         y.replaceLog(sent);
       }
-      y.commit = Math.max(y.commit, commit);
+      y.commit = Math.max(y.commit, commit);y.switched |= switched && (coversCommit || model.kind == Kind.PARTITION);
+if (synced && sent.term == term) { y.syncedByLeader = sent; y.syncedBy = x.name; y.syncedAs = start; }
       network.execute(reply(x, y, run, term, sent.length));
     };
   }
 
-  private int longestAcknowledgment(QuorumNode leader) {
-    int length = leader.log.length;
-    while (length > 0 && holders(leader, length).size() < 2) {
-      length--;
-    }
-    return length;
-  }
+  
 
   private Runnable reply(QuorumNode x, QuorumNode y, int run, int term, int length) {
-    var reply = new Reply(y.start, length);
+    var reply = new Reply(y.start, length, y.switched);
     StartVector starts =
         model.is(Weakening.REPLIES_CARRY_NO_STARTS) ? y.starts.only(y.name) : y.starts;
     return () -> {
@@ -117,7 +112,7 @@ final class QuorumRaft {
             reply,
             (old, next) ->
                 next.start() > old.start()
-                        || (next.start() == old.start() && next.length() > old.length())
+                        || (next.start() == old.start() && next.length() >= old.length())
                     ? next
                     : old);
       }
@@ -132,59 +127,65 @@ final class QuorumRaft {
     });
   }
 
-  /// A partition needs every member that it has no permit to omit. Any other group needs a majority
-  /// of each list that a start may still take for the present one.
-  private boolean hasQuorum(QuorumNode x, int length, Weakening toMajority) {
-    Set<NodeName> holders = holders(x, length);
-    if (!x.log.isMajority(holders) || !x.log.threeDisks) {
-      return x.log.isMajority(holders);
-    }
-    if (model.kind == Kind.PARTITION) {
-      return model.is(toMajority)
-          || x.log.members.stream().allMatch(it -> holders.contains(it) || it == x.permit);
-    }
-    return model.is(Weakening.QUORUM_DROPS_THE_OLD_LIST)
-        || x.log.lists(x.commit).stream().allMatch(list -> ModelLog.isMajority(holders, list));
+  private boolean isMajority(QuorumNode x, Set<NodeName> holders) {
+    Set<NodeName> former = x.log.formerList(x.commit);
+    return x.log.isMajority(holders)
+        && (former.size() < 4 || ModelLog.isMajority(holders, former) || model.is(Weakening.QUORUM_DROPS_THE_OLD_LIST));
   }
 
-  /// @param network carries the high-water mark to the catalog, if the commit needs one
-  boolean commit(QuorumNode x, Executor network) {
-    int length = x.role == Role.LEADER ? x.log.length : 0;
-    while (length > x.commit && !hasQuorum(x, length, Weakening.COMMITS_ON_A_MAJORITY)) {
-      length--;
+  /// A partition that has switched needs the catalog in place of any member but the omitted one.
+  private boolean needsNoWitness(QuorumNode x, Set<NodeName> holders) {
+    return model.kind == Kind.CATALOG || !x.switched || voters(x).allMatch(it -> holders.contains(it) || it == x.permit);
+  }
+
+  private Stream<NodeName> voters(QuorumNode x) {
+    return Stream.of(x.log.members, x.log.previous, x.log.formerList(x.commit)).flatMap(Set::stream);
+  }
+
+  /// The longest log of this term whose holders pass a test, or 0.
+  private int longest(QuorumNode x, Predicate<Set<NodeName>> test) {
+    for (int length = x.log.length; x.role == Role.LEADER && length >= Math.max(1, Math.max(x.readyLength, x.commit)); length--) {
+      Set<NodeName> holders = holders(x, length);
+      if (isMajority(x, holders) && test.test(holders)) {
+        return length;
+      }
     }
-    if (length <= x.commit || length < x.readyLength) {
+    return 0;
+  }
+
+  boolean commit(QuorumNode x) {
+    int length = longest(x, it -> needsNoWitness(x, it) || model.is(Weakening.COMMITS_ON_A_MAJORITY));
+    return length > x.commit && Model.now(() -> apply(x, length));
+  }
+
+  /// The leader syncs its own log first.
+  boolean mark(QuorumNode x, Executor requests, Executor replies) {
+    int length = longest(x, _ -> true);
+    if (length == 0 || !x.switched) {
       return false;
     }
-    if (x.permit != null && x.tracked && !holders(x, length).containsAll(x.log.members)) {
-      int decided = length;
-      x.syncedLength = Math.max(x.syncedLength, length);
-      network.execute(model.registry.raiseHighWater(x, length, () -> apply(x, decided)));
-    } else {
-      apply(x, length);
-    }
+    x.syncedLength = Math.max(x.syncedLength, length);
+    Set<NodeName> holders = holders(x, length);
+    boolean adopts = model.is(Weakening.ADOPTS_BEFORE_ALL_HAVE_SWITCHED)
+        || voters(x).allMatch(it -> it == x.name || (holders.contains(it) && Objects.requireNonNull(x.replies.get(it)).switched()));
+    requests.execute(model.registry.mark(x, x.log.prefix(length), x.starts.limitedTo(holders), adopts, replies));
     return true;
   }
 
-  private void apply(QuorumNode x, int length) {
+  void apply(QuorumNode x, int length) {
     x.commit = Math.max(x.commit, length);
     model.acknowledge(x.committed());
     if (!x.log.previous.isEmpty() && length >= x.log.listLength) {
       x.log = x.log.withList(x.term, x.log.members, Set.of());
     }
-    if (x.liftLength > 0 && length >= x.liftLength) {
-      model.registry.sendLift(x);
-    }
+    
   }
 
   /// Ratis's own change of members, which a partition no longer uses once it has switched.
   boolean addOrRemove(QuorumNode x, QuorumNode y) {
     Set<NodeName> members = x.log.members;
-    int fewest = model.kind == Kind.WITNESSED ? 4 : 3;
     if (!x.settled()
-        || (x.log.threeDisks && model.kind == Kind.PARTITION)
-        || model.isWitness(y.name)
-        || (members.contains(y.name) ? members.size() <= fewest : !y.running())) {
+        || (members.contains(y.name) ? members.size() <= 3 : !y.running())) {
       return false;
     }
     x.replies.remove(y.name);
@@ -194,11 +195,7 @@ final class QuorumRaft {
     return true;
   }
 
-  /// The passage from the rules of format level 4. A partition makes it on a list of three.
-  boolean switchRule(QuorumNode x) {
-    return x.settled()
-        && !x.log.threeDisks
-        && (model.kind != Kind.PARTITION || x.log.members.size() == 3)
-        && now(() -> x.log = x.log.withSwitch(x.term));
+  /// The passage from the rules of format level 4.
+boolean switchRule(QuorumNode x) { return x.ready() && !x.switched && Model.now(() -> x.switched = true);
   }
 }

@@ -1,14 +1,15 @@
 package depot.lab.model;
 
-import static depot.lab.model.ModelViolation.require;
-
-import depot.lab.model.ModelNode.Role;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import java.util.EnumSet;
 import java.util.Set;
-import java.util.concurrent.Executor;
+import static depot.lab.model.ModelViolation.require;
+import depot.lab.model.ModelNode.Role;
 
-/// The catalog as a partition of the [QuorumModel] sees it, and the commands that replicas send it.
-/// The invariant is that every member which the record does not fence has every committed entry.
+/// The catalog as a partition's witness in the [QuorumModel], and the commands that replicas send
+/// it. The invariant is that every member but the omitted one has every committed entry beyond the
+/// mark.
 final class QuorumRegistry {
   private static final int GROUP_SIZE = 3;
 
@@ -16,182 +17,138 @@ final class QuorumRegistry {
   private QuorumRecord record = QuorumRecord.FIRST;
   private StartVector starts = StartVector.NONE;
 
-  /// Whether leaders now ask for tracked permits. Safety does not depend on when they do.
-  boolean tracksPermits;
+  QuorumRegistry(QuorumModel model) { this.model = model; }
 
-  QuorumRegistry(QuorumModel model) {
-    this.model = model;
-  }
+  QuorumRecord record() { return record; }
 
-  QuorumRecord record() {
-    return record;
-  }
-
-  StartVector starts() {
-    return starts;
-  }
+  StartVector starts() { return starts; }
 
   /// The higher epoch voids any seal that is still on its way.
   QuorumRecord noteStart(QuorumNode x) {
     starts = starts.merged(x.starts.only(x.name));
     if (!model.is(Weakening.START_RAISES_NO_EPOCH)) {
-      record = record.fencing(record.fenced());
+      record = record.nextEpoch();
     }
     return record;
   }
 
-  /// Sets or renews the fence. The reply is a permit for this run and term alone.
-  Runnable fence(QuorumNode x, QuorumNode y, Executor network) {
+  /// A candidate asks the witness to stand in for the members that have not voted.
+  Runnable vote(QuorumNode x, Executor network) {
     int run = x.run;
     int term = x.term;
     ModelLog log = x.log;
-    boolean tracked = tracksPermits;
     return () -> {
-      boolean free =
-          record.fenced() == null
-              || record.fenced() == y.name
-              || model.is(Weakening.SECOND_FENCE_REPLACES_THE_FIRST);
-      if (!free
-          || (log.precedes(record.floor()) && !model.is(Weakening.FORMER_MEMBERS_MAY_FENCE))) {
+      if (term >= record.term() && (!log.precedes(record.mark()) || model.is(Weakening.WITNESS_VOTES_FOR_ANY_LOG))) {
+        record = record.inTerm(term);
+        StartVector known = model.is(Weakening.WITNESS_VOTE_CARRIES_NO_STARTS) ? StartVector.NONE : starts;
+        network.execute(() -> {
+          if (x.run == run && x.term == term && x.learn(known) && x.role == Role.CANDIDATE) {
+            x.hasWitnessVote = true;
+          }
+        });
+      }
+    };
+  }
+
+  /// A leader reports what a majority has synced, and whom it wants to omit from then on.
+  ///
+  /// @param holders the starts under which they acknowledged it
+  /// @param adopts whether every member has, and so has switched
+  Runnable mark(QuorumNode x, ModelLog log, StartVector holders, boolean adopts, Executor network) {
+    int run = x.run;
+    int serial = ++x.serial;
+    NodeName omitted = x.wantsToOmit;
+    if (x.permit != omitted && !model.is(Weakening.LEADER_KEEPS_ITS_PERMIT)) {
+      x.permit = null;
+    }
+    return () -> {
+      if (!witness(log, holders)) {
         return;
       }
-      record = record.fencing(y.name).with(record.permits().given(term, tracked));
-      int epoch = record.epoch();
-      StartVector known = model.is(Weakening.PERMIT_CARRIES_NO_STARTS) ? StartVector.NONE : starts;
+      if (serial > record.serial() || model.is(Weakening.MARKS_ARE_NOT_ORDERED)) {
+        record = record.omitting(omitted, serial, adopts);
+      }
       network.execute(() -> {
-        if (x.run == run
-            && x.term == term
-            && x.role != Role.FOLLOWER
-            && (epoch > x.permitEpoch || model.is(Weakening.LATE_PERMIT_IS_USED))
-            && x.learn(known)) {
-          x.permit = y.name;
-          x.tracked = tracked;
-          x.permitEpoch = epoch;
-          x.liftLength = 0;
+        if (x.run == run && x.term == log.term && x.role == Role.LEADER) {
+          if (x.serial == serial || model.is(Weakening.LATE_PERMIT_IS_USED)) {
+            x.permit = omitted;
+          }
+          model.raft.apply(x, log.length);
         }
       });
     };
   }
 
-  /// Under a tracked permit, this is the commit. Any start since the permit voids it, for that may
-  /// have forgotten its reply.
-  Runnable raiseHighWater(QuorumNode x, int length, Runnable apply) {
-    int run = x.run;
-    int term = x.term;
-    int epoch = x.permitEpoch;
-    ModelLog log = x.log.prefix(length);
-    return () -> {
-      if (record.epoch() == epoch || model.is(Weakening.HIGH_WATER_IGNORES_THE_EPOCH)) {
-        record = record.with(record.permits().committed(log));
-        model.acknowledge(log);
-        if (x.run == run && x.term == term) {
-          apply.run();
-        }
-      }
-    };
-  }
-
-  /// The leader gives up its permit, and then commits an entry, which so needs all three.
-  boolean beginLift(QuorumNode x) {
-    if (!x.ready() || x.permit == null) {
+  /// This is the commit. A start that the holders have made since may have forgotten the entry.
+  private boolean witness(ModelLog log, StartVector holders) {
+    boolean stands = Stream.of(NodeName.values()).allMatch(it -> starts.of(it) <= holders.of(it));
+    if ((log.term < record.term() && !model.is(Weakening.MARK_IGNORES_THE_TERM))
+        || !(stands || model.is(Weakening.MARK_IGNORES_STARTS))) {
       return false;
     }
-    if (!model.is(Weakening.LIFT_KEEPS_THE_PERMIT)) {
-      x.permit = null;
-    }
-    if (model.is(Weakening.LIFT_COMMITS_NO_ENTRY)) {
-      sendLift(x);
-    } else {
-      x.log = x.log.withCommand(x.term);
-      x.liftLength = x.log.length;
-    }
+    record = record.inTerm(log.term).marking(log);
+    model.acknowledge(log);
     return true;
   }
 
-  void sendLift(QuorumNode x) {
-    int epoch = x.permitEpoch;
-    x.liftLength = 0;
-    model.delayed.add(() -> {
-      if (record.epoch() == epoch || model.is(Weakening.LIFT_IGNORES_THE_EPOCH)) {
-        record = record.fencing(null);
-      }
-    });
-  }
-
-  /// Records the members of a partition that has committed its switch.
-  boolean adopt(QuorumNode x) {
-    ModelLog log = model.is(Weakening.ADOPTS_AN_UNCOMMITTED_SWITCH) ? x.log : x.committed();
-    return x.ready()
-        && log.threeDisks
-        && !record.adopted()
-        && model.delayed.add(
-            () -> record = record.adopted() ? record : record.adopting(log.members));
-  }
-
-  /// A replica that is in sync stops, and has the catalog continue its log in a higher term. This
-  /// is every change of members, and with none it lets a plan cover the survivor's tail.
-  ///
-  /// @param leaving the members to replace, by nodes that have copied what is committed
-  boolean seal(QuorumNode x, Set<NodeName> leaving) {
-    QuorumRecord read = record;
-    boolean vouches =
-        (x.running() || (x.up() && model.is(Weakening.SEAL_BY_A_RESTARTED_REPLICA)))
-            && (read.isInSync(x.name)
-                || (read.members().contains(x.name)
-                    && model.is(Weakening.SEAL_BY_THE_FENCED_REPLICA)))
-            && x.log.length > 0
-            && !x.log.precedes(read.floor());
-    if (!vouches) {
+  /// A follower commits its log with no leader, if that leader had synced it too.
+  boolean markTail(QuorumNode x) {
+    NodeName leader = x.syncedBy;
+    if (!x.running() || !x.switched || leader == null || !isSettled(x)
+        || (x.starts.of(leader) > x.syncedAs && !model.is(Weakening.FOLLOWER_TRUSTS_A_RESTARTED_LEADER))) {
       return false;
     }
-    // A plan applies sealed entries, which no quorum may hold.
-    boolean onlySealed =
-        x.commit <= read.floor().length && !model.is(Weakening.BASE_IS_WHAT_IS_APPLIED);
-    ModelLog committed = onlySealed ? read.base() : x.committed();
-    Set<NodeName> copies =
-        model.names(it ->
-            it.up()
-                && (it.log.contains(committed)
-                    || model.is(Weakening.NEWCOMERS_COPY_AFTER_THE_SEAL)));
-    Set<NodeName> members = EnumSet.copyOf(read.members());
-    members.removeAll(leaving);
-    copies.stream()
-        .filter(it -> !read.members().contains(it))
-        .limit(GROUP_SIZE - members.size())
-        .forEach(members::add);
-    if (members.size() < GROUP_SIZE) {
+    ModelLog log = x.syncedByLeader;
+    StartVector holders = x.starts.limitedTo(Set.of(x.name, leader));
+    return log.equals(x.log) && model.delayed.add(() -> witness(log, holders));
+  }
+
+  /// What the witness has marked is committed, so any replica that holds it may apply it.
+  boolean applyMark(QuorumNode x) {
+    return x.running() && x.role != Role.LEADER && x.log.contains(record.mark())
+        && Model.now(() -> x.commit = Math.max(x.commit, record.mark().length));
+  }
+
+  private boolean isSettled(QuorumNode x) {
+    Set<NodeName> former = x.log.formerList(x.commit);
+    return x.log.members.contains(x.name)
+        && (former.isEmpty() || former.contains(x.name) || model.is(Weakening.NEWCOMER_VOUCHES));
+  }
+
+  /// Whether it has every committed entry beyond the mark.
+  boolean vouches(QuorumNode x) {
+    return x.running() && record.adopted() && isSettled(x)
+        && (record.omitted() != x.name || model.is(Weakening.OMITTED_MEMBER_VOUCHES));
+  }
+
+  /// A survivor stops, and has the catalog continue its log in a higher term, with two nodes that
+  /// have copied it.
+  boolean seal(QuorumNode x) {
+    Set<NodeName> members = EnumSet.of(x.name);
+    model.nodes.reversed().stream()
+        .filter(it -> !it.equals(x) && it.up() && it.log.contains(x.log))
+        .limit(GROUP_SIZE - 1)
+        .forEach(it -> members.add(it.name));
+    if (!vouches(x) || members.size() < GROUP_SIZE) {
       return false;
     }
-    if (!model.is(Weakening.NEWCOMER_DELETES_THE_BASE)) {
-      // Having shown its copy, a newcomer must ask again before it deletes it.
-      members.stream()
-          .filter(it -> !read.members().contains(it))
-          .forEach(it -> model.node(it).record = null);
-    }
-    NodeName fenced = read.fenced();
-    boolean staysFenced = fenced != null && members.contains(fenced) && !copies.contains(fenced);
-    ModelLog seed = model.is(Weakening.SEAL_DROPS_THE_TAIL) ? x.committed() : x.log;
-    ModelLog base = model.is(Weakening.TAIL_STAYS_ON_THE_SURVIVOR) ? seed : committed;
-    boolean trustsSeal =
-        model.is(Weakening.SEALED_TAIL_COUNTS_AS_BASE) && x.commit < read.floor().length;
-    int term = model.is(Weakening.SEAL_KEEPS_THE_TERM) ? seed.term : x.term + 1;
-    ModelLog floor = seed.withList(term, members, Set.of()).withCommand(term);
+    int epoch = record.epoch();
+    int term = Math.max(x.term, record.term()) + 1;
+    ModelLog seed = x.log;
     if (!model.is(Weakening.SEAL_WITHOUT_STOPPING)) {
       x.stop();
+      x.sealRequested = true;
     }
     return model.delayed.add(() -> {
-      if (record.epoch() == read.epoch()) {
+      if (record.epoch() == epoch
+          && record.omitted() != x.name
+          && (term > record.term() || model.is(Weakening.SEAL_IGNORES_THE_TERM))
+          && (!seed.precedes(record.mark()) || model.is(Weakening.SEAL_IGNORES_THE_MARK))) {
         require(seed.contains(model.acknowledged()), "a seal lost an acknowledged entry");
-        record =
-            new QuorumRecord(
-                read.epoch() + 1,
-                members,
-                staysFenced ? fenced : null,
-                trustsSeal ? read.floor() : base,
-                floor,
-                QuorumRecord.Permits.NONE);
+        ModelLog sealed = seed.withList(term, members, Set.of()).withCommand(term);
+        record = new QuorumRecord(epoch + 1, true, term, 0, sealed, null, sealed);
         model.raft.claim(term);
-        model.acknowledge(floor);
+        model.acknowledge(sealed);
       }
     });
   }

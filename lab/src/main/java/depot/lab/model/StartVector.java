@@ -1,5 +1,6 @@
 package depot.lab.model;
 
+import java.util.Set;
 import java.util.Arrays;
 
 /// The latest known start of each node: the crash vector of Michael, Ports, Sharma and Szekeres
@@ -34,7 +35,14 @@ final class StartVector {
     return new StartVector(one);
   }
 
-  StartVector merged(StartVector other) {
+  /// These nodes' starts. No start of any other is later than this.
+StartVector limitedTo(Set<NodeName> nodes) {
+ int[] limits = new int[starts.length];
+ Arrays.setAll(limits, i -> nodes.contains(NodeName.values()[i]) ? starts[i] : Integer.MAX_VALUE);
+ return new StartVector(limits);
+}
+
+StartVector merged(StartVector other) {
     if (Arrays.equals(starts, other.starts)) {
       return this;
     }

@@ -36,7 +36,7 @@ class GroupModelTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"NONE", "IN_SYNC", "WITNESS"})
+      names = {"NONE", "THREE_DISKS"})
   void eachWeakeningBreaksOnAScheduleThatTheProtocolSurvives(Weakening weakening)
       throws IOException {
     assertThat(Counterexample.recorded())

@@ -12,21 +12,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/// `lab/run restart-model IN_SYNC WITNESS` is the long form. [GroupModelTest] replays the schedule
+/// `lab/run restart-model THREE_DISKS` is the long form. [GroupModelTest] replays the schedule
 /// of each weakening.
 class QuorumModelTest {
   private static final int RUNS = 1000;
 
-  @ParameterizedTest
-  @EnumSource(names = {"IN_SYNC", "WITNESS"})
-  void noRandomScheduleBreaksTheProtocol(Weakening protocol) {
-    GroupModelTest.assertNoViolation(protocol, RUNS);
+  @Test void noRandomScheduleBreaksTheProtocol() {
+    GroupModelTest.assertNoViolation(Weakening.THREE_DISKS, RUNS);
   }
 
   @Test
   void theSearchCanFindAViolation() {
     assertThat(LongStream.range(0, RUNS))
-        .anyMatch(seed -> Counterexample.search(Weakening.LIFT_COMMITS_NO_ENTRY, seed).isPresent());
+        .anyMatch(seed -> Counterexample.search(Weakening.START_IGNORES_THE_MARK, seed).isPresent());
   }
 
   /// The table of `journal/decisions/three-disks.md`, for every choice of victims and disks. To a
@@ -36,18 +34,14 @@ class QuorumModelTest {
       delimiter = '|',
       textBlock =
           """
-          IN_SYNC_SPARES   | POWER_CUT_DURING_A_LONG_ABSENCE
-          IN_SYNC_THREE    | POWER_CUT_DURING_A_LONG_ABSENCE TWO_DEATHS_IN_TURN TWO_DEATHS_AT_ONCE ZONE_AND_THEN_A_RESTART
-          WITNESSED_SPARE  | TWO_DEATHS_IN_TURN TWO_DEATHS_AT_ONCE ZONE_AND_THEN_A_RESTART
+          WITNESSED_SPARES | POWER_CUT_DURING_A_LONG_ABSENCE
+          WITNESSED_THREE  | POWER_CUT_DURING_A_LONG_ABSENCE TWO_DEATHS_IN_TURN TWO_DEATHS_AT_ONCE ZONE_AND_THEN_A_RESTART
           CATALOG_OF_FIVE  | none
           CATALOG_OF_FOUR  | TWO_DEATHS_IN_TURN TWO_DEATHS_AT_ONCE ZONE_AND_THEN_A_RESTART
           CATALOG_OF_THREE | all but a return
           """)
   void aGroupWaitsAfterTheseOutagesAndOutlivesTheOthers(ModelScenario scenario, String waits) {
-    Weakening protocol =
-        ModelScenario.of(Weakening.WITNESS).contains(scenario)
-            ? Weakening.WITNESS
-            : Weakening.IN_SYNC;
+    Weakening protocol = Weakening.THREE_DISKS;
     Set<NodeName> members = scenario.beginQuorumModel(protocol).acknowledged().members;
     for (Outage outage : Outage.values()) {
       for (NodeName first : members) {
