@@ -1,5 +1,6 @@
 package depot.raft;
 
+import java.util.SortedMap;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -16,7 +17,10 @@ public sealed interface FenceCommand {
     return this;
   }
 
-  @JsonTypeName("read")
+  /// Whether it needs format level 5.
+default boolean concernsWitness() { return false; }
+
+@JsonTypeName("read")
   record Read() implements FenceCommand {
     @Override
     public FenceRecord applyTo(FenceRecord record) {
@@ -66,8 +70,7 @@ public sealed interface FenceCommand {
 
     @Override
     public FenceRecord applyTo(FenceRecord record) {
-      return record.epoch() == epoch
-          ? record.next(Optional.of(fence)).withStarts(starts.orElse(Map.of()))
+      return record.epoch() == epoch && !record.isAdopted() ? record.next(Optional.of(fence)).withStarts(starts.orElse(Map.of()))
           : record;
     }
   }
@@ -79,7 +82,7 @@ public sealed interface FenceCommand {
     @Override
     public FenceRecord applyTo(FenceRecord record) {
       return record.epoch() <= epoch
-          ? new FenceRecord(epoch + 1, Optional.empty(), record.rebuild(), record.starts())
+          ? new FenceRecord(epoch + 1, Optional.empty(), record.rebuild(), record.starts(), record.witness())
           : record;
     }
   }
@@ -90,7 +93,70 @@ public sealed interface FenceCommand {
     @Override
     public FenceRecord applyTo(FenceRecord record) {
       return record.epoch() == epoch
-          ? new FenceRecord(epoch + 1, Optional.empty(), Optional.of(rebuild), record.starts())
+          ? new FenceRecord(epoch + 1, Optional.empty(), Optional.of(rebuild), record.starts(), record.witness())
+          : record;
+    }
+  }
+
+
+  /// A candidate has a majority, and asks the witness to stand in for the other members.
+  @JsonTypeName("vote")
+  record Vote(long term, long lastTerm, long lastIndex) implements FenceCommand {
+    @Override public boolean concernsWitness() { return true; }
+
+    @Override public FenceRecord applyTo(FenceRecord record) {
+      WitnessRecord witness = record.witness().orElse(WitnessRecord.FIRST);
+      return witness.isReachedBy(lastTerm, lastIndex) ? record.with(witness.inTerm(term)) : record;
+    }
+
+    public boolean isGrantedBy(WitnessRecord witness) {
+      return witness.term() == term && witness.isReachedBy(lastTerm, lastIndex);
+    }
+  }
+
+  /// Commits an entry that its term's leader and another member have synced. It has no effect if
+  /// one of them has started again since, and so may have forgotten the entry.
+  ///
+  /// @param holders their starts
+  /// @param serial orders the leader's marks, of which the latest says who is omitted. A follower's
+  ///   is 0, and changes nothing about that
+  /// @param adopts whether every member has said that it has switched
+  @JsonTypeName("mark")
+  record Mark(long term, long index, SortedMap<String, ProcessStart> holders, long serial, Optional<String> omitted, boolean adopts) implements FenceCommand {
+    @Override public boolean concernsWitness() { return true; }
+
+    @Override public FenceRecord applyTo(FenceRecord record) {
+      WitnessRecord witness = record.witness().orElse(WitnessRecord.FIRST);
+      if (term < witness.term() || holders.entrySet().stream().anyMatch(it -> record.knowsReplacementOf(it.getKey(), it.getValue()))) {
+        return record;
+      }
+      return (adopts && !witness.adopted() ? record.next(Optional.empty()) : record).with(witness.after(this));
+    }
+  }
+
+  /// The same as [SetRebuild], for an adopted group. The former members can then neither elect nor
+  /// commit, since they would need the survivor or the witness.
+  @JsonTypeName("seal")
+  record Seal(long epoch, String survivor, FenceRecord.Rebuild rebuild) implements FenceCommand {
+    @Override public boolean concernsWitness() { return true; }
+
+    @Override public FenceRecord applyTo(FenceRecord record) {
+      boolean sound = record.epoch() == epoch && record.witness()
+              .filter(it -> it.term() < rebuild.term() && it.vouchesFor(survivor, rebuild.lastTerm(), rebuild.lastIndex())).isPresent();
+      var sealed = new WitnessRecord(true, rebuild.term(), 0, rebuild.term(), rebuild.endIndex(), Optional.empty());
+      return sound ? new SetRebuild(epoch, rebuild).applyTo(record).with(sealed) : record;
+    }
+  }
+
+  /// Takes a log for the whole of the group's, since every member that may have more is declared
+  /// lost.
+  @JsonTypeName("give-up")
+  record GiveUp(WitnessRecord seen, long lastTerm, long lastIndex) implements FenceCommand {
+    @Override public boolean concernsWitness() { return true; }
+
+    @Override public FenceRecord applyTo(FenceRecord record) {
+      return record.witness().equals(Optional.of(seen))
+          ? record.with(new WitnessRecord(seen.adopted(), Math.max(seen.term(), lastTerm) + 1, 0, lastTerm, lastIndex, Optional.empty()))
           : record;
     }
   }

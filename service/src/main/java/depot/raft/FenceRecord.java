@@ -13,15 +13,17 @@ import java.util.TreeMap;
 /// @param fence while it is set, its two holders each have every committed entry
 /// @param rebuild the latest. A log that ends before it is of the former members, and must not run
 /// @param starts by node, the latest start that was recorded. Absent before format level 4
-public record FenceRecord(
-    long epoch,
-    Optional<Fence> fence,
-    Optional<Rebuild> rebuild,
-    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<SortedMap<String, ProcessStart>> starts) {
+/// @param witness absent until the group has switched to quorums of three disks, at format level 5
+public record FenceRecord(long epoch, Optional<Fence> fence, Optional<Rebuild> rebuild,
+ @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<SortedMap<String, ProcessStart>> starts,
+ @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<WitnessRecord> witness) {
   public static final FenceRecord FIRST =
       new FenceRecord(0, Optional.empty(), Optional.empty(), Optional.empty());
 
-  /// @param peer the member that the other two have promised to ignore
+  /// Of a group that has not switched.
+public FenceRecord(long epoch, Optional<Fence> fence, Optional<Rebuild> rebuild, Optional<SortedMap<String, ProcessStart>> starts) { this(epoch, fence, rebuild, starts, Optional.empty()); }
+
+/// @param peer the member that the other two have promised to ignore
   /// @param holders those two
   public record Fence(String peer, List<String> holders) {
     public Fence {
@@ -35,8 +37,10 @@ public record FenceRecord(
   /// @param term later than any in which a former member can have led
   public record Rebuild(long lastTerm, long lastIndex, long term, List<RaftMember> members) {
     public Rebuild {
-      members = List.copyOf(members);
-    }
+      members = List.copyOf(members); }
+
+/// The new list of members and an empty command follow that log.
+public long endIndex() { return lastIndex + 2; }
   }
 
   public boolean fences(String peer) {
@@ -47,8 +51,22 @@ public record FenceRecord(
     return fence.filter(it -> it.holders.contains(peer)).isPresent();
   }
 
-  FenceRecord next(Optional<Fence> nextFence) {
-    return new FenceRecord(epoch + 1, nextFence, rebuild, starts);
+  /// From then on the group has no fence.
+public boolean isAdopted() { return witness.filter(WitnessRecord::adopted).isPresent(); }
+
+/// Whether a running member whose log ends there has every committed entry.
+public boolean vouchesFor(String member, long lastTerm, long lastIndex) {
+ return isHolder(member) || witness.filter(it -> it.vouchesFor(member, lastTerm, lastIndex)).isPresent();
+}
+
+boolean knowsReplacementOf(String node, ProcessStart start) {
+ return starts.map(all -> all.get(node)).filter(it -> it.number() >= start.number() && !it.equals(start)).isPresent();
+}
+
+FenceRecord with(WitnessRecord next) { return new FenceRecord(epoch, fence, rebuild, starts, Optional.of(next)); }
+
+FenceRecord next(Optional<Fence> nextFence) {
+    return new FenceRecord(epoch + 1, nextFence, rebuild, starts, witness);
   }
 
   FenceRecord withStarts(Map<String, ProcessStart> heard) {
@@ -58,6 +76,6 @@ public record FenceRecord(
     var all = new TreeMap<String, ProcessStart>();
     starts.ifPresent(all::putAll);
     heard.forEach((node, start) -> all.merge(node, start, ProcessStart::orLater));
-    return new FenceRecord(epoch, fence, rebuild, Optional.of(all));
+    return new FenceRecord(epoch, fence, rebuild, Optional.of(all), witness);
   }
 }

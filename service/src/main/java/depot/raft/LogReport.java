@@ -17,6 +17,8 @@ import java.util.Optional;
 /// @param starts the latest that it knows of each member, itself included, which are read last.
 ///   Earlier versions do not send them
 /// @param lastTerm of the entry at `lastIndex`. Earlier versions do not send it
+/// @param witnessed present if the group's witness has confirmed the reading. In such a group there
+///   are no other reports, since two former members could agree, and both be out of date
 public record LogReport(
     String replica,
     long lastIndex,
@@ -26,7 +28,7 @@ public record LogReport(
     boolean joint,
     List<String> ignored,
     @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Map<String, ProcessStart>> starts,
-    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> lastTerm) {
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> lastTerm, @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Boolean> witnessed) {
   private static final int GROUP_SIZE = 3;
 
   public LogReport {
@@ -51,8 +53,7 @@ public record LogReport(
         membersIndex,
         joint,
         ignored,
-        Optional.empty(),
-        Optional.empty());
+        Optional.empty(), Optional.empty(), Optional.empty());
   }
 
   /// Whether this replica's reading includes every command that was acknowledged before both
@@ -64,7 +65,8 @@ public record LogReport(
   /// lost what it acknowledged, without the other having waited for it to catch up. One whose
   /// process has been replaced lacks what the later process acknowledged.
   public boolean isConfirmedBy(LogReport other) {
-    return isSecondOfThree(other)
+    if (witnessed.orElse(false)) { return true; }
+return isSecondOfThree(other)
         && !endsInAnotherTermThan(other)
         && !ignoresEither(other)
         && !knowsReplacementOf(other)

@@ -1,5 +1,6 @@
 package depot.raft;
 
+import java.util.Set;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.function.Predicate;
 
 /// A registry for a [TestGroup], which can be switched off and can delay commands.
 final class MemoryFenceRegistry implements FenceRegistry {
-  volatile boolean down;
+  volatile boolean down;volatile Set<String> lost = Set.of();
   volatile boolean founded = true;
   volatile boolean mayFence = true;
   volatile Predicate<FenceCommand> delays = _ -> false;
@@ -40,7 +41,9 @@ final class MemoryFenceRegistry implements FenceRegistry {
     return Optional.of(record);
   }
 
-  @Override
+  @Override public boolean confirmsLost(String node) { return !down && lost.contains(node); }
+
+@Override
   public boolean isFounded() {
     return founded;
   }

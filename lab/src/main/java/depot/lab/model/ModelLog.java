@@ -102,7 +102,7 @@ final class ModelLog {
     }
   }
 
-/// The old list of the last change, unless that is known to be committed. See `FormerList`.
+/// The old list of the last change, unless that is known to be committed. See `Voters`.
 Set<NodeName> formerList(int commit) {
   ModelLog next = null;
   for (ModelLog log = this; log.length > commit; log = log.before) {

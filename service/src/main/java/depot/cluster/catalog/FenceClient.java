@@ -19,10 +19,14 @@ import org.slf4j.LoggerFactory;
 public final class FenceClient {
   private static final Logger log = LoggerFactory.getLogger(FenceClient.class);
 
-  private record Pending(FenceTable.Item item, CompletableFuture<Optional<FenceRecord>> answer) {}
+  /// Writes may wait for these, so a batch is sent at once. The limit makes the batches grow when
+/// the catalog is busy.
+private static final int MAX_BATCHES_IN_FLIGHT = 2;
+
+private record Pending(FenceTable.Item item, CompletableFuture<Optional<FenceRecord>> answer) {}
 
   private final Catalog catalog;
-  private final List<Pending> unsent = new ArrayList<>();
+  private final List<Pending> unsent = new ArrayList<>();private int senders;
 
   public FenceClient(Catalog catalog) {
     this.catalog = catalog;
@@ -36,24 +40,19 @@ public final class FenceClient {
   }
 
   private synchronized void add(Pending pending) {
-    if (unsent.isEmpty()) {
-      CompletableFuture.delayedExecutor(
-              Timing.Replicas.PEER_STATE_BATCH_DELAY.toMillis(),
-              TimeUnit.MILLISECONDS,
-              Thread::startVirtualThread)
-          .execute(this::send);
-    }
-    unsent.add(pending);
+    unsent.add(pending); if (senders < MAX_BATCHES_IN_FLIGHT) { senders++; Thread.startVirtualThread(this::sendAll); }
   }
 
-  private synchronized List<Pending> take() {
+  /// The sender that gets an empty batch must end.
+private synchronized List<Pending> take() {
     List<Pending> batch = List.copyOf(unsent);
-    unsent.clear();
+    unsent.clear(); senders -= batch.isEmpty() ? 1 : 0;
     return batch;
   }
 
-  private void send() {
-    List<Pending> batch = take();
+  private void sendAll() { for (List<Pending> batch = take(); !batch.isEmpty(); batch = take()) { send(batch); } }
+
+private void send(List<Pending> batch) {
     try {
       var commands = new FenceTable.Commands(batch.stream().map(Pending::item).toList());
       List<FenceRecord> records =
@@ -64,7 +63,7 @@ public final class FenceClient {
       for (int i = 0; i < records.size(); i++) {
         batch.get(i).answer.complete(Optional.of(records.get(i)));
       }
-    } catch (IllegalStateException refused) {
+    } catch (RuntimeException refused) {
       log.debug("no records of fences", refused);
     } finally {
       batch.forEach(pending -> pending.answer.complete(Optional.empty()));

@@ -27,7 +27,9 @@ public final class FenceTable implements CatalogTable {
 
   @Override
   public int validate(byte[] command) {
-    return JsonCodec.decodeStored(command, Commands.class).items().stream()
+    List<Item> items = JsonCodec.decodeStored(command, Commands.class).items();
+if (items.stream().anyMatch(item -> item.command().concernsWitness())) { return FormatLevels.RELEASE_0_2; }
+return items.stream()
             .anyMatch(item -> !item.command().withoutStarts().equals(item.command()))
         ? FormatLevels.FULLER_RECORDS
         : FormatLevels.FIRST;

@@ -1,5 +1,6 @@
 package depot.cluster.membership;
 
+import depot.cluster.catalog.NodeState;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.FenceClient;
@@ -37,8 +38,10 @@ record PartitionFences(
   private static final int LAST_COPY_DELAY_DIVISOR = 10;
 
   @Override
-  public boolean mayFence() {
-    return cache.map().members().stream()
+  public boolean mayFence() { return hasMachinesEnough(cache.map()); }
+
+/// Whether partitions should rely on the catalog, for fences or as their witness.
+static boolean hasMachinesEnough(CatalogMap map) { return map.members().stream()
             .map(Member::machine)
             .distinct()
             .limit(MIN_MACHINES)
@@ -71,7 +74,11 @@ record PartitionFences(
             instanceof CatalogClient.Outcome.Accepted;
   }
 
-  /// Each call takes one step: it assigns the replacements, or it returns them. It also reports the
+  @Override public boolean confirmsLost(String node) {
+ return cache.map().nodeRecord(node).filter(it -> it.standing() == NodeState.LOST).isPresent() && change(new MapChange.ConfirmLost(node));
+}
+
+/// Each call takes one step: it assigns the replacements, or it returns them. It also reports the
   /// silent nodes, which no leader is left to do, but no sooner than a leader would.
   @Override
   public Optional<List<RaftMember>> membersToRebuildWith(List<String> silent, Duration silence) {

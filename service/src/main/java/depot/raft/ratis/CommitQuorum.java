@@ -1,5 +1,8 @@
 package depot.raft.ratis;
 
+import java.util.Optional;
+import depot.raft.transport.StartTable;
+import java.util.Comparator;
 import depot.raft.RaftMember;
 import depot.raft.storage.GroupMembers;
 import java.util.HashMap;
@@ -15,33 +18,47 @@ import org.apache.ratis.server.RaftServer;
 ///
 /// Ratis never takes back an acknowledgment, though the follower may have restarted and forgotten
 /// it. So it is told of one only as far as a whole quorum of them stands at one moment. That quorum
-/// also follows the [TwoMachineRule], and has a majority of the [FormerList].
+/// also follows the [TwoMachineRule], and is a majority of each list of [Voters].
+///
+/// In a group with a witness, a quorum is every member but an omitted one. What only a majority
+/// holds is left to the [MarkSender].
 final class CommitQuorum {
   /// @param listIndex the entry of the list under which it was asked for. It counts under no other,
   ///   since the other members need not have known of a newcomer's starts before
   /// @param stands false once the follower is known to have started again
   /// @param elsewhere whether it came from another machine than the leader's
-  record Acknowledgment(
-      LogSender sender, long index, long listIndex, BooleanSupplier stands, boolean elsewhere) {}
+  /// @param switched whether the follower has [switched][ThreeDiskSwitch]
+record Acknowledgment(LogSender sender, long index, long listIndex, BooleanSupplier stands, boolean elsewhere, boolean switched) {}
+
+/// The count at one moment.
+///
+/// @param majorityIndex the last entry that is released, or that a majority holds
+/// @param unanimousIndex the last that every member holds
+/// @param holders the followers on whose acknowledgments `majorityIndex` rests
+record Tally(long releasedIndex, long majorityIndex, long unanimousIndex, List<Acknowledgment> holders, boolean allSwitched) {}
 
   private final RaftServer.Division division;
-  private final long term;
+  private final ThreeDiskSwitch threeDisks; private final MarkSender marks;private final long term;
   private final String self;
   private final Map<String, Acknowledgment> byFollower = new HashMap<>();
   private long releasedIndex = -1;
   private boolean forgotten;
 
-  CommitQuorum(RaftServer.Division division, long term) {
-    this.division = division;
+/// The member that the witness has let this leader omit.
+private Optional<String> permit = Optional.empty();
+
+  CommitQuorum(RatisStateMachineAdapter adapter, StartTable starts, long term) { this.division = adapter.division().orElseThrow(); this.threeDisks = adapter.threeDisks();
     this.term = term;
-    this.self = division.getId().toString();
+    this.self = division.getId().toString();this.marks = new MarkSender(this, adapter, starts);
   }
 
   long term() {
     return term;
   }
 
-  /// Whether any follower has started again since it acknowledged something in this term.
+  MarkSender marks() { return marks; }
+
+/// Whether any follower has started again since it acknowledged something in this term.
   synchronized boolean hasForgottenAcknowledgment() {
     forgotten |= byFollower.values().stream().anyMatch(it -> !it.stands.getAsBoolean());
     return forgotten;
@@ -49,39 +66,63 @@ final class CommitQuorum {
 
   /// Takes a follower's latest acknowledgment, and tells Ratis of all that may now count.
   void count(Acknowledgment latest) {
-    List<Acknowledgment> standing;
-    long released;
     synchronized (this) {
       byFollower.put(latest.sender.peer(), latest);
-      standing = byFollower.values().stream().filter(it -> it.stands.getAsBoolean()).toList();
-      GroupMembers members = GroupMembers.of(division.getRaftConf());
-      for (Acknowledgment each : standing) {
-        if (each.index > releasedIndex && isQuorum(members, standing, each.index)) {
-          releasedIndex = each.index;
-        }
-      }
-      released = releasedIndex;
-      if (latest.listIndex != members.index()) {
-        latest.sender.wake();
-      }
     }
-    standing.forEach(it -> it.sender.release(Math.min(it.index, released)));
+    if (latest.listIndex != division.getRaftConf().getLogEntryIndex()) {
+      latest.sender.wake();
+    }
+    marks.note(release(-1));
   }
 
+  /// @param markedIndex an entry of this term that the witness has committed
+  Tally release(long markedIndex) {
+    List<Acknowledgment> given;
+    Tally tally;
+    synchronized (this) {
+      releasedIndex = Math.max(releasedIndex, markedIndex);
+      tally = tally();
+      given = List.copyOf(byFollower.values());
+    }
+    given.forEach(it -> it.sender.release(Math.min(it.index, tally.releasedIndex)));
+    return tally;
+  }
+
+  synchronized Optional<String> permit() { return permit; }
+
+  synchronized void setPermit(Optional<String> omitted) { permit = omitted; }
+
   /// The leader counts for every entry, since Ratis commits none before it has synced it.
-  private boolean isQuorum(GroupMembers members, List<Acknowledgment> standing, long index) {
-    var holders = new HashSet<>(Set.of(self));
-    boolean twoMachines = false;
-    for (Acknowledgment each : standing) {
-      if (each.index >= index && each.listIndex == members.index()) {
-        holders.add(each.sender.peer());
-        twoMachines |= each.elsewhere && members.includes(each.sender.peer());
+  private Tally tally() {
+    GroupMembers members = GroupMembers.of(division.getRaftConf());
+    List<Acknowledgment> standing = byFollower.values().stream()
+            .filter(it -> it.listIndex == members.index() && it.stands.getAsBoolean())
+            .sorted(Comparator.comparingLong(Acknowledgment::index).reversed())
+            .toList();
+    Optional<Voters> voters = division.getInfo().isLeaderReady() ? Optional.of(new Voters(members, List.of())) : Voters.of(members, division.getRaftLog());
+    var holding = new HashSet<>(Set.of(self));
+    boolean twoMachines = members.consistsOf(self);
+    long majority = releasedIndex;
+    long unanimous = -1;
+    List<Acknowledgment> holders = List.of();
+    for (int count = 1; count <= standing.size() && voters.isPresent(); count++) {
+      Acknowledgment last = standing.get(count - 1);
+      holding.add(last.sender.peer());
+      twoMachines |= last.elsewhere && members.includes(last.sender.peer());
+      if (!twoMachines || !voters.get().majority(holding::contains)) {
+        continue;
+      }
+      if (last.index > majority) {
+        majority = last.index;
+        holders = standing.subList(0, count);
+      }
+      if (voters.get().all(holding::contains)) {
+        unanimous = Math.max(unanimous, last.index);
+      }
+      if (threeDisks.witness().isEmpty() || voters.get().all(id -> holding.contains(id) || permit.equals(Optional.of(id)))) {
+        releasedIndex = Math.max(releasedIndex, last.index);
       }
     }
-    Predicate<RaftMember> holds = member -> holders.contains(member.id());
-    return members.majority(holds)
-        && (twoMachines || members.consistsOf(self))
-        && (division.getInfo().isLeaderReady()
-            || FormerList.hasMajority(division.getRaftLog(), holds));
+    return new Tally(releasedIndex, majority, unanimous, holders, unanimous >= members.index() && standing.stream().allMatch(Acknowledgment::switched));
   }
 }

@@ -182,7 +182,17 @@ public final class RatisInternals {
         });
   }
 
-  /// Makes a follower know of no leader, as at its start. Call it with the group's lock held.
+  /// Lets a replica that does not lead apply its synced entries up to an index.
+static void commit(RaftServer.Division division, long index) {
+ division.getRaftLog().updateCommitIndex(index, division.getInfo().getCurrentTerm(), false);
+ ((AwaitForSignal) read(updater(division), "awaitForSignal")).signal();
+}
+
+private static Object updater(RaftServer.Division division) {
+ return ((Supplier<?>) read(read(division, "state"), "stateMachineUpdater")).get();
+}
+
+/// Makes a follower know of no leader, as at its start. Call it with the group's lock held.
   static void forgetLeader(RaftServer.Division division) {
     ((AtomicReference<?>) read(read(division, "state"), "leaderId")).set(null);
   }
@@ -202,8 +212,7 @@ public final class RatisInternals {
   /// Ratis's applying thread misses a commit that comes just before it waits, and makes up for that
   /// by looking ten times a second. This gives it a signal that is never missed.
   static void wakeOnlyForCommits(RaftServer.Division division) {
-    Object updater = ((Supplier<?>) read(read(division, "state"), "stateMachineUpdater")).get();
-    write(updater, "awaitForSignal", new BufferedSignal());
+    write(updater(division), "awaitForSignal", new BufferedSignal());
   }
 
   private static final class BufferedSignal extends AwaitForSignal {

@@ -1,5 +1,6 @@
 package depot.raft.ratis;
 
+import java.util.stream.Stream;
 import depot.raft.LogReport;
 import depot.raft.RaftMember;
 import depot.raft.Replica;
@@ -130,7 +131,9 @@ public final class RunningReplica {
 
   /// See [Replica#readLocally].
   public <R> Optional<Replica.Reading<R>> readLocally(Supplier<Optional<R>> reader) {
-    return adapter.whileIdle(() -> {
+    Optional<Boolean> witnessed = adapter.threeDisks().witness().map(it -> new SurvivorCheck(this, division, ratisServer.peerClient.starts(), it).passes());
+if (!witnessed.orElse(true)) { return Optional.empty(); }
+return adapter.whileIdle(() -> {
       // A promise that holds at either end of the reading counts.
       var ignored = new TreeSet<>(ignoredMembers());
       LogPosition last = lastEntry();
@@ -146,7 +149,7 @@ public final class RunningReplica {
               !latest.previous().isEmpty(),
               List.copyOf(ignored),
               Optional.of(ratisServer.peerClient.starts().ofAll(latest.current())),
-              Optional.of(last.term()));
+              Optional.of(last.term()), witnessed);
       return reader.get().map(value -> new Replica.Reading<>(report, value));
     });
   }
@@ -161,7 +164,27 @@ public final class RunningReplica {
     return entry == null ? adapter.checkpoint().position() : LogPosition.of(entry);
   }
 
-  public RaftLog log() {
+  /// The end of its log, unless it may be joining or leaving.
+public Optional<LogPosition> lastEntryIfSettled() {
+ boolean settled = isSettled(ratisServer.self.id());
+ LogPosition last = lastEntry();
+ return Optional.of(last).filter(_ -> settled && isSettled(ratisServer.self.id()));
+}
+
+/// See [Voters#isSettled].
+public boolean isSettled(String id) { return Voters.of(appendHandler.members(), log()).filter(it -> it.isSettled(id)).isPresent(); }
+
+/// Call it now and then. Never blocks.
+public void reviewSilentMembers() {
+ if (marks().filter(it -> it.review(ratisServer.peerClient.adaptiveTimeout().fenceAfter())).isPresent()) { var _ = requests.submitNoOp(); }
+}
+
+/// Present while it leads a group that has a witness.
+private Optional<MarkSender> marks() {
+ return adapter.threeDisks().witness().filter(_ -> requests.leading()).flatMap(_ -> adapter.quorumIn(division.getInfo().getCurrentTerm())).map(CommitQuorum::marks);
+}
+
+public RaftLog log() {
     return division.getRaftLog();
   }
 
@@ -187,21 +210,15 @@ public final class RunningReplica {
   }
 
   public AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
-    AppendEntriesReplyProto reply = appendHandler.append(request);
-    adapter.threeDisks().follow(request, reply);
+    AppendEntriesReplyProto reply = adapter.threeDisks().follow(request, appendHandler);
     return ratisServer.twoMachines.addMachineTo(
         AppendedStarts.addTo(reply, membersAndSelf(), ratisServer.peerClient.starts()));
   }
 
   /// Everyone whose reply may be counted together with this replica's.
   private List<RaftMember> membersAndSelf() throws IOException {
-    GroupMembers latest = members();
-    var listed = new ArrayList<>(latest.everyone());
-    if (latest.index() > log().getLastCommittedIndex()) {
-      listed.addAll(FormerList.of(log()));
-    }
-    listed.add(ratisServer.self);
-    return listed;
+    Voters voters = Voters.of(division).orElseThrow(() -> new IOException("its list of members can't be read"));
+return Stream.concat(voters.everyone(), Stream.of(ratisServer.self)).toList();
   }
 
   /// A stalled election takes no lock, so it can make Ratis store a vote for this replica in place
@@ -292,8 +309,7 @@ public final class RunningReplica {
     }
     return new ReplicaStatus(
         leading ? ReplicaStatus.Phase.LEADING : ReplicaStatus.Phase.FOLLOWING,
-        describeSharedMachine(),
-        leader(),
+        marks().flatMap(MarkSender::describe).orElseGet(this::describeSharedMachine), leader(),
         members,
         term,
         division.getInfo().getLastAppliedIndex(),

@@ -23,7 +23,7 @@ public final class RebuildEntries {
 
   /// The position of the second entry.
   static LogPosition end(Rebuild rebuild) {
-    return new LogPosition(rebuild.term(), rebuild.lastIndex() + 2);
+    return new LogPosition(rebuild.term(), rebuild.endIndex());
   }
 
   /// Does nothing if the log has them already, or lacks the survivor's last entry. Nor is a log

@@ -1,5 +1,6 @@
 package depot.raft.recovery;
 
+import depot.raft.WitnessRecord;
 import depot.raft.FenceRecord;
 import depot.raft.RaftMember;
 import depot.raft.storage.GroupMembers;
@@ -106,9 +107,9 @@ public record RestartGate(
   /// this start, and the forgotten reply is not counted.
   private boolean mayMissOne() {
     List<RaftMember> voters = voters();
-    boolean threeDisks =
-        allStates()
-            .filter(it -> it.last().equals(target().entry()) && it.voters().equals(voters))
+    LogPosition last = target().entry();
+boolean threeDisks = record.isPresent() ? witness().filter(it -> it.adopted() && it.isReachedBy(last.term(), last.index())).isPresent() : allStates()
+            .filter(it -> it.last().equals(last) && it.voters().equals(voters))
             .flatMap(it -> it.switched().stream())
             .anyMatch(it -> it.shortestList() >= PeerState.MIN_LIST_FOR_THREE_DISKS);
     return firstRun
@@ -119,12 +120,13 @@ public record RestartGate(
 
   private boolean vouches(String id) {
     PeerState answer = answers.get(id);
-    return answer != null && answer.vouches();
-  }
+    return answer != null && answer.vouches() && witness().filter(it -> it.omits(id)).isEmpty(); }
+
+private Optional<WitnessRecord> witness() { return record.flatMap(FenceRecord::witness); }
 
   /// Whether anyone knows that the group has switched to quorums of three disks.
   public boolean hasSwitched() {
-    return allStates().anyMatch(it -> it.switched().isPresent());
+    return witness().isPresent() || allStates().anyMatch(it -> it.switched().isPresent());
   }
 
   private boolean runs(String id) {
@@ -150,7 +152,7 @@ public record RestartGate(
         ids(voters).contains(self)
             && others(voters).anyMatch(this::runs)
             && others(voters).filter(this::answeredOrLost).allMatch(this::runs);
-    return groupRuns() || fenceEndsWait(voters) || othersRun ? List.of() : silentWitnesses();
+    return groupRuns() || fenceEndsWait(voters) || mayMissOne() || othersRun ? List.of() : silentWitnesses();
   }
 
   /// The same for a replica that has nothing, and so cannot tell whether it has left or was
@@ -216,7 +218,7 @@ public record RestartGate(
     if (unlisted.isEmpty()
         || (mostAdvanced().isEmpty() && !isNewGroup())
         || groupRuns()
-        || fenceEndsWait(voters())) {
+        || fenceEndsWait(voters()) || mayMissOne()) {
       return List.of();
     }
     return unlisted.stream()
@@ -228,7 +230,7 @@ public record RestartGate(
 
   /// Whether every committed entry is on one that runs: they are a majority, or one is a fence's
   /// holder. A newcomer counts the members, since the voters may include a dead one that has left.
-  private boolean groupRuns() {
+  public boolean groupRuns() {
     GroupMembers counted = ids(voters()).contains(self) ? GroupMembers.of(voters()) : members();
     return counted.majority(peer -> runs(peer.id()))
         || record.flatMap(FenceRecord::fence).stream()
@@ -326,8 +328,7 @@ public record RestartGate(
   public RecoveryTarget target() {
     return allStates()
         .map(it -> new RecoveryTarget(it.term(), it.last()))
-        .reduce(RecoveryTarget::max)
-        .orElseThrow();
+        .reduce(new RecoveryTarget(witness().map(WitnessRecord::term).orElse(0L), LogPosition.NONE), RecoveryTarget::max);
   }
 
   /// The peers that hold something, most advanced first.

@@ -9,7 +9,7 @@ import java.util.Optional;
 /// The registry's record, as one recovery of a replica knows it. It must not outlive that recovery:
 /// once the replica has run, it may have committed entries with the peer that the record fences.
 ///
-/// Most starts do not need the record, and do not ask for it.
+/// In a group with no witness, most starts do not need the record, and do not ask for it.
 public final class StartRecord {
   private final Optional<FenceRegistry> registry;
   private final FenceCommand.StartAs start;
@@ -68,7 +68,9 @@ public final class StartRecord {
     return unfounded && latest.filter(it -> it.rebuild().isEmpty()).isPresent();
   }
 
-  public boolean isMissing() {
+  public boolean hasRegistry() { return registry.isPresent(); }
+
+public boolean isMissing() {
     return required && latest.isEmpty();
   }
 }

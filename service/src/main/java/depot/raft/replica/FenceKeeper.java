@@ -1,5 +1,6 @@
 package depot.raft.replica;
 
+import depot.raft.WitnessRecord;
 import depot.raft.FenceCommand;
 import depot.raft.FenceRecord;
 import depot.raft.FenceRegistry;
@@ -27,20 +28,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// During one run of a replica: fences a silent follower, lifts the fence when that peer runs again
-/// or the members change, and prepares a rebuild if the other holder falls silent too.
+/// or the members change, and runs the [SurvivorWatch]. An adopted group has no fences.
 ///
 /// docs/guarantees.md has the rules, and the lab's `GroupModel` checks them.
 final class FenceKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(FenceKeeper.class);
   private static final int GROUP_SIZE = 3;
 
-  /// The replica should stop, and then have the registry rebuild the group.
-  ///
-  /// @param epoch of a record that named it a holder while it ran
-  /// @param last where its log ended when the new members were seen to have all of it
-  record RebuildRequest(long epoch, LogPosition last, List<RaftMember> members) {}
+  
 
-  private interface Check {
+  interface Check {
     void run() throws IOException;
   }
 
@@ -53,14 +50,10 @@ final class FenceKeeper {
   private final String self;
   private final AtomicBoolean fencing = new AtomicBoolean();
   private final AtomicBoolean watchingFenced = new AtomicBoolean();
-  private final AtomicBoolean watchingHolder = new AtomicBoolean();
+  private final SurvivorWatch survivorWatch;
   private volatile long confirmedAtNanos = System.nanoTime();
   private volatile long accompaniedAtNanos = System.nanoTime();
-  private volatile Optional<RebuildRequest> rebuildRequest = Optional.empty();
-
-  /// Whether the other holder's node last answered for a replica that has failed. One that starts
-  /// and fails in turn can elect a leader each time, which must not put off a rebuild.
-  private volatile boolean holderFailed;
+  private volatile boolean adopted;
 
   FenceKeeper(
       SharedRatisServer ratisServer,
@@ -74,30 +67,21 @@ final class FenceKeeper {
     this.registry = registry;
     this.restart = restart;
     this.group = replica.adapter().replicaDir().group();
-    this.self = ratisServer.self.id();
-  }
+    this.self = ratisServer.self.id(); this.survivorWatch = new SurvivorWatch(ratisServer, replica, this, registry, restart); }
 
-  Optional<RebuildRequest> rebuildRequest() {
-    return rebuildRequest;
-  }
+Optional<SurvivorWatch.RebuildRequest> rebuildRequest() { return survivorWatch.request(); }
 
   /// Returns at once. Each check has its own thread, since a call to a frozen peer takes seconds.
   void startChecks() {
-    if (replica.requests().leading()) {
+    if (replica.requests().leading() && !adopted) {
       silentFollower().ifPresent(peer -> start(fencing, () -> fence(peer)));
     }
     if (promise.exists()) {
       start(watchingFenced, this::liftIfUnneeded);
     }
-    if (promise.exists() && (replica.leader().isEmpty() || holderFailed)) {
-      start(watchingHolder, this::rebuildIfAlone);
-    } else {
-      holderFailed = false;
-      accompaniedAtNanos = System.nanoTime();
-    }
-  }
+    survivorWatch.startChecks(promise.exists() || replica.adapter().threeDisks().isOn()); }
 
-  private void start(AtomicBoolean running, Check check) {
+void start(AtomicBoolean running, Check check) {
     if (running.compareAndSet(false, true)) {
       Thread.startVirtualThread(() -> {
         try {
@@ -134,8 +118,7 @@ final class FenceKeeper {
       return;
     }
     Optional<FenceRecord> unfenced =
-        submit(new FenceCommand.Read()).filter(record -> record.fence().isEmpty());
-    if (unfenced.isEmpty()) {
+        submit(new FenceCommand.Read()).filter(record -> record.fence().isEmpty() && !record.isAdopted()); if (unfenced.isEmpty()) {
       return;
     }
     long epoch = unfenced.get().epoch();
@@ -172,7 +155,7 @@ final class FenceKeeper {
     return others(members).stream().filter(id -> !id.equals(fenced)).findFirst().orElseThrow();
   }
 
-  private List<String> others(GroupMembers members) {
+  List<String> others(GroupMembers members) {
     return members.everyone().stream().map(RaftMember::id).filter(id -> !id.equals(self)).toList();
   }
 
@@ -199,9 +182,7 @@ final class FenceKeeper {
     Optional<String> peer = promise.peer().filter(replica.members()::includes);
     Optional<PeerState> answer =
         peer.flatMap(this::ask).filter(_ -> runsOrRecovers(peer.orElseThrow()));
-    if (answer.isPresent()) {
-      accompaniedAtNanos = System.nanoTime();
-    }
+    
     if (peer.isEmpty() || answer.filter(PeerState::running).isPresent()) {
       Optional<String> promised = promise.peer();
       Optional<FenceRecord> record = submit(new FenceCommand.Read());
@@ -239,41 +220,12 @@ final class FenceKeeper {
     }
   }
 
-  /// The new members copy this log first, so that the rebuild never rests on one disk.
-  private void rebuildIfAlone() throws IOException {
-    GroupMembers members = replica.members();
-    Optional<String> fenced = promise.peer().filter(members::includes);
-    if (fenced.isEmpty() || members.everyone().size() != GROUP_SIZE || !members.includes(self)) {
-      return;
-    }
-    String holder = otherHolder(members, fenced.get());
-    if (ask(holder).isPresent()) {
-      holderFailed = !runsOrRecovers(holder);
-      if (!holderFailed) {
-        accompaniedAtNanos = System.nanoTime();
-        return;
-      }
-    }
-    if (!promise.recorded()) {
-      var _ = submit(new FenceCommand.Read());
-      return;
-    }
-    var silence = Duration.ofNanos(System.nanoTime() - accompaniedAtNanos);
-    Optional<List<RaftMember>> successors = registry.membersToRebuildWith(others(members), silence);
-    LogPosition last = replica.peerState().last();
-    if (successors.isPresent() && allHaveCopies(successors.get(), last)) {
-      rebuildRequest =
-          submit(new FenceCommand.Read())
-              .filter(record -> record.isHolder(self))
-              .map(record -> new RebuildRequest(record.epoch(), last, successors.get()));
-      rebuildRequest.ifPresent(_ -> restart.run());
-    }
-  }
+  
 
   /// A node also answers for a replica that has failed, or that starts and fails in turn. As for a
   /// leader, only one that refuses Raft's calls for the time being is still recovering. The poll
   /// changes nothing there.
-  private boolean runsOrRecovers(String peer) {
+  boolean runsOrRecovers(String peer) {
     try {
       var poll = new ReplicationMethod.TakeoverPoll(group, self);
       var _ =
@@ -285,30 +237,22 @@ final class FenceKeeper {
     }
   }
 
-  /// Asks the new members to copy this log, and returns whether they have.
-  private boolean allHaveCopies(List<RaftMember> successors, LogPosition last) throws IOException {
-    ratisServer.peerClient.suggest(successors);
-    List<String> newcomers = others(GroupMembers.of(successors));
-    for (String newcomer : newcomers) {
-      var notice = new ReplicationMethod.LeaderNotice(group, self);
-      ratisServer.peerClient.call(
-          newcomer, ReplicationMethod.INVITE, notice, Timing.Raft.SMALL_CALL);
-    }
-    return newcomers.stream()
-        .allMatch(id -> ask(id).filter(copy -> !copy.last().precedes(last)).isPresent());
-  }
+  /// For this run's elections, commits and readings.
+Optional<WitnessRecord> askWitness(FenceCommand command) {
+ try { return submit(command).flatMap(FenceRecord::witness); } catch (IOException | IllegalStateException stopping) { return Optional.empty(); }
+}
 
-  private Optional<PeerState> ask(String peer) {
+Optional<PeerState> ask(String peer) {
     return ratisServer.peerStateCollector.askOne(group, peer);
   }
 
   /// Also learns from the answer. Empty if there is none, or if a rebuild has replaced this
   /// replica.
-  private Optional<FenceRecord> submit(FenceCommand command) throws IOException {
+  Optional<FenceRecord> submit(FenceCommand command) throws IOException {
     Optional<FenceRecord> record = registry.submit(command);
     if (record.isPresent()) {
       LogPosition last = replica.peerState().last();
-      promise.learn(record.get(), last);
+      adopted = record.get().isAdopted();promise.learn(record.get(), last);
       if (promise.isBeforeRebuild(last)) {
         restart.run();
         return Optional.empty();

@@ -102,6 +102,9 @@ public final class ReplicaLifecycle implements Replica {
   /// A rebuild has been asked for since the last run. It may yet take effect, whatever the answer.
   private boolean rebuildRequested;
 
+/// As of its last run. The disk may lose the marker, and a start that has forgotten no entry asks nobody.
+private boolean wasSwitched;
+
   ReplicaLifecycle(
       SharedRatisServer ratisServer,
       ReplicaDirectory replicaDir,
@@ -296,7 +299,7 @@ public final class ReplicaLifecycle implements Replica {
   private StartRecord newStartRecord(ProcessStart start) {
     var startRecord =
         new StartRecord(fences, new FenceCommand.StartAs(ratisServer.self.id(), start));
-    if (rebuildRequested || (rememberedUnder(start).isEmpty() && promise.exists())) {
+    if (rebuildRequested || (rememberedUnder(start).isEmpty() && (promise.exists() || new RepairMarkers(replicaDir).switched()))) {
       startRecord.require();
     }
     return startRecord;
@@ -349,30 +352,25 @@ public final class ReplicaLifecycle implements Replica {
 
   /// The replica has stopped, so its log holds all that the group has committed or ever can.
   private void requestRebuildIfPrepared(StoredReplica stored) {
-    Optional<FenceKeeper.RebuildRequest> prepared =
+    Optional<SurvivorWatch.RebuildRequest> prepared =
         fenceKeeper
             .flatMap(FenceKeeper::rebuildRequest)
             .filter(_ -> starts.isOwn(admittedAs))
             .filter(it -> stored.damage().isEmpty() && stored.log().last().equals(it.last()));
     fenceKeeper = Optional.empty();
     prepared.ifPresent(request -> {
-      long term = Math.max(remembered.orElseThrow().term(), stored.peerState().term()) + 1;
-      LogPosition last = request.last();
-      var rebuild = new FenceRecord.Rebuild(last.term(), last.index(), term, request.members());
-      LOG.warn(
+      long term = Math.max(remembered.orElseThrow().term(), stored.peerState().term()); LOG.warn(
           "{}: rebuilding from entry {} on {}",
           replicaDir.group(),
-          last.index(),
-          request.members());
-      rebuildRequested = true;
-      var _ = fences.orElseThrow().submit(new FenceCommand.SetRebuild(request.epoch(), rebuild));
+          request.last().index(), request.members()); rebuildRequested = true;
+      var _ = fences.orElseThrow().submit(request.toCommand(ratisServer.self.id(), term));
     });
   }
 
   private RatisStateMachineAdapter restore(StoredReplica stored, long targetTerm, boolean switched)
       throws IOException {
     stored.prepareForRatis(targetTerm, ratisServer.self.id());
-    if (switched) {
+    if (switched || wasSwitched) {
       new RepairMarkers(replicaDir).markSwitched();
     }
     remembered = Optional.of(new RecoveryTarget(targetTerm, stored.log().last()));
@@ -393,7 +391,8 @@ public final class ReplicaLifecycle implements Replica {
     var adapter =
         new RatisStateMachineAdapter(
             replicaDir, machine, checkpoint, this::ignores, wakeups::release);
-    stored.addCommittedTo(adapter.digests());
+    if (fences.isPresent()) { adapter.threeDisks().relyOn(command -> fenceKeeper.flatMap(it -> it.askWitness(command))); }
+stored.addCommittedTo(adapter.digests());
     adapter.startVersions(stored.heldVersion(machine));
     return adapter;
   }
@@ -421,7 +420,7 @@ public final class ReplicaLifecycle implements Replica {
       var checkpointPolicy = new CheckpointPolicy(adapter, running.log(), handle.catchUpSource());
       while (running.alive() && adapter.failure().isEmpty() && !mustRestart(running)) {
         watchdog.check();
-        switchIfDue(running);
+        switchIfDue(running);running.reviewSilentMembers();
         peerCheck.startIfDue();
         founding.startIfDue();
         fenceKeeper.ifPresent(FenceKeeper::startChecks);
@@ -437,7 +436,7 @@ public final class ReplicaLifecycle implements Replica {
     } finally {
       handle.stopAnswering();
       peerCheck.end();
-      stopped = Optional.of(running);
+      stopped = Optional.of(running);wasSwitched = adapter.threeDisks().isOn();
       try {
         lastRun = Optional.of(running.stop());
       } finally {
@@ -455,8 +454,7 @@ public final class ReplicaLifecycle implements Replica {
 
   private void switchIfDue(RunningReplica running) throws IOException {
     ThreeDiskSwitch threeDisks = running.adapter().threeDisks();
-    if (!threeDisks.isOn()
-        && running.requests().leading()
+    if (!threeDisks.isOn() && founding.passed() && running.requests().leading()
         && ratisServer.switchIsDue.test(replicaDir.group())) {
       threeDisks.turnOn();
       announceCommits();

@@ -38,4 +38,6 @@ record StartLearningRegistry(FenceRegistry registry, StartTable starts) implemen
   public Optional<List<RaftMember>> membersToRebuildWith(List<String> silent, Duration silence) {
     return registry.membersToRebuildWith(silent, silence);
   }
+
+@Override public boolean confirmsLost(String node) { return registry.confirmsLost(node); }
 }

@@ -57,7 +57,7 @@ public final class AppendedStarts {
   /// @param listed the follower and its members
   public static AppendEntriesReplyProto addTo(
       AppendEntriesReplyProto reply, List<RaftMember> listed, StartTable table) {
-    return reply.toBuilder().setUnknownFields(encode(listed, table)).build();
+    return reply.toBuilder().mergeUnknownFields(encode(listed, table)).build();
   }
 
   private static UnknownFieldSet encode(List<RaftMember> listed, StartTable table) {

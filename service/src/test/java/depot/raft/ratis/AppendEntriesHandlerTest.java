@@ -603,8 +603,10 @@ class AppendEntriesHandlerTest {
     accept(new LogPosition(2, 1), entry(sameLeader ? 2 : 3, 2, five));
 
     Set<String> threeOfFive = Set.of(SELF.id(), "x", "newcomer");
-    assertThat(FormerList.hasMajority(replica.log(), it -> threeOfFive.contains(it.id())))
+    Voters voters = Voters.of(replica.members(), replica.log()).orElseThrow();
+assertThat(voters.isSettled("newcomer")).isEqualTo(sameLeader);
+assertThat(voters.majority(threeOfFive::contains))
         .isEqualTo(sameLeader);
-    assertThat(FormerList.hasMajority(replica.log(), THREE::contains)).isTrue();
+    assertThat(voters.majority(Set.of(SELF.id(), "x", "y")::contains)).isTrue();
   }
 }

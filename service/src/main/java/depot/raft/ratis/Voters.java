@@ -1,5 +1,8 @@
 package depot.raft.ratis;
 
+import org.apache.ratis.server.RaftServer;
+import java.util.Optional;
+import java.util.stream.Stream;
 import depot.raft.RaftMember;
 import depot.raft.storage.GroupMembers;
 import depot.raft.storage.PeerState;
@@ -10,26 +13,47 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.LogEntryHeader;
 import org.apache.ratis.server.raftlog.RaftLog;
 
+/// Those who count in a quorum: the latest list of members, and perhaps the one before.
+///
 /// A leader that is elected during a change of members drops the old list at once. But until the
 /// change is committed, a start may take that list for the present one, and go on without one of
 /// its members. So elections and commits need a majority of it too.
-final class FormerList {
-  private FormerList() {}
-
-  /// Whether the members that pass the test are a majority of that list, if there is one.
-  static boolean hasMajority(RaftLog log, Predicate<RaftMember> test) {
+record Voters(GroupMembers members, List<RaftMember> former) {
+  /// Empty if the log cannot be read.
+  static Optional<Voters> of(GroupMembers latest, RaftLog log) {
     try {
-      List<RaftMember> former = of(log);
-      return former.size() < PeerState.MIN_LIST_FOR_THREE_DISKS
-          || GroupMembers.of(former).majority(test);
+      return Optional.of(new Voters(latest, latest.index() > log.getLastCommittedIndex() ? formerList(log) : List.of()));
     } catch (IOException unreadable) {
-      return false;
+      return Optional.empty();
     }
+  }
+
+  static Optional<Voters> of(RaftServer.Division division) {
+    return of(GroupMembers.of(division.getRaftConf()), division.getRaftLog());
+  }
+
+  boolean majority(Predicate<String> test) {
+    Predicate<RaftMember> passes = member -> test.test(member.id());
+    return members.majority(passes) && (former.size() < PeerState.MIN_LIST_FOR_THREE_DISKS || GroupMembers.of(former).majority(passes));
+  }
+
+  boolean all(Predicate<String> test) {
+    return everyone().allMatch(member -> test.test(member.id()));
+  }
+
+  /// With repeats.
+  Stream<RaftMember> everyone() {
+    return Stream.of(members.current(), members.previous(), former).flatMap(List::stream);
+  }
+
+  /// Whether a node is in every list, and so counts in every quorum that can follow this log.
+  boolean isSettled(String id) {
+    return Stream.of(members.current(), members.previous(), former).allMatch(list -> list.isEmpty() || GroupMembers.of(list).includes(id));
   }
 
   /// The old list of the log's last change. Empty if that is known to be committed: its own leader
   /// has ended it, or a later one has taken a command.
-  static List<RaftMember> of(RaftLog log) throws IOException {
+  private static List<RaftMember> formerList(RaftLog log) throws IOException {
     LogEntryHeader[] headers = log.getEntries(log.getLastCommittedIndex() + 1, Long.MAX_VALUE);
     List<RaftMember> former = List.of();
     long termOfChange = -1;

@@ -1,0 +1,173 @@
+package depot.raft.ratis;
+
+import depot.raft.storage.GroupMembers;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import depot.raft.WitnessRecord;
+import org.slf4j.Logger;
+import depot.raft.FenceCommand;
+import java.time.Duration;
+import org.apache.ratis.server.RaftServer;
+import depot.raft.transport.StartTable;
+import depot.runtime.Timing;
+import depot.raft.storage.LogPosition;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.LoggerFactory;
+/// For the leader of one term: has the witness commit what a majority holds and some member lacks.
+///
+/// The witness is asked only once a member is late, and then for every commit until that member has
+/// caught up. If it stays away, the witness is asked to omit it, so that writes no longer need the
+/// catalog. That is put off, since a start can then not rely on that member's answer, and a power
+/// cut does not reach all machines at once.
+final class MarkSender {
+  private static final Logger LOG = LoggerFactory.getLogger(MarkSender.class);
+  private static final Duration SYNC_POLL_INTERVAL = Duration.ofNanos(200_000);
+
+  private final CommitQuorum quorum;
+  private final RatisStateMachineAdapter adapter;
+  private final RaftServer.Division division;
+  private final StartTable starts;
+  private final AtomicBoolean running = new AtomicBoolean();
+  private volatile boolean memberIsLate;
+  private volatile boolean witnessIsSilent;
+  private volatile Optional<String> toOmit = Optional.empty();
+
+  /// The record that this leader's latest mark led to. Empty while that is not known.
+  private volatile Optional<WitnessRecord> recorded = Optional.empty();
+
+  /// Only the sending thread uses it.
+  private long serial;
+
+  MarkSender(CommitQuorum quorum, RatisStateMachineAdapter adapter, StartTable starts) {
+    this.quorum = quorum;
+    this.adapter = adapter;
+    this.division = adapter.division().orElseThrow();
+    this.starts = starts;
+    this.memberIsLate = adapter.voteGate().hasWitnessVote(quorum.term());
+  }
+
+  boolean isMemberLate() { return memberIsLate; }
+
+  /// For the status.
+  Optional<String> describe() {
+    return witnessIsSilent && memberIsLate && quorum.permit().isEmpty()
+        ? Optional.of("its writes wait for the catalog, or for the replica that is behind")
+        : quorum.permit().map("it omits %s until that has caught up"::formatted);
+  }
+
+  /// Call it after each count. Never blocks.
+  void note(CommitQuorum.Tally tally) {
+    if (tally.unanimousIndex() >= tally.releasedIndex()) {
+      memberIsLate &= tally.unanimousIndex() < tally.majorityIndex();
+      toOmit = tally.unanimousIndex() < 0 ? toOmit : Optional.empty();
+    }
+    if (hasWork(tally) && running.compareAndSet(false, true)) {
+      Thread.startVirtualThread(this::run);
+    }
+  }
+
+  /// Call it now and then while this leader is ready.
+  ///
+  /// @return whether a silent member has the whole log. An entry should then be added, or that
+  ///   member could take itself for the only survivor
+  boolean review(Duration silentAfter) {
+    GroupMembers members = GroupMembers.of(division.getRaftConf());
+    List<LogSender> silent = adapter.senders().values().stream()
+            .filter(it -> members.includes(it.peer()) && it.timeSinceRaftReply().compareTo(silentAfter) > 0)
+            .toList();
+    toOmit = toOmit.filter(members::includes).or(() -> silent.stream()
+            .filter(it -> it.timeSinceRaftReply().compareTo(Timing.Raft.OMIT_AFTER) > 0)
+            .map(LogSender::peer).findFirst());
+    CommitQuorum.Tally tally = quorum.release(-1);
+    note(tally);
+    return !silent.isEmpty() && tally.unanimousIndex() == division.getRaftLog().getNextIndex() - 1
+        && members.majority(member -> silent.stream().noneMatch(it -> it.peer().equals(member.id())));
+  }
+
+  private boolean hasWork(CommitQuorum.Tally tally) {
+    return adapter.threeDisks().witness().isPresent() && leads()
+        && (tally.majorityIndex() > tally.releasedIndex() || isRecordOutdated(tally));
+  }
+
+  private boolean isRecordOutdated(CommitQuorum.Tally tally) {
+    return recorded.filter(it -> it.omitted().equals(toOmit) && (it.adopted() || !tally.allSwitched())).isEmpty();
+  }
+
+  private boolean leads() {
+    return division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == quorum.term() && !adapter.isStopped();
+  }
+
+  private void run() {
+    try {
+      for (var tally = quorum.release(-1); hasWork(tally); tally = quorum.release(-1)) {
+        long awaited = tally.majorityIndex();
+        if (memberIsLate || isRecordOutdated(tally)) {
+          sendMark();
+        } else {
+          Thread.sleep(Timing.Raft.WITNESS_AFTER);
+        }
+        memberIsLate = quorum.release(-1).unanimousIndex() < awaited;
+      }
+      running.set(false);
+      note(quorum.release(-1));
+    } catch (InterruptedException | RuntimeException stopping) {
+      LOG.debug("{}: no mark", adapter.replicaDir().group(), stopping);
+      running.set(false);
+    }
+  }
+
+  private void sendMark() throws InterruptedException {
+    Optional<String> omitted = toOmit;
+    if (!quorum.permit().equals(omitted)) {
+      // Before the count, so that the mark covers all that the permit has released.
+      quorum.setPermit(Optional.empty());
+    }
+    recorded = Optional.empty();
+    Optional<FenceCommand.Mark> mark = prepare(quorum.release(-1), omitted);
+    if (mark.isEmpty()) {
+      Thread.sleep(Timing.Raft.WITNESS_AFTER.dividedBy(10));
+      return;
+    }
+    Optional<WitnessRecord> reply = adapter.threeDisks().witness().orElseThrow().submit(mark.get());
+    witnessIsSilent = reply.isEmpty();
+    if (reply.isPresent() && reply.get().term() > quorum.term()) {
+      adapter.senders().values().forEach(sender -> sender.stepDown(reply.get().term()));
+    }
+    recorded = reply.filter(it -> it.term() == quorum.term() && it.serial() == serial);
+    if (recorded.isPresent()) {
+      quorum.setPermit(omitted);
+      quorum.release(mark.get().index());
+    } else {
+      Thread.sleep(Timing.Raft.WITNESS_AFTER);
+    }
+  }
+
+  /// Empty unless the majority's entry is of this term, and synced here.
+  private Optional<FenceCommand.Mark> prepare(CommitQuorum.Tally tally, Optional<String> omitted) throws InterruptedException {
+    var entry = new LogPosition(quorum.term(), tally.majorityIndex());
+    var holders = new TreeMap<>(Map.of(division.getId().toString(), starts.own()));
+    for (CommitQuorum.Acknowledgment each : tally.holders()) {
+      starts.of(each.sender().peer()).ifPresent(start -> holders.put(each.sender().peer(), start));
+    }
+    // If they still stand, those are the starts that gave them.
+    boolean sound = tally.holders().stream().allMatch(it -> it.stands().getAsBoolean())
+            && (division.getRaftLog().contains(entry.toRatis()) || adapter.checkpoint().position().equals(entry))
+            && awaitSync(entry.index())
+            && leads();
+    return sound ? Optional.of(new FenceCommand.Mark(entry.term(), entry.index(), holders, ++serial, omitted, tally.allSwitched())) : Optional.empty();
+  }
+
+  /// Waits briefly for the leader's own disk, and returns whether it has the entry.
+  boolean awaitSync(long index) throws InterruptedException {
+    long deadline = System.nanoTime() + Timing.Raft.TAKEOVER_AFTER.toNanos();
+    while (division.getRaftLog().getFlushIndex() < index) {
+      if (System.nanoTime() - deadline > 0) {
+        return false;
+      }
+      Thread.sleep(SYNC_POLL_INTERVAL);
+    }
+    return true;
+  }
+}

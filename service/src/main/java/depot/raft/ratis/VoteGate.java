@@ -1,0 +1,68 @@
+package depot.raft.ratis;
+
+import java.io.IOException;
+import java.util.Optional;
+import depot.raft.FenceCommand;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import depot.runtime.Timing;
+import java.util.function.Predicate;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
+/// Ratis would lead as soon as it had a majority of its own list. This holds each vote back until
+/// the candidate has a majority of all its [Voters] and, in a group with a witness, the vote of
+/// every member or that of the witness.
+final class VoteGate {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
+
+  private final RatisStateMachineAdapter adapter;
+  private final AtomicLong askedTerm = new AtomicLong();
+  private final AtomicLong witnessedTerm = new AtomicLong();
+
+  VoteGate(RatisStateMachineAdapter adapter) { this.adapter = adapter; }
+
+  boolean hasWitnessVote(long term) { return witnessedTerm.get() == term; }
+
+  /// The witness's vote is read first, since its reply may have voided a member's.
+  boolean isOpen(long term) {
+    boolean needsAll = adapter.threeDisks().witness().isPresent() && !hasWitnessVote(term);
+    return voters().filter(it -> needsAll ? it.all(voted(term)) : it.majority(voted(term))).isPresent();
+  }
+
+  void await(RequestVoteRequestProto request) throws IOException {
+    long term = request.getCandidateTerm();
+    long sinceNanos = System.nanoTime();
+    while (!isOpen(term)) {
+      if (System.nanoTime() - sinceNanos > Timing.Raft.BULK_CALL.toNanos()
+          || !division().getInfo().isCandidate() || division().getInfo().getCurrentTerm() != term) {
+        throw new IOException("too few have voted in term " + term);
+      }
+      Predicate<String> late = id -> Math.max(System.nanoTime() - sinceNanos, System.nanoTime() - adapter.silentSinceNanos(id, term)) > Timing.Raft.WITNESS_AFTER.toNanos();
+      if (voters().filter(it -> it.majority(voted(term)) && it.all(voted(term).or(late))).isPresent()) {
+        askWitness(new FenceCommand.Vote(term, request.getCandidateLastEntry().getTerm(), request.getCandidateLastEntry().getIndex()));
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+  }
+
+  /// Once in a term, and in the background, since the last member's vote may come sooner.
+  private void askWitness(FenceCommand.Vote vote) {
+    Optional<ThreeDiskSwitch.Witness> witness = adapter.threeDisks().witness();
+    if (witness.isPresent() && askedTerm.getAndAccumulate(vote.term(), Math::max) < vote.term()) {
+      Thread.startVirtualThread(() -> {
+        if (witness.get().submit(vote).filter(vote::isGrantedBy).isPresent()) {
+          witnessedTerm.accumulateAndGet(vote.term(), Math::max);
+        }
+      });
+    }
+  }
+
+  private Predicate<String> voted(long term) {
+    return id -> id.equals(division().getId().toString()) || adapter.hasVoteOf(id, term);
+  }
+
+  private Optional<Voters> voters() { return Voters.of(division()); }
+
+  private RaftServer.Division division() { return adapter.division().orElseThrow(); }
+}
