@@ -1,7 +1,5 @@
 package depot.plan;
 
-import java.math.BigDecimal;
-
 /// Lets the radius exceed the best that was found by a share, to lower the mean distance from a
 /// drop to its nearest site. The guaranteed factor still holds, and a plan's radius and factor are
 /// those of the sites that it returns.
@@ -18,14 +16,9 @@ public record ShorterTrips(double share) implements ServiceRule {
 
   /// Reads a percentage such as `5%`, or a share such as `0.05`.
   public static ShorterTrips parse(String text) {
-    String number = text.strip();
-    Arguments.require(
-        number.matches("(\\d{1,2}(\\.\\d{1,20})? ?%)|0(\\.\\d{1,20})?"),
-        "shortenTrips",
-        text,
-        RANGE);
-    var value = new BigDecimal(number.replace("%", "").strip());
-    return new ShorterTrips(value.movePointLeft(number.endsWith("%") ? 2 : 0).doubleValue());
+    double share = Arguments.share(text);
+    Arguments.require(share < 1, "shortenTrips", text, RANGE);
+    return new ShorterTrips(share);
   }
 
   @Override

@@ -1,8 +1,10 @@
 package depot.planner;
 
+import depot.search.Workers;
 import java.util.Optional;
 
-/// Passes the drafts of one question from a planner to the one that may have to replace it.
+/// Passes the drafts of one question from a planner to the one that may have to replace it, and
+/// names the other nodes that may help its search.
 public interface DraftHandover {
   /// For a planner that has no predecessor and no standby.
   DraftHandover NONE =
@@ -19,6 +21,38 @@ public interface DraftHandover {
   /// The last draft of a planner that was lost while it worked on this question.
   Optional<SearchDraft> inherited();
 
+  /// The draft of a background search for the same goal, rules, scope and constraints. It serves
+  /// only a cut that has all of its drops. It has no sites if they would not do as a start.
+  default Optional<SearchDraft> prepared() {
+    return Optional.empty();
+  }
+
+  /// The same handover, with a [#prepared] draft.
+  default DraftHandover withPrepared(Optional<SearchDraft> prepared) {
+    DraftHandover same = this;
+    return new DraftHandover() {
+      @Override
+      public Optional<SearchDraft> inherited() {
+        return same.inherited();
+      }
+
+      @Override
+      public Optional<SearchDraft> prepared() {
+        return prepared;
+      }
+
+      @Override
+      public void offer(SearchDraft draft) {
+        same.offer(draft);
+      }
+
+      @Override
+      public DraftHandover forK(int k) {
+        return same.forK(k);
+      }
+    };
+  }
+
   /// Called by the searches with each better draft, so it must not block.
   void offer(SearchDraft draft);
 
@@ -26,5 +60,30 @@ public interface DraftHandover {
   /// own, since a certificate holds for no greater k.
   default DraftHandover forK(int k) {
     return NONE;
+  }
+
+  default Workers workers() {
+    return Workers.NONE;
+  }
+
+  /// The same, with workers. The handover of one of several values of k has none.
+  default DraftHandover with(Workers workers) {
+    record WithWorkers(DraftHandover drafts, Workers workers) implements DraftHandover {
+      @Override
+      public Optional<SearchDraft> inherited() {
+        return drafts.inherited();
+      }
+
+      @Override
+      public void offer(SearchDraft draft) {
+        drafts.offer(draft);
+      }
+
+      @Override
+      public DraftHandover forK(int k) {
+        return drafts.forK(k);
+      }
+    }
+    return new WithWorkers(this, workers);
   }
 }

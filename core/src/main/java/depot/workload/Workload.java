@@ -24,6 +24,7 @@ public final class Workload {
       List.of(
           "courier",
           "courier-dense",
+          "courier-junk",
           "courier-mixed",
           "courier-repeat",
           "uniform-2d",
@@ -70,6 +71,9 @@ public final class Workload {
               CourierDistribution.regional(CourierDistribution.USUAL, drops, partitions);
           case "courier-dense" ->
               CourierDistribution.regional(CourierDistribution.DENSE, drops, partitions);
+          case "courier-junk" ->
+              new BadGeocodes(
+                  CourierDistribution.regional(CourierDistribution.USUAL, drops, partitions));
           case "courier-mixed" -> CourierDistribution.mixed(split);
           case "courier-repeat" ->
               new AddressPool(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
+import depot.search.IntList;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.Fixtures;
 import depot.spatial.Vec;

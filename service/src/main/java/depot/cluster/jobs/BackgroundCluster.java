@@ -1,0 +1,71 @@
+package depot.cluster.jobs;
+
+import depot.cluster.archive.PlanArchive;
+import depot.cluster.archive.PlanListing;
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.partition.Marks;
+import depot.cluster.rpc.Timeouts;
+import depot.cluster.tree.AggregationTree;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.query.DropSource;
+import depot.runtime.Timing;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.function.BooleanSupplier;
+
+/// The cluster as a [BackgroundPlanner] sees it.
+///
+/// @param busyHere whether this node is answering a question
+record BackgroundCluster(
+    AggregationTree tree, PlanArchive archive, PlannerClient planners, BooleanSupplier busyHere)
+    implements BackgroundPlanner.Cluster {
+
+  /// Nodes of an earlier release can be neither surveyed nor asked at a low priority.
+  @Override
+  public Optional<Coverage> survey() {
+    if (planners.topology().map().formatLevel() < FormatLevels.RELEASE_0_2) {
+      return Optional.empty();
+    }
+    SortedSet<Integer> all = tree.drops().partitions();
+    return Optional.of(
+            tree.compareLeaders(all, Marks.NONE, Timeouts.after(Timeouts.CALL)).coverage())
+        .filter(found -> found.partitions().equals(all));
+  }
+
+  @Override
+  public DropSource drops(int turn) {
+    return tree.backgroundDrops(turn);
+  }
+
+  @Override
+  public boolean isStandby() {
+    return !planners.peers().detector().unsuspected(planners.planners()).stream()
+        .limit(1)
+        .allMatch(planners.topology().self().id()::equals);
+  }
+
+  @Override
+  public Optional<PlanListing> newestPlan() throws IOException {
+    return archive.before(Long.MAX_VALUE, null, 1).first();
+  }
+
+  @Override
+  public Optional<Plan> earlier(Question question) throws IOException {
+    return archive.earlier(question);
+  }
+
+  @Override
+  public BackgroundPlanner.Watch watch() throws InterruptedException {
+    var watch = new QuestionWatch(planners, busyHere);
+    try {
+      Thread.sleep(Timing.Planning.QUIET_BEFORE_BACKGROUND_WORK);
+      return watch;
+    } catch (InterruptedException e) {
+      watch.close();
+      throw e;
+    }
+  }
+}
