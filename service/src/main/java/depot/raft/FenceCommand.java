@@ -70,7 +70,7 @@ default boolean concernsWitness() { return false; }
 
     @Override
     public FenceRecord applyTo(FenceRecord record) {
-      return record.epoch() == epoch && !record.isAdopted() ? record.next(Optional.of(fence)).withStarts(starts.orElse(Map.of()))
+      return record.epoch() == epoch && !record.adopted() ? record.next(Optional.of(fence)).withStarts(starts.orElse(Map.of()))
           : record;
     }
   }

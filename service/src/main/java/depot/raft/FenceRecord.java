@@ -52,7 +52,7 @@ public long endIndex() { return lastIndex + 2; }
   }
 
   /// From then on the group has no fence.
-public boolean isAdopted() { return witness.filter(WitnessRecord::adopted).isPresent(); }
+public boolean adopted() { return witness.filter(WitnessRecord::adopted).isPresent(); }
 
 /// Whether a running member whose log ends there has every committed entry.
 public boolean vouchesFor(String member, long lastTerm, long lastIndex) {

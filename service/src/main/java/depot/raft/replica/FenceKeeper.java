@@ -118,7 +118,7 @@ void start(AtomicBoolean running, Check check) {
       return;
     }
     Optional<FenceRecord> unfenced =
-        submit(new FenceCommand.Read()).filter(record -> record.fence().isEmpty() && !record.isAdopted()); if (unfenced.isEmpty()) {
+        submit(new FenceCommand.Read()).filter(record -> record.fence().isEmpty() && !record.adopted()); if (unfenced.isEmpty()) {
       return;
     }
     long epoch = unfenced.get().epoch();
@@ -252,7 +252,7 @@ Optional<PeerState> ask(String peer) {
     Optional<FenceRecord> record = registry.submit(command);
     if (record.isPresent()) {
       LogPosition last = replica.peerState().last();
-      adopted = record.get().isAdopted();promise.learn(record.get(), last);
+      adopted = record.get().adopted();promise.learn(record.get(), last);
       if (promise.isBeforeRebuild(last)) {
         restart.run();
         return Optional.empty();

@@ -301,7 +301,7 @@ final class ReplicaRecovery {
 
   /// Whether a running survivor has invited this outsider, and no majority answers.
 private boolean isInvitedToRebuild(RestartGate gate, Optional<String> inviter) {
- return !ids(gate.voters()).contains(self) && inviter.filter(id -> gate.record().filter(record -> record.isAdopted() ? !gate.groupRuns() : record.isHolder(id) && !gate.awaited().isEmpty()).isPresent())
+ return !ids(gate.voters()).contains(self) && inviter.filter(id -> gate.record().filter(record -> record.adopted() ? !gate.groupRuns() : record.isHolder(id) && !gate.awaited().isEmpty()).isPresent())
             .map(gate.answers()::get)
             .filter(PeerState::running)
             .isPresent();

@@ -37,7 +37,7 @@ final class SurvivorWatch {
     FenceCommand toCommand(String survivor, long ownTerm) {
       long term = Math.max(ownTerm, record.witness().map(WitnessRecord::term).orElse(0L)) + 1;
       var rebuild = new FenceRecord.Rebuild(last.term(), last.index(), term, members);
-      return record.isAdopted() ? new FenceCommand.Seal(record.epoch(), survivor, rebuild) : new FenceCommand.SetRebuild(record.epoch(), rebuild);
+      return record.adopted() ? new FenceCommand.Seal(record.epoch(), survivor, rebuild) : new FenceCommand.SetRebuild(record.epoch(), rebuild);
     }
   }
 

@@ -54,12 +54,7 @@ final class ZoneSchedules {
     Thread.sleep(Duration.ofSeconds(10));
     context.cutPower(List.of(restarted));
     restarted.start();
-    if (!context.await(RETURN_SECONDS, () -> context.traffic().plan(0).succeeded())) {
-      throw new BrokenPromiseException(
-          RECOVERS.broken(
-              "without %s, no plan came within %d s of the restart of %s",
-              zone, RETURN_SECONDS, restarted));
-    }
+    UnattendedSchedules.requireService(context, RETURN_SECONDS, "the restart of " + restarted);
   }
 
   private static List<FaultyMachine> anyZone(FaultContext context, String fault) {
@@ -74,7 +69,9 @@ final class ZoneSchedules {
   /// that is complete has pinned every partition.
   private static void requireServiceWithout(FaultContext context, List<FaultyMachine> zone)
       throws BrokenPromiseException, InterruptedException {
-    int seconds = context.random().nextBoolean() ? 5 : 2 * Nemesis.REPAIR_AFTER_SECONDS;
+    int seconds = context.random().nextBoolean() ? 5 : 2 * Nemesis.REPAIR_AFTER_SECONDS;requirePlansWithout(context, zone, seconds); }
+
+static void requirePlansWithout(FaultContext context, List<FaultyMachine> zone, int seconds) throws BrokenPromiseException, InterruptedException {
     long endNanos = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
     while (System.nanoTime() < endNanos) {
       HttpExchangeRecord answer =

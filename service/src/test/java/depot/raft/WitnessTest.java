@@ -1,0 +1,226 @@
+package depot.raft;
+
+import java.util.Set;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import depot.runtime.Timing;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.concurrent.Callable;
+import static org.assertj.core.api.Assertions.assertThat;
+import static depot.raft.Stalls.running;
+import static depot.raft.TestGroup.eventually;
+import static depot.raft.TestGroup.holdsThroughout;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import depot.raft.TestGroup.Node;
+
+/// A group of three whose registry is its witness. `a` leads at first, and `d` and `e` are spare.
+@Execution(ExecutionMode.CONCURRENT)
+class WitnessTest {
+  private final MemoryFenceRegistry registry = new MemoryFenceRegistry();
+  private TestGroup group;
+  private Node a;
+  private Node b;
+  private Node c;
+
+  @BeforeEach
+  void adopt(@TempDir Path root) throws IOException {
+    registry.mayFence = false;
+    group = new TestGroup(root, 3, 5, Optional.of(registry));
+    a = group.node("a");
+    b = group.node("b");
+    c = group.node("c");
+    group.switchToThreeDisks();
+    eventually(() -> registry.record().adopted());
+    registry.mayFence = true;
+    group.makeLeader(a);
+    group.assertNothingLost(List.of(a, b, c));
+  }
+
+  @AfterEach
+  void stop() throws IOException { group.close(); }
+
+  @ParameterizedTest
+  @CsvSource({"a, sound", "b, sound", "c, old", "c, empty"})
+  void aPowerCutThatReachesOneMemberFirstNeedsNoOperator(String gone, String disk) throws Exception {
+    Callable<Path> oldDisk = b.backUp();
+    c.stop();
+    group.write(3);
+    group.stopAll();
+    switch (disk) {
+      case "old" -> oldDisk.call();
+      case "empty" -> b.wipe();
+      default -> {}
+    }
+
+    List<Node> rest = Stream.of(a, b, c).filter(it -> !it.id().equals(gone)).toList();
+    for (Node node : rest) { node.start(); }
+
+    group.assertNothingLost(rest);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldDiskAndAMemberThatWasAwayWaitForTheThird(boolean omitted) throws Exception {
+    c.stop();
+    if (omitted) {
+      omit(c);
+    }
+    Callable<Path> oldDisk = b.backUp();
+    group.write(3);
+    group.stopAll();
+    oldDisk.call();
+
+    b.start();
+    c.start();
+
+    eventually(() -> b.replica().status().detail().contains("[a]"));
+    holdsThroughout(() -> !b.phase().running());
+    a.start();
+    group.assertNothingLost(List.of(a, b, c));
+  }
+
+  @Test
+  void withNoWitnessWritesNeedEveryMemberThatIsNotOmitted() throws Exception {
+    registry.down = true;
+    group.makeLeader(b);
+    group.write(2);
+
+    c.stop();
+    CompletableFuture<RaftReply> reply = b.replica().submit(new byte[0], TestGroup.TIMEOUT);
+    holdsThroughout(() -> !(reply.getNow(new RaftReply.Overloaded()) instanceof RaftReply.Done));
+
+    registry.down = false;
+    omit(c);
+    registry.delays = FenceCommand.Mark.class::isInstance;
+    group.write(2);
+
+    registry.delays = _ -> false;
+    c.start();
+    eventually(() -> witness().omitted().isEmpty());
+    registry.deliverDelayed();
+    assertThat(witness().omitted()).isEmpty();
+    group.assertNothingLost(List.of(a, b, c));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneSurvivorReadsAllThatWasAcknowledged(boolean leads) throws Exception {
+    c.stop();
+    omit(c);
+    Node leader = group.leader();
+    Node survivor = leads == leader.equals(a) ? a : b;
+    group.request(replica -> replica.submit("last".getBytes(UTF_8), TestGroup.TIMEOUT));
+    group.isolate(survivor, true);
+    var _ = survivor.replica().submit("unshared".getBytes(UTF_8), TestGroup.TIMEOUT);
+
+    eventually(() -> read(survivor).isPresent());
+
+    Replica.Reading<List<String>> reading = read(survivor).orElseThrow();
+    assertThat(reading.report().isConfirmedBy(reading.report())).isTrue();
+    assertThat(reading.value()).contains("last").doesNotContain("unshared");
+    registry.down = true;
+    assertThat(read(survivor)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberThatWasLeftBehindNeitherReadsNorRebuilds(boolean omitted) throws Exception {
+    group.isolate(c, true);
+    if (omitted) {
+      omit(c);
+    }
+    group.write(1);
+    var asked = new AtomicBoolean();
+    registry.successors = silent -> { asked.compareAndSet(false, !silent.contains("c")); return Optional.empty(); };
+
+    eventually(() -> c.replica().status().leader().isEmpty());
+    holdsThroughout(() -> read(c).isEmpty() && !asked.get());
+  }
+
+  /// Then the survivor's disk is put back too, so that all three first members agree.
+  @Test
+  void twoMembersDieAtOnceAndNeverReviveTheirList() throws Exception {
+    Node d = group.node("d"), e = group.node("e");
+    Callable<Path> oldDisk = b.backUp();
+    group.isolate(a, true);
+    group.isolate(c, true);
+    d.start();
+    e.start();
+    registry.successors = silent -> Optional.of(TestGroup.peers(List.of(b, d, e))).filter(_ -> !silent.contains("b"));
+    group.assertNothingLost(List.of(b, d, e));
+    registry.successors = _ -> Optional.empty();
+
+    group.stopAll();
+    oldDisk.call();
+    for (Node node : List.of(a, b, c)) {
+      group.isolate(node, false);
+      node.start();
+    }
+
+    eventually(() -> b.replica().status().detail().contains("[d, e]") || b.replica().status().detail().contains("rebuilt"));
+    holdsThroughout(() -> Stream.of(a, b, c).noneMatch(it -> it.phase().running()));
+    d.start();
+    group.assertNothingLost(List.of(b, d));
+  }
+
+  @Test
+  void twoOfFourSurviveInTheMiddleOfARepair() throws Exception {
+    Node d = group.node("d"), e = group.node("e");
+    d.start();
+    e.start();
+    c.stop();
+    group.changeMembers(a, b, c, d);
+    group.write(3);
+    a.stop();
+
+    registry.successors = _ -> Optional.of(TestGroup.peers(List.of(b, d, e)));
+
+    group.assertNothingLost(List.of(b, d, e));
+  }
+
+  @Test
+  void aMemberThatIsBehindGoesOnOnceTheOthersAreDeclaredLost() throws Exception {
+    Node d = group.node("d"), e = group.node("e");
+    c.stop();
+    group.request(replica -> replica.submit("given-up".getBytes(UTF_8), TestGroup.TIMEOUT));
+    group.stopAll();
+    registry.successors = _ -> Optional.of(TestGroup.peers(List.of(c, d, e)));
+    registry.lost = Set.of("a", "b");
+
+    for (Node node : List.of(c, d, e)) {
+      node.start();
+      registry.lost.forEach(node.replication()::declareLost);
+    }
+
+    group.assertNothingLost(List.of(c, d, e));
+  }
+
+  private WitnessRecord witness() { return registry.record().witness().orElseThrow(); }
+
+  private static Optional<Replica.Reading<List<String>>> read(Node node) {
+    return node.replica().readLocally(() -> Optional.of(node.machine.lines()));
+  }
+
+  /// As if the member had been silent for long.
+  private void omit(Node silent) {
+    eventually(() -> {
+      Node leader = group.leader();
+      Optional.ofNullable(running(leader).adapter().senders().get(silent.id()))
+          .ifPresent(it -> Stalls.write(it, "raftReplyAtNanos", System.nanoTime() - Timing.Raft.OMIT_AFTER.toNanos()));
+      return leader.replica().status().detail().startsWith("it omits " + silent.id());
+    });
+  }
+}
