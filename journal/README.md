@@ -12,6 +12,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [An AOT cache](decisions/aot-cache.md) | Trained with each build, and named by a digest because the JDK does not notice a changed jar |
 | [Several appends in flight](decisions/appends-in-flight.md) | On a link of 40 ms, up to six evenly spaced appends take a busy partition's write from 76 ms to 46 |
 | [Reading the code as an attacker](decisions/attack-reviews.md) | What independent readings found, what they suspect, and what held |
+| [The scheduled answer is ready before it is asked](decisions/background-search.md) | A background search hands over a draft, and the published plan still gives the ids and the moves |
 | [The baseline](decisions/baseline.md) | The commit and the figures that later work is measured against |
 | [A batch counts once, for ever](decisions/batch-ids.md) | Receipts in the same file as the drops |
 | [A plan on billions of drops in four dimensions](decisions/billions-in-four-dimensions.md) | Branch and bound over long boxes; a late proof lowers its bound to end in time |
@@ -22,6 +23,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Comparing replicas by their versions](decisions/comparing-versions.md) | A partition's replicas are compared by the digests of their versions, however long ago they parted |
 | [Constraint generation: from the net's radius to the true one](decisions/constraint-generation.md) | Audit and repair periodically, and keep the target radius until time runs short |
 | [Counting real copies](decisions/counting-copies.md) | `healthy`, `ready` and removal ask the disks, of plans too |
+| [Dated drops, windows and expiry](decisions/dates.md) |  |
 | [A declared loss covers only replicas that have not run since](decisions/declared-losses.md) | It covers only replicas that have not run since, and never comes from a disk |
 | [The matrix of disk faults, and power loss at every point](decisions/disk-fault-matrix.md) | Why random faults missed the loss of data; every fault on every file, and power loss at every point |
 | [Ending on time](decisions/ending-on-time.md) | A search leaves 2.5% of its time for a repair, and is skipped if it could only be late |
@@ -54,6 +56,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Measurements up to release 0.1.0](decisions/measurements.md) | Every benchmark run, commit by commit, with its goal |
 | [Drops in new places](decisions/new-places.md) | A search leaves a few sites spare, and the coarse levels of a cached net follow every cut |
 | [A nightly plan that runs once](decisions/nightly-schedule.md) | Every planner asks, under one id |
+| [No plan is cold](decisions/no-cold-plans.md) | Planners rehearse on the real drops, data nodes keep their summaries on disk, and a removal costs only what it touched |
 | [A node's footprint](decisions/node-footprint.md) | The serial collector, one Netty arena, and a trimmed heap |
 | [One deadline for a question](decisions/one-deadline.md) | The node that is asked keeps it on its own timer; planners and the catalog derive theirs from it |
 | [One loop tries a question again](decisions/one-loop-of-attempts.md) | A planner's `AttemptLoop` makes every attempt; the asker only chooses the planner. |
@@ -63,6 +66,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Covering a share: boxes as rows, and a soft rim](decisions/partial-cover.md) |  |
 | [The catalog keeps a record of each partition](decisions/partition-records.md) | A partition that does not descend from its recorded version and digest, or that a restore has not finished, is missing |
 | [Placement and repair without heartbeats](decisions/placement-and-repair.md) | Gossip of differences; Raft's own heartbeats notice a failure |
+| [Plans by drive time](decisions/plans-by-road.md) |  |
 | [Requests that end, and a nightly plan that does not wait](decisions/preemption.md) | Pre-empted what-ifs queue again; waiting clients hold leases |
 | [Closing the gaps between three balls](decisions/projection-repair.md) | Many sites move a little, to close the gaps between balls |
 | [The order of publication](decisions/publication-order.md) | One comparison in the catalog's log, and reservations for fairness |
@@ -84,12 +88,14 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Areas, and questions of many megabytes](decisions/scopes-and-large-questions.md) | Clip the index below the traversals; send a large question once |
 | [Seams for new questions](decisions/seams-for-new-questions.md) | A question is made of parts and a set of rules; each layer lists the rules in one place, and queries own their bytes |
 | [How sites are searched for](decisions/search-method.md) | A cover search, after annealing in volumes; a penalty search lost |
+| [The search on other nodes](decisions/search-on-workers.md) |  |
 | [One scheduler and one working set](decisions/search-structure.md) | Algorithms never read the clock; both searches share nets, a sweep and a loop |
 | [One structure for storage, index and net](decisions/segments.md) | Drops in Z-order under the grid's own tree |
 | [Serving only from format level 4](decisions/serving-from-level-4.md) |  |
 | [Plans on distributions that the searches were not tuned to](decisions/shapes.md) | Twenty-one terrains; audits look sites up where they outnumber the drops |
 | [Sharing a planner](decisions/sharing-a-planner.md) | Slots with a fixed share of the heap |
 | [Cancelling queries, and sharing a node's cores between them](decisions/sharing-query-cores.md) | A yield point in the segment reader, and fair queueing between plans |
+| [Short searches](decisions/short-searches.md) | One stage for the bound, on tiles that suit the time, and a first proof that may outlast the clock |
 | [Shorter trips](decisions/shorter-trips.md) |  |
 | [A deterministic simulation](decisions/simulation.md) | Real nodes on virtual threads in simulated time; why the JDK is patched; the bugs that it found |
 | [One counter of site ids, and keyed names for series](decisions/site-ids.md) | N6, TL2. Planners lease blocks of ids from the catalog; a restore skips ahead by the clock. |
@@ -98,6 +104,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [A standby for each planner](decisions/standby-planner.md) | It holds the latest draft in memory, and resumes on the lost planner's cut |
 | [Which summary](decisions/summaries.md) | A grid net, whose error is the same in any tree, over farthest-point and a pruned r-net |
 | [An acknowledgment rests on three disks](decisions/three-disks.md) | Built for the catalog, and only designed for partitions: every replica that is not fenced acknowledges, so a start needs one peer and one survivor can go on |
+| [The main job on 99 machines in three zones](decisions/three-zones-run.md) | What the rehearsals, the shorter last step and the workers give on separate machines |
 | [TLS](decisions/tls.md) | The JDK alone, a handshake with itself to test a node's files, and reloading without a restart |
 | [A tree against a flat merge](decisions/tree-against-flat-merge.md) | A fan-in of 16, because of the size of the request going down |
 | [Typed calls between nodes](decisions/typed-calls.md) | Calls carry their deadline; one failure detector and one replica selector |

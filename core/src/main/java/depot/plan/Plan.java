@@ -244,9 +244,15 @@ public record Plan(
     return layout.sites();
   }
 
-  /// The distance from the farthest drop to its nearest site, rounded up.
+  /// The distance from the farthest drop to its nearest site, rounded up. [ByRoad], it is in
+  /// seconds.
   public double radius() {
     return layout.radius();
+  }
+
+  /// The radius, for comparing with a straight line. It differs only [by road][ByRoad].
+  public double straightRadius() {
+    return question.rules().straightLength(radius());
   }
 
   /// Null for a one-round plan, whose radius is only an upper bound.
@@ -346,7 +352,9 @@ public record Plan(
 
   /// The radius divided by the lower bound: the proved approximation ratio.
   public double factor() {
-    return Rounding.factorUp(radius(), lowerBound());
+    // Times by road are exact, so a plan that meets its bound is optimal.
+    boolean optimal = radius() == lowerBound() && question.rules().find(ByRoad.class).isPresent();
+    return optimal ? 1 : Rounding.factorUp(radius(), lowerBound());
   }
 
   /// A copy with an id and a time of publication.

@@ -17,6 +17,7 @@ import java.util.function.BiFunction;
 @SuppressWarnings("ImmutableEnumChecker") // The decoders hold no state.
 public enum QueryType {
   NET(1, FormatLevel.FIRST, NetQuery::decode),
+  UNCOVERED_ARRIVALS(40, FormatLevel.RELEASE_0_2, UncoveredArrivalsQuery::decode),
   AUDIT(2, FormatLevel.FIRST, AuditQuery::decode),
   DROP_LOOKUP(3, FormatLevel.FIRST, DropLookupQuery::decode),
   COUNT(4, FormatLevel.FIRST, (_, space) -> new CountQuery(space)),
@@ -32,7 +33,8 @@ public enum QueryType {
   SHRINK_BOXES(21, FormatLevel.RELEASE_0_2, ShrinkBoxesQuery::decode),
   BAND(22, FormatLevel.RELEASE_0_2, BandQuery::decode),
   MONTHS(23, FormatLevel.RELEASE_0_2, (_, space) -> new MonthsQuery(space)),
-  DAYS(24, FormatLevel.RELEASE_0_2, DayFilter::decode);
+  DAYS(24, FormatLevel.RELEASE_0_2, DayFilter::decode),
+  STOP_DEMAND(25, FormatLevel.RELEASE_0_2, StopDemandQuery::decode);
 
   /// The types of [FilteredQuery], from the innermost to the outermost.
   static final List<QueryType> FILTERS = List.of(AREA, DAYS);

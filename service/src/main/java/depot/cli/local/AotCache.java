@@ -59,7 +59,7 @@ public final class AotCache {
       command.add(1, "-D" + VectorSwitch.PLAIN_LOOPS_PROPERTY + "=true");
       command.addAll(List.of("train", RECORD_OPTION, scratch.toString()));
       Process process =
-          new ProcessBuilder(command)
+          NodeProcesses.withoutTokens(new ProcessBuilder(command))
               .redirectErrorStream(true)
               .redirectOutput(log.toFile())
               .start();
