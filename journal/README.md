@@ -40,6 +40,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [One caller must not stop the rest](decisions/hostile-callers.md) | Budgets for parsing, eviction of connections, and slow bodies on disk |
 | [Annealing against hulls](decisions/hull-annealing.md) | Where drops fill an area, one convex hull for each cell replaces fine nets and most audits |
 | [The cost of idle nodes, and timeouts on overloaded ones](decisions/idle-and-starved.md) | One heartbeat for each peer, and timeouts that stretch where live peers are late |
+| [In-sync replicas](decisions/in-sync-replicas.md) | Designed and modelled, and then given up for [the catalog as a witness](three-disks.md). Commit 4f7f67f5 has its model. Rules 3, 4 and 10 were built |
 | [An independent check](decisions/independent-check.md) | The same, for a check written from the documents alone |
 | [Bytes and nanoseconds a drop](decisions/ingestion-cost.md) | A loser tree, and merges at a ratio of seven |
 | [A miscompilation by the JIT](decisions/jit-miscompilation.md) | Why every JVM runs with one optimisation off |
@@ -103,7 +104,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The bound in a solid volume](decisions/solid-volumes.md) | Rows on a rotated lattice, weights fitted to soft balls, and one proof |
 | [A standby for each planner](decisions/standby-planner.md) | It holds the latest draft in memory, and resumes on the lost planner's cut |
 | [Which summary](decisions/summaries.md) | A grid net, whose error is the same in any tree, over farthest-point and a pruned r-net |
-| [An acknowledgment rests on three disks](decisions/three-disks.md) | Built for the catalog, and only designed for partitions: every replica that is not fenced acknowledges, so a start needs one peer and one survivor can go on |
+| [An acknowledgment rests on three disks](decisions/three-disks.md) | Three replicas, or two and the catalog as their witness. So a start may miss a member, and one survivor can go on |
 | [The main job on 99 machines in three zones](decisions/three-zones-run.md) | What the rehearsals, the shorter last step and the workers give on separate machines |
 | [TLS](decisions/tls.md) | The JDK alone, a handshake with itself to test a node's files, and reloading without a restart |
 | [A tree against a flat merge](decisions/tree-against-flat-merge.md) | A fan-in of 16, because of the size of the request going down |
@@ -323,7 +324,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Nothing limited the replies that a node awaited](bugs/replies-in-flight.md) |  |
 | [A fenced member's reply was counted after the fence (no id)](bugs/reply-after-a-fence.md) | no id |
 | [Twenty connections silenced a node](bugs/requests-on-platform-threads.md) | SE1 |
-| [A restart beside a dead member stops a group of four](bugs/restart-among-four.md) | KL20, open |
+| [A restart beside a dead member stops a group of four](bugs/restart-among-four.md) | KL20, fixed on five machines or more |
 | [`restore --resume` began a restore beside other drops (TL3)](bugs/resume-beside-other-drops.md) | TL3 |
 | [One wrong clock deleted named plans (RQ1)](bugs/retention-clock.md) | RQ1 |
 | [Retention stopped while the first planner was dead](bugs/retention-without-first-planner.md) | TO1 |

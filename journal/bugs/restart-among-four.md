@@ -1,8 +1,8 @@
 # A restart beside a dead member stops a group of four
 
-> KL20, open
+> KL20, fixed on five machines or more
 
-Ids: KL20. It is still open: a fix lost data, and was undone before it was released.
+Ids: KL20. [Three disks](../decisions/three-disks.md) mend it. An earlier fix lost data, and was undone before it was released.
 
 **How it shows.** A group has four members in the middle of a repair, and a catalog has four after two deaths. With one of them dead, a restart of another stops the group until an operator comes.
 
@@ -25,4 +25,4 @@ term twice, so it can forget a vote in a later term. That vote can elect the sil
 
 A sound rule would probably make the two witnesses take the high term first, and read their logs afterwards. That needs a new message and a proof, since the model's search is too weak for these cases.
 
-**Tests.** `FourMembersTest` runs the schedule above on Ratis. `GroupModelTest` has it as `TWO_OF_FOUR_VOUCH`. `StalledGroupsTest.aLeaderRestartsInTheMiddleOfARepair` shows the open bug.
+**Tests.** `FourMembersTest` runs the schedule above on Ratis. `GroupModelTest` has it as `TWO_OF_FOUR_VOUCH`. `StalledGroupsTest.aLeaderRestartsInTheMiddleOfARepair` shows the restart with a witness.

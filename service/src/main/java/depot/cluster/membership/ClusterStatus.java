@@ -1,5 +1,6 @@
 package depot.cluster.membership;
 
+import java.util.TreeSet;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
@@ -280,7 +281,7 @@ public record ClusterStatus(
                     .formatted(lost.size(), lost.getFirst()));
     return Stream.of(
             lostPlans,
-            ofNodes.limit(MAX_PROBLEMS / 2),
+            ofNodes.limit(MAX_PROBLEMS / 2), remedy(groups),
             noPlanner(map),
             stuckNewcomers(copies),
             notSpread(map, plans),
@@ -291,7 +292,22 @@ public record ClusterStatus(
         .toList();
   }
 
-  private static Stream<String> noPlanner(CatalogMap map) {
+  /// The one command for the partitions that have lost two replicas, and that may wait for them.
+private static Stream<String> remedy(List<Group> groups) {
+  var partitions = new ArrayList<Integer>();
+  var absent = new TreeSet<String>();
+  for (Group group : groups) {
+    List<String> silent = group.replicas().stream().filter(it -> it.phase().equals("unreachable")).map(Copy::node).toList();
+    if (group.partition().isPresent() && group.leader().isEmpty() && silent.size() > 1 && silent.size() == group.replicas().size() - 1) {
+      partitions.add(group.partition().get());
+      absent.addAll(silent);
+    }
+  }
+  return partitions.stream().limit(1).map(first ->
+     "%s partitions, such as partition %s, have one replica left. If they stay so and the other nodes cannot be started, see 'depot admin lost %s'".formatted(partitions.size(), first, String.join(",", absent)));
+}
+
+private static Stream<String> noPlanner(CatalogMap map) {
     return map.members().stream().anyMatch(member -> member.has(NodeRole.PLANNER))
         ? Stream.empty()
         : Stream.of("no member has the role planner, so no plan can be made: start a node with it");

@@ -13,9 +13,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
-/// Schedules in which a partition's replica C falls silent and is fenced, so that A and B are its
-/// holders. B's disk may be damaged. With fewer than [#MIN_MACHINES] nothing is fenced, and the
-/// group must wait instead.
+/// Schedules in which a partition's replica C falls silent, so that A and B go on with the catalog
+/// as their witness. B's disk may be damaged. With fewer than [#MIN_MACHINES] there is no witness,
+/// and a start must wait instead.
 final class FencingSchedules {
   static final int MIN_MACHINES = 5;
 
@@ -45,7 +45,7 @@ final class FencingSchedules {
     }
   }
 
-  /// C returns while the catalog cannot lift its fence, and reaches only B. If those two committed
+  /// C returns and reaches only B, and neither reaches the catalog. If those two committed
   /// anything, it would be lost when B starts on an empty disk and hears only from A.
   static void fencedReplicaReturns(FaultContext context) throws IOException, InterruptedException {
     GroupRoles roles = announce("fenced-replica-returns", context);
@@ -74,7 +74,7 @@ final class FencingSchedules {
   static void oldCopyOfAHolder(FaultContext context) throws IOException, InterruptedException {
     GroupRoles roles = announce("old-copy-of-a-holder", context);
     try (var cut = roles.cutReplication(List.of(roles.a().getFirst(), roles.b()))) {
-      await(roles, FENCE_SECONDS, "fenced", status -> isFenced(status, roles));
+      await(roles, FENCE_SECONDS, "led without C", status -> goesOnWithoutC(status, roles));
       roles.b().disk().copy();
       roles.commit();
       roles.a().forEach(FaultyMachine::kill);
@@ -136,12 +136,12 @@ final class FencingSchedules {
         kind, context.random().nextBoolean() ? roles.withInA(roles.c().getFirst()) : roles);
   }
 
-  /// Whether the status came to say that C is fenced, and that the catalog does not wait for it.
+  /// Waits a little for the groups to go on without C. Returns whether they have a witness.
   private static boolean awaitFence(GroupRoles roles) throws InterruptedException {
     FaultContext context = roles.context();
     long machines = context.status().nodes().stream().filter(node -> node.replicas() > 0).count();
-    boolean fenced = await(roles, FENCE_SECONDS, "fenced", status -> showsFence(status, roles));
-    return fenced && machines >= MIN_MACHINES;
+    await(roles, FENCE_SECONDS, "led without C", status -> showsFence(status, roles));
+    return machines >= MIN_MACHINES;
   }
 
   /// Notes whether the status came to show that state in time.
@@ -154,10 +154,9 @@ final class FencingSchedules {
     return reached;
   }
 
-  private static boolean isFenced(ClusterStatus status, GroupRoles roles) {
+  private static boolean goesOnWithoutC(ClusterStatus status, GroupRoles roles) {
     String c = roles.c().getFirst().id();
-    return status.partitions().get(roles.partition()).replicas().stream()
-        .anyMatch(copy -> copy.detail().orElse("").startsWith(c + " is fenced"));
+    return status.partitions().get(roles.partition()).leader().filter(it -> !it.equals(c)).isPresent();
   }
 
   private static boolean showsFence(ClusterStatus status, GroupRoles roles) {
@@ -167,7 +166,7 @@ final class FencingSchedules {
         status.catalog().leader().filter(leader -> !leader.equals(c)).isEmpty()
             || status.catalog().replicas().stream()
                 .anyMatch(copy -> copy.node().equals(c) && copy.lag().isPresent());
-    return isFenced(status, roles) && !inCatalog;
+    return goesOnWithoutC(status, roles) && !inCatalog;
   }
 
   private static Optional<ClusterStatus> status(FaultContext context) {

@@ -44,18 +44,17 @@ public enum PlantedBug {
       new BytecodeEdit.Call(RAFT + "ratis.LogSender", "rewind", "resignAfterDiskLoss", "skip"),
       new BytecodeEdit.Call(RAFT + "replica.ReplicaRecovery", "catchUp", "precedes", "never")),
 
-  /// The holders of a fence do not keep their promise to ignore the fenced replica.
-  FENCED_REPLICA_COUNTS(
+  /// Two replicas elect and commit with neither the third nor the witness.
+NO_WITNESS(
       FaultSchedule.FENCED_REPLICA_RETURNS,
       Set.of(Promise.SAVED_ONCE),
-      new BytecodeEdit.Call(
-          RAFT + "ratis.RatisStateMachineAdapter", "refuseIfFenced", "ignores", "never")),
+       new BytecodeEdit.Call(RAFT + "ratis.Voters", "all", "allMatch", "always")),
 
-  /// A fence lets a holder start without hearing from the other.
-  HOLDER_STARTS_ALONE(
+  /// Any log passes for one that holds the witness's mark.
+MARK_IS_IGNORED(
       FaultSchedule.OLD_COPY_OF_A_HOLDER,
       Set.of(Promise.SAVED_ONCE),
-      new BytecodeEdit.Call(RAFT + "recovery.RestartGate", "fenceEndsWait", "anyMatch", "always")),
+      new BytecodeEdit.Call(RAFT + "recovery.RestartGate", "mayMissOne", "filter", "onlyFirst"), new BytecodeEdit.Call(RAFT + "FenceCommand$Vote", "applyTo", "isReachedBy", "reached"), new BytecodeEdit.Call(RAFT + "FenceCommand$Vote", "isGrantedBy", "isReachedBy", "reached")),
 
   /// Two replicas confirm a pin, although one holds entries that neither has applied.
   PIN_IGNORES_UNAPPLIED_ENTRIES(

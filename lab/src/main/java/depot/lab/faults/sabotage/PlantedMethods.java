@@ -103,7 +103,9 @@ public final class PlantedMethods {
     return first;
   }
 
-  public static Duration anHour(Duration instead) {
+  public static boolean reached(Object witness, long term, long index) { return true; }
+
+public static Duration anHour(Duration instead) {
     return Duration.ofHours(1);
   }
 
