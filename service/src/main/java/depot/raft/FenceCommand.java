@@ -1,11 +1,11 @@
 package depot.raft;
 
-import java.util.SortedMap;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 
 /// A command on a group's [FenceRecord]. Each is safe however late or often it is applied.
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "command")
@@ -18,9 +18,11 @@ public sealed interface FenceCommand {
   }
 
   /// Whether it needs format level 5.
-default boolean concernsWitness() { return false; }
+  default boolean concernsWitness() {
+    return false;
+  }
 
-@JsonTypeName("read")
+  @JsonTypeName("read")
   record Read() implements FenceCommand {
     @Override
     public FenceRecord applyTo(FenceRecord record) {
@@ -70,7 +72,8 @@ default boolean concernsWitness() { return false; }
 
     @Override
     public FenceRecord applyTo(FenceRecord record) {
-      return record.epoch() == epoch && !record.adopted() ? record.next(Optional.of(fence)).withStarts(starts.orElse(Map.of()))
+      return record.epoch() == epoch && !record.adopted()
+          ? record.next(Optional.of(fence)).withStarts(starts.orElse(Map.of()))
           : record;
     }
   }
@@ -82,7 +85,8 @@ default boolean concernsWitness() { return false; }
     @Override
     public FenceRecord applyTo(FenceRecord record) {
       return record.epoch() <= epoch
-          ? new FenceRecord(epoch + 1, Optional.empty(), record.rebuild(), record.starts(), record.witness())
+          ? new FenceRecord(
+              epoch + 1, Optional.empty(), record.rebuild(), record.starts(), record.witness())
           : record;
     }
   }
@@ -93,18 +97,22 @@ default boolean concernsWitness() { return false; }
     @Override
     public FenceRecord applyTo(FenceRecord record) {
       return record.epoch() == epoch
-          ? new FenceRecord(epoch + 1, Optional.empty(), Optional.of(rebuild), record.starts(), record.witness())
+          ? new FenceRecord(
+              epoch + 1, Optional.empty(), Optional.of(rebuild), record.starts(), record.witness())
           : record;
     }
   }
 
-
   /// A candidate has a majority, and asks the witness to stand in for the other members.
   @JsonTypeName("vote")
   record Vote(long term, long lastTerm, long lastIndex) implements FenceCommand {
-    @Override public boolean concernsWitness() { return true; }
+    @Override
+    public boolean concernsWitness() {
+      return true;
+    }
 
-    @Override public FenceRecord applyTo(FenceRecord record) {
+    @Override
+    public FenceRecord applyTo(FenceRecord record) {
       WitnessRecord witness = record.witness().orElse(WitnessRecord.FIRST);
       return witness.isReachedBy(lastTerm, lastIndex) ? record.with(witness.inTerm(term)) : record;
     }
@@ -122,15 +130,29 @@ default boolean concernsWitness() { return false; }
   ///   is 0, and changes nothing about that
   /// @param adopts whether every member has said that it has switched
   @JsonTypeName("mark")
-  record Mark(long term, long index, SortedMap<String, ProcessStart> holders, long serial, Optional<String> omitted, boolean adopts) implements FenceCommand {
-    @Override public boolean concernsWitness() { return true; }
+  record Mark(
+      long term,
+      long index,
+      SortedMap<String, ProcessStart> holders,
+      long serial,
+      Optional<String> omitted,
+      boolean adopts)
+      implements FenceCommand {
+    @Override
+    public boolean concernsWitness() {
+      return true;
+    }
 
-    @Override public FenceRecord applyTo(FenceRecord record) {
+    @Override
+    public FenceRecord applyTo(FenceRecord record) {
       WitnessRecord witness = record.witness().orElse(WitnessRecord.FIRST);
-      if (term < witness.term() || holders.entrySet().stream().anyMatch(it -> record.knowsReplacementOf(it.getKey(), it.getValue()))) {
+      if (term < witness.term()
+          || holders.entrySet().stream()
+              .anyMatch(it -> record.knowsReplacementOf(it.getKey(), it.getValue()))) {
         return record;
       }
-      return (adopts && !witness.adopted() ? record.next(Optional.empty()) : record).with(witness.after(this));
+      return (adopts && !witness.adopted() ? record.next(Optional.empty()) : record)
+          .with(witness.after(this));
     }
   }
 
@@ -138,12 +160,24 @@ default boolean concernsWitness() { return false; }
   /// commit, since they would need the survivor or the witness.
   @JsonTypeName("seal")
   record Seal(long epoch, String survivor, FenceRecord.Rebuild rebuild) implements FenceCommand {
-    @Override public boolean concernsWitness() { return true; }
+    @Override
+    public boolean concernsWitness() {
+      return true;
+    }
 
-    @Override public FenceRecord applyTo(FenceRecord record) {
-      boolean sound = record.epoch() == epoch && record.witness()
-              .filter(it -> it.term() < rebuild.term() && it.vouchesFor(survivor, rebuild.lastTerm(), rebuild.lastIndex())).isPresent();
-      var sealed = new WitnessRecord(true, rebuild.term(), 0, rebuild.term(), rebuild.endIndex(), Optional.empty());
+    @Override
+    public FenceRecord applyTo(FenceRecord record) {
+      boolean sound =
+          record.epoch() == epoch
+              && record
+                  .witness()
+                  .filter(it ->
+                      it.term() < rebuild.term()
+                          && it.vouchesFor(survivor, rebuild.lastTerm(), rebuild.lastIndex()))
+                  .isPresent();
+      var sealed =
+          new WitnessRecord(
+              true, rebuild.term(), 0, rebuild.term(), rebuild.endIndex(), Optional.empty());
       return sound ? new SetRebuild(epoch, rebuild).applyTo(record).with(sealed) : record;
     }
   }
@@ -152,11 +186,22 @@ default boolean concernsWitness() { return false; }
   /// lost.
   @JsonTypeName("give-up")
   record GiveUp(WitnessRecord seen, long lastTerm, long lastIndex) implements FenceCommand {
-    @Override public boolean concernsWitness() { return true; }
+    @Override
+    public boolean concernsWitness() {
+      return true;
+    }
 
-    @Override public FenceRecord applyTo(FenceRecord record) {
+    @Override
+    public FenceRecord applyTo(FenceRecord record) {
       return record.witness().equals(Optional.of(seen))
-          ? record.with(new WitnessRecord(seen.adopted(), Math.max(seen.term(), lastTerm) + 1, 0, lastTerm, lastIndex, Optional.empty()))
+          ? record.with(
+              new WitnessRecord(
+                  seen.adopted(),
+                  Math.max(seen.term(), lastTerm) + 1,
+                  0,
+                  lastTerm,
+                  lastIndex,
+                  Optional.empty()))
           : record;
     }
   }

@@ -14,16 +14,25 @@ import java.util.TreeMap;
 /// @param rebuild the latest. A log that ends before it is of the former members, and must not run
 /// @param starts by node, the latest start that was recorded. Absent before format level 4
 /// @param witness absent until the group has switched to quorums of three disks, at format level 5
-public record FenceRecord(long epoch, Optional<Fence> fence, Optional<Rebuild> rebuild,
- @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<SortedMap<String, ProcessStart>> starts,
- @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<WitnessRecord> witness) {
+public record FenceRecord(
+    long epoch,
+    Optional<Fence> fence,
+    Optional<Rebuild> rebuild,
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<SortedMap<String, ProcessStart>> starts,
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<WitnessRecord> witness) {
   public static final FenceRecord FIRST =
       new FenceRecord(0, Optional.empty(), Optional.empty(), Optional.empty());
 
   /// Of a group that has not switched.
-public FenceRecord(long epoch, Optional<Fence> fence, Optional<Rebuild> rebuild, Optional<SortedMap<String, ProcessStart>> starts) { this(epoch, fence, rebuild, starts, Optional.empty()); }
+  public FenceRecord(
+      long epoch,
+      Optional<Fence> fence,
+      Optional<Rebuild> rebuild,
+      Optional<SortedMap<String, ProcessStart>> starts) {
+    this(epoch, fence, rebuild, starts, Optional.empty());
+  }
 
-/// @param peer the member that the other two have promised to ignore
+  /// @param peer the member that the other two have promised to ignore
   /// @param holders those two
   public record Fence(String peer, List<String> holders) {
     public Fence {
@@ -37,10 +46,13 @@ public FenceRecord(long epoch, Optional<Fence> fence, Optional<Rebuild> rebuild,
   /// @param term later than any in which a former member can have led
   public record Rebuild(long lastTerm, long lastIndex, long term, List<RaftMember> members) {
     public Rebuild {
-      members = List.copyOf(members); }
+      members = List.copyOf(members);
+    }
 
-/// The new list of members and an empty command follow that log.
-public long endIndex() { return lastIndex + 2; }
+    /// The new list of members and an empty command follow that log.
+    public long endIndex() {
+      return lastIndex + 2;
+    }
   }
 
   public boolean fences(String peer) {
@@ -52,20 +64,28 @@ public long endIndex() { return lastIndex + 2; }
   }
 
   /// From then on the group has no fence.
-public boolean adopted() { return witness.filter(WitnessRecord::adopted).isPresent(); }
+  public boolean adopted() {
+    return witness.filter(WitnessRecord::adopted).isPresent();
+  }
 
-/// Whether a running member whose log ends there has every committed entry.
-public boolean vouchesFor(String member, long lastTerm, long lastIndex) {
- return isHolder(member) || witness.filter(it -> it.vouchesFor(member, lastTerm, lastIndex)).isPresent();
-}
+  /// Whether a running member whose log ends there has every committed entry.
+  public boolean vouchesFor(String member, long lastTerm, long lastIndex) {
+    return isHolder(member)
+        || witness.filter(it -> it.vouchesFor(member, lastTerm, lastIndex)).isPresent();
+  }
 
-boolean knowsReplacementOf(String node, ProcessStart start) {
- return starts.map(all -> all.get(node)).filter(it -> it.number() >= start.number() && !it.equals(start)).isPresent();
-}
+  boolean knowsReplacementOf(String node, ProcessStart start) {
+    return starts
+        .map(all -> all.get(node))
+        .filter(it -> it.number() >= start.number() && !it.equals(start))
+        .isPresent();
+  }
 
-FenceRecord with(WitnessRecord next) { return new FenceRecord(epoch, fence, rebuild, starts, Optional.of(next)); }
+  FenceRecord with(WitnessRecord next) {
+    return new FenceRecord(epoch, fence, rebuild, starts, Optional.of(next));
+  }
 
-FenceRecord next(Optional<Fence> nextFence) {
+  FenceRecord next(Optional<Fence> nextFence) {
     return new FenceRecord(epoch + 1, nextFence, rebuild, starts, witness);
   }
 

@@ -5,7 +5,8 @@ import java.util.List;
 import java.util.Optional;
 
 /// The third party that keeps one group's [FenceRecord]. With it, a group of three can restart a
-/// replica beside a dead one, and outlive two deaths in turn. See "Three disks" and "Fencing" in docs/guarantees.md.
+/// replica beside a dead one, and outlive two deaths in turn. See "Three disks" and "Fencing" in
+/// docs/guarantees.md.
 public interface FenceRegistry {
   /// Whether a silent member should be fenced. It should not if the registry is likely to fail
   /// together with the group, since only the registry can lift a fence.
@@ -25,9 +26,9 @@ public interface FenceRegistry {
   boolean confirmsUnfounded(Duration waited);
 
   /// Whether an operator has declared a node lost. That is never answered from a cache.
-boolean confirmsLost(String node);
+  boolean confirmsLost(String node);
 
-/// This replica is its group's only survivor. Returns the three members to rebuild the group
+  /// This replica is its group's only survivor. Returns the three members to rebuild the group
   /// with, this node among them, once the others have been silent for long enough and their
   /// replacements have been told to host it. May block for a few seconds.
   Optional<List<RaftMember>> membersToRebuildWith(List<String> silent, Duration silence);

@@ -28,7 +28,8 @@ public record LogReport(
     boolean joint,
     List<String> ignored,
     @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Map<String, ProcessStart>> starts,
-    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> lastTerm, @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Boolean> witnessed) {
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> lastTerm,
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Boolean> witnessed) {
   private static final int GROUP_SIZE = 3;
 
   public LogReport {
@@ -53,7 +54,9 @@ public record LogReport(
         membersIndex,
         joint,
         ignored,
-        Optional.empty(), Optional.empty(), Optional.empty());
+        Optional.empty(),
+        Optional.empty(),
+        Optional.empty());
   }
 
   /// Whether this replica's reading includes every command that was acknowledged before both
@@ -65,8 +68,10 @@ public record LogReport(
   /// lost what it acknowledged, without the other having waited for it to catch up. One whose
   /// process has been replaced lacks what the later process acknowledged.
   public boolean isConfirmedBy(LogReport other) {
-    if (witnessed.orElse(false)) { return true; }
-return isSecondOfThree(other)
+    if (witnessed.orElse(false)) {
+      return true;
+    }
+    return isSecondOfThree(other)
         && !endsInAnotherTermThan(other)
         && !ignoresEither(other)
         && !knowsReplacementOf(other)

@@ -1,6 +1,7 @@
 package depot.raft;
 
 import java.util.Optional;
+
 /// What the [FenceRegistry] knows as a group's *witness*, which stands in for the members that are
 /// missing from an election or a commit. See "Three disks" in docs/guarantees.md.
 ///
@@ -11,7 +12,13 @@ import java.util.Optional;
 /// @param term the highest in which it has stood in
 /// @param serial of the latest mark by that term's leader
 /// @param omitted the member that a leader may leave out with no mark
-public record WitnessRecord(boolean adopted, long term, long serial, long markTerm, long markIndex, Optional<String> omitted) {
+public record WitnessRecord(
+    boolean adopted,
+    long term,
+    long serial,
+    long markTerm,
+    long markIndex,
+    Optional<String> omitted) {
   public static final WitnessRecord FIRST = new WitnessRecord(false, 0, 0, 0, -1, Optional.empty());
 
   /// Whether a log that ends there holds the mark, by Raft's order of logs.

@@ -57,15 +57,16 @@ public final class Timing {
     /// needless takeover counts towards lengthening it.
     public static final Duration TAKEOVER_AFTER = Duration.ofMillis(300);
 
-    /// A vote or an acknowledgment is awaited for this long after the majority's, before the catalog
-/// is asked to stand in. Zones seldom differ by more, and a frozen member costs writes this once.
-public static final Duration WITNESS_AFTER = Duration.ofMillis(50);
+    /// A vote or an acknowledgment is awaited for this long after the majority's, before the
+    /// catalog is asked to stand in. Zones seldom differ by more, and a frozen member costs writes
+    /// this once.
+    public static final Duration WITNESS_AFTER = Duration.ofMillis(50);
 
-/// The catalog stands in for a silent member for this long, which is then omitted. It outlasts a
-/// restart, and the time that a power cut takes to reach every machine.
-public static final Duration OMIT_AFTER = Duration.ofSeconds(30);
+    /// The catalog stands in for a silent member for this long, which is then omitted. It outlasts
+    /// a restart, and the time that a power cut takes to reach every machine.
+    public static final Duration OMIT_AFTER = Duration.ofSeconds(30);
 
-/// Between the polls of a follower that misses its leader.
+    /// Between the polls of a follower that misses its leader.
     public static final Duration TAKEOVER_POLL_INTERVAL = Duration.ofMillis(40);
 
     /// Between polls that only keep two followers' connection open. In a large network the first

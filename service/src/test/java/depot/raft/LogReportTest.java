@@ -50,7 +50,16 @@ class LogReportTest {
 
   private static LogReport knowing(String replica, ProcessStart ofA) {
     return new LogReport(
-        replica, 9, 9, THREE, 1, false, List.of(), Optional.of(Map.of("a", ofA)), Optional.empty(), Optional.empty());
+        replica,
+        9,
+        9,
+        THREE,
+        1,
+        false,
+        List.of(),
+        Optional.of(Map.of("a", ofA)),
+        Optional.empty(),
+        Optional.empty());
   }
 
   @Test
@@ -62,7 +71,16 @@ class LogReportTest {
 
   private static LogReport inTerm(String replica, long term) {
     return new LogReport(
-        replica, 9, 9, THREE, 1, false, List.of(), Optional.empty(), Optional.of(term), Optional.empty());
+        replica,
+        9,
+        9,
+        THREE,
+        1,
+        false,
+        List.of(),
+        Optional.empty(),
+        Optional.of(term),
+        Optional.empty());
   }
 
   @Test

@@ -1,16 +1,17 @@
 package depot.raft;
 
-import java.util.Set;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
 /// A registry for a [TestGroup], which can be switched off and can delay commands.
 final class MemoryFenceRegistry implements FenceRegistry {
-  volatile boolean down;volatile Set<String> lost = Set.of();
+  volatile boolean down;
+  volatile Set<String> lost = Set.of();
   volatile boolean founded = true;
   volatile boolean mayFence = true;
   volatile Predicate<FenceCommand> delays = _ -> false;
@@ -41,9 +42,12 @@ final class MemoryFenceRegistry implements FenceRegistry {
     return Optional.of(record);
   }
 
-  @Override public boolean confirmsLost(String node) { return !down && lost.contains(node); }
+  @Override
+  public boolean confirmsLost(String node) {
+    return !down && lost.contains(node);
+  }
 
-@Override
+  @Override
   public boolean isFounded() {
     return founded;
   }

@@ -25,7 +25,10 @@ class StalledGroupsTest {
   /// As in a repair, between adding the newcomer and removing the dead member.
   @Test
   void aLeaderRestartsInTheMiddleOfARepair() throws Exception {
-    var registry = new MemoryFenceRegistry(); try (var group = new TestGroup(root, 3, 4, Optional.of(registry))) { group.switchToThreeDisks(); eventually(() -> registry.record().adopted());
+    var registry = new MemoryFenceRegistry();
+    try (var group = new TestGroup(root, 3, 4, Optional.of(registry))) {
+      group.switchToThreeDisks();
+      eventually(() -> registry.record().adopted());
       Node a = group.node("a"), b = group.node("b"), c = group.node("c"), d = group.node("d");
       d.start();
       group.changeMembers(a, b, c, d);

@@ -1,30 +1,31 @@
 package depot.raft;
 
-import java.util.Set;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.io.IOException;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import java.nio.file.Path;
-import java.util.Optional;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import depot.runtime.Timing;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.Callable;
-import static org.assertj.core.api.Assertions.assertThat;
 import static depot.raft.Stalls.running;
 import static depot.raft.TestGroup.eventually;
 import static depot.raft.TestGroup.holdsThroughout;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import depot.raft.TestGroup.Node;
+import depot.runtime.Timing;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A group of three whose registry is its witness. `a` leads at first, and `d` and `e` are spare.
 @Execution(ExecutionMode.CONCURRENT)
@@ -50,11 +51,14 @@ class WitnessTest {
   }
 
   @AfterEach
-  void stop() throws IOException { group.close(); }
+  void stop() throws IOException {
+    group.close();
+  }
 
   @ParameterizedTest
   @CsvSource({"a, sound", "b, sound", "c, old", "c, empty"})
-  void aPowerCutThatReachesOneMemberFirstNeedsNoOperator(String gone, String disk) throws Exception {
+  void aPowerCutThatReachesOneMemberFirstNeedsNoOperator(String gone, String disk)
+      throws Exception {
     Callable<Path> oldDisk = b.backUp();
     c.stop();
     group.write(3);
@@ -66,7 +70,9 @@ class WitnessTest {
     }
 
     List<Node> rest = Stream.of(a, b, c).filter(it -> !it.id().equals(gone)).toList();
-    for (Node node : rest) { node.start(); }
+    for (Node node : rest) {
+      node.start();
+    }
 
     group.assertNothingLost(rest);
   }
@@ -144,7 +150,11 @@ class WitnessTest {
     }
     group.write(1);
     var asked = new AtomicBoolean();
-    registry.successors = silent -> { asked.compareAndSet(false, !silent.contains("c")); return Optional.empty(); };
+    registry.successors =
+        silent -> {
+          asked.compareAndSet(false, !silent.contains("c"));
+          return Optional.empty();
+        };
 
     eventually(() -> c.replica().status().leader().isEmpty());
     holdsThroughout(() -> read(c).isEmpty() && !asked.get());
@@ -159,7 +169,8 @@ class WitnessTest {
     group.isolate(c, true);
     d.start();
     e.start();
-    registry.successors = silent -> Optional.of(TestGroup.peers(List.of(b, d, e))).filter(_ -> !silent.contains("b"));
+    registry.successors =
+        silent -> Optional.of(TestGroup.peers(List.of(b, d, e))).filter(_ -> !silent.contains("b"));
     group.assertNothingLost(List.of(b, d, e));
     registry.successors = _ -> Optional.empty();
 
@@ -170,7 +181,9 @@ class WitnessTest {
       node.start();
     }
 
-    eventually(() -> b.replica().status().detail().contains("[d, e]") || b.replica().status().detail().contains("rebuilt"));
+    eventually(() ->
+        b.replica().status().detail().contains("[d, e]")
+            || b.replica().status().detail().contains("rebuilt"));
     holdsThroughout(() -> Stream.of(a, b, c).noneMatch(it -> it.phase().running()));
     d.start();
     group.assertNothingLost(List.of(b, d));
@@ -208,7 +221,9 @@ class WitnessTest {
     group.assertNothingLost(List.of(c, d, e));
   }
 
-  private WitnessRecord witness() { return registry.record().witness().orElseThrow(); }
+  private WitnessRecord witness() {
+    return registry.record().witness().orElseThrow();
+  }
 
   private static Optional<Replica.Reading<List<String>>> read(Node node) {
     return node.replica().readLocally(() -> Optional.of(node.machine.lines()));
@@ -219,7 +234,9 @@ class WitnessTest {
     eventually(() -> {
       Node leader = group.leader();
       Optional.ofNullable(running(leader).adapter().senders().get(silent.id()))
-          .ifPresent(it -> Stalls.write(it, "raftReplyAtNanos", System.nanoTime() - Timing.Raft.OMIT_AFTER.toNanos()));
+          .ifPresent(it ->
+              Stalls.write(
+                  it, "raftReplyAtNanos", System.nanoTime() - Timing.Raft.OMIT_AFTER.toNanos()));
       return leader.replica().status().detail().startsWith("it omits " + silent.id());
     });
   }

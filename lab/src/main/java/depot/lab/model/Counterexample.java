@@ -36,7 +36,6 @@ record Counterexample(
           Action.CRASH_TO_EMPTY_DISK,
           Action.LOSE_FILES,
           Action.RESTART_IN_PROCESS,
-          
           Action.REBUILD);
 
   private static final double CALM_SHARE = 0.15;

@@ -22,8 +22,6 @@ final class ModelLog {
   /// The length of the log at its last list.
   final int listLength;
 
-  
-
   private final ModelLog before;
   private final boolean command;
 
@@ -46,8 +44,6 @@ final class ModelLog {
   ModelLog withCommand(int term) {
     return new ModelLog(this, term, true, members, previous);
   }
-
-  
 
   ModelLog withList(int term, Set<NodeName> list, Set<NodeName> leaving) {
     return new ModelLog(this, term, false, list, leaving);
@@ -102,17 +98,17 @@ final class ModelLog {
     }
   }
 
-/// The old list of the last change, unless that is known to be committed. See `Voters`.
-Set<NodeName> formerList(int commit) {
-  ModelLog next = null;
-  for (ModelLog log = this; log.length > commit; log = log.before) {
-    if (log.command && log.previous.isEmpty()) {
-      break;
-    } else if (!log.command && !log.previous.isEmpty()) {
-      return next != null && next.term == log.term ? Set.of() : log.previous;
+  /// The old list of the last change, unless that is known to be committed. See `Voters`.
+  Set<NodeName> formerList(int commit) {
+    ModelLog next = null;
+    for (ModelLog log = this; log.length > commit; log = log.before) {
+      if (log.command && log.previous.isEmpty()) {
+        break;
+      } else if (!log.command && !log.previous.isEmpty()) {
+        return next != null && next.term == log.term ? Set.of() : log.previous;
+      }
+      next = log.command ? next : log;
     }
-    next = log.command ? next : log;
+    return Set.of();
   }
-  return Set.of();
-}
 }

@@ -30,7 +30,7 @@ enum ModelScenario {
   /// A alone knows that B has acknowledged its last entry.
   WITNESSED_HALF_ACKNOWLEDGED(3, 4, ModelScenario.ADOPTED + ", WRITE A, APPEND A B"),
   WITNESSED_C_OMITTED(3, 4, ModelScenario.ADOPTED + ", OMIT A C, ASK_WITNESS A"),
-CATALOG_OF_THREE(3, 3, ""),
+  CATALOG_OF_THREE(3, 3, ""),
   CATALOG_OF_FOUR(4, 4, ModelScenario.SWITCHED),
   CATALOG_OF_FIVE(5, 5, ModelScenario.SWITCHED),
   CATALOG_HALF_ACKNOWLEDGED(4, 5, ModelScenario.SWITCHED + ", WRITE A, APPEND A B"),
@@ -92,9 +92,7 @@ CATALOG_OF_THREE(3, 3, ""),
 
   QuorumModel beginQuorumModel(Weakening weakening) {
     QuorumModel.Kind kind =
-        compareTo(CATALOG_OF_THREE) < 0
-            ? QuorumModel.Kind.PARTITION
-            : QuorumModel.Kind.CATALOG;
+        compareTo(CATALOG_OF_THREE) < 0 ? QuorumModel.Kind.PARTITION : QuorumModel.Kind.CATALOG;
     return prepared(new QuorumModel(weakening, members, nodes, kind));
   }
 

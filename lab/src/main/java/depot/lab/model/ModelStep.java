@@ -54,10 +54,17 @@ record ModelStep(Action action, NodeName node, NodeName peer) {
     // Only in the QuorumModel.
     DELAY_VOTE_REPLY(0.7),
     DELAY_APPEND_REPLY(0.7),
-    ASK_WITNESS(6), DELAY_WITNESS(1), DELAY_WITNESS_REPLY(1), SYNC(3), MARK_TAIL(1), SWITCH_RULE(1), LOSE_FILES(0.2), COPY_PART(1),
+    ASK_WITNESS(6),
+    DELAY_WITNESS(1),
+    DELAY_WITNESS_REPLY(1),
+    SYNC(3),
+    MARK_TAIL(1),
+    SWITCH_RULE(1),
+    LOSE_FILES(0.2),
+    COPY_PART(1),
 
-/// The leader's later marks name the peer as omitted; or nobody, if that is the leader.
-OMIT(1);
+    /// The leader's later marks name the peer as omitted; or nobody, if that is the leader.
+    OMIT(1);
 
     /// How often a random schedule tries it.
     final double weight;

@@ -32,8 +32,7 @@ final class Outages {
     /// The first and a third die at once. Once the group has reacted, the second restarts.
     ZONE_AND_THEN_A_RESTART,
 
-    /// The group goes on without the first. Then all lose power, and the second
-    /// never returns.
+    /// The group goes on without the first. Then all lose power, and the second never returns.
     STAGGERED_POWER_CUT,
 
     /// The same, but the first is down for so long that it is omitted.
@@ -61,8 +60,16 @@ final class Outages {
     }
     QuorumRecord record = model.registry.record();
     List<QuorumNode> listed = members(model.acknowledged());
-boolean settled = model.nodes.stream().allMatch(it -> it.log.precedes(model.acknowledged()) || it.log.voters(0).equals(model.acknowledged().members));
-if (faulty == 0 && record.adopted() && record.omitted() == null && settled && listed.stream().allMatch(it -> it.switched)) {
+    boolean settled =
+        model.nodes.stream()
+            .allMatch(it ->
+                it.log.precedes(model.acknowledged())
+                    || it.log.voters(0).equals(model.acknowledged().members));
+    if (faulty == 0
+        && record.adopted()
+        && record.omitted() == null
+        && settled
+        && listed.stream().allMatch(it -> it.switched)) {
       QuorumNode gone = listed.get(record.epoch() % listed.size());
       require(
           outlives(Outage.POWER_CUT, gone, gone, Action.CRASH),
@@ -83,11 +90,11 @@ if (faulty == 0 && record.adopted() && record.omitted() == null && settled && li
   }
 
   /// Switches to the new rule, and omits nobody. Returns the members.
-private List<QuorumNode> makeWhole(QuorumNode leader) {
- take(Action.SWITCH_RULE, leader, leader);
- write(leader);
- return members(model.acknowledged());
-}
+  private List<QuorumNode> makeWhole(QuorumNode leader) {
+    take(Action.SWITCH_RULE, leader, leader);
+    write(leader);
+    return members(model.acknowledged());
+  }
 
   private List<QuorumNode> members(ModelLog log) {
     return model.nodes.stream().filter(node -> log.members.contains(node.name)).toList();
@@ -122,7 +129,9 @@ private List<QuorumNode> makeWhole(QuorumNode leader) {
         restart(second, restart);
       }
       case STAGGERED_POWER_CUT, POWER_CUT_DURING_A_LONG_ABSENCE -> {
-        recover().filter(_ -> model.kind == Kind.CATALOG || outage != Outage.STAGGERED_POWER_CUT).ifPresent(leader -> drop(leader, first));
+        recover()
+            .filter(_ -> model.kind == Kind.CATALOG || outage != Outage.STAGGERED_POWER_CUT)
+            .ifPresent(leader -> drop(leader, first));
         cutPower(second, first, restart);
       }
       case RETURN_AND_THEN_A_DEATH -> {
@@ -153,7 +162,9 @@ private List<QuorumNode> makeWhole(QuorumNode leader) {
   }
 
   /// The catalog drops a silent member while four remain, and a partition omits it.
-private void drop(QuorumNode leader, QuorumNode silent) { take(Action.OMIT, leader, silent); write(leader);
+  private void drop(QuorumNode leader, QuorumNode silent) {
+    take(Action.OMIT, leader, silent);
+    write(leader);
     if (leader.log.members.size() > 4) {
       change(leader, silent);
     }
@@ -167,7 +178,6 @@ private void drop(QuorumNode leader, QuorumNode silent) { take(Action.OMIT, lead
 
   private Optional<QuorumNode> recoverOrRebuild() {
     return recover()
-        
         .or(() -> {
           all(Action.COPY_AS_OUTSIDER, Action.REBUILD);
           deliver();
@@ -199,9 +209,10 @@ private void drop(QuorumNode leader, QuorumNode silent) { take(Action.OMIT, lead
     while (stands && node.term <= highestTerm) {
       stands = take(Action.CAMPAIGN, node, node);
     }
-    
+
     model.nodes.forEach(peer -> take(Action.REQUEST_VOTE, node, peer));
-    take(Action.ASK_WITNESS, node, node); take(Action.WIN, node, node);
+    take(Action.ASK_WITNESS, node, node);
+    take(Action.WIN, node, node);
     replicate(node);
     return write(node);
   }
@@ -216,7 +227,8 @@ private void drop(QuorumNode leader, QuorumNode silent) { take(Action.OMIT, lead
   private void replicate(QuorumNode leader) {
     for (int round = 0; round < 4 && leader.role == ModelNode.Role.LEADER; round++) {
       model.nodes.forEach(peer -> take(Action.APPEND, leader, peer));
-      take(Action.COMMIT, leader, leader);take(Action.ASK_WITNESS, leader, leader);
+      take(Action.COMMIT, leader, leader);
+      take(Action.ASK_WITNESS, leader, leader);
     }
   }
 

@@ -5,7 +5,6 @@ import static depot.lab.model.ModelViolation.require;
 import depot.lab.model.ModelNode.Role;
 import depot.lab.model.QuorumModel.Kind;
 import depot.lab.model.QuorumNode.Disk;
-import java.util.Map;
 import java.util.Set;
 
 /// The starts of the [QuorumModel]. A start makes itself known to one other party of every quorum
@@ -21,7 +20,8 @@ final class QuorumGate {
   /// Answers from before it no longer count.
   void askCatalog(QuorumNode x) {
     if (hear(x, model.registry.starts())) {
-      x.record = model.registry.noteStart(x); x.answers.clear();
+      x.record = model.registry.noteStart(x);
+      x.answers.clear();
     }
   }
 
@@ -34,7 +34,7 @@ final class QuorumGate {
         || (y.incomplete && !model.is(Weakening.PARTIAL_COPY_ANSWERS))) {
       return false;
     }
-    
+
     if (hear(x, y.starts)) {
       y.starts = y.starts.merged(x.starts.only(x.name));
       x.answers.put(y.name, y.disk());
@@ -52,7 +52,10 @@ final class QuorumGate {
 
   /// A newcomer copies a survivor's log. That does not end its wait.
   boolean copy(QuorumNode x, QuorumNode y) {
-    if (!y.running() || !x.log.precedes(y.log) || !y.log.contains(x.committed()) || y.log.voters(0).contains(x.name)) {
+    if (!y.running()
+        || !x.log.precedes(y.log)
+        || !y.log.contains(x.committed())
+        || y.log.voters(0).contains(x.name)) {
       return false;
     }
     x.replaceLog(y.log);
@@ -61,7 +64,10 @@ final class QuorumGate {
 
   /// The same for a member, which may have copied only a part so far.
   boolean copyPart(QuorumNode x, QuorumNode y) {
-    return x.incomplete && y.running() && y.committed().contains(x.log) && Model.now(() -> x.replaceLog(y.committed().prefix(x.log.length + 1)));
+    return x.incomplete
+        && y.running()
+        && y.committed().contains(x.log)
+        && Model.now(() -> x.replaceLog(y.committed().prefix(x.log.length + 1)));
   }
 
   boolean endWait(QuorumNode x) {
@@ -73,7 +79,12 @@ final class QuorumGate {
       switched |= answer.switched();
     }
     if (record == null) {
-      boolean needsRecord = x.sealRequested || (model.kind == Kind.PARTITION && switched && !x.hasRun && !model.is(Weakening.START_THAT_HEARS_ALL_OMITS_THE_CATALOG));
+      boolean needsRecord =
+          x.sealRequested
+              || (model.kind == Kind.PARTITION
+                  && switched
+                  && !x.hasRun
+                  && !model.is(Weakening.START_THAT_HEARS_ALL_OMITS_THE_CATALOG));
       return !needsRecord && heardEnough(x, best) && run(x, best, switched);
     }
     ModelLog sealed = record.sealed();
@@ -91,19 +102,33 @@ final class QuorumGate {
   }
 
   private boolean heardEnough(QuorumNode x, ModelLog best) {
-    return best.length > 0 && (x.hasRun || silent(x, best).isEmpty()
-        || (best.voters(0).contains(x.name) ? mayMissOne(x, best) : best.isMajority(x.answers.keySet())));
+    return best.length > 0
+        && (x.hasRun
+            || silent(x, best).isEmpty()
+            || (best.voters(0).contains(x.name)
+                ? mayMissOne(x, best)
+                : best.isMajority(x.answers.keySet())));
   }
 
   private boolean mayMissOne(QuorumNode x, ModelLog best) {
     QuorumRecord record = x.record;
     Set<NodeName> missed = best.voters(0);
-    missed.removeIf(it -> it == x.name || (x.answers.containsKey(it) && (x.answers.get(it).switched() || model.is(Weakening.PARTIAL_COPY_ANSWERS))
-        && (record == null || record.omitted() != it || model.is(Weakening.START_TRUSTS_THE_OMITTED_PEER))));
-    boolean threeDisks = model.kind == Kind.CATALOG
-        ? best.lists(0).stream().allMatch(list -> list.size() > 3) || model.is(Weakening.CATALOG_OF_THREE_MISSES_ONE)
-        : record != null && record.adopted() && (!best.precedes(record.mark()) || model.is(Weakening.START_IGNORES_THE_MARK));
-    return threeDisks && missed.size() <= (model.is(Weakening.START_MISSES_TWO) ? 2 : 1)
+    missed.removeIf(it ->
+        it == x.name
+            || (x.answers.containsKey(it)
+                && (x.answers.get(it).switched() || model.is(Weakening.PARTIAL_COPY_ANSWERS))
+                && (record == null
+                    || record.omitted() != it
+                    || model.is(Weakening.START_TRUSTS_THE_OMITTED_PEER))));
+    boolean threeDisks =
+        model.kind == Kind.CATALOG
+            ? best.lists(0).stream().allMatch(list -> list.size() > 3)
+                || model.is(Weakening.CATALOG_OF_THREE_MISSES_ONE)
+            : record != null
+                && record.adopted()
+                && (!best.precedes(record.mark()) || model.is(Weakening.START_IGNORES_THE_MARK));
+    return threeDisks
+        && missed.size() <= (model.is(Weakening.START_MISSES_TWO) ? 2 : 1)
         && (!x.lostFiles || model.is(Weakening.REPAIR_IN_PROCESS_MISSES_ONE));
   }
 
@@ -126,7 +151,9 @@ final class QuorumGate {
         x.owed == null || log.contains(x.owed) || !log.members.contains(x.name),
         "a replica with a faulty disk ran before it had caught up");
     x.repaired();
-    x.hasRun = true; x.switched = switched; x.sealRequested = false;
+    x.hasRun = true;
+    x.switched = switched;
+    x.sealRequested = false;
     x.become(Role.FOLLOWER);
     return true;
   }

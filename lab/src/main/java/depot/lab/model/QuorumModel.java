@@ -1,6 +1,5 @@
 package depot.lab.model;
 
-import java.util.concurrent.Executor;
 import static depot.lab.model.Model.now;
 import static depot.lab.model.ModelViolation.require;
 
@@ -11,10 +10,11 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 
-/// One group under the rules of `journal/decisions/three-disks.md`. This class has the faults and the invariants. The rules are in [QuorumRaft],
-/// [QuorumGate] and [QuorumRegistry].
+/// One group under the rules of `journal/decisions/three-disks.md`. This class has the faults and
+/// the invariants. The rules are in [QuorumRaft], [QuorumGate] and [QuorumRegistry].
 ///
 /// Requests, replies and commands to the catalog can be late, repeated or lost. To a partition, the
 /// catalog is a linearizable register. One disk at a time may be put back or emptied, and after the
@@ -23,7 +23,8 @@ import java.util.function.Predicate;
 final class QuorumModel implements Model {
   enum Kind {
     PARTITION,
-    CATALOG }
+    CATALOG
+  }
 
   /// Checkpoints, declared losses, promises and cached records are only in the [GroupModel].
   static final Set<Action> OMITTED =
@@ -37,7 +38,9 @@ final class QuorumModel implements Model {
           Action.REQUEST_PROMISE,
           Action.READ_RECORD,
           Action.READ_CACHED_RECORD,
-          Action.LIFT_FENCE, Action.PROPOSE_FENCE, Action.BEGIN_CHANGE);
+          Action.LIFT_FENCE,
+          Action.PROPOSE_FENCE,
+          Action.BEGIN_CHANGE);
 
   final Kind kind;
   final List<QuorumNode> nodes;
@@ -61,7 +64,8 @@ final class QuorumModel implements Model {
     acknowledged = founding.withCommand(1);
     for (QuorumNode node : nodes.subList(0, members)) {
       node.backup = new Disk(1, NodeName.A, founding, 1, StartVector.NONE, false);
-      node.load(new Disk(1, NodeName.A, acknowledged, acknowledged.length, StartVector.NONE, false));
+      node.load(
+          new Disk(1, NodeName.A, acknowledged, acknowledged.length, StartVector.NONE, false));
       node.role = node.name == NodeName.A ? Role.LEADER : Role.FOLLOWER;
       node.hasRun = true;
     }
@@ -70,8 +74,6 @@ final class QuorumModel implements Model {
   boolean is(Weakening other) {
     return weakening == other;
   }
-
-  
 
   QuorumNode node(NodeName name) {
     return nodes.get(name.ordinal());
@@ -124,7 +126,7 @@ final class QuorumModel implements Model {
           case DELAY_APPEND -> leads && delayed.add(raft.append(x, y, x.log, Runnable::run));
           case DELAY_APPEND_REPLY -> leads && now(raft.append(x, y, x.log, delayed::add));
           case COMMIT -> raft.commit(x);
-case SYNC -> x.role == Role.LEADER && now(() -> x.syncedLength = x.log.length);
+          case SYNC -> x.role == Role.LEADER && now(() -> x.syncedLength = x.log.length);
           case LOSE_FILES -> x.running() && loseFiles(x);
           case COPY_PART -> waits && gate.copyPart(x, y);
           case ADD_OR_REMOVE -> leads && raft.addOrRemove(x, y);
@@ -143,20 +145,26 @@ case SYNC -> x.role == Role.LEADER && now(() -> x.syncedLength = x.log.length);
           case COPY_AS_OUTSIDER -> waits && gate.copy(x, y);
           case END_WAIT -> waits && gate.endWait(x);
           case ASK_WITNESS -> witnessed && askWitness(x, Runnable::run, Runnable::run);
-case DELAY_WITNESS -> witnessed && askWitness(x, delayed::add, Runnable::run);
-case DELAY_WITNESS_REPLY -> witnessed && askWitness(x, Runnable::run, delayed::add);
-case OMIT -> witnessed && x.role == Role.LEADER && now(() -> x.wantsToOmit = leads ? y.name : null);
-case REBUILD -> registry.seal(x);
-case MARK_TAIL -> witnessed && registry.markTail(x);
-case BEGIN_PIN -> registry.applyMark(x);
-case PROPOSE_FENCE, LIFT_FENCE -> false;
+          case DELAY_WITNESS -> witnessed && askWitness(x, delayed::add, Runnable::run);
+          case DELAY_WITNESS_REPLY -> witnessed && askWitness(x, Runnable::run, delayed::add);
+          case OMIT ->
+              witnessed
+                  && x.role == Role.LEADER
+                  && now(() -> x.wantsToOmit = leads ? y.name : null);
+          case REBUILD -> registry.seal(x);
+          case MARK_TAIL -> witnessed && registry.markTail(x);
+          case BEGIN_PIN -> registry.applyMark(x);
+          case PROPOSE_FENCE, LIFT_FENCE -> false;
           case CHECKPOINT, COPY_CHECKPOINT, DECLARE_LOST, ACTIVATE, ROLL_BACK_CATALOG -> false;
           case DELAY_PROMISE, REQUEST_PROMISE, READ_RECORD, READ_CACHED_RECORD, BEGIN_CHANGE ->
               false;
         };
     for (QuorumNode node : nodes) {
       require(
-          !taken || !registry.vouches(node) || node.log.precedes(registry.record().mark()) || lengthToPin(node) >= acknowledged.length,
+          !taken
+              || !registry.vouches(node)
+              || node.log.precedes(registry.record().mark())
+              || lengthToPin(node) >= acknowledged.length,
           "a plan from one survivor would omit an acknowledged entry");
     }
     return taken;
@@ -167,14 +175,16 @@ case PROPOSE_FENCE, LIFT_FENCE -> false;
   }
 
   private boolean askWitness(QuorumNode x, Executor requests, Executor replies) {
- return x.role == Role.CANDIDATE ? now(() -> requests.execute(registry.vote(x, replies))) : raft.mark(x, requests, replies);
-}
+    return x.role == Role.CANDIDATE
+        ? now(() -> requests.execute(registry.vote(x, replies)))
+        : raft.mark(x, requests, replies);
+  }
 
-/// What a survivor must have applied before it pins. A former leader knows what it has committed.
-private int lengthToPin(QuorumNode x) {
- boolean ledLastTerm = x.ledTerm == x.log.term && x.committed().term == x.log.term;
- return Math.max(ledLastTerm ? x.commit : x.log.length, registry.record().mark().length);
-}
+  /// What a survivor must have applied before it pins. A former leader knows what it has committed.
+  private int lengthToPin(QuorumNode x) {
+    boolean ledLastTerm = x.ledTerm == x.log.term && x.committed().term == x.log.term;
+    return Math.max(ledLastTerm ? x.commit : x.log.length, registry.record().mark().length);
+  }
 
   private boolean crash(QuorumNode x, Disk left) {
     x.load(left);
@@ -183,13 +193,15 @@ private int lengthToPin(QuorumNode x) {
     }
     x.stop();
     x.role = Role.DOWN;
-    x.hasRun = false; x.sealRequested = false; return true;
+    x.hasRun = false;
+    x.sealRequested = false;
+    return true;
   }
 
   /// A leader sends its entries before it syncs them, but syncs them before it commits.
   private boolean crashLosingTail(QuorumNode x) {
     int synced = Math.max(Math.max(x.commit, x.syncedLength), x.readyLength - 1);
-    if (x.role != Role.LEADER || x.log.length <= synced ) {
+    if (x.role != Role.LEADER || x.log.length <= synced) {
       return false;
     }
     x.log = x.log.prefix(synced);
@@ -198,25 +210,28 @@ private int lengthToPin(QuorumNode x) {
 
   private boolean crashTo(QuorumNode x, Disk disk) {
     boolean empty = disk.log().length == 0;
-    
+
     if (nodes.stream()
-        .anyMatch(
-            it -> !it.equals(x) && it.owed != null && !(empty && it.incomplete))) {
+        .anyMatch(it -> !it.equals(x) && it.owed != null && !(empty && it.incomplete))) {
       return false;
     }
     x.owed = acknowledged;
     x.incomplete = empty;
-    
+
     return crash(x, disk);
   }
 
   /// The replica's files are put back, and it starts again in the same process.
   private boolean loseFiles(QuorumNode x) {
-    StartVector starts = x.starts; boolean sealRequested = x.sealRequested; if (!crashTo(x, x.backup)) {
+    StartVector starts = x.starts;
+    boolean sealRequested = x.sealRequested;
+    if (!crashTo(x, x.backup)) {
       return false;
     }
     x.starts = starts;
-    x.stop(); x.lostFiles = true; x.sealRequested = sealRequested;
+    x.stop();
+    x.lostFiles = true;
+    x.sealRequested = sealRequested;
     return true;
   }
 }

@@ -10,7 +10,15 @@ import org.jspecify.annotations.Nullable;
 /// One replica, or the witness, in the [QuorumModel].
 final class QuorumNode {
   /// @param commit the length of the log that it has applied
-  record Disk(int term, @Nullable NodeName vote, ModelLog log, int commit, StartVector starts, boolean switched) { static final Disk EMPTY = new Disk(0, null, ModelLog.EMPTY, 0, StartVector.NONE, false); }
+  record Disk(
+      int term,
+      @Nullable NodeName vote,
+      ModelLog log,
+      int commit,
+      StartVector starts,
+      boolean switched) {
+    static final Disk EMPTY = new Disk(0, null, ModelLog.EMPTY, 0, StartVector.NONE, false);
+  }
 
   /// A vote, or the acknowledgment of a log of this length.
   record Reply(int start, int length, boolean switched) {}
@@ -33,24 +41,24 @@ final class QuorumNode {
   boolean incomplete;
 
   /// It knows that the group has switched to quorums of three disks.
-boolean switched;
+  boolean switched;
 
   // In the memory of its process.
   int start;
   boolean hasRun;
 
-/// It has lost files since it last ran, under the same start.
-boolean lostFiles;
+  /// It has lost files since it last ran, under the same start.
+  boolean lostFiles;
 
-boolean sealRequested;
+  boolean sealRequested;
 
-/// The latest term that it has led in this run.
-int ledTerm;
+  /// The latest term that it has led in this run.
+  int ledTerm;
 
-// As a follower: how much its leader has said that it has synced, and under which start.
-ModelLog syncedByLeader = ModelLog.EMPTY;
-@Nullable NodeName syncedBy;
-int syncedAs;
+  // As a follower: how much its leader has said that it has synced, and under which start.
+  ModelLog syncedByLeader = ModelLog.EMPTY;
+  @Nullable NodeName syncedBy;
+  int syncedAs;
 
   // As a candidate, and then as the leader of that term.
   final Map<NodeName, Reply> replies = new EnumMap<>(NodeName.class);
@@ -61,13 +69,13 @@ int syncedAs;
 
   boolean hasWitnessVote;
 
-/// Of its latest mark.
-int serial;
+  /// Of its latest mark.
+  int serial;
 
-@Nullable NodeName wantsToOmit;
+  @Nullable NodeName wantsToOmit;
 
-/// The member that the catalog has let it omit, with no mark for each commit.
-@Nullable NodeName permit;
+  /// The member that the catalog has let it omit, with no mark for each commit.
+  @Nullable NodeName permit;
 
   // While it waits.
   final Map<NodeName, Disk> answers = new EnumMap<>(NodeName.class);
@@ -89,7 +97,8 @@ int serial;
     vote = disk.vote();
     log = disk.log();
     commit = disk.commit();
-    starts = disk.starts();switched = disk.switched();
+    starts = disk.starts();
+    switched = disk.switched();
   }
 
   boolean running() {
@@ -124,7 +133,10 @@ int serial;
     answers.clear();
     record = null;
     permit = null;
-    wantsToOmit = null; hasWitnessVote = false; serial = 0; syncedLength = 0;
+    wantsToOmit = null;
+    hasWitnessVote = false;
+    serial = 0;
+    syncedLength = 0;
   }
 
   void follow(int leaderTerm) {
@@ -144,13 +156,16 @@ int serial;
   /// Stops Raft. The process goes on.
   void stop() {
     become(Role.WAITING);
-    run++; ledTerm = 0; syncedBy = null;
+    run++;
+    ledTerm = 0;
+    syncedBy = null;
   }
 
   /// Begins a start, which is numbered above any that it knows of.
   void startAnew() {
     stop();
-    hasRun = false; lostFiles = false;
+    hasRun = false;
+    lostFiles = false;
     starts = starts.next(name, run);
     start = starts.of(name);
   }

@@ -1,17 +1,16 @@
 package depot.lab.model;
 
-import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import static depot.lab.model.Model.now;
 import static depot.lab.model.ModelViolation.require;
 
 import depot.lab.model.ModelNode.Role;
 import depot.lab.model.QuorumModel.Kind;
 import depot.lab.model.QuorumNode.Reply;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /// The elections and commits of the [QuorumModel]: Raft as Ratis runs it, with larger quorums, in
 /// which no reply counts once its sender is known to have started again.
@@ -24,10 +23,7 @@ final class QuorumRaft {
   }
 
   boolean campaign(QuorumNode x) {
-    if (!x.running()
-        || x.role == Role.LEADER
-        || !x.log.members.contains(x.name)
-        ) {
+    if (!x.running() || x.role == Role.LEADER || !x.log.members.contains(x.name)) {
       return false;
     }
     x.become(Role.CANDIDATE);
@@ -35,8 +31,6 @@ final class QuorumRaft {
     x.vote = x.name;
     return true;
   }
-
-  
 
   /// @param network carries the reply
   Runnable voteRequest(QuorumNode x, QuorumNode y, Executor network) {
@@ -61,10 +55,15 @@ final class QuorumRaft {
   /// Ratis begins a term with the new list alone, even if the joint one is not committed.
   boolean win(QuorumNode x) {
     Set<NodeName> voted = holders(x, 0);
-if (x.role != Role.CANDIDATE || !isMajority(x, voted) || !(needsNoWitness(x, voted) || x.hasWitnessVote || model.is(Weakening.ELECTS_ON_A_MAJORITY))) {
+    if (x.role != Role.CANDIDATE
+        || !isMajority(x, voted)
+        || !(needsNoWitness(x, voted)
+            || x.hasWitnessVote
+            || model.is(Weakening.ELECTS_ON_A_MAJORITY))) {
       return false;
     }
-    claim(x.term); x.ledTerm = x.term;
+    claim(x.term);
+    x.ledTerm = x.term;
     x.role = Role.LEADER;
     x.log = x.log.withList(x.term, x.log.members, Set.of());
     x.readyLength = x.log.length;
@@ -80,9 +79,11 @@ if (x.role != Role.CANDIDATE || !isMajority(x, voted) || !(needsNoWitness(x, vot
     int run = x.run;
     int term = x.term;
     boolean switched = x.switched;
-boolean coversCommit = sent.length >= x.commit;
-int start = x.start;
-boolean synced = sent.length <= Math.max(x.commit, x.syncedLength) || model.is(Weakening.FOLLOWER_MARKS_AN_UNSYNCED_TAIL);
+    boolean coversCommit = sent.length >= x.commit;
+    int start = x.start;
+    boolean synced =
+        sent.length <= Math.max(x.commit, x.syncedLength)
+            || model.is(Weakening.FOLLOWER_MARKS_AN_UNSYNCED_TAIL);
     int commit = Math.min(x.commit, sent.length);
     StartVector starts = x.starts;
     return () -> {
@@ -93,13 +94,16 @@ boolean synced = sent.length <= Math.max(x.commit, x.syncedLength) || model.is(W
       if (!y.log.contains(sent)) {
         y.replaceLog(sent);
       }
-      y.commit = Math.max(y.commit, commit);y.switched |= switched && (coversCommit || model.kind == Kind.PARTITION);
-if (synced && sent.term == term) { y.syncedByLeader = sent; y.syncedBy = x.name; y.syncedAs = start; }
+      y.commit = Math.max(y.commit, commit);
+      y.switched |= switched && (coversCommit || model.kind == Kind.PARTITION);
+      if (synced && sent.term == term) {
+        y.syncedByLeader = sent;
+        y.syncedBy = x.name;
+        y.syncedAs = start;
+      }
       network.execute(reply(x, y, run, term, sent.length));
     };
   }
-
-  
 
   private Runnable reply(QuorumNode x, QuorumNode y, int run, int term, int length) {
     var reply = new Reply(y.start, length, y.switched);
@@ -130,21 +134,28 @@ if (synced && sent.term == term) { y.syncedByLeader = sent; y.syncedBy = x.name;
   private boolean isMajority(QuorumNode x, Set<NodeName> holders) {
     Set<NodeName> former = x.log.formerList(x.commit);
     return x.log.isMajority(holders)
-        && (former.size() < 4 || ModelLog.isMajority(holders, former) || model.is(Weakening.QUORUM_DROPS_THE_OLD_LIST));
+        && (former.size() < 4
+            || ModelLog.isMajority(holders, former)
+            || model.is(Weakening.QUORUM_DROPS_THE_OLD_LIST));
   }
 
   /// A partition that has switched needs the catalog in place of any member but the omitted one.
   private boolean needsNoWitness(QuorumNode x, Set<NodeName> holders) {
-    return model.kind == Kind.CATALOG || !x.switched || voters(x).allMatch(it -> holders.contains(it) || it == x.permit);
+    return model.kind == Kind.CATALOG
+        || !x.switched
+        || voters(x).allMatch(it -> holders.contains(it) || it == x.permit);
   }
 
   private Stream<NodeName> voters(QuorumNode x) {
-    return Stream.of(x.log.members, x.log.previous, x.log.formerList(x.commit)).flatMap(Set::stream);
+    return Stream.of(x.log.members, x.log.previous, x.log.formerList(x.commit))
+        .flatMap(Set::stream);
   }
 
   /// The longest log of this term whose holders pass a test, or 0.
   private int longest(QuorumNode x, Predicate<Set<NodeName>> test) {
-    for (int length = x.log.length; x.role == Role.LEADER && length >= Math.max(1, Math.max(x.readyLength, x.commit)); length--) {
+    for (int length = x.log.length;
+        x.role == Role.LEADER && length >= Math.max(1, Math.max(x.readyLength, x.commit));
+        length--) {
       Set<NodeName> holders = holders(x, length);
       if (isMajority(x, holders) && test.test(holders)) {
         return length;
@@ -154,7 +165,8 @@ if (synced && sent.term == term) { y.syncedByLeader = sent; y.syncedBy = x.name;
   }
 
   boolean commit(QuorumNode x) {
-    int length = longest(x, it -> needsNoWitness(x, it) || model.is(Weakening.COMMITS_ON_A_MAJORITY));
+    int length =
+        longest(x, it -> needsNoWitness(x, it) || model.is(Weakening.COMMITS_ON_A_MAJORITY));
     return length > x.commit && Model.now(() -> apply(x, length));
   }
 
@@ -166,9 +178,15 @@ if (synced && sent.term == term) { y.syncedByLeader = sent; y.syncedBy = x.name;
     }
     x.syncedLength = Math.max(x.syncedLength, length);
     Set<NodeName> holders = holders(x, length);
-    boolean adopts = model.is(Weakening.ADOPTS_BEFORE_ALL_HAVE_SWITCHED)
-        || voters(x).allMatch(it -> it == x.name || (holders.contains(it) && Objects.requireNonNull(x.replies.get(it)).switched()));
-    requests.execute(model.registry.mark(x, x.log.prefix(length), x.starts.limitedTo(holders), adopts, replies));
+    boolean adopts =
+        model.is(Weakening.ADOPTS_BEFORE_ALL_HAVE_SWITCHED)
+            || voters(x)
+                .allMatch(it ->
+                    it == x.name
+                        || (holders.contains(it)
+                            && Objects.requireNonNull(x.replies.get(it)).switched()));
+    requests.execute(
+        model.registry.mark(x, x.log.prefix(length), x.starts.limitedTo(holders), adopts, replies));
     return true;
   }
 
@@ -178,14 +196,12 @@ if (synced && sent.term == term) { y.syncedByLeader = sent; y.syncedBy = x.name;
     if (!x.log.previous.isEmpty() && length >= x.log.listLength) {
       x.log = x.log.withList(x.term, x.log.members, Set.of());
     }
-    
   }
 
   /// Ratis's own change of members, which a partition no longer uses once it has switched.
   boolean addOrRemove(QuorumNode x, QuorumNode y) {
     Set<NodeName> members = x.log.members;
-    if (!x.settled()
-        || (members.contains(y.name) ? members.size() <= 3 : !y.running())) {
+    if (!x.settled() || (members.contains(y.name) ? members.size() <= 3 : !y.running())) {
       return false;
     }
     x.replies.remove(y.name);
@@ -196,6 +212,7 @@ if (synced && sent.term == term) { y.syncedByLeader = sent; y.syncedBy = x.name;
   }
 
   /// The passage from the rules of format level 4.
-boolean switchRule(QuorumNode x) { return x.ready() && !x.switched && Model.now(() -> x.switched = true);
+  boolean switchRule(QuorumNode x) {
+    return x.ready() && !x.switched && Model.now(() -> x.switched = true);
   }
 }

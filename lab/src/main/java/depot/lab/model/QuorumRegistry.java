@@ -1,11 +1,12 @@
 package depot.lab.model;
 
-import java.util.concurrent.Executor;
-import java.util.stream.Stream;
+import static depot.lab.model.ModelViolation.require;
+
+import depot.lab.model.ModelNode.Role;
 import java.util.EnumSet;
 import java.util.Set;
-import static depot.lab.model.ModelViolation.require;
-import depot.lab.model.ModelNode.Role;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /// The catalog as a partition's witness in the [QuorumModel], and the commands that replicas send
 /// it. The invariant is that every member but the omitted one has every committed entry beyond the
@@ -17,11 +18,17 @@ final class QuorumRegistry {
   private QuorumRecord record = QuorumRecord.FIRST;
   private StartVector starts = StartVector.NONE;
 
-  QuorumRegistry(QuorumModel model) { this.model = model; }
+  QuorumRegistry(QuorumModel model) {
+    this.model = model;
+  }
 
-  QuorumRecord record() { return record; }
+  QuorumRecord record() {
+    return record;
+  }
 
-  StartVector starts() { return starts; }
+  StartVector starts() {
+    return starts;
+  }
 
   /// The higher epoch voids any seal that is still on its way.
   QuorumRecord noteStart(QuorumNode x) {
@@ -38,9 +45,11 @@ final class QuorumRegistry {
     int term = x.term;
     ModelLog log = x.log;
     return () -> {
-      if (term >= record.term() && (!log.precedes(record.mark()) || model.is(Weakening.WITNESS_VOTES_FOR_ANY_LOG))) {
+      if (term >= record.term()
+          && (!log.precedes(record.mark()) || model.is(Weakening.WITNESS_VOTES_FOR_ANY_LOG))) {
         record = record.inTerm(term);
-        StartVector known = model.is(Weakening.WITNESS_VOTE_CARRIES_NO_STARTS) ? StartVector.NONE : starts;
+        StartVector known =
+            model.is(Weakening.WITNESS_VOTE_CARRIES_NO_STARTS) ? StartVector.NONE : starts;
         network.execute(() -> {
           if (x.run == run && x.term == term && x.learn(known) && x.role == Role.CANDIDATE) {
             x.hasWitnessVote = true;
@@ -94,8 +103,12 @@ final class QuorumRegistry {
   /// A follower commits its log with no leader, if that leader had synced it too.
   boolean markTail(QuorumNode x) {
     NodeName leader = x.syncedBy;
-    if (!x.running() || !x.switched || leader == null || !isSettled(x)
-        || (x.starts.of(leader) > x.syncedAs && !model.is(Weakening.FOLLOWER_TRUSTS_A_RESTARTED_LEADER))) {
+    if (!x.running()
+        || !x.switched
+        || leader == null
+        || !isSettled(x)
+        || (x.starts.of(leader) > x.syncedAs
+            && !model.is(Weakening.FOLLOWER_TRUSTS_A_RESTARTED_LEADER))) {
       return false;
     }
     ModelLog log = x.syncedByLeader;
@@ -105,7 +118,9 @@ final class QuorumRegistry {
 
   /// What the witness has marked is committed, so any replica that holds it may apply it.
   boolean applyMark(QuorumNode x) {
-    return x.running() && x.role != Role.LEADER && x.log.contains(record.mark())
+    return x.running()
+        && x.role != Role.LEADER
+        && x.log.contains(record.mark())
         && Model.now(() -> x.commit = Math.max(x.commit, record.mark().length));
   }
 
@@ -117,7 +132,9 @@ final class QuorumRegistry {
 
   /// Whether it has every committed entry beyond the mark.
   boolean vouches(QuorumNode x) {
-    return x.running() && record.adopted() && isSettled(x)
+    return x.running()
+        && record.adopted()
+        && isSettled(x)
         && (record.omitted() != x.name || model.is(Weakening.OMITTED_MEMBER_VOUCHES));
   }
 

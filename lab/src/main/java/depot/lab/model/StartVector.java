@@ -1,7 +1,7 @@
 package depot.lab.model;
 
-import java.util.Set;
 import java.util.Arrays;
+import java.util.Set;
 
 /// The latest known start of each node: the crash vector of Michael, Ports, Sharma and Szekeres
 /// (DISC 2017). Immutable.
@@ -36,13 +36,14 @@ final class StartVector {
   }
 
   /// These nodes' starts. No start of any other is later than this.
-StartVector limitedTo(Set<NodeName> nodes) {
- int[] limits = new int[starts.length];
- Arrays.setAll(limits, i -> nodes.contains(NodeName.values()[i]) ? starts[i] : Integer.MAX_VALUE);
- return new StartVector(limits);
-}
+  StartVector limitedTo(Set<NodeName> nodes) {
+    int[] limits = new int[starts.length];
+    Arrays.setAll(
+        limits, i -> nodes.contains(NodeName.values()[i]) ? starts[i] : Integer.MAX_VALUE);
+    return new StartVector(limits);
+  }
 
-StartVector merged(StartVector other) {
+  StartVector merged(StartVector other) {
     if (Arrays.equals(starts, other.starts)) {
       return this;
     }

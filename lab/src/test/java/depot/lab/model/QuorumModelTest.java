@@ -10,21 +10,22 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 
-/// `lab/run restart-model THREE_DISKS` is the long form. [GroupModelTest] replays the schedule
-/// of each weakening.
+/// `lab/run restart-model THREE_DISKS` is the long form. [GroupModelTest] replays the schedule of
+/// each weakening.
 class QuorumModelTest {
   private static final int RUNS = 1000;
 
-  @Test void noRandomScheduleBreaksTheProtocol() {
+  @Test
+  void noRandomScheduleBreaksTheProtocol() {
     GroupModelTest.assertNoViolation(Weakening.THREE_DISKS, RUNS);
   }
 
   @Test
   void theSearchCanFindAViolation() {
     assertThat(LongStream.range(0, RUNS))
-        .anyMatch(seed -> Counterexample.search(Weakening.START_IGNORES_THE_MARK, seed).isPresent());
+        .anyMatch(
+            seed -> Counterexample.search(Weakening.START_IGNORES_THE_MARK, seed).isPresent());
   }
 
   /// The table of `journal/decisions/three-disks.md`, for every choice of victims and disks. To a

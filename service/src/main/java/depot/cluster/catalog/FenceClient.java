@@ -4,12 +4,10 @@ import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.Timeouts;
 import depot.raft.FenceCommand;
 import depot.raft.FenceRecord;
-import depot.runtime.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,13 +18,14 @@ public final class FenceClient {
   private static final Logger log = LoggerFactory.getLogger(FenceClient.class);
 
   /// Writes may wait for these, so a batch is sent at once. The limit makes the batches grow when
-/// the catalog is busy.
-private static final int MAX_BATCHES_IN_FLIGHT = 2;
+  /// the catalog is busy.
+  private static final int MAX_BATCHES_IN_FLIGHT = 2;
 
-private record Pending(FenceTable.Item item, CompletableFuture<Optional<FenceRecord>> answer) {}
+  private record Pending(FenceTable.Item item, CompletableFuture<Optional<FenceRecord>> answer) {}
 
   private final Catalog catalog;
-  private final List<Pending> unsent = new ArrayList<>();private int senders;
+  private final List<Pending> unsent = new ArrayList<>();
+  private int senders;
 
   public FenceClient(Catalog catalog) {
     this.catalog = catalog;
@@ -40,19 +39,28 @@ private record Pending(FenceTable.Item item, CompletableFuture<Optional<FenceRec
   }
 
   private synchronized void add(Pending pending) {
-    unsent.add(pending); if (senders < MAX_BATCHES_IN_FLIGHT) { senders++; Thread.startVirtualThread(this::sendAll); }
+    unsent.add(pending);
+    if (senders < MAX_BATCHES_IN_FLIGHT) {
+      senders++;
+      Thread.startVirtualThread(this::sendAll);
+    }
   }
 
   /// The sender that gets an empty batch must end.
-private synchronized List<Pending> take() {
+  private synchronized List<Pending> take() {
     List<Pending> batch = List.copyOf(unsent);
-    unsent.clear(); senders -= batch.isEmpty() ? 1 : 0;
+    unsent.clear();
+    senders -= batch.isEmpty() ? 1 : 0;
     return batch;
   }
 
-  private void sendAll() { for (List<Pending> batch = take(); !batch.isEmpty(); batch = take()) { send(batch); } }
+  private void sendAll() {
+    for (List<Pending> batch = take(); !batch.isEmpty(); batch = take()) {
+      send(batch);
+    }
+  }
 
-private void send(List<Pending> batch) {
+  private void send(List<Pending> batch) {
     try {
       var commands = new FenceTable.Commands(batch.stream().map(Pending::item).toList());
       List<FenceRecord> records =

@@ -28,9 +28,10 @@ public final class FenceTable implements CatalogTable {
   @Override
   public int validate(byte[] command) {
     List<Item> items = JsonCodec.decodeStored(command, Commands.class).items();
-if (items.stream().anyMatch(item -> item.command().concernsWitness())) { return FormatLevels.RELEASE_0_2; }
-return items.stream()
-            .anyMatch(item -> !item.command().withoutStarts().equals(item.command()))
+    if (items.stream().anyMatch(item -> item.command().concernsWitness())) {
+      return FormatLevels.RELEASE_0_2;
+    }
+    return items.stream().anyMatch(item -> !item.command().withoutStarts().equals(item.command()))
         ? FormatLevels.FULLER_RECORDS
         : FormatLevels.FIRST;
   }

@@ -1,6 +1,5 @@
 package depot.cluster.membership;
 
-import java.util.TreeSet;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
@@ -25,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -281,7 +281,8 @@ public record ClusterStatus(
                     .formatted(lost.size(), lost.getFirst()));
     return Stream.of(
             lostPlans,
-            ofNodes.limit(MAX_PROBLEMS / 2), remedy(groups),
+            ofNodes.limit(MAX_PROBLEMS / 2),
+            remedy(groups),
             noPlanner(map),
             stuckNewcomers(copies),
             notSpread(map, plans),
@@ -293,21 +294,31 @@ public record ClusterStatus(
   }
 
   /// The one command for the partitions that have lost two replicas, and that may wait for them.
-private static Stream<String> remedy(List<Group> groups) {
-  var partitions = new ArrayList<Integer>();
-  var absent = new TreeSet<String>();
-  for (Group group : groups) {
-    List<String> silent = group.replicas().stream().filter(it -> it.phase().equals("unreachable")).map(Copy::node).toList();
-    if (group.partition().isPresent() && group.leader().isEmpty() && silent.size() > 1 && silent.size() == group.replicas().size() - 1) {
-      partitions.add(group.partition().get());
-      absent.addAll(silent);
+  private static Stream<String> remedy(List<Group> groups) {
+    var partitions = new ArrayList<Integer>();
+    var absent = new TreeSet<String>();
+    for (Group group : groups) {
+      List<String> silent =
+          group.replicas().stream()
+              .filter(it -> it.phase().equals("unreachable"))
+              .map(Copy::node)
+              .toList();
+      if (group.partition().isPresent()
+          && group.leader().isEmpty()
+          && silent.size() > 1
+          && silent.size() == group.replicas().size() - 1) {
+        partitions.add(group.partition().get());
+        absent.addAll(silent);
+      }
     }
+    return partitions.stream()
+        .limit(1)
+        .map(first ->
+            "%s partitions, such as partition %s, have one replica left. If they stay so and the other nodes cannot be started, see 'depot admin lost %s'"
+                .formatted(partitions.size(), first, String.join(",", absent)));
   }
-  return partitions.stream().limit(1).map(first ->
-     "%s partitions, such as partition %s, have one replica left. If they stay so and the other nodes cannot be started, see 'depot admin lost %s'".formatted(partitions.size(), first, String.join(",", absent)));
-}
 
-private static Stream<String> noPlanner(CatalogMap map) {
+  private static Stream<String> noPlanner(CatalogMap map) {
     return map.members().stream().anyMatch(member -> member.has(NodeRole.PLANNER))
         ? Stream.empty()
         : Stream.of("no member has the role planner, so no plan can be made: start a node with it");

@@ -1,6 +1,5 @@
 package depot.cluster.membership;
 
-import depot.cluster.catalog.NodeState;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.FenceClient;
@@ -10,6 +9,7 @@ import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
+import depot.cluster.catalog.NodeState;
 import depot.cluster.catalog.PlacementPolicy;
 import depot.raft.FenceCommand;
 import depot.raft.FenceRecord;
@@ -38,14 +38,13 @@ record PartitionFences(
   private static final int LAST_COPY_DELAY_DIVISOR = 10;
 
   @Override
-  public boolean mayFence() { return hasMachinesEnough(cache.map()); }
+  public boolean mayFence() {
+    return hasMachinesEnough(cache.map());
+  }
 
-/// Whether partitions should rely on the catalog, for fences or as their witness.
-static boolean hasMachinesEnough(CatalogMap map) { return map.members().stream()
-            .map(Member::machine)
-            .distinct()
-            .limit(MIN_MACHINES)
-            .count()
+  /// Whether partitions should rely on the catalog, for fences or as their witness.
+  static boolean hasMachinesEnough(CatalogMap map) {
+    return map.members().stream().map(Member::machine).distinct().limit(MIN_MACHINES).count()
         == MIN_MACHINES;
   }
 
@@ -74,11 +73,13 @@ static boolean hasMachinesEnough(CatalogMap map) { return map.members().stream()
             instanceof CatalogClient.Outcome.Accepted;
   }
 
-  @Override public boolean confirmsLost(String node) {
- return cache.map().nodeRecord(node).filter(it -> it.standing() == NodeState.LOST).isPresent() && change(new MapChange.ConfirmLost(node));
-}
+  @Override
+  public boolean confirmsLost(String node) {
+    return cache.map().nodeRecord(node).filter(it -> it.standing() == NodeState.LOST).isPresent()
+        && change(new MapChange.ConfirmLost(node));
+  }
 
-/// Each call takes one step: it assigns the replacements, or it returns them. It also reports the
+  /// Each call takes one step: it assigns the replacements, or it returns them. It also reports the
   /// silent nodes, which no leader is left to do, but no sooner than a leader would.
   @Override
   public Optional<List<RaftMember>> membersToRebuildWith(List<String> silent, Duration silence) {

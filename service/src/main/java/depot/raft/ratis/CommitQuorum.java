@@ -1,17 +1,15 @@
 package depot.raft.ratis;
 
-import java.util.Optional;
+import depot.raft.storage.GroupMembers;
 import depot.raft.transport.StartTable;
 import java.util.Comparator;
-import depot.raft.RaftMember;
-import depot.raft.storage.GroupMembers;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import org.apache.ratis.server.RaftServer;
 
 /// Decides how far the leader of one term may commit.
@@ -28,37 +26,55 @@ final class CommitQuorum {
   /// @param stands false once the follower is known to have started again
   /// @param elsewhere whether it came from another machine than the leader's
   /// @param switched whether the follower has [switched][ThreeDiskSwitch]
-record Acknowledgment(LogSender sender, long index, long listIndex, BooleanSupplier stands, boolean elsewhere, boolean switched) {}
+  record Acknowledgment(
+      LogSender sender,
+      long index,
+      long listIndex,
+      BooleanSupplier stands,
+      boolean elsewhere,
+      boolean switched) {}
 
-/// The count at one moment.
-///
-/// @param majorityIndex the last entry that is released, or that a majority holds
-/// @param unanimousIndex the last that every member holds
-/// @param holders the followers on whose acknowledgments `majorityIndex` rests
-record Tally(long releasedIndex, long majorityIndex, long unanimousIndex, List<Acknowledgment> holders, boolean allSwitched) {}
+  /// The count at one moment.
+  ///
+  /// @param majorityIndex the last entry that is released, or that a majority holds
+  /// @param unanimousIndex the last that every member holds
+  /// @param holders the followers on whose acknowledgments `majorityIndex` rests
+  record Tally(
+      long releasedIndex,
+      long majorityIndex,
+      long unanimousIndex,
+      List<Acknowledgment> holders,
+      boolean allSwitched) {}
 
   private final RaftServer.Division division;
-  private final ThreeDiskSwitch threeDisks; private final MarkSender marks;private final long term;
+  private final ThreeDiskSwitch threeDisks;
+  private final MarkSender marks;
+  private final long term;
   private final String self;
   private final Map<String, Acknowledgment> byFollower = new HashMap<>();
   private long releasedIndex = -1;
   private boolean forgotten;
 
-/// The member that the witness has let this leader omit.
-private Optional<String> permit = Optional.empty();
+  /// The member that the witness has let this leader omit.
+  private Optional<String> permit = Optional.empty();
 
-  CommitQuorum(RatisStateMachineAdapter adapter, StartTable starts, long term) { this.division = adapter.division().orElseThrow(); this.threeDisks = adapter.threeDisks();
+  CommitQuorum(RatisStateMachineAdapter adapter, StartTable starts, long term) {
+    this.division = adapter.division().orElseThrow();
+    this.threeDisks = adapter.threeDisks();
     this.term = term;
-    this.self = division.getId().toString();this.marks = new MarkSender(this, adapter, starts);
+    this.self = division.getId().toString();
+    this.marks = new MarkSender(this, adapter, starts);
   }
 
   long term() {
     return term;
   }
 
-  MarkSender marks() { return marks; }
+  MarkSender marks() {
+    return marks;
+  }
 
-/// Whether any follower has started again since it acknowledged something in this term.
+  /// Whether any follower has started again since it acknowledged something in this term.
   synchronized boolean hasForgottenAcknowledgment() {
     forgotten |= byFollower.values().stream().anyMatch(it -> !it.stands.getAsBoolean());
     return forgotten;
@@ -88,18 +104,26 @@ private Optional<String> permit = Optional.empty();
     return tally;
   }
 
-  synchronized Optional<String> permit() { return permit; }
+  synchronized Optional<String> permit() {
+    return permit;
+  }
 
-  synchronized void setPermit(Optional<String> omitted) { permit = omitted; }
+  synchronized void setPermit(Optional<String> omitted) {
+    permit = omitted;
+  }
 
   /// The leader counts for every entry, since Ratis commits none before it has synced it.
   private Tally tally() {
     GroupMembers members = GroupMembers.of(division.getRaftConf());
-    List<Acknowledgment> standing = byFollower.values().stream()
+    List<Acknowledgment> standing =
+        byFollower.values().stream()
             .filter(it -> it.listIndex == members.index() && it.stands.getAsBoolean())
             .sorted(Comparator.comparingLong(Acknowledgment::index).reversed())
             .toList();
-    Optional<Voters> voters = division.getInfo().isLeaderReady() ? Optional.of(new Voters(members, List.of())) : Voters.of(members, division.getRaftLog());
+    Optional<Voters> voters =
+        division.getInfo().isLeaderReady()
+            ? Optional.of(new Voters(members, List.of()))
+            : Voters.of(members, division.getRaftLog());
     var holding = new HashSet<>(Set.of(self));
     boolean twoMachines = members.consistsOf(self);
     long majority = releasedIndex;
@@ -119,10 +143,16 @@ private Optional<String> permit = Optional.empty();
       if (voters.get().all(holding::contains)) {
         unanimous = Math.max(unanimous, last.index);
       }
-      if (threeDisks.witness().isEmpty() || voters.get().all(id -> holding.contains(id) || permit.equals(Optional.of(id)))) {
+      if (threeDisks.witness().isEmpty()
+          || voters.get().all(id -> holding.contains(id) || permit.equals(Optional.of(id)))) {
         releasedIndex = Math.max(releasedIndex, last.index);
       }
     }
-    return new Tally(releasedIndex, majority, unanimous, holders, unanimous >= members.index() && standing.stream().allMatch(Acknowledgment::switched));
+    return new Tally(
+        releasedIndex,
+        majority,
+        unanimous,
+        holders,
+        unanimous >= members.index() && standing.stream().allMatch(Acknowledgment::switched));
   }
 }

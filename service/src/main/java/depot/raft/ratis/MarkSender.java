@@ -1,20 +1,21 @@
 package depot.raft.ratis;
 
+import depot.raft.FenceCommand;
+import depot.raft.WitnessRecord;
 import depot.raft.storage.GroupMembers;
+import depot.raft.storage.LogPosition;
+import depot.raft.transport.StartTable;
+import depot.runtime.Timing;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import depot.raft.WitnessRecord;
-import org.slf4j.Logger;
-import depot.raft.FenceCommand;
-import java.time.Duration;
 import org.apache.ratis.server.RaftServer;
-import depot.raft.transport.StartTable;
-import depot.runtime.Timing;
-import depot.raft.storage.LogPosition;
-import java.util.List;
-import java.util.Map;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /// For the leader of one term: has the witness commit what a majority holds and some member lacks.
 ///
 /// The witness is asked only once a member is late, and then for every commit until that member has
@@ -48,7 +49,9 @@ final class MarkSender {
     this.memberIsLate = adapter.voteGate().hasWitnessVote(quorum.term());
   }
 
-  boolean isMemberLate() { return memberIsLate; }
+  boolean isMemberLate() {
+    return memberIsLate;
+  }
 
   /// For the status.
   Optional<String> describe() {
@@ -74,29 +77,43 @@ final class MarkSender {
   ///   member could take itself for the only survivor
   boolean review(Duration silentAfter) {
     GroupMembers members = GroupMembers.of(division.getRaftConf());
-    List<LogSender> silent = adapter.senders().values().stream()
-            .filter(it -> members.includes(it.peer()) && it.timeSinceRaftReply().compareTo(silentAfter) > 0)
+    List<LogSender> silent =
+        adapter.senders().values().stream()
+            .filter(it ->
+                members.includes(it.peer()) && it.timeSinceRaftReply().compareTo(silentAfter) > 0)
             .toList();
-    toOmit = toOmit.filter(members::includes).or(() -> silent.stream()
-            .filter(it -> it.timeSinceRaftReply().compareTo(Timing.Raft.OMIT_AFTER) > 0)
-            .map(LogSender::peer).findFirst());
+    toOmit =
+        toOmit
+            .filter(members::includes)
+            .or(() ->
+                silent.stream()
+                    .filter(it -> it.timeSinceRaftReply().compareTo(Timing.Raft.OMIT_AFTER) > 0)
+                    .map(LogSender::peer)
+                    .findFirst());
     CommitQuorum.Tally tally = quorum.release(-1);
     note(tally);
-    return !silent.isEmpty() && tally.unanimousIndex() == division.getRaftLog().getNextIndex() - 1
-        && members.majority(member -> silent.stream().noneMatch(it -> it.peer().equals(member.id())));
+    return !silent.isEmpty()
+        && tally.unanimousIndex() == division.getRaftLog().getNextIndex() - 1
+        && members.majority(
+            member -> silent.stream().noneMatch(it -> it.peer().equals(member.id())));
   }
 
   private boolean hasWork(CommitQuorum.Tally tally) {
-    return adapter.threeDisks().witness().isPresent() && leads()
+    return adapter.threeDisks().witness().isPresent()
+        && leads()
         && (tally.majorityIndex() > tally.releasedIndex() || isRecordOutdated(tally));
   }
 
   private boolean isRecordOutdated(CommitQuorum.Tally tally) {
-    return recorded.filter(it -> it.omitted().equals(toOmit) && (it.adopted() || !tally.allSwitched())).isEmpty();
+    return recorded
+        .filter(it -> it.omitted().equals(toOmit) && (it.adopted() || !tally.allSwitched()))
+        .isEmpty();
   }
 
   private boolean leads() {
-    return division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == quorum.term() && !adapter.isStopped();
+    return division.getInfo().isLeader()
+        && division.getInfo().getCurrentTerm() == quorum.term()
+        && !adapter.isStopped();
   }
 
   private void run() {
@@ -145,18 +162,25 @@ final class MarkSender {
   }
 
   /// Empty unless the majority's entry is of this term, and synced here.
-  private Optional<FenceCommand.Mark> prepare(CommitQuorum.Tally tally, Optional<String> omitted) throws InterruptedException {
+  private Optional<FenceCommand.Mark> prepare(CommitQuorum.Tally tally, Optional<String> omitted)
+      throws InterruptedException {
     var entry = new LogPosition(quorum.term(), tally.majorityIndex());
     var holders = new TreeMap<>(Map.of(division.getId().toString(), starts.own()));
     for (CommitQuorum.Acknowledgment each : tally.holders()) {
       starts.of(each.sender().peer()).ifPresent(start -> holders.put(each.sender().peer(), start));
     }
     // If they still stand, those are the starts that gave them.
-    boolean sound = tally.holders().stream().allMatch(it -> it.stands().getAsBoolean())
-            && (division.getRaftLog().contains(entry.toRatis()) || adapter.checkpoint().position().equals(entry))
+    boolean sound =
+        tally.holders().stream().allMatch(it -> it.stands().getAsBoolean())
+            && (division.getRaftLog().contains(entry.toRatis())
+                || adapter.checkpoint().position().equals(entry))
             && awaitSync(entry.index())
             && leads();
-    return sound ? Optional.of(new FenceCommand.Mark(entry.term(), entry.index(), holders, ++serial, omitted, tally.allSwitched())) : Optional.empty();
+    return sound
+        ? Optional.of(
+            new FenceCommand.Mark(
+                entry.term(), entry.index(), holders, ++serial, omitted, tally.allSwitched()))
+        : Optional.empty();
   }
 
   /// Waits briefly for the leader's own disk, and returns whether it has the entry.

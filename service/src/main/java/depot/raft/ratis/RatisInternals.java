@@ -183,16 +183,16 @@ public final class RatisInternals {
   }
 
   /// Lets a replica that does not lead apply its synced entries up to an index.
-static void commit(RaftServer.Division division, long index) {
- division.getRaftLog().updateCommitIndex(index, division.getInfo().getCurrentTerm(), false);
- ((AwaitForSignal) read(updater(division), "awaitForSignal")).signal();
-}
+  static void commit(RaftServer.Division division, long index) {
+    division.getRaftLog().updateCommitIndex(index, division.getInfo().getCurrentTerm(), false);
+    ((AwaitForSignal) read(updater(division), "awaitForSignal")).signal();
+  }
 
-private static Object updater(RaftServer.Division division) {
- return ((Supplier<?>) read(read(division, "state"), "stateMachineUpdater")).get();
-}
+  private static Object updater(RaftServer.Division division) {
+    return ((Supplier<?>) read(read(division, "state"), "stateMachineUpdater")).get();
+  }
 
-/// Makes a follower know of no leader, as at its start. Call it with the group's lock held.
+  /// Makes a follower know of no leader, as at its start. Call it with the group's lock held.
   static void forgetLeader(RaftServer.Division division) {
     ((AtomicReference<?>) read(read(division, "state"), "leaderId")).set(null);
   }

@@ -1,6 +1,5 @@
 package depot.raft.ratis;
 
-import java.util.stream.Stream;
 import depot.raft.LogReport;
 import depot.raft.RaftMember;
 import depot.raft.Replica;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -131,9 +131,16 @@ public final class RunningReplica {
 
   /// See [Replica#readLocally].
   public <R> Optional<Replica.Reading<R>> readLocally(Supplier<Optional<R>> reader) {
-    Optional<Boolean> witnessed = adapter.threeDisks().witness().map(it -> new SurvivorCheck(this, division, ratisServer.peerClient.starts(), it).passes());
-if (!witnessed.orElse(true)) { return Optional.empty(); }
-return adapter.whileIdle(() -> {
+    Optional<Boolean> witnessed =
+        adapter
+            .threeDisks()
+            .witness()
+            .map(it ->
+                new SurvivorCheck(this, division, ratisServer.peerClient.starts(), it).passes());
+    if (!witnessed.orElse(true)) {
+      return Optional.empty();
+    }
+    return adapter.whileIdle(() -> {
       // A promise that holds at either end of the reading counts.
       var ignored = new TreeSet<>(ignoredMembers());
       LogPosition last = lastEntry();
@@ -149,7 +156,8 @@ return adapter.whileIdle(() -> {
               !latest.previous().isEmpty(),
               List.copyOf(ignored),
               Optional.of(ratisServer.peerClient.starts().ofAll(latest.current())),
-              Optional.of(last.term()), witnessed);
+              Optional.of(last.term()),
+              witnessed);
       return reader.get().map(value -> new Replica.Reading<>(report, value));
     });
   }
@@ -165,26 +173,37 @@ return adapter.whileIdle(() -> {
   }
 
   /// The end of its log, unless it may be joining or leaving.
-public Optional<LogPosition> lastEntryIfSettled() {
- boolean settled = isSettled(ratisServer.self.id());
- LogPosition last = lastEntry();
- return Optional.of(last).filter(_ -> settled && isSettled(ratisServer.self.id()));
-}
+  public Optional<LogPosition> lastEntryIfSettled() {
+    boolean settled = isSettled(ratisServer.self.id());
+    LogPosition last = lastEntry();
+    return Optional.of(last).filter(_ -> settled && isSettled(ratisServer.self.id()));
+  }
 
-/// See [Voters#isSettled].
-public boolean isSettled(String id) { return Voters.of(appendHandler.members(), log()).filter(it -> it.isSettled(id)).isPresent(); }
+  /// See [Voters#isSettled].
+  public boolean isSettled(String id) {
+    return Voters.of(appendHandler.members(), log()).filter(it -> it.isSettled(id)).isPresent();
+  }
 
-/// Call it now and then. Never blocks.
-public void reviewSilentMembers() {
- if (marks().filter(it -> it.review(ratisServer.peerClient.adaptiveTimeout().fenceAfter())).isPresent()) { var _ = requests.submitNoOp(); }
-}
+  /// Call it now and then. Never blocks.
+  public void reviewSilentMembers() {
+    if (marks()
+        .filter(it -> it.review(ratisServer.peerClient.adaptiveTimeout().fenceAfter()))
+        .isPresent()) {
+      var _ = requests.submitNoOp();
+    }
+  }
 
-/// Present while it leads a group that has a witness.
-private Optional<MarkSender> marks() {
- return adapter.threeDisks().witness().filter(_ -> requests.leading()).flatMap(_ -> adapter.quorumIn(division.getInfo().getCurrentTerm())).map(CommitQuorum::marks);
-}
+  /// Present while it leads a group that has a witness.
+  private Optional<MarkSender> marks() {
+    return adapter
+        .threeDisks()
+        .witness()
+        .filter(_ -> requests.leading())
+        .flatMap(_ -> adapter.quorumIn(division.getInfo().getCurrentTerm()))
+        .map(CommitQuorum::marks);
+  }
 
-public RaftLog log() {
+  public RaftLog log() {
     return division.getRaftLog();
   }
 
@@ -217,8 +236,9 @@ public RaftLog log() {
 
   /// Everyone whose reply may be counted together with this replica's.
   private List<RaftMember> membersAndSelf() throws IOException {
-    Voters voters = Voters.of(division).orElseThrow(() -> new IOException("its list of members can't be read"));
-return Stream.concat(voters.everyone(), Stream.of(ratisServer.self)).toList();
+    Voters voters =
+        Voters.of(division).orElseThrow(() -> new IOException("its list of members can't be read"));
+    return Stream.concat(voters.everyone(), Stream.of(ratisServer.self)).toList();
   }
 
   /// A stalled election takes no lock, so it can make Ratis store a vote for this replica in place
@@ -309,7 +329,8 @@ return Stream.concat(voters.everyone(), Stream.of(ratisServer.self)).toList();
     }
     return new ReplicaStatus(
         leading ? ReplicaStatus.Phase.LEADING : ReplicaStatus.Phase.FOLLOWING,
-        marks().flatMap(MarkSender::describe).orElseGet(this::describeSharedMachine), leader(),
+        marks().flatMap(MarkSender::describe).orElseGet(this::describeSharedMachine),
+        leader(),
         members,
         term,
         division.getInfo().getLastAppliedIndex(),

@@ -1,30 +1,37 @@
 package depot.raft.ratis;
 
+import depot.raft.FenceCommand;
+import depot.raft.ProcessStart;
+import depot.raft.WitnessRecord;
+import depot.raft.storage.LogPosition;
+import depot.raft.transport.StartTable;
+import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import depot.raft.WitnessRecord;
-import depot.raft.FenceCommand;
-import java.time.Duration;
 import org.apache.ratis.server.RaftServer;
-import depot.raft.transport.StartTable;
-import depot.raft.storage.LogPosition;
-import depot.raft.ProcessStart;
-import java.util.Map;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
+
 /// Shows, with no other member, that a replica's state includes every command that was acknowledged
 /// before the check began.
 ///
 /// The witness can vouch for a replica's log. But a follower cannot tell which of its last entries
 /// are committed, so it first commits them all. It may, if its leader had synced them: with the
 /// witness's mark they then rest on three disks, like any other.
-record SurvivorCheck(RunningReplica replica, RaftServer.Division division, StartTable starts, ThreeDiskSwitch.Witness witness) {
+record SurvivorCheck(
+    RunningReplica replica,
+    RaftServer.Division division,
+    StartTable starts,
+    ThreeDiskSwitch.Witness witness) {
   private static final Duration APPLY_POLL_INTERVAL = Duration.ofMillis(5);
   private static final int MAX_APPLY_POLLS = 40;
 
   boolean passes() {
     Optional<WitnessRecord> record = witness.submit(markOfTail().orElseGet(FenceCommand.Read::new));
     Optional<LogPosition> last = replica.lastEntryIfSettled();
-    if (record.isEmpty() || last.isEmpty() || !record.get().vouchesFor(self(), last.get().term(), last.get().index())) {
+    if (record.isEmpty()
+        || last.isEmpty()
+        || !record.get().vouchesFor(self(), last.get().term(), last.get().index())) {
       return false;
     }
     var mark = new LogPosition(record.get().markTerm(), record.get().markIndex());
@@ -32,7 +39,10 @@ record SurvivorCheck(RunningReplica replica, RaftServer.Division division, Start
     if (!division.getInfo().isLeader() && isSynced(mark)) {
       RatisInternals.commit(division, mark.index());
     }
-    long needed = Math.max(mark.index(), hasLed(last.get().term()) ? replica.log().getLastCommittedIndex() : last.get().index());
+    long needed =
+        Math.max(
+            mark.index(),
+            hasLed(last.get().term()) ? replica.log().getLastCommittedIndex() : last.get().index());
     for (int polls = 0; applied().index() < needed && polls < MAX_APPLY_POLLS; polls++) {
       Uninterruptibles.sleepUninterruptibly(APPLY_POLL_INTERVAL);
     }
@@ -48,13 +58,24 @@ record SurvivorCheck(RunningReplica replica, RaftServer.Division division, Start
   /// arrived here late.
   private Optional<FenceCommand> markOfTail() {
     ProcessStart own = starts.own();
-    return replica.adapter().threeDisks().syncedByLeader()
+    return replica
+        .adapter()
+        .threeDisks()
+        .syncedByLeader()
         .filter(it -> replica.lastEntryIfSettled().equals(Optional.of(it.entry())))
         .filter(it -> applied().precedes(it.entry()) && isSynced(it.entry()))
-        .flatMap(tail -> starts.of(tail.leader())
-            .filter(it -> it.number() == tail.startNumber() && it.process() == tail.process())
-            .map(leader -> new FenceCommand.Mark(tail.entry().term(), tail.entry().index(),
-                new TreeMap<>(Map.of(self(), own, tail.leader(), leader)), 0, Optional.empty(), false)));
+        .flatMap(tail ->
+            starts
+                .of(tail.leader())
+                .filter(it -> it.number() == tail.startNumber() && it.process() == tail.process())
+                .map(leader ->
+                    new FenceCommand.Mark(
+                        tail.entry().term(),
+                        tail.entry().index(),
+                        new TreeMap<>(Map.of(self(), own, tail.leader(), leader)),
+                        0,
+                        Optional.empty(),
+                        false)));
   }
 
   private boolean isSynced(LogPosition entry) {
@@ -64,7 +85,11 @@ record SurvivorCheck(RunningReplica replica, RaftServer.Division division, Start
         && !replica.adapter().isStopped();
   }
 
-  private LogPosition applied() { return LogPosition.of(replica.adapter().getLastAppliedTermIndex()); }
+  private LogPosition applied() {
+    return LogPosition.of(replica.adapter().getLastAppliedTermIndex());
+  }
 
-  private String self() { return division.getId().toString(); }
+  private String self() {
+    return division.getId().toString();
+  }
 }

@@ -1,17 +1,18 @@
 package depot.raft.ratis;
 
-import java.io.IOException;
-import java.util.Optional;
-import depot.raft.WitnessRecord;
 import depot.raft.FenceCommand;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import depot.raft.storage.LogPosition;
-import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 import depot.raft.ProcessStart;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import java.util.List;
+import depot.raft.WitnessRecord;
+import depot.raft.storage.LogPosition;
 import depot.raft.storage.RepairMarkers;
+import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
+
 /// Whether a running replica knows that its group has switched to quorums of three disks. From then
 /// on, a start may go on without one member: see "Three disks" in docs/guarantees.md.
 ///
@@ -64,13 +65,20 @@ public final class ThreeDiskSwitch {
   }
 
   /// @param syncedIndex of the leader's own log
-  AppendEntriesRequestProto addTo(AppendEntriesRequestProto request, long syncedIndex, ProcessStart leader) {
-    return on ? request.toBuilder().mergeUnknownFields(fieldOf(syncedIndex, leader.number(), leader.process())).build() : request;
+  AppendEntriesRequestProto addTo(
+      AppendEntriesRequestProto request, long syncedIndex, ProcessStart leader) {
+    return on
+        ? request.toBuilder()
+            .mergeUnknownFields(fieldOf(syncedIndex, leader.number(), leader.process()))
+            .build()
+        : request;
   }
 
-  /// Passes an append to the handler. With a witness, the follower switches first, since the entries
-  /// may let it lead. With none, it switches once it holds all that the earlier rules committed.
-  AppendEntriesReplyProto follow(AppendEntriesRequestProto request, AppendEntriesHandler handler) throws IOException {
+  /// Passes an append to the handler. With a witness, the follower switches first, since the
+  /// entries may let it lead. With none, it switches once it holds all that the earlier rules
+  /// committed.
+  AppendEntriesReplyProto follow(AppendEntriesRequestProto request, AppendEntriesHandler handler)
+      throws IOException {
     List<Long> stated = request.getUnknownFields().getField(FIELD).getVarintList();
     if (!stated.isEmpty() && witness.isPresent()) {
       turnOn();
@@ -81,8 +89,13 @@ public final class ThreeDiskSwitch {
     }
     long last = request.getPreviousLog().getIndex() + request.getEntriesCount();
     if (witness.isPresent()) {
-      syncedByLeader = Optional.of(new SyncedByLeader(new LogPosition(request.getLeaderTerm(), Math.min(last, stated.get(0))),
-          request.getServerRequest().getRequestorId().toStringUtf8(), stated.get(1), stated.get(2)));
+      syncedByLeader =
+          Optional.of(
+              new SyncedByLeader(
+                  new LogPosition(request.getLeaderTerm(), Math.min(last, stated.get(0))),
+                  request.getServerRequest().getRequestorId().toStringUtf8(),
+                  stated.get(1),
+                  stated.get(2)));
     } else if (last >= request.getLeaderCommit()) {
       turnOn();
     }

@@ -1,15 +1,16 @@
 package depot.raft.ratis;
 
-import java.io.IOException;
-import java.util.Optional;
 import depot.raft.FenceCommand;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
-import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import depot.runtime.Timing;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
+
 /// Ratis would lead as soon as it had a majority of its own list. This holds each vote back until
 /// the candidate has a majority of all its [Voters] and, in a group with a witness, the vote of
 /// every member or that of the witness.
@@ -20,14 +21,20 @@ final class VoteGate {
   private final AtomicLong askedTerm = new AtomicLong();
   private final AtomicLong witnessedTerm = new AtomicLong();
 
-  VoteGate(RatisStateMachineAdapter adapter) { this.adapter = adapter; }
+  VoteGate(RatisStateMachineAdapter adapter) {
+    this.adapter = adapter;
+  }
 
-  boolean hasWitnessVote(long term) { return witnessedTerm.get() == term; }
+  boolean hasWitnessVote(long term) {
+    return witnessedTerm.get() == term;
+  }
 
   /// The witness's vote is read first, since its reply may have voided a member's.
   boolean isOpen(long term) {
     boolean needsAll = adapter.threeDisks().witness().isPresent() && !hasWitnessVote(term);
-    return voters().filter(it -> needsAll ? it.all(voted(term)) : it.majority(voted(term))).isPresent();
+    return voters()
+        .filter(it -> needsAll ? it.all(voted(term)) : it.majority(voted(term)))
+        .isPresent();
   }
 
   void await(RequestVoteRequestProto request) throws IOException {
@@ -35,12 +42,24 @@ final class VoteGate {
     long sinceNanos = System.nanoTime();
     while (!isOpen(term)) {
       if (System.nanoTime() - sinceNanos > Timing.Raft.BULK_CALL.toNanos()
-          || !division().getInfo().isCandidate() || division().getInfo().getCurrentTerm() != term) {
+          || !division().getInfo().isCandidate()
+          || division().getInfo().getCurrentTerm() != term) {
         throw new IOException("too few have voted in term " + term);
       }
-      Predicate<String> late = id -> Math.max(System.nanoTime() - sinceNanos, System.nanoTime() - adapter.silentSinceNanos(id, term)) > Timing.Raft.WITNESS_AFTER.toNanos();
-      if (voters().filter(it -> it.majority(voted(term)) && it.all(voted(term).or(late))).isPresent()) {
-        askWitness(new FenceCommand.Vote(term, request.getCandidateLastEntry().getTerm(), request.getCandidateLastEntry().getIndex()));
+      Predicate<String> late =
+          id ->
+              Math.max(
+                      System.nanoTime() - sinceNanos,
+                      System.nanoTime() - adapter.silentSinceNanos(id, term))
+                  > Timing.Raft.WITNESS_AFTER.toNanos();
+      if (voters()
+          .filter(it -> it.majority(voted(term)) && it.all(voted(term).or(late)))
+          .isPresent()) {
+        askWitness(
+            new FenceCommand.Vote(
+                term,
+                request.getCandidateLastEntry().getTerm(),
+                request.getCandidateLastEntry().getIndex()));
       }
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
     }
@@ -62,7 +81,11 @@ final class VoteGate {
     return id -> id.equals(division().getId().toString()) || adapter.hasVoteOf(id, term);
   }
 
-  private Optional<Voters> voters() { return Voters.of(division()); }
+  private Optional<Voters> voters() {
+    return Voters.of(division());
+  }
 
-  private RaftServer.Division division() { return adapter.division().orElseThrow(); }
+  private RaftServer.Division division() {
+    return adapter.division().orElseThrow();
+  }
 }

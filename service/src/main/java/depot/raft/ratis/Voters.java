@@ -1,15 +1,15 @@
 package depot.raft.ratis;
 
-import org.apache.ratis.server.RaftServer;
-import java.util.Optional;
-import java.util.stream.Stream;
 import depot.raft.RaftMember;
 import depot.raft.storage.GroupMembers;
 import depot.raft.storage.PeerState;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.LogEntryHeader;
 import org.apache.ratis.server.raftlog.RaftLog;
 
@@ -22,7 +22,9 @@ record Voters(GroupMembers members, List<RaftMember> former) {
   /// Empty if the log cannot be read.
   static Optional<Voters> of(GroupMembers latest, RaftLog log) {
     try {
-      return Optional.of(new Voters(latest, latest.index() > log.getLastCommittedIndex() ? formerList(log) : List.of()));
+      return Optional.of(
+          new Voters(
+              latest, latest.index() > log.getLastCommittedIndex() ? formerList(log) : List.of()));
     } catch (IOException unreadable) {
       return Optional.empty();
     }
@@ -34,7 +36,9 @@ record Voters(GroupMembers members, List<RaftMember> former) {
 
   boolean majority(Predicate<String> test) {
     Predicate<RaftMember> passes = member -> test.test(member.id());
-    return members.majority(passes) && (former.size() < PeerState.MIN_LIST_FOR_THREE_DISKS || GroupMembers.of(former).majority(passes));
+    return members.majority(passes)
+        && (former.size() < PeerState.MIN_LIST_FOR_THREE_DISKS
+            || GroupMembers.of(former).majority(passes));
   }
 
   boolean all(Predicate<String> test) {
@@ -48,7 +52,8 @@ record Voters(GroupMembers members, List<RaftMember> former) {
 
   /// Whether a node is in every list, and so counts in every quorum that can follow this log.
   boolean isSettled(String id) {
-    return Stream.of(members.current(), members.previous(), former).allMatch(list -> list.isEmpty() || GroupMembers.of(list).includes(id));
+    return Stream.of(members.current(), members.previous(), former)
+        .allMatch(list -> list.isEmpty() || GroupMembers.of(list).includes(id));
   }
 
   /// The old list of the log's last change. Empty if that is known to be committed: its own leader

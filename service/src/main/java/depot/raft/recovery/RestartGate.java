@@ -1,8 +1,8 @@
 package depot.raft.recovery;
 
-import depot.raft.WitnessRecord;
 import depot.raft.FenceRecord;
 import depot.raft.RaftMember;
+import depot.raft.WitnessRecord;
 import depot.raft.storage.GroupMembers;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.PeerState;
@@ -108,10 +108,15 @@ public record RestartGate(
   private boolean mayMissOne() {
     List<RaftMember> voters = voters();
     LogPosition last = target().entry();
-boolean threeDisks = record.isPresent() ? witness().filter(it -> it.adopted() && it.isReachedBy(last.term(), last.index())).isPresent() : allStates()
-            .filter(it -> it.last().equals(last) && it.voters().equals(voters))
-            .flatMap(it -> it.switched().stream())
-            .anyMatch(it -> it.shortestList() >= PeerState.MIN_LIST_FOR_THREE_DISKS);
+    boolean threeDisks =
+        record.isPresent()
+            ? witness()
+                .filter(it -> it.adopted() && it.isReachedBy(last.term(), last.index()))
+                .isPresent()
+            : allStates()
+                .filter(it -> it.last().equals(last) && it.voters().equals(voters))
+                .flatMap(it -> it.switched().stream())
+                .anyMatch(it -> it.shortestList() >= PeerState.MIN_LIST_FOR_THREE_DISKS);
     return firstRun
         && threeDisks
         && ids(voters).contains(self)
@@ -120,9 +125,12 @@ boolean threeDisks = record.isPresent() ? witness().filter(it -> it.adopted() &&
 
   private boolean vouches(String id) {
     PeerState answer = answers.get(id);
-    return answer != null && answer.vouches() && witness().filter(it -> it.omits(id)).isEmpty(); }
+    return answer != null && answer.vouches() && witness().filter(it -> it.omits(id)).isEmpty();
+  }
 
-private Optional<WitnessRecord> witness() { return record.flatMap(FenceRecord::witness); }
+  private Optional<WitnessRecord> witness() {
+    return record.flatMap(FenceRecord::witness);
+  }
 
   /// Whether anyone knows that the group has switched to quorums of three disks.
   public boolean hasSwitched() {
@@ -152,7 +160,9 @@ private Optional<WitnessRecord> witness() { return record.flatMap(FenceRecord::w
         ids(voters).contains(self)
             && others(voters).anyMatch(this::runs)
             && others(voters).filter(this::answeredOrLost).allMatch(this::runs);
-    return groupRuns() || fenceEndsWait(voters) || mayMissOne() || othersRun ? List.of() : silentWitnesses();
+    return groupRuns() || fenceEndsWait(voters) || mayMissOne() || othersRun
+        ? List.of()
+        : silentWitnesses();
   }
 
   /// The same for a replica that has nothing, and so cannot tell whether it has left or was
@@ -218,7 +228,8 @@ private Optional<WitnessRecord> witness() { return record.flatMap(FenceRecord::w
     if (unlisted.isEmpty()
         || (mostAdvanced().isEmpty() && !isNewGroup())
         || groupRuns()
-        || fenceEndsWait(voters()) || mayMissOne()) {
+        || fenceEndsWait(voters())
+        || mayMissOne()) {
       return List.of();
     }
     return unlisted.stream()
@@ -328,7 +339,9 @@ private Optional<WitnessRecord> witness() { return record.flatMap(FenceRecord::w
   public RecoveryTarget target() {
     return allStates()
         .map(it -> new RecoveryTarget(it.term(), it.last()))
-        .reduce(new RecoveryTarget(witness().map(WitnessRecord::term).orElse(0L), LogPosition.NONE), RecoveryTarget::max);
+        .reduce(
+            new RecoveryTarget(witness().map(WitnessRecord::term).orElse(0L), LogPosition.NONE),
+            RecoveryTarget::max);
   }
 
   /// The peers that hold something, most advanced first.

@@ -68,9 +68,11 @@ public final class StartRecord {
     return unfounded && latest.filter(it -> it.rebuild().isEmpty()).isPresent();
   }
 
-  public boolean hasRegistry() { return registry.isPresent(); }
+  public boolean hasRegistry() {
+    return registry.isPresent();
+  }
 
-public boolean isMissing() {
+  public boolean isMissing() {
     return required && latest.isEmpty();
   }
 }

@@ -1,12 +1,12 @@
 package depot.raft.replica;
 
-import depot.raft.WitnessRecord;
 import depot.raft.FenceCommand;
 import depot.raft.FenceRecord;
 import depot.raft.FenceRegistry;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
 import depot.raft.ReplicaStatus;
+import depot.raft.WitnessRecord;
 import depot.raft.ratis.RunningReplica;
 import depot.raft.ratis.SharedRatisServer;
 import depot.raft.recovery.FencePromise;
@@ -34,8 +34,6 @@ import org.slf4j.LoggerFactory;
 final class FenceKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(FenceKeeper.class);
   private static final int GROUP_SIZE = 3;
-
-  
 
   interface Check {
     void run() throws IOException;
@@ -67,9 +65,13 @@ final class FenceKeeper {
     this.registry = registry;
     this.restart = restart;
     this.group = replica.adapter().replicaDir().group();
-    this.self = ratisServer.self.id(); this.survivorWatch = new SurvivorWatch(ratisServer, replica, this, registry, restart); }
+    this.self = ratisServer.self.id();
+    this.survivorWatch = new SurvivorWatch(ratisServer, replica, this, registry, restart);
+  }
 
-Optional<SurvivorWatch.RebuildRequest> rebuildRequest() { return survivorWatch.request(); }
+  Optional<SurvivorWatch.RebuildRequest> rebuildRequest() {
+    return survivorWatch.request();
+  }
 
   /// Returns at once. Each check has its own thread, since a call to a frozen peer takes seconds.
   void startChecks() {
@@ -79,9 +81,10 @@ Optional<SurvivorWatch.RebuildRequest> rebuildRequest() { return survivorWatch.r
     if (promise.exists()) {
       start(watchingFenced, this::liftIfUnneeded);
     }
-    survivorWatch.startChecks(promise.exists() || replica.adapter().threeDisks().isOn()); }
+    survivorWatch.startChecks(promise.exists() || replica.adapter().threeDisks().isOn());
+  }
 
-void start(AtomicBoolean running, Check check) {
+  void start(AtomicBoolean running, Check check) {
     if (running.compareAndSet(false, true)) {
       Thread.startVirtualThread(() -> {
         try {
@@ -118,7 +121,9 @@ void start(AtomicBoolean running, Check check) {
       return;
     }
     Optional<FenceRecord> unfenced =
-        submit(new FenceCommand.Read()).filter(record -> record.fence().isEmpty() && !record.adopted()); if (unfenced.isEmpty()) {
+        submit(new FenceCommand.Read())
+            .filter(record -> record.fence().isEmpty() && !record.adopted());
+    if (unfenced.isEmpty()) {
       return;
     }
     long epoch = unfenced.get().epoch();
@@ -182,7 +187,7 @@ void start(AtomicBoolean running, Check check) {
     Optional<String> peer = promise.peer().filter(replica.members()::includes);
     Optional<PeerState> answer =
         peer.flatMap(this::ask).filter(_ -> runsOrRecovers(peer.orElseThrow()));
-    
+
     if (peer.isEmpty() || answer.filter(PeerState::running).isPresent()) {
       Optional<String> promised = promise.peer();
       Optional<FenceRecord> record = submit(new FenceCommand.Read());
@@ -220,8 +225,6 @@ void start(AtomicBoolean running, Check check) {
     }
   }
 
-  
-
   /// A node also answers for a replica that has failed, or that starts and fails in turn. As for a
   /// leader, only one that refuses Raft's calls for the time being is still recovering. The poll
   /// changes nothing there.
@@ -238,11 +241,15 @@ void start(AtomicBoolean running, Check check) {
   }
 
   /// For this run's elections, commits and readings.
-Optional<WitnessRecord> askWitness(FenceCommand command) {
- try { return submit(command).flatMap(FenceRecord::witness); } catch (IOException | IllegalStateException stopping) { return Optional.empty(); }
-}
+  Optional<WitnessRecord> askWitness(FenceCommand command) {
+    try {
+      return submit(command).flatMap(FenceRecord::witness);
+    } catch (IOException | IllegalStateException stopping) {
+      return Optional.empty();
+    }
+  }
 
-Optional<PeerState> ask(String peer) {
+  Optional<PeerState> ask(String peer) {
     return ratisServer.peerStateCollector.askOne(group, peer);
   }
 
@@ -252,7 +259,8 @@ Optional<PeerState> ask(String peer) {
     Optional<FenceRecord> record = registry.submit(command);
     if (record.isPresent()) {
       LogPosition last = replica.peerState().last();
-      adopted = record.get().adopted();promise.learn(record.get(), last);
+      adopted = record.get().adopted();
+      promise.learn(record.get(), last);
       if (promise.isBeforeRebuild(last)) {
         restart.run();
         return Optional.empty();

@@ -2,7 +2,6 @@ package depot.raft.replica;
 
 import depot.raft.FailureStreak;
 import depot.raft.FenceCommand;
-import depot.raft.FenceRecord;
 import depot.raft.FenceRegistry;
 import depot.raft.ProcessStart;
 import depot.raft.RaftMember;
@@ -102,8 +101,9 @@ public final class ReplicaLifecycle implements Replica {
   /// A rebuild has been asked for since the last run. It may yet take effect, whatever the answer.
   private boolean rebuildRequested;
 
-/// As of its last run. The disk may lose the marker, and a start that has forgotten no entry asks nobody.
-private boolean wasSwitched;
+  /// As of its last run. The disk may lose the marker, and a start that has forgotten no entry asks
+  /// nobody.
+  private boolean wasSwitched;
 
   ReplicaLifecycle(
       SharedRatisServer ratisServer,
@@ -299,7 +299,9 @@ private boolean wasSwitched;
   private StartRecord newStartRecord(ProcessStart start) {
     var startRecord =
         new StartRecord(fences, new FenceCommand.StartAs(ratisServer.self.id(), start));
-    if (rebuildRequested || (rememberedUnder(start).isEmpty() && (promise.exists() || new RepairMarkers(replicaDir).switched()))) {
+    if (rebuildRequested
+        || (rememberedUnder(start).isEmpty()
+            && (promise.exists() || new RepairMarkers(replicaDir).switched()))) {
       startRecord.require();
     }
     return startRecord;
@@ -359,10 +361,13 @@ private boolean wasSwitched;
             .filter(it -> stored.damage().isEmpty() && stored.log().last().equals(it.last()));
     fenceKeeper = Optional.empty();
     prepared.ifPresent(request -> {
-      long term = Math.max(remembered.orElseThrow().term(), stored.peerState().term()); LOG.warn(
+      long term = Math.max(remembered.orElseThrow().term(), stored.peerState().term());
+      LOG.warn(
           "{}: rebuilding from entry {} on {}",
           replicaDir.group(),
-          request.last().index(), request.members()); rebuildRequested = true;
+          request.last().index(),
+          request.members());
+      rebuildRequested = true;
       var _ = fences.orElseThrow().submit(request.toCommand(ratisServer.self.id(), term));
     });
   }
@@ -391,8 +396,10 @@ private boolean wasSwitched;
     var adapter =
         new RatisStateMachineAdapter(
             replicaDir, machine, checkpoint, this::ignores, wakeups::release);
-    if (fences.isPresent()) { adapter.threeDisks().relyOn(command -> fenceKeeper.flatMap(it -> it.askWitness(command))); }
-stored.addCommittedTo(adapter.digests());
+    if (fences.isPresent()) {
+      adapter.threeDisks().relyOn(command -> fenceKeeper.flatMap(it -> it.askWitness(command)));
+    }
+    stored.addCommittedTo(adapter.digests());
     adapter.startVersions(stored.heldVersion(machine));
     return adapter;
   }
@@ -420,7 +427,8 @@ stored.addCommittedTo(adapter.digests());
       var checkpointPolicy = new CheckpointPolicy(adapter, running.log(), handle.catchUpSource());
       while (running.alive() && adapter.failure().isEmpty() && !mustRestart(running)) {
         watchdog.check();
-        switchIfDue(running);running.reviewSilentMembers();
+        switchIfDue(running);
+        running.reviewSilentMembers();
         peerCheck.startIfDue();
         founding.startIfDue();
         fenceKeeper.ifPresent(FenceKeeper::startChecks);
@@ -436,7 +444,8 @@ stored.addCommittedTo(adapter.digests());
     } finally {
       handle.stopAnswering();
       peerCheck.end();
-      stopped = Optional.of(running);wasSwitched = adapter.threeDisks().isOn();
+      stopped = Optional.of(running);
+      wasSwitched = adapter.threeDisks().isOn();
       try {
         lastRun = Optional.of(running.stop());
       } finally {
@@ -454,7 +463,9 @@ stored.addCommittedTo(adapter.digests());
 
   private void switchIfDue(RunningReplica running) throws IOException {
     ThreeDiskSwitch threeDisks = running.adapter().threeDisks();
-    if (!threeDisks.isOn() && founding.passed() && running.requests().leading()
+    if (!threeDisks.isOn()
+        && founding.passed()
+        && running.requests().leading()
         && ratisServer.switchIsDue.test(replicaDir.group())) {
       threeDisks.turnOn();
       announceCommits();

@@ -136,11 +136,16 @@ final class ReplicaRecovery {
               ? ids + " to found the group, or one that holds it"
               : "a copy from one of " + ids);
     }
-    if (!forgotNothing && (promise.exists() || gate.mayHaveFence() || gate.hasSwitched()) && startRecord.require()) {
+    if (!forgotNothing
+        && (promise.exists() || gate.mayHaveFence() || gate.hasSwitched())
+        && startRecord.require()) {
       return attempt(inviter);
     }
     if (startRecord.isMissing()) {
-      return waiting(gate.hasSwitched() ? "the catalog, to learn whether the group has gone on without this node" : "the catalog, to learn whether a member is fenced");
+      return waiting(
+          gate.hasSwitched()
+              ? "the catalog, to learn whether the group has gone on without this node"
+              : "the catalog, to learn whether a member is fenced");
     }
     Optional<Outcome> differing =
         gate.members().includes(self) || inviter.isPresent() ? compareLogs(gate) : Optional.empty();
@@ -293,15 +298,25 @@ final class ReplicaRecovery {
                 || gate.awaitedAfterLeaving().isEmpty())
             && (stored.checkpoint().isPresent() || gate.awaitedIfEmpty().isEmpty());
     boolean needsRecordFirst =
-        gate.record().isEmpty() && (gate.answers().values().stream().anyMatch(PeerState::promised) || (gate.hasSwitched() && startRecord.hasRegistry() && remembered.isEmpty()));
+        gate.record().isEmpty()
+            && (gate.answers().values().stream().anyMatch(PeerState::promised)
+                || (gate.hasSwitched() && startRecord.hasRegistry() && remembered.isEmpty()));
     return (passes && stored.damage().isEmpty())
         || needsRecordFirst
         || isInvitedToRebuild(gate, inviter);
   }
 
   /// Whether a running survivor has invited this outsider, and no majority answers.
-private boolean isInvitedToRebuild(RestartGate gate, Optional<String> inviter) {
- return !ids(gate.voters()).contains(self) && inviter.filter(id -> gate.record().filter(record -> record.adopted() ? !gate.groupRuns() : record.isHolder(id) && !gate.awaited().isEmpty()).isPresent())
+  private boolean isInvitedToRebuild(RestartGate gate, Optional<String> inviter) {
+    return !ids(gate.voters()).contains(self)
+        && inviter
+            .filter(id ->
+                gate.record()
+                    .filter(record ->
+                        record.adopted()
+                            ? !gate.groupRuns()
+                            : record.isHolder(id) && !gate.awaited().isEmpty())
+                    .isPresent())
             .map(gate.answers()::get)
             .filter(PeerState::running)
             .isPresent();

@@ -39,5 +39,8 @@ record StartLearningRegistry(FenceRegistry registry, StartTable starts) implemen
     return registry.membersToRebuildWith(silent, silence);
   }
 
-@Override public boolean confirmsLost(String node) { return registry.confirmsLost(node); }
+  @Override
+  public boolean confirmsLost(String node) {
+    return registry.confirmsLost(node);
+  }
 }

@@ -1,27 +1,28 @@
 package depot.raft.replica;
 
-import depot.raft.storage.GroupMembers;
-import java.io.IOException;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
-import depot.raft.WitnessRecord;
 import depot.raft.FenceCommand;
-import org.slf4j.Logger;
 import depot.raft.FenceRecord;
-import java.time.Duration;
-import depot.raft.ratis.RunningReplica;
-import java.util.Collections;
-import java.util.Set;
-import depot.runtime.Timing;
-import depot.raft.ratis.SharedRatisServer;
-import java.util.concurrent.ConcurrentHashMap;
-import depot.raft.storage.LogPosition;
-import java.util.List;
 import depot.raft.FenceRegistry;
 import depot.raft.RaftMember;
-import java.util.Map;
+import depot.raft.WitnessRecord;
+import depot.raft.ratis.RunningReplica;
+import depot.raft.ratis.SharedRatisServer;
+import depot.raft.storage.GroupMembers;
+import depot.raft.storage.LogPosition;
 import depot.raft.transport.ReplicationMethod;
+import depot.runtime.Timing;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /// During one run of a replica that has no leader: finds out whether it is its group's only
 /// survivor, and if so prepares a rebuild. The new members copy its log first, so that the rebuild
 /// never rests on one disk.
@@ -37,7 +38,9 @@ final class SurvivorWatch {
     FenceCommand toCommand(String survivor, long ownTerm) {
       long term = Math.max(ownTerm, record.witness().map(WitnessRecord::term).orElse(0L)) + 1;
       var rebuild = new FenceRecord.Rebuild(last.term(), last.index(), term, members);
-      return record.adopted() ? new FenceCommand.Seal(record.epoch(), survivor, rebuild) : new FenceCommand.SetRebuild(record.epoch(), rebuild);
+      return record.adopted()
+          ? new FenceCommand.Seal(record.epoch(), survivor, rebuild)
+          : new FenceCommand.SetRebuild(record.epoch(), rebuild);
     }
   }
 
@@ -59,7 +62,12 @@ final class SurvivorWatch {
   private volatile long ledAtNanos = System.nanoTime();
   private volatile Optional<RebuildRequest> request = Optional.empty();
 
-  SurvivorWatch(SharedRatisServer ratisServer, RunningReplica replica, FenceKeeper keeper, FenceRegistry registry, Runnable restart) {
+  SurvivorWatch(
+      SharedRatisServer ratisServer,
+      RunningReplica replica,
+      FenceKeeper keeper,
+      FenceRegistry registry,
+      Runnable restart) {
     this.ratisServer = ratisServer;
     this.replica = replica;
     this.keeper = keeper;
@@ -69,7 +77,9 @@ final class SurvivorWatch {
     this.self = ratisServer.self.id();
   }
 
-  Optional<RebuildRequest> request() { return request; }
+  Optional<RebuildRequest> request() {
+    return request;
+  }
 
   /// Returns at once.
   ///
@@ -101,7 +111,8 @@ final class SurvivorWatch {
 
   private Duration silenceOf(String peer) {
     long now = System.nanoTime();
-    return Duration.ofNanos(Math.min(now - ledAtNanos, now - aliveAtNanos.getOrDefault(peer, ledAtNanos)));
+    return Duration.ofNanos(
+        Math.min(now - ledAtNanos, now - aliveAtNanos.getOrDefault(peer, ledAtNanos)));
   }
 
   private void check() throws IOException {
@@ -110,7 +121,10 @@ final class SurvivorWatch {
     List<String> others = keeper.others(members);
     List<String> silent = others.stream().filter(it -> silenceOf(it).compareTo(limit) > 0).toList();
     Optional<LogPosition> last = replica.lastEntryIfSettled();
-    Optional<FenceRecord> record = silent.isEmpty() || last.isEmpty() ? Optional.empty() : keeper.submit(new FenceCommand.Read());
+    Optional<FenceRecord> record =
+        silent.isEmpty() || last.isEmpty()
+            ? Optional.empty()
+            : keeper.submit(new FenceCommand.Read());
     if (record.isEmpty()) {
       return;
     }
@@ -129,20 +143,34 @@ final class SurvivorWatch {
 
   /// Two of four may survive. The one with the longer log rebuilds, or else the lower id.
   private boolean isBetterPlaced(String peer, FenceRecord record, LogPosition last) {
-    return replica.isSettled(peer) && keeper.ask(peer)
+    return replica.isSettled(peer)
+        && keeper
+            .ask(peer)
             .filter(it -> it.running() && vouches(record, peer, it.last()))
-            .filter(it -> last.precedes(it.last()) || (last.equals(it.last()) && peer.compareTo(self) < 0))
+            .filter(it ->
+                last.precedes(it.last()) || (last.equals(it.last()) && peer.compareTo(self) < 0))
             .isPresent();
   }
 
   /// The witness would wait for ever for entries that only lost members have.
-  private void giveUpIfLost(FenceRecord record, LogPosition last, List<String> silent, List<String> alive) throws IOException {
+  private void giveUpIfLost(
+      FenceRecord record, LogPosition last, List<String> silent, List<String> alive)
+      throws IOException {
     if (record.witness().isPresent()
         && silent.stream().allMatch(registry::confirmsLost)
-        && alive.stream().allMatch(peer -> keeper.ask(peer)
-            .filter(it -> !last.precedes(it.last()) && !vouches(record, peer, it.last())).isPresent())) {
-      LOG.warn("{}: giving up any entries after {}, which only {} may have had", group, last.index(), silent);
-      var _ = keeper.submit(new FenceCommand.GiveUp(record.witness().get(), last.term(), last.index()));
+        && alive.stream()
+            .allMatch(peer ->
+                keeper
+                    .ask(peer)
+                    .filter(it -> !last.precedes(it.last()) && !vouches(record, peer, it.last()))
+                    .isPresent())) {
+      LOG.warn(
+          "{}: giving up any entries after {}, which only {} may have had",
+          group,
+          last.index(),
+          silent);
+      var _ =
+          keeper.submit(new FenceCommand.GiveUp(record.witness().get(), last.term(), last.index()));
     }
   }
 
@@ -150,7 +178,9 @@ final class SurvivorWatch {
     Duration silence = Collections.min(silent.stream().map(this::silenceOf).toList());
     Optional<List<RaftMember>> successors = registry.membersToRebuildWith(silent, silence);
     if (successors.isPresent() && allHaveCopies(successors.get(), last)) {
-      request = keeper.submit(new FenceCommand.Read())
+      request =
+          keeper
+              .submit(new FenceCommand.Read())
               .filter(record -> vouches(record, self, last))
               .map(record -> new RebuildRequest(record, last, successors.get()));
       request.ifPresent(_ -> restart.run());
@@ -163,11 +193,15 @@ final class SurvivorWatch {
     var notice = new ReplicationMethod.LeaderNotice(group, self);
     boolean all = true;
     for (String newcomer : keeper.others(GroupMembers.of(successors))) {
-      boolean runs = ratisServer.peerClient.call(newcomer, ReplicationMethod.INVITE, notice, Timing.Raft.SMALL_CALL);
-      boolean hasCopy = keeper.ask(newcomer).filter(copy -> !copy.last().precedes(last)).isPresent();
+      boolean runs =
+          ratisServer.peerClient.call(
+              newcomer, ReplicationMethod.INVITE, notice, Timing.Raft.SMALL_CALL);
+      boolean hasCopy =
+          keeper.ask(newcomer).filter(copy -> !copy.last().precedes(last)).isPresent();
       if (runs && !hasCopy) {
         // It had joined for a repair, and copies only once it has stopped.
-        ratisServer.peerClient.call(newcomer, ReplicationMethod.LOG_TRIMMED, notice, Timing.Raft.SMALL_CALL);
+        ratisServer.peerClient.call(
+            newcomer, ReplicationMethod.LOG_TRIMMED, notice, Timing.Raft.SMALL_CALL);
       }
       all &= hasCopy;
     }

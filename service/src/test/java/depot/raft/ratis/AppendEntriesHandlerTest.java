@@ -604,9 +604,8 @@ class AppendEntriesHandlerTest {
 
     Set<String> threeOfFive = Set.of(SELF.id(), "x", "newcomer");
     Voters voters = Voters.of(replica.members(), replica.log()).orElseThrow();
-assertThat(voters.isSettled("newcomer")).isEqualTo(sameLeader);
-assertThat(voters.majority(threeOfFive::contains))
-        .isEqualTo(sameLeader);
+    assertThat(voters.isSettled("newcomer")).isEqualTo(sameLeader);
+    assertThat(voters.majority(threeOfFive::contains)).isEqualTo(sameLeader);
     assertThat(voters.majority(Set.of(SELF.id(), "x", "y")::contains)).isTrue();
   }
 }

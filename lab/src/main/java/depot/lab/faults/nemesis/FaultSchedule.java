@@ -68,8 +68,11 @@ public enum FaultSchedule {
   REPLACED_REPLICA_WITH_HIGHER_TERM(StuckMoveSchedules::replacedReplicaWithHigherTerm),
   UNREACHABLE_NEWCOMER(StuckMoveSchedules::unreachableNewcomer),
   STALE_MAP(StuckMoveSchedules::staleMap),
-  ZONE_THEN_RESTART(ZoneSchedules::lostThenRestart), MACHINE_THEN_ZONE(UnattendedSchedules::machineThenZone), BLACKOUT_ONE_GONE(UnattendedSchedules::powerCutWithOneGone),
-BLACKOUT_ONE_GONE_OLD_DISK(UnattendedSchedules::powerCutWithOneGoneAndOneFaulty), REBOOT_DURING_REPAIR(UnattendedSchedules::rebootDuringRepair);
+  ZONE_THEN_RESTART(ZoneSchedules::lostThenRestart),
+  MACHINE_THEN_ZONE(UnattendedSchedules::machineThenZone),
+  BLACKOUT_ONE_GONE(UnattendedSchedules::powerCutWithOneGone),
+  BLACKOUT_ONE_GONE_OLD_DISK(UnattendedSchedules::powerCutWithOneGoneAndOneFaulty),
+  REBOOT_DURING_REPAIR(UnattendedSchedules::rebootDuringRepair);
 
   interface Script {
     void play(FaultContext context) throws IOException, InterruptedException;
@@ -114,13 +117,18 @@ BLACKOUT_ONE_GONE_OLD_DISK(UnattendedSchedules::powerCutWithOneGoneAndOneFaulty)
 
   /// Whether its cluster must have three zones. The trial's other rounds then have them too.
   public boolean needsZones() {
-    return this == ZONE_LOST || this == ZONE_CUT_OFF || this == ZONE_THEN_RESTART || this == MACHINE_THEN_ZONE;
+    return this == ZONE_LOST
+        || this == ZONE_CUT_OFF
+        || this == ZONE_THEN_RESTART
+        || this == MACHINE_THEN_ZONE;
   }
 
   /// With fewer nodes it still runs, but misses what it is for.
   public int minNodes() {
-    if (EnumSet.range(BLACKOUT_ONE_GONE, REBOOT_DURING_REPAIR).contains(this)) { return FencingSchedules.MIN_MACHINES; }
-if (this == ZONE_THEN_RESTART || this == MACHINE_THEN_ZONE) {
+    if (EnumSet.range(BLACKOUT_ONE_GONE, REBOOT_DURING_REPAIR).contains(this)) {
+      return FencingSchedules.MIN_MACHINES;
+    }
+    if (this == ZONE_THEN_RESTART || this == MACHINE_THEN_ZONE) {
       return ZoneSchedules.TWO_MACHINES_IN_EACH;
     }
     if (EnumSet.range(NEWCOMER_DIES, STALE_MAP).contains(this)) {

@@ -156,7 +156,12 @@ final class FencingSchedules {
 
   private static boolean goesOnWithoutC(ClusterStatus status, GroupRoles roles) {
     String c = roles.c().getFirst().id();
-    return status.partitions().get(roles.partition()).leader().filter(it -> !it.equals(c)).isPresent();
+    return status
+        .partitions()
+        .get(roles.partition())
+        .leader()
+        .filter(it -> !it.equals(c))
+        .isPresent();
   }
 
   private static boolean showsFence(ClusterStatus status, GroupRoles roles) {

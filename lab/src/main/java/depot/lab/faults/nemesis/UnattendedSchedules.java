@@ -1,16 +1,17 @@
 package depot.lab.faults.nemesis;
 
-import depot.lab.faults.rig.FaultyNetwork;
+import static depot.lab.faults.history.Promise.RECOVERS;
+
+import depot.lab.faults.history.Violation;
+import depot.lab.faults.rig.FaultyLink;
 import depot.lab.faults.rig.FaultyMachine;
-import java.util.stream.Stream;
+import depot.lab.faults.rig.FaultyNetwork;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import depot.lab.faults.rig.FaultyLink;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
-import depot.lab.faults.history.Violation;
-import static depot.lab.faults.history.Promise.RECOVERS;
+import java.util.stream.Stream;
 
 /// Outages that must end with no operator, while a machine stays away.
 final class UnattendedSchedules {
@@ -24,7 +25,8 @@ final class UnattendedSchedules {
     List<FaultyMachine> all = context.shuffled(context.rig().machines());
     FaultyMachine gone = context.any(all);
     context.faultLog().inject("blackout-one-gone", gone);
-    int earlyCount = context.random().nextInt(3); for (FaultyMachine early : all.subList(0, earlyCount)) {
+    int earlyCount = context.random().nextInt(3);
+    for (FaultyMachine early : all.subList(0, earlyCount)) {
       context.cutPower(List.of(early));
       context.waitSeconds(0.5, 3);
     }
@@ -34,7 +36,8 @@ final class UnattendedSchedules {
   }
 
   /// The same, and another disk is old or empty. Its groups may then wait, but must lose nothing.
-  static void powerCutWithOneGoneAndOneFaulty(FaultContext context) throws IOException, InterruptedException {
+  static void powerCutWithOneGoneAndOneFaulty(FaultContext context)
+      throws IOException, InterruptedException {
     FaultyMachine faulty = context.damageable();
     List<FaultyMachine> others = context.shuffled(context.allBut(List.of(faulty)));
     context.faultLog().inject("blackout-one-gone-old-disk", others.getFirst() + " and " + faulty);
@@ -42,7 +45,11 @@ final class UnattendedSchedules {
     context.cutPower(List.of(others.getLast()));
     context.waitSeconds(2, 5);
     context.cutPower(context.allBut(List.of(others.getLast())));
-    if (context.random().nextBoolean()) { faulty.disk().wipe(); } else { faulty.disk().rollBack(); }
+    if (context.random().nextBoolean()) {
+      faulty.disk().wipe();
+    } else {
+      faulty.disk().rollBack();
+    }
     start(context.allBut(List.of(others.getFirst())));
     context.waitSeconds(20, 25);
   }
@@ -50,19 +57,30 @@ final class UnattendedSchedules {
   /// A machine is lost, and another zone is cut off five seconds or more later.
   static void machineThenZone(FaultContext context) throws IOException, InterruptedException {
     FaultyMachine dead = context.any(context.rig().machines());
-    String name = context.any(context.rig().machines().stream().filter(it -> !it.zone().equals(dead.zone())).toList()).zone();
-    List<FaultyMachine> zone = context.rig().machines().stream().filter(it -> it.zone().equals(name)).toList();
+    String name =
+        context
+            .any(
+                context.rig().machines().stream()
+                    .filter(it -> !it.zone().equals(dead.zone()))
+                    .toList())
+            .zone();
+    List<FaultyMachine> zone =
+        context.rig().machines().stream().filter(it -> it.zone().equals(name)).toList();
     context.faultLog().inject("machine-then-zone", dead + " and " + zone);
     context.cutPower(List.of(dead));
     context.waitSeconds(5, 10);
     try (var _ = context.cut(zone, context.allBut(zone), FaultyNetwork.Ports.ALL, FaultyLink.CUT)) {
-      var writes = new FutureTask<>(() -> {
-        Optional<Violation> late = context.traffic().probe(Duration.ofSeconds(REBUILD_SECONDS));
-        context.faultLog().note(late.isEmpty() ? "  every partition has taken a write" : "  a write is late");
-        return late;
-      });
+      var writes =
+          new FutureTask<>(() -> {
+            Optional<Violation> late = context.traffic().probe(Duration.ofSeconds(REBUILD_SECONDS));
+            context
+                .faultLog()
+                .note(late.isEmpty() ? "  every partition has taken a write" : "  a write is late");
+            return late;
+          });
       Thread.startVirtualThread(writes);
-      ZoneSchedules.requirePlansWithout(context, Stream.concat(zone.stream(), Stream.of(dead)).toList(), REBUILD_SECONDS);
+      ZoneSchedules.requirePlansWithout(
+          context, Stream.concat(zone.stream(), Stream.of(dead)).toList(), REBUILD_SECONDS);
       context.await(REBUILD_SECONDS, writes::isDone);
       if (writes.resultNow().isPresent()) {
         throw new BrokenPromiseException(writes.resultNow().orElseThrow());
@@ -83,18 +101,25 @@ final class UnattendedSchedules {
   }
 
   private static void start(List<FaultyMachine> machines) throws IOException, InterruptedException {
-    for (FaultyMachine machine : machines) { machine.start(); }
+    for (FaultyMachine machine : machines) {
+      machine.start();
+    }
   }
 
   /// Every partition takes a write, and a complete plan is published.
-  static void requireService(FaultContext context, int seconds, String after) throws BrokenPromiseException, InterruptedException {
+  static void requireService(FaultContext context, int seconds, String after)
+      throws BrokenPromiseException, InterruptedException {
     long startNanos = System.nanoTime();
-    boolean serves = context.traffic().probe(Duration.ofSeconds(seconds)).isEmpty()
-        && context.await(seconds, () -> context.traffic().plan(0).succeeded());
+    boolean serves =
+        context.traffic().probe(Duration.ofSeconds(seconds)).isEmpty()
+            && context.await(seconds, () -> context.traffic().plan(0).succeeded());
     double taken = (System.nanoTime() - startNanos) / 1e9;
-    context.faultLog().note("  %s after %.1f s".formatted(serves ? "serves" : "does not serve", taken));
+    context
+        .faultLog()
+        .note("  %s after %.1f s".formatted(serves ? "serves" : "does not serve", taken));
     if (!serves || taken > seconds) {
-      throw new BrokenPromiseException(RECOVERS.broken("writes and plans were not back within %d s of %s", seconds, after));
+      throw new BrokenPromiseException(
+          RECOVERS.broken("writes and plans were not back within %d s of %s", seconds, after));
     }
   }
 }

@@ -69,9 +69,12 @@ final class ZoneSchedules {
   /// that is complete has pinned every partition.
   private static void requireServiceWithout(FaultContext context, List<FaultyMachine> zone)
       throws BrokenPromiseException, InterruptedException {
-    int seconds = context.random().nextBoolean() ? 5 : 2 * Nemesis.REPAIR_AFTER_SECONDS;requirePlansWithout(context, zone, seconds); }
+    int seconds = context.random().nextBoolean() ? 5 : 2 * Nemesis.REPAIR_AFTER_SECONDS;
+    requirePlansWithout(context, zone, seconds);
+  }
 
-static void requirePlansWithout(FaultContext context, List<FaultyMachine> zone, int seconds) throws BrokenPromiseException, InterruptedException {
+  static void requirePlansWithout(FaultContext context, List<FaultyMachine> zone, int seconds)
+      throws BrokenPromiseException, InterruptedException {
     long endNanos = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
     while (System.nanoTime() < endNanos) {
       HttpExchangeRecord answer =

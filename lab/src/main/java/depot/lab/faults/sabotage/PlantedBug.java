@@ -45,16 +45,18 @@ public enum PlantedBug {
       new BytecodeEdit.Call(RAFT + "replica.ReplicaRecovery", "catchUp", "precedes", "never")),
 
   /// Two replicas elect and commit with neither the third nor the witness.
-NO_WITNESS(
+  NO_WITNESS(
       FaultSchedule.FENCED_REPLICA_RETURNS,
       Set.of(Promise.SAVED_ONCE),
-       new BytecodeEdit.Call(RAFT + "ratis.Voters", "all", "allMatch", "always")),
+      new BytecodeEdit.Call(RAFT + "ratis.Voters", "all", "allMatch", "always")),
 
   /// Any log passes for one that holds the witness's mark.
-MARK_IS_IGNORED(
+  MARK_IS_IGNORED(
       FaultSchedule.OLD_COPY_OF_A_HOLDER,
       Set.of(Promise.SAVED_ONCE),
-      new BytecodeEdit.Call(RAFT + "recovery.RestartGate", "mayMissOne", "filter", "onlyFirst"), new BytecodeEdit.Call(RAFT + "FenceCommand$Vote", "applyTo", "isReachedBy", "reached"), new BytecodeEdit.Call(RAFT + "FenceCommand$Vote", "isGrantedBy", "isReachedBy", "reached")),
+      new BytecodeEdit.Call(RAFT + "recovery.RestartGate", "mayMissOne", "filter", "onlyFirst"),
+      new BytecodeEdit.Call(RAFT + "FenceCommand$Vote", "applyTo", "isReachedBy", "reached"),
+      new BytecodeEdit.Call(RAFT + "FenceCommand$Vote", "isGrantedBy", "isReachedBy", "reached")),
 
   /// Two replicas confirm a pin, although one holds entries that neither has applied.
   PIN_IGNORES_UNAPPLIED_ENTRIES(

@@ -103,9 +103,11 @@ public final class PlantedMethods {
     return first;
   }
 
-  public static boolean reached(Object witness, long term, long index) { return true; }
+  public static boolean reached(Object witness, long term, long index) {
+    return true;
+  }
 
-public static Duration anHour(Duration instead) {
+  public static Duration anHour(Duration instead) {
     return Duration.ofHours(1);
   }
 
