@@ -44,4 +44,5 @@ It omits time, trimmed logs, founding, declared losses, deleted replicas and the
 ## On real processes
 
 Only on three cores of an overloaded machine. After a power cut with one of seven machines gone, plans came back with no operator after 85 s in one run, and not within 100 s in another.
-After a zone and then a restart they took 61 s. Nothing was lost. **The goal of 30 s is not shown.** Most of that time passed before the catalog had a steady leader.
+After a zone and then a restart they took 61 s in one run, and 4 s in another.
+A reboot of 25 s beside a dead node left plans a gap of 4.4 s, with two refused, and stalled three partitions' writes for up to 27 s: two of the rebuilds began 10 s after the first. Nothing was lost. **The goal of 30 s is not shown.** Most of that time passed before the catalog had a steady leader.

@@ -50,7 +50,6 @@ final class FenceKeeper {
   private final AtomicBoolean watchingFenced = new AtomicBoolean();
   private final SurvivorWatch survivorWatch;
   private volatile long confirmedAtNanos = System.nanoTime();
-  private volatile long accompaniedAtNanos = System.nanoTime();
   private volatile boolean adopted;
 
   FenceKeeper(
