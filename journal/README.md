@@ -40,7 +40,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [One caller must not stop the rest](decisions/hostile-callers.md) | Budgets for parsing, eviction of connections, and slow bodies on disk |
 | [Annealing against hulls](decisions/hull-annealing.md) | Where drops fill an area, one convex hull for each cell replaces fine nets and most audits |
 | [The cost of idle nodes, and timeouts on overloaded ones](decisions/idle-and-starved.md) | One heartbeat for each peer, and timeouts that stretch where live peers are late |
-| [In-sync replicas](decisions/in-sync-replicas.md) | Designed and modelled, and then given up for [the catalog as a witness](three-disks.md). Commit 4f7f67f5 has its model. Rules 3, 4 and 10 were built |
+| [In-sync replicas](decisions/in-sync-replicas.md) | Designed and modelled, and then given up for the catalog as a witness |
 | [An independent check](decisions/independent-check.md) | The same, for a check written from the documents alone |
 | [Bytes and nanoseconds a drop](decisions/ingestion-cost.md) | A loser tree, and merges at a ratio of seven |
 | [A miscompilation by the JIT](decisions/jit-miscompilation.md) | Why every JVM runs with one optimisation off |
@@ -225,6 +225,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [An interrupted demo left its nodes running (OP12)](bugs/interrupted-demo.md) | OP12 |
 | [A call of the library could not be stopped](bugs/interrupting-the-library.md) | KL26 |
 | [A later plan kept a site on a removed drop](bugs/kept-sites.md) | ST3 |
+| [Kept summaries outlived their drops](bugs/kept-summaries.md) | A bitmap's page could keep removed drops, and a planner could keep lost ones past a purge |
 | [TLS key updates silenced a node](bugs/key-updates.md) | KL27 |
 | [Large TLS hellos stayed in the heap](bugs/large-hellos.md) | KL27 |
 | [A question could end all three planners (SE3)](bugs/last-planner.md) | SE3 |

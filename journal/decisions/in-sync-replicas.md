@@ -1,6 +1,8 @@
 # In-sync replicas
 
-> Designed and modelled, and then given up for [the catalog as a witness](three-disks.md). Commit 4f7f67f5 has its model. Rules 3, 4 and 10 were built
+> Designed and modelled, and then given up for the catalog as a witness
+
+[That design](three-disks.md) keeps rules 3, 4 and 10 of this one. Commit 4f7f67f5 has this one's model.
 
 **Problem.** A batch is acknowledged by two of three replicas, and any restarted disk may be old. So a start must hear from all three, unless a [fence](fencing.md) was set beforehand.
 After a power cut with one of seven machines gone, there was no plan until `admin lost --accept-risk`. The same followed a lost zone and then a restart in the catalog.

@@ -110,9 +110,7 @@ public record RestartGate(
     LogPosition last = target().entry();
     boolean threeDisks =
         record.isPresent()
-            ? witness()
-                .filter(it -> it.adopted() && it.isReachedBy(last.term(), last.index()))
-                .isPresent()
+            ? reachesMark(last)
             : allStates()
                 .filter(it -> it.last().equals(last) && it.voters().equals(voters))
                 .flatMap(it -> it.switched().stream())
@@ -121,6 +119,11 @@ public record RestartGate(
         && threeDisks
         && ids(voters).contains(self)
         && others(voters).filter(id -> !vouches(id)).count() <= 1;
+  }
+
+  private boolean reachesMark(LogPosition last) {
+    WitnessRecord witness = witness().orElse(WitnessRecord.FIRST);
+    return witness.adopted() && witness.isReachedBy(last.term(), last.index());
   }
 
   private boolean vouches(String id) {
