@@ -156,6 +156,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A planner that cannot reach the data blamed the partitions](bugs/cut-off-planner.md) | N5 |
 | [Replicas that were cut off counted as ready and healthy](bugs/cut-off-replicas.md) | TR5, KL11 in part |
 | [A damaged AOT cache ran unchecked (OP8)](bugs/damaged-aot-cache.md) | OP8 |
+| [Misread dates, and parts that counted twice](bugs/dates-misread-and-parts.md) |  |
 | [A death just after the first placement stopped its partitions](bugs/death-before-founding.md) | KL24, in part |
 | [Numbers were a thousand times too small (IN12, KN8)](bugs/decimal-marks.md) | IN12, KN8 |
 | [A deleted plan was made again (KL15)](bugs/deleted-plan-made-again.md) | KL15 |
@@ -334,6 +335,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A version was used again, and the status was healthy](bugs/reused-versions.md) | KL4 |
 | [A partition was called missing while a removal was rewritten](bugs/rewrite-taken-for-a-hang.md) | TK2 |
 | [The library took a ring that was open by a hair](bugs/ring-open-by-a-hair.md) |  |
+| [Plans by road that ignored a gap](bugs/roads-that-were-not-there.md) |  |
 | [Quick requests pushed out the note of one that was still running (KL19)](bugs/running-request-forgotten.md) | KL19 |
 | [Damage that the page cache hid (KL6)](bugs/scrub-reads-the-disk.md) | KL6 |
 | [A second faulty disk that shows no damage (KL1)](bugs/second-faulty-disk.md) | KL1 |
