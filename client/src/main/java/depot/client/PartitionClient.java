@@ -33,6 +33,9 @@ public final class PartitionClient {
   /// On the first page of an export: the catalog did not answer, so a loss would go unnoticed.
   public static final String UNCHECKED_HEADER = "Depot-Unchecked";
 
+  /// As a `Prefer` header: an unchecked export may also lack acknowledged batches.
+  public static final String RESCUE = "rescue";
+
   /// On a batch: the space of its drops, which the binary form does not tell.
   public static final String SPACE_HEADER = "Depot-Space";
 
@@ -171,31 +174,36 @@ public final class PartitionClient {
   /// @throws ClusterException with status 410 if the version is no longer kept
   public void export(int partition, long version, Consumer<Segment> pages) throws IOException {
     var _ =
-        export("/v1/partitions/%s/drops?version=%s".formatted(partition, version), pages, () -> {});
+        export("/v1/partitions/%s/drops?version=%s".formatted(partition, version), pages, Optional.empty());
   }
 
   /// Passes on the drops of a partition, with every batch acknowledged before this call, and
   /// returns their version.
   public long exportCurrent(int partition, Consumer<Segment> pages) throws IOException {
-    return exportCurrent(partition, pages, () -> {});
+    return export(currentPage(partition), pages, Optional.empty());
   }
 
-  /// @param onUnchecked is run if the catalog could not say whether the partition has lost changes
+  /// @param onUnchecked is run if the catalog could not say whether the partition has lost changes.
+  ///   The export may then lack the latest batches too
   public long exportCurrent(int partition, Consumer<Segment> pages, Runnable onUnchecked)
       throws IOException {
-    return export("/v1/partitions/%s/drops".formatted(partition), pages, onUnchecked);
+    return export(currentPage(partition), pages, Optional.of(onUnchecked));
+  }
+
+  private static String currentPage(int partition) {
+    return "/v1/partitions/%s/drops".formatted(partition);
   }
 
   /// Each page's link names the version of the first.
-  private long export(String firstPage, Consumer<Segment> pages, Runnable onUnchecked)
+  private long export(String firstPage, Consumer<Segment> pages, Optional<Runnable> onUnchecked)
       throws IOException {
     long version = 0;
     var next = Optional.of(firstPage);
     while (next.isPresent()) {
-      HttpResponse<byte[]> page =
-          connection.send(ApiRequest.get(next.get()).withHeader("Accept", SEGMENT_MEDIA_TYPE));
+      ApiRequest request = ApiRequest.get(next.get()).withHeader("Accept", SEGMENT_MEDIA_TYPE);
+      HttpResponse<byte[]> page = connection.send(onUnchecked.isPresent() ? request.withHeader("Prefer", RESCUE) : request);
       Segment places = Segment.open(MemorySegment.ofArray(page.body()));
-      page.headers().firstValue(UNCHECKED_HEADER).ifPresent(_ -> onUnchecked.run());
+      page.headers().firstValue(UNCHECKED_HEADER).flatMap(_ -> onUnchecked).ifPresent(Runnable::run);
       pages.accept(places);
       next = nextPage(page);
       version = page.headers().firstValueAsLong("Depot-Version").orElse(-1);

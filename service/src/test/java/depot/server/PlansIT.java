@@ -1,5 +1,6 @@
 package depot.server;
 
+import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
@@ -146,19 +147,29 @@ class PlansIT {
     assertThat(versions(later)).containsOnly((long) rounds).hasSize(PARTITIONS);
   }
 
+  /// The third replica is enough, until it restarts and can no longer vouch for its disk.
   @Test
   @Order(5)
   void withTwoReplicasStoppedAPlanIsRefusedOrMarkedPartial() throws IOException {
     var plans = new PlanClient(connection);
-    Plan complete = plans.latest().orElseThrow();
-    List<Integer> lost = new ArrayList<>();
+    List<String> stopped = List.of("node-02", "node-03");
+    var bySurvivor = new TreeMap<String, List<Integer>>();
     for (int partition = 0; partition < PARTITIONS; partition++) {
-      if (cluster.replicas(partition).containsAll(List.of("node-02", "node-03"))) {
-        lost.add(partition);
+      List<String> left = cluster.replicas(partition).stream().filter(it -> !stopped.contains(it)).toList();
+      if (left.size() == 1) {
+        bySurvivor.computeIfAbsent(left.getFirst(), _ -> new ArrayList<>()).add(partition);
       }
     }
-    assertThat(lost).isNotEmpty();
     cluster.kill("node-03");
+    Plan complete = verified(plans.plan(Question.of(SITES, 0)));
+    assertThat(versions(complete)).containsOnly((long) rounds).hasSize(PARTITIONS);
+
+    String restarted = bySurvivor.lastKey();
+    List<Integer> lost = bySurvivor.get(restarted);
+    cluster.kill(restarted);
+    cluster.start(restarted);
+    cluster.awaitStatus(status -> assertThat(status.groupsOf(restarted))
+        .allMatch(group -> group.leader().isEmpty() == group.partition().filter(lost::contains).isPresent()));
 
     PlanClient.Pending strict = plans.ask(Question.of(SITES, 0));
     Plan partial = plans.plan(Question.of(SITES, 0).withAllowPartial(true));

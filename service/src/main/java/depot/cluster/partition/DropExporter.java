@@ -53,6 +53,8 @@ public final class DropExporter {
           MessageCodec.packed(ReadStatus.class));
   private static final RpcMethod<DigestRequest, DigestReply> READ_DIGEST =
       RpcMethod.of("partition.digest", DigestRequest.class, DigestReply.class);
+  private static final RpcMethod<QuorumPins.Request, AppliedReply> READ_APPLIED =
+      RpcMethod.of("partition.applied", QuorumPins.Request.class, AppliedReply.class);
 
   /// A page, or why there is none.
   public sealed interface Outcome {
@@ -75,6 +77,9 @@ public final class DropExporter {
 
   /// @param digest empty if the replica cannot serve the pinned version
   record DigestReply(Optional<Long> digest) {}
+
+  /// @param digest empty if the node has no replica that can be read
+  record AppliedReply(long version, long drops, Optional<Long> digest) {}
 
   /// The header of a replica's reply with a page of drops or of receipts.
   enum ReadStatus {
@@ -102,6 +107,7 @@ public final class DropExporter {
     peers.serve(
         READ_ERASURES, (it, _) -> served(host.erasures(it.partition(), it.version(), it.after())));
     peers.serve(READ_DIGEST, (request, _) -> serveDigest(request));
+    peers.serve(READ_APPLIED, (request, _) -> serveApplied(request.partition()));
   }
 
   /// @param after the coordinates of the last place of the page before; none for the first page
@@ -132,6 +138,20 @@ public final class DropExporter {
         .stream()
         .flatMap(reply -> reply.digest().stream())
         .findFirst();
+  }
+
+  /// The latest version that any replica has applied, if most of them answer. Unlike a pin, it may
+  /// lack acknowledged batches.
+  public Optional<Coverage> unconfirmedCut(int partition) {
+    List<String> replicas = replicasOf(partition);
+    List<Coverage.Entry> applied =
+        ask(replicas, READ_APPLIED, new QuorumPins.Request(partition), _ -> false).stream()
+            .flatMap(it -> it.digest().map(digest -> new Coverage.Entry(partition, it.version(), it.drops(), digest)).stream())
+            .toList();
+    return applied.stream()
+        .max(Comparator.comparingLong(Coverage.Entry::version))
+        .filter(_ -> 2 * applied.size() > replicas.size())
+        .map(Coverage::of);
   }
 
   /// A page of the encoded [BackupReceipt]s of the batches up to a version; empty if no replica can
@@ -229,6 +249,13 @@ public final class DropExporter {
     return receipts
         .map(page -> HeaderAndPayload.of(ReadStatus.FOUND, BackupReceipt.encode(page)))
         .orElseGet(() -> noPage(ReadStatus.UNAVAILABLE));
+  }
+
+  private AppliedReply serveApplied(int partition) {
+    return host.statistics(partition)
+        .map(it -> new AppliedReply(it.version(), it.drops(),
+            serveDigest(new DigestRequest(partition, it.version(), it.version())).digest()))
+        .orElse(new AppliedReply(0, 0, Optional.empty()));
   }
 
   private DigestReply serveDigest(DigestRequest request) {

@@ -346,7 +346,7 @@ public final class PartitionRoutes {
     long version =
         call.query("version")
             .map(PartitionRoutes::version)
-            .orElseGet(() -> pinWhole(partition, () -> unchecked.set(true)));
+            .orElseGet(() -> pinWhole(call, partition, unchecked));
     return switch (exporter.page(partition, version, after)) {
       case DropExporter.Outcome.Page(Segment page) -> {
         HttpReply reply =
@@ -371,14 +371,21 @@ public final class PartitionRoutes {
     };
   }
 
-  /// An export that names no version promises every batch that was acknowledged before it.
-  private long pinWhole(int partition, Runnable onUnchecked) {
-    Coverage pinned = cutOf(partition);
+  /// An export that names no version promises every batch that was acknowledged before it. Two
+  /// replicas cannot prove that without the catalog, so a client that is rescuing drops may waive it.
+  private long pinWhole(HttpCall call, int partition, AtomicBoolean unchecked) {
+    boolean rescues = call.header("Prefer").filter(it -> it.contains(PartitionClient.RESCUE)).isPresent();
+    Optional<Coverage> confirmed = host.pin(partition, Timing.CLIENT_READ);
+    Coverage pinned = confirmed.or(() -> rescues ? exporter.unconfirmedCut(partition) : Optional.empty())
+        .orElseThrow(() -> unavailable(partition));
     Optional<String> reason;
     try {
-      reason = exportCheck.objectionTo(pinned, onUnchecked);
+      reason = exportCheck.objectionTo(pinned, () -> unchecked.set(true));
     } catch (ArchiveUnavailableException e) {
       throw new ProblemException(503, String.valueOf(e.getMessage()));
+    }
+    if (confirmed.isEmpty() && !unchecked.get()) {
+      throw unavailable(partition);
     }
     if (reason.isPresent()) {
       throw new ProblemException(409, reason.get()).with("version", pinned.versionOf(partition));
@@ -392,7 +399,11 @@ public final class PartitionRoutes {
 
   private Coverage cutOf(int partition) {
     return host.pin(partition, Timing.CLIENT_READ)
-        .orElseThrow(() -> new ProblemException(503, "partition " + partition + " is unavailable"));
+        .orElseThrow(() -> unavailable(partition));
+  }
+
+  private static ProblemException unavailable(int partition) {
+    return new ProblemException(503, "partition " + partition + " is unavailable");
   }
 
   int partition(HttpCall call) {

@@ -64,7 +64,7 @@ class RepairIT {
       deliveries.saveRound();
       deliveries.assertNothingIsLost();
 
-      assertIngestionNeedsNoCatalog(cluster);
+      
     }
   }
 
@@ -108,7 +108,7 @@ class RepairIT {
       deliveries.saveRound();
       List<String> replicas = cluster.replicas(0);
       cluster.kill(replicas.get(0));
-      awaitFences(cluster, replicas.get(0));
+      awaitDropFromCatalog(cluster, replicas.get(0));
       deliveries.saveRound();
 
       cluster.kill(replicas.get(1));
@@ -117,7 +117,9 @@ class RepairIT {
       deliveries.saveRound();
       deliveries.assertNothingIsLost();
 
-      cluster.start(replicas.get(0));
+      assertIngestionNeedsNoCatalog(cluster, replicas);
+
+      cluster.upAgain();
       cluster.awaitHealthy();
       assertThat(cluster.status().catalog().replicas()).hasSize(5).allMatch(Copy::caughtUp);
       deliveries.assertNothingIsLost();
@@ -131,7 +133,7 @@ class RepairIT {
       deliveries.saveRound();
       List<String> replicas = cluster.replicas(0);
       cluster.kill(replicas.get(2));
-      awaitFences(cluster, replicas.get(2));
+      awaitDropFromCatalog(cluster, replicas.get(2));
       deliveries.saveRound();
       cluster.kill(replicas.get(0));
 
@@ -162,7 +164,7 @@ class RepairIT {
       String[] dropped =
           cluster.nodes().stream().filter(node -> !rest.contains(node)).toArray(String[]::new);
       cluster.kill(dropped[0]);
-      awaitFences(cluster, dropped[0]);
+      awaitDropFromCatalog(cluster, dropped[0]);
       // Only a committed list is sure to outlive its leader, and a plan is a later entry.
       deliveries.assertNothingIsLost();
       cluster.kill(dropped[1]);
@@ -192,25 +194,20 @@ class RepairIT {
     }
   }
 
-  /// Until no group needs to hear from the node, or it has been replaced.
-  private static void awaitFences(TestCluster cluster, String node) {
+  private static void awaitDropFromCatalog(TestCluster cluster, String node) {
     cluster.awaitStatus(status ->
-        assertThat(status.groupsOf(node))
-            .allMatch(
-                group -> group.replicas().stream().anyMatch(copy -> tellsOfFence(copy, node))));
-  }
-
-  private static boolean tellsOfFence(Copy copy, String node) {
-    String detail = copy.detail().orElse("");
-    return detail.startsWith(node + " is fenced")
-        || (copy.node().equals(node) && detail.contains("dropped"));
+        assertThat(status.catalog().replicas())
+            .filteredOn(copy -> copy.node().equals(node))
+            .allMatch(copy -> copy.detail().orElse("").contains("dropped")));
   }
 
   /// Two replicas of a partition are a majority of it, but not of a catalog of four.
-  private static void assertIngestionNeedsNoCatalog(TestCluster cluster) throws IOException {
+  /// They need no witness once they have omitted the first, which is dead.
+  private static void assertIngestionNeedsNoCatalog(TestCluster cluster, List<String> replicas) throws IOException {
     cluster.awaitStatus(status ->
-        assertThat(status.partitions()).allMatch(group -> group.state().equals("healthy")));
-    List<String> kept = cluster.replicas(0).subList(0, 2);
+        assertThat(status.partitions().getFirst().replicas())
+            .anyMatch(copy -> copy.detail().orElse("").startsWith("it omits " + replicas.get(0))));
+    List<String> kept = replicas.subList(1, 3);
     cluster.kill(
         cluster.nodes().stream().filter(node -> !kept.contains(node)).toArray(String[]::new));
     cluster.awaitStatus(status -> assertThat(status.catalog().state()).isEqualTo("unavailable"));
@@ -220,6 +217,8 @@ class RepairIT {
               connection
                   .send(ApiRequest.of("PUT", "/v1/partitions/0/batches/last", "text/csv", csv))
                   .statusCode())
+          .isEqualTo(200);
+      assertThat(connection.send(ApiRequest.of("POST", "/v1/partitions/0/batches/last/retract", "application/json", new byte[0])).statusCode())
           .isEqualTo(200);
     }
   }
