@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import depot.plan.Coverage;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.client.PartitionClient;
 import depot.cluster.catalog.Member;

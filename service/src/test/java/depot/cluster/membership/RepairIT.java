@@ -179,7 +179,7 @@ class RepairIT {
           assertThat(status.problems())
               .anyMatch(it -> it.startsWith("the catalog") && it.contains("needs 3 of " + four)));
 
-      // The catalog commits on three of its four disks, so only the partition awaits the dead node.
+      // Both groups commit on three disks, so neither awaits the dead node.
       cluster.wipe(rest.get(2));
       cluster.start(rest.get(2));
       cluster.awaitStatus(status ->
@@ -190,7 +190,8 @@ class RepairIT {
       cluster.awaitStatus(status ->
           assertThat(status.partitions().getFirst().replicas())
               .filteredOn(copy -> copy.node().equals(rest.get(2)))
-              .anyMatch(copy -> copy.detail().orElse("").contains(rest.get(1))));
+              .anyMatch(Copy::caughtUp));
+      deliveries.assertNothingIsLost();
       succeed("admin", "lost", rest.get(1), "--accept-risk", "--url", cluster.url().toString());
 
       cluster.awaitStatus(
