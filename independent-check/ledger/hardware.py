@@ -13,7 +13,7 @@ from exchanges import PLANS, call, expect, insist, note, now, require
 from hard_rounds import contents, replicas_of, until, write_in_background
 from judge import SLACK
 from nodes import ARGS, FULL, NODES, REFUSING, SETUP
-from rounds import healthy, is_fenced, lose, must_serve, others, revive, spoil, status
+from rounds import healthy, is_dropped, lose, must_serve, others, revive, spoil, status
 from writers import batch, retraction, send, spec, strip
 
 SYNC_SECONDS, NOTICE_SECONDS, REPAIR_SECONDS = 0.4, 5, 20
@@ -159,7 +159,7 @@ def newest_files(node, p, part):
 
 
 def round_aside(rng):
-    """With one replica dead and fenced, the other two take a batch. One of them restarts with a bit flipped ahead of that batch in its log, while the other is frozen.
+    """With one replica dead, the other two take a batch. One of them restarts with a bit flipped ahead of that batch in its log, while the other is frozen.
     It must keep that log while it has no verified copy, and after its repair for as long as the third is away."""
     def kept():
         return any((read_if_there(file) or b"").startswith(damaged) for file in hurt.dir.glob(f"groups/partition-{p}*/**/*") if file.is_file())
@@ -170,7 +170,7 @@ def round_aside(rng):
     if not require(groups, "a status"):
         return
     p, (hurt, other, dead) = (group := rng.choice(groups))["partition"], rng.sample(replicas_of(group), 3)
-    lose(rng, dead, ways=["kill"]), until(lambda: is_fenced(dead), 15)
+    lose(rng, dead, ways=["kill"]), until(lambda: is_dropped(dead), 15)
     for _ in range(10):
         send(batch(p, spec(rng, 5, strip(p))), seconds=10)
     lose(rng, other, ways=["pause"]), lose(rng, hurt, ways=["kill"])

@@ -142,23 +142,18 @@ def round_disk(rng):
     spoil(rng, rng.choice([node for node in NODES if node.copy] or NODES), ["empty", "old"])
 
 
-def is_fenced(node):
-    """As an operator must see it before restarting another: fenced in each of its partitions, dropped from the catalog, and no repair under way.
-    It is the other replicas that tell of a fence."""
+def is_dropped(node):
     state = status(others(node))
-    groups = [json.dumps(group) for group in state["partitions"] if any(replica["node"] == node.id for replica in group["replicas"])]
-    return (bool(state["partitions"]) and '"move"' not in json.dumps([state["catalog"], state["partitions"]]) and all(f"{node.id} is fenced" in group for group in groups)
-            and all("dropped" in replica.get("detail", "") for replica in state["catalog"]["replicas"] if replica["node"] == node.id))
+    return bool(state["partitions"]) and all("dropped" in replica.get("detail", "") for replica in state["catalog"]["replicas"] if replica["node"] == node.id)
 
 
 def round_beside(rng):
-    """A node restarts, on any disk, beside a dead one. Once that is fenced and dropped, the cluster must serve without it."""
+    """A node restarts, on any disk, beside a dead one. On five machines or more, the cluster must serve without that one."""
     dead, second = rng.sample(NODES, 2)
     lose(rng, dead), time.sleep(5)
-    fenced = is_fenced(dead)
     spoil(rng, second), revive(second)
-    if note("aim", reached=fenced, what="a restart beside a fenced node")["reached"]:
-        must_serve(others(dead), f"{second.id} restarted beside the fenced {dead.id}")
+    if note("aim", reached=len(NODES) >= 5, what="a restart beside a dead node")["reached"]:
+        must_serve(others(dead), f"{second.id} restarted beside the dead {dead.id}")
     time.sleep(3)
 
 

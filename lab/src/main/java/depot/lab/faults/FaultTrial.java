@@ -46,6 +46,7 @@ record FaultTrial(
     List<FaultSchedule> rounds) {
 
   private static final int FORMER_BATCHES_PER_PARTITION = 20;
+  private static final int DEFAULT_ZONE_REPAIR_SECONDS = 600;
 
   /// @param directory gets the nodes' disks and logs, `faults.log` and `history.json.gz`
   TrialResults run(Path directory) throws IOException, InterruptedException {
@@ -60,7 +61,7 @@ record FaultTrial(
         "--repair-after",
         "" + Nemesis.REPAIR_AFTER_SECONDS,
         "--zone-repair-after",
-        "" + Nemesis.REPAIR_AFTER_SECONDS);
+        "" + (rounds.contains(FaultSchedule.ZONE_AWAY) ? DEFAULT_ZONE_REPAIR_SECONDS : Nemesis.REPAIR_AFTER_SECONDS));
     if (rounds.stream().anyMatch(FaultSchedule::needsFormerCluster)) {
       fillAndFoundAgain(home);
     }

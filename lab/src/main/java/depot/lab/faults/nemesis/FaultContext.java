@@ -82,6 +82,10 @@ record FaultContext(
         .toList();
   }
 
+  List<FaultyMachine> machinesIn(String zone) {
+    return rig.machines().stream().filter(it -> it.zone().equals(zone)).toList();
+  }
+
   List<FaultyMachine> allBut(Collection<FaultyMachine> some) {
     return rig.machines().stream().filter(machine -> !some.contains(machine)).toList();
   }

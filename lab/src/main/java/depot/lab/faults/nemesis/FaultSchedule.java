@@ -68,11 +68,16 @@ public enum FaultSchedule {
   REPLACED_REPLICA_WITH_HIGHER_TERM(StuckMoveSchedules::replacedReplicaWithHigherTerm),
   UNREACHABLE_NEWCOMER(StuckMoveSchedules::unreachableNewcomer),
   STALE_MAP(StuckMoveSchedules::staleMap),
-  ZONE_THEN_RESTART(ZoneSchedules::lostThenRestart),
+  ZONE_THEN_RESTART(it -> UnattendedSchedules.zoneThenRestart(it, false)),
   MACHINE_THEN_ZONE(UnattendedSchedules::machineThenZone),
   BLACKOUT_ONE_GONE(UnattendedSchedules::powerCutWithOneGone),
   BLACKOUT_ONE_GONE_OLD_DISK(UnattendedSchedules::powerCutWithOneGoneAndOneFaulty),
-  REBOOT_DURING_REPAIR(UnattendedSchedules::rebootDuringRepair);
+  REBOOT_DURING_REPAIR(it -> UnattendedSchedules.rebootDuringRepair(it, false)),
+  REBOOT_DURING_REPAIR_OLD_DISK(it -> UnattendedSchedules.rebootDuringRepair(it, true)),
+  BLACKOUT_TWO_GONE(UnattendedSchedules::powerCutWithTwoGone),
+  ZONE_THEN_RESTART_OLD_DISK(it -> UnattendedSchedules.zoneThenRestart(it, true)),
+  MACHINE_THEN_ZONE_OLD_DISK(UnattendedSchedules::machineThenZoneThenFaultyDisk),
+  ZONE_AWAY(ZoneSchedules::awayForTwoMinutes);
 
   interface Script {
     void play(FaultContext context) throws IOException, InterruptedException;
@@ -119,8 +124,11 @@ public enum FaultSchedule {
   public boolean needsZones() {
     return this == ZONE_LOST
         || this == ZONE_CUT_OFF
-        || this == ZONE_THEN_RESTART
-        || this == MACHINE_THEN_ZONE;
+        || needsTwoMachinesInEachZone();
+  }
+
+  private boolean needsTwoMachinesInEachZone() {
+    return this == ZONE_THEN_RESTART || this == MACHINE_THEN_ZONE || EnumSet.range(ZONE_THEN_RESTART_OLD_DISK, ZONE_AWAY).contains(this);
   }
 
   /// With fewer nodes it still runs, but misses what it is for.
@@ -128,7 +136,10 @@ public enum FaultSchedule {
     if (EnumSet.range(BLACKOUT_ONE_GONE, REBOOT_DURING_REPAIR).contains(this)) {
       return FencingSchedules.MIN_MACHINES;
     }
-    if (this == ZONE_THEN_RESTART || this == MACHINE_THEN_ZONE) {
+    if (this == BLACKOUT_TWO_GONE) {
+      return FencingSchedules.MIN_MACHINES + 1;
+    }
+    if (needsTwoMachinesInEachZone()) {
       return ZoneSchedules.TWO_MACHINES_IN_EACH;
     }
     if (EnumSet.range(NEWCOMER_DIES, STALE_MAP).contains(this)) {

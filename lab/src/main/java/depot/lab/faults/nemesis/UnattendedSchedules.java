@@ -1,5 +1,9 @@
 package depot.lab.faults.nemesis;
 
+import java.util.Collections;
+import java.util.Comparator;
+import depot.cluster.membership.ClusterStatus;
+import java.util.stream.Collectors;
 import static depot.lab.faults.history.Promise.RECOVERS;
 
 import depot.lab.faults.history.Violation;
@@ -45,13 +49,54 @@ final class UnattendedSchedules {
     context.cutPower(List.of(others.getLast()));
     context.waitSeconds(2, 5);
     context.cutPower(context.allBut(List.of(others.getLast())));
-    if (context.random().nextBoolean()) {
-      faulty.disk().wipe();
-    } else {
-      faulty.disk().rollBack();
-    }
+    spoil(context, faulty);
     start(context.allBut(List.of(others.getFirst())));
     context.waitSeconds(20, 25);
+  }
+
+  /// Two replicas of a partition do not return, of which the catalog has one at most. The partitions
+  /// that lack one replica must go on, and the status must give the remedy for the others.
+  static void powerCutWithTwoGone(FaultContext context) throws IOException, InterruptedException {
+    ClusterStatus status = context.status();
+    FaultyMachine outsider = context.any(context.allBut(machinesOf(context, status.catalog())));
+    List<FaultyMachine> peers = machinesOf(context, context.any(context.groupsOf(outsider)));
+    List<FaultyMachine> gone = List.of(outsider, context.any(peers.stream().filter(it -> !it.equals(outsider)).toList()));
+    context.faultLog().inject("blackout-two-gone", gone);
+    context.cutPower(context.rig().machines());
+    start(context.allBut(gone));
+    long endNanos = System.nanoTime() + Duration.ofSeconds(RETURN_SECONDS).toNanos();
+    for (ClusterStatus.Group group : status.partitions()) {
+      if (!machinesOf(context, group).containsAll(gone)
+          && !context.traffic().write(group.partition().orElseThrow(), 1, Duration.ofNanos(endNanos - System.nanoTime()))) {
+        throw new BrokenPromiseException(
+            RECOVERS.broken("%s took no write within %d s of a power cut without %s", group.name(), RETURN_SECONDS, gone));
+      }
+    }
+    String remedy = gone.stream().map(FaultyMachine::id).sorted().collect(Collectors.joining(",", "'depot admin lost ", "'"));
+    List<String> problems = ClusterStatus.fetch(context.rig().operator()).problems();
+    if (problems.stream().noneMatch(it -> it.contains(remedy))) {
+      throw new BrokenPromiseException(RECOVERS.broken("the status does not give %s: %s", remedy, problems));
+    }
+  }
+
+  /// A zone with two members of the catalog is lost, and a third member loses power ten seconds
+  /// later.
+  static void zoneThenRestart(FaultContext context, boolean faultyDisk) throws IOException, InterruptedException {
+    List<FaultyMachine> catalog = machinesOf(context, context.status().catalog());
+    List<String> zones = catalog.stream().map(FaultyMachine::zone).toList();
+    String name =
+        Collections.max(zones, Comparator.comparingInt(it -> Collections.frequency(zones, it)));
+    List<FaultyMachine> zone = context.machinesIn(name);
+    FaultyMachine restarted =
+        context.any(catalog.stream().filter(it -> !zone.contains(it)).toList());
+    context.faultLog().inject("zone-then-restart", zone);
+    if (faultyDisk) {
+      restarted.disk().copy();
+    }
+    context.cutPower(zone);
+    Thread.sleep(Duration.ofSeconds(10));
+    context.cutPower(List.of(restarted));
+    restart(context, restarted, faultyDisk);
   }
 
   /// A machine is lost, and another zone is cut off five seconds or more later.
@@ -64,8 +109,7 @@ final class UnattendedSchedules {
                     .filter(it -> !it.zone().equals(dead.zone()))
                     .toList())
             .zone();
-    List<FaultyMachine> zone =
-        context.rig().machines().stream().filter(it -> it.zone().equals(name)).toList();
+    List<FaultyMachine> zone = context.machinesIn(name);
     context.faultLog().inject("machine-then-zone", dead + " and " + zone);
     context.cutPower(List.of(dead));
     context.waitSeconds(5, 10);
@@ -88,16 +132,48 @@ final class UnattendedSchedules {
     }
   }
 
+  /// The same, and then power fails everywhere, and a disk goes back to before the rebuilds, or is
+  /// emptied. The former members return with it.
+  static void machineThenZoneThenFaultyDisk(FaultContext context) throws IOException, InterruptedException {
+    context.damageable().disk().copy();
+    machineThenZone(context);
+    context.cutPower(context.rig().machines());
+    spoil(context, context.damageable());
+  }
+
   /// A machine reboots beside a dead one, at about the time when that one's repair begins.
-  static void rebootDuringRepair(FaultContext context) throws IOException, InterruptedException {
+  static void rebootDuringRepair(FaultContext context, boolean faultyDisk) throws IOException, InterruptedException {
     List<FaultyMachine> pair = context.shuffled(context.rig().machines()).subList(0, 2);
     context.faultLog().inject("reboot-during-repair", pair);
+    if (faultyDisk) {
+      pair.getLast().disk().copy();
+    }
     context.cutPower(List.of(pair.getFirst()));
     context.waitSeconds(Nemesis.REPAIR_AFTER_SECONDS - 2, Nemesis.REPAIR_AFTER_SECONDS + 4);
     context.cutPower(List.of(pair.getLast()));
     context.waitSeconds(0, 10);
-    pair.getLast().start();
-    requireService(context, RETURN_SECONDS, "a reboot beside " + pair.getFirst());
+    restart(context, pair.getLast(), faultyDisk);
+  }
+
+  /// One faulty disk beside one silent member is within what three disks allow.
+  private static void restart(FaultContext context, FaultyMachine machine, boolean faultyDisk) throws IOException, InterruptedException {
+    if (faultyDisk) {
+      spoil(context, machine);
+    }
+    machine.start();
+    requireService(context, RETURN_SECONDS, "the restart of " + machine);
+  }
+
+  private static void spoil(FaultContext context, FaultyMachine machine) throws IOException, InterruptedException {
+    if (context.random().nextBoolean()) {
+      machine.disk().wipe();
+    } else {
+      machine.disk().rollBack();
+    }
+  }
+
+  private static List<FaultyMachine> machinesOf(FaultContext context, ClusterStatus.Group group) {
+    return group.replicas().stream().map(it -> context.rig().machine(it.node())).toList();
   }
 
   private static void start(List<FaultyMachine> machines) throws IOException, InterruptedException {
@@ -107,7 +183,7 @@ final class UnattendedSchedules {
   }
 
   /// Every partition takes a write, and a complete plan is published.
-  static void requireService(FaultContext context, int seconds, String after)
+  private static void requireService(FaultContext context, int seconds, String after)
       throws BrokenPromiseException, InterruptedException {
     long startNanos = System.nanoTime();
     boolean serves =

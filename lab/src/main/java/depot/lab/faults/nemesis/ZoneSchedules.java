@@ -1,5 +1,9 @@
 package depot.lab.faults.nemesis;
 
+import java.util.TreeSet;
+import depot.cluster.membership.ClusterStatus;
+import java.util.stream.Collectors;
+import java.util.Set;
 import static depot.lab.faults.history.Promise.RECOVERS;
 
 import depot.lab.faults.history.HttpExchangeRecord;
@@ -8,14 +12,12 @@ import depot.lab.faults.rig.FaultyMachine;
 import depot.lab.faults.rig.FaultyNetwork.Ports;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 
 /// Schedules in which one of three zones fails as a whole. The other two must refuse no plan.
 final class ZoneSchedules {
   static final int TWO_MACHINES_IN_EACH = 6;
-  private static final int RETURN_SECONDS = 30;
+  private static final double MAX_COPIED_SHARE = 0.05;
   private static final int TOO_MANY_REQUESTS = 429;
 
   private ZoneSchedules() {}
@@ -35,32 +37,34 @@ final class ZoneSchedules {
     }
   }
 
-  /// A zone with two members of the catalog is lost, and a third member loses power ten seconds
-  /// later. Plans must come back while the zone stays away.
-  static void lostThenRestart(FaultContext context) throws IOException, InterruptedException {
-    List<FaultyMachine> catalog =
-        context.status().catalog().replicas().stream()
-            .map(it -> context.rig().machine(it.node()))
-            .toList();
-    List<String> zones = catalog.stream().map(FaultyMachine::zone).toList();
-    String name =
-        Collections.max(zones, Comparator.comparingInt(it -> Collections.frequency(zones, it)));
-    List<FaultyMachine> zone =
-        context.rig().machines().stream().filter(it -> it.zone().equals(name)).toList();
-    FaultyMachine restarted =
-        context.any(catalog.stream().filter(it -> !zone.contains(it)).toList());
-    context.faultLog().inject("zone-then-restart", zone);
-    context.cutPower(zone);
-    Thread.sleep(Duration.ofSeconds(10));
-    context.cutPower(List.of(restarted));
-    restarted.start();
-    UnattendedSchedules.requireService(context, RETURN_SECONDS, "the restart of " + restarted);
+  /// It is cut off for a fifth of the default `--zone-repair-after`, so hardly anything may be copied.
+  static void awayForTwoMinutes(FaultContext context) throws IOException, InterruptedException {
+    List<FaultyMachine> zone = anyZone(context, "zone-away");
+    Set<String> before = replicasIn(context.status());
+    var seen = new TreeSet<>(before);
+    try (var _ = context.cut(zone, context.allBut(zone), Ports.ALL, FaultyLink.CUT)) {
+      requirePlansWithout(context, zone, 120);
+    }
+    // The zone's own nodes show the moves only once they have the new map.
+    for (int second = 0; second < Nemesis.REPAIR_AFTER_SECONDS; second++) {
+      seen.addAll(replicasIn(ClusterStatus.fetch(context.rig().operator())));
+      Thread.sleep(Duration.ofSeconds(1));
+    }
+    seen.removeAll(before);
+    context.faultLog().note("  %d of %d replicas were copied".formatted(seen.size(), before.size()));
+    if (seen.size() >= MAX_COPIED_SHARE * before.size()) {
+      throw new BrokenPromiseException(RECOVERS.broken("for a short absence of %s, these were copied: %s", zone, seen));
+    }
+  }
+
+  private static Set<String> replicasIn(ClusterStatus status) {
+    return status.partitions().stream()
+        .flatMap(group -> group.replicas().stream().map(it -> group.name() + " on " + it.node()))
+        .collect(Collectors.toSet());
   }
 
   private static List<FaultyMachine> anyZone(FaultContext context, String fault) {
-    String name = context.any(context.rig().machines()).zone();
-    List<FaultyMachine> zone =
-        context.rig().machines().stream().filter(it -> it.zone().equals(name)).toList();
+    List<FaultyMachine> zone = context.machinesIn(context.any(context.rig().machines()).zone());
     context.faultLog().inject(fault, zone);
     return zone;
   }
