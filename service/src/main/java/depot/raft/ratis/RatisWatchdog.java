@@ -54,8 +54,8 @@ public final class RatisWatchdog {
       var _ = requests.submitNoOp();
     }
     boolean leader = division.getInfo().isLeader();
-    if (leader && !members.majority(this::isResponsive)) {
-      resign();
+    if (leader && !adapter.hearsMajority(adaptiveTimeout.stretch(Timing.Raft.QUORUM_TIMEOUT))) {
+      adapter.resign();
     }
     if (isStuck(
         division.getInfo().isCandidate()
@@ -66,7 +66,7 @@ public final class RatisWatchdog {
             "Ratis has made no progress, in the role of " + division.getInfo().getCurrentRole());
       }
       // Its own disk is the slow one, and Ratis commits nothing without the leader's copy.
-      resign();
+      adapter.resign();
     }
   }
 
@@ -82,18 +82,7 @@ public final class RatisWatchdog {
     }
   }
 
-  private void resign() {
-    adapter.senders().values().forEach(LogSender::resign);
-  }
-
-  private boolean isResponsive(RaftMember member) {
-    LogSender sender = adapter.senders().get(member.id());
-    return sender == null
-        || sender
-                .timeSinceRaftReply()
-                .compareTo(adaptiveTimeout.stretch(Timing.Raft.QUORUM_TIMEOUT))
-            < 0;
-  }
+  
 
   /// Whether a member has an entry that the leader could commit next.
   private boolean hasUncommittedEntry(RaftMember member) {

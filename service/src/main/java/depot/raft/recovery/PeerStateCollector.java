@@ -1,5 +1,6 @@
 package depot.raft.recovery;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 
 import depot.raft.ProcessStart;
@@ -40,6 +41,9 @@ public final class PeerStateCollector {
   private final String self;
   private final Map<String, Batch> unsent = new HashMap<>();
 
+  /// The peers that have let a call time out, and have not answered since.
+  private final Set<String> unresponsive = ConcurrentHashMap.newKeySet();
+
   public PeerStateCollector(ReplicationClient peerClient, String self) {
     this.peerClient = peerClient;
     this.self = self;
@@ -48,7 +52,8 @@ public final class PeerStateCollector {
   /// The answers, by id, of these peers and of all that they name in turn.
   ///
   /// @param enough whether the answers so far will do. Peers that are slow to add theirs then count
-  ///   as silent, so that a frozen one does not delay a start that has no need of it
+  ///   as silent, so that a frozen one does not delay a start that has no need of it. So do those that
+  ///   have been silent before, since the others may soon have better answers
   public Map<String, PeerState> ask(
       String group, Collection<RaftMember> known, Predicate<Map<String, PeerState>> enough)
       throws InterruptedException {
@@ -92,14 +97,17 @@ public final class PeerStateCollector {
         };
     askAll.accept(known);
     askFurther.run();
-    for (int arrived = 0; arrived < asked.size() - 1; arrived++) {
-      Arrival next =
-          enough.test(answers)
-              ? arrivals.poll(Timing.Replicas.SPARE_ANSWER_WAIT.toNanos(), TimeUnit.NANOSECONDS)
-              : arrivals.take();
+    var arrived = new HashSet<>(Set.of(self));
+    while (arrived.size() < asked.size()) {
+      Arrival next = arrivals.poll(Timing.Replicas.SPARE_ANSWER_WAIT.toNanos(), TimeUnit.NANOSECONDS);
       if (next == null) {
-        break;
+        if (enough.test(answers)
+            || asked.stream().allMatch(id -> arrived.contains(id) || unresponsive.contains(id))) {
+          break;
+        }
+        continue;
       }
+      arrived.add(next.id);
       PeerState answer = next.reply.byGroup().get(group);
       if (answer != null) {
         answers.put(next.id, answer);
@@ -142,12 +150,17 @@ public final class PeerStateCollector {
 
   private void send(String id) {
     Batch batch = take(id);
+    long startNanos = System.nanoTime();
     try {
       var question = new ReplicationMethod.Groups(List.copyOf(batch.groups));
       PeerStates answers = peerClient.probe(id, ReplicationMethod.PEER_STATES, question);
       answers.starts().ifPresent(starts -> starts.forEach(peerClient.starts()::learn));
+      unresponsive.remove(id);
       batch.answers.complete(answers);
     } catch (IOException | RuntimeException | Error unanswered) {
+      if (System.nanoTime() - startNanos > Timing.Raft.SMALL_CALL.toNanos()) {
+        unresponsive.add(id);
+      }
       batch.answers.complete(new PeerStates(Map.of(), Optional.empty()));
     }
   }

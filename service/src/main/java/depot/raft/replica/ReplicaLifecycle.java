@@ -258,7 +258,7 @@ public final class ReplicaLifecycle implements Replica {
               handle,
               promise,
               startRecord)
-          .attempt(inviter())) {
+          .attempt(this::inviter)) {
         case ReplicaRecovery.Ready(RecoveryTarget target, boolean peerRuns, boolean switched) -> {
           boolean missedPeer = attempt < MAX_ATTEMPTS_TO_COPY && target.entry().precedes(toCopy);
           if (handle.reportedDamage().isEmpty() && !missedPeer && starts.isOwn(start)) {

@@ -1,5 +1,6 @@
 package depot.raft.replica;
 
+import java.util.function.Supplier;
 import depot.raft.FenceRecord;
 import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
@@ -93,15 +94,16 @@ final class ReplicaRecovery {
         : List.of();
   }
 
-  /// @param inviter the leader that is waiting to add this replica, if any
+  /// @param inviters gives the leader that is waiting to add this replica, if any
   /// @throws IOException if this replica's own disk fails
-  Outcome attempt(Optional<String> inviter) throws IOException, InterruptedException {
+  Outcome attempt(Supplier<Optional<String>> inviters) throws IOException, InterruptedException {
+    Optional<String> inviter = inviters.get();
     Optional<FenceRecord> record = startRecord.refresh();
     record.ifPresent(promise::noteRebuild);
     if (promise.rebuild().isPresent()) {
       RebuildEntries.append(promise.rebuild().get(), stored);
     }
-    Round round = askPeers(record, inviter);
+    Round round = askPeers(record, it -> suffices(it, inviter) || !inviters.get().equals(inviter));
     RestartGate gate = round.gate();
     Map<String, PeerState> answers = gate.answers();
     if (!answers.isEmpty()) {
@@ -114,7 +116,7 @@ final class ReplicaRecovery {
     }
     if (gate.isNewGroup()) {
       if (gate.skipsLostMember() && startRecord.require()) {
-        return attempt(inviter);
+        return attempt(inviters);
       }
       if (gate.skipsLostMember() && startRecord.isMissing()) {
         return waiting("the catalog, to learn which terms a lost member may have used");
@@ -139,7 +141,7 @@ final class ReplicaRecovery {
     if (!forgotNothing
         && (promise.exists() || gate.mayHaveFence() || gate.hasSwitched())
         && startRecord.require()) {
-      return attempt(inviter);
+      return attempt(inviters);
     }
     if (startRecord.isMissing()) {
       return waiting(
@@ -243,8 +245,8 @@ final class ReplicaRecovery {
     return withSource.map(it -> waiting("a majority to show which log is right: " + it.describe()));
   }
 
-  /// One round of questions. It ends early if more answers could not change what happens next.
-  private Round askPeers(Optional<FenceRecord> record, Optional<String> inviter)
+  /// One round of questions. It ends early if more answers could not change what happens next, or an invitation has come.
+  private Round askPeers(Optional<FenceRecord> record, Predicate<Round> enough)
       throws InterruptedException {
     PeerState own = handle.publish(stored);
     var known = new ArrayList<>(knownMembers);
@@ -277,7 +279,7 @@ final class ReplicaRecovery {
             stored.replicaDir().group(),
             known,
             answers -> roundOf.apply(answers).awaitedUnlisted(),
-            answers -> suffices(roundOf.apply(answers), inviter)));
+            answers -> enough.test(roundOf.apply(answers))));
   }
 
   private boolean suffices(Round round, Optional<String> inviter) {

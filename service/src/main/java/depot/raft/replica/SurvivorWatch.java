@@ -87,7 +87,7 @@ final class SurvivorWatch {
   void startChecks(boolean mayVouch) {
     List<String> others = keeper.others(replica.members());
     failed.retainAll(others);
-    if (!mayVouch || (replica.leader().isPresent() && failed.isEmpty())) {
+    if (!mayVouch || (replica.isLed() && failed.isEmpty())) {
       ledAtNanos = System.nanoTime();
       return;
     }
@@ -177,7 +177,12 @@ final class SurvivorWatch {
   private void prepareRebuild(List<String> silent, LogPosition last) throws IOException {
     Duration silence = Collections.min(silent.stream().map(this::silenceOf).toList());
     Optional<List<RaftMember>> successors = registry.membersToRebuildWith(silent, silence);
-    if (successors.isPresent() && allHaveCopies(successors.get(), last)) {
+    if (successors.isEmpty()) {
+      return;
+    }
+    // A leader's log would grow faster than it is copied.
+    replica.adapter().resign();
+    if (allHaveCopies(successors.get(), last)) {
       request =
           keeper
               .submit(new FenceCommand.Read())
