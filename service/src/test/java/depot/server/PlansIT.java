@@ -1,6 +1,5 @@
 package depot.server;
 
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
@@ -21,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -155,7 +155,8 @@ class PlansIT {
     List<String> stopped = List.of("node-02", "node-03");
     var bySurvivor = new TreeMap<String, List<Integer>>();
     for (int partition = 0; partition < PARTITIONS; partition++) {
-      List<String> left = cluster.replicas(partition).stream().filter(it -> !stopped.contains(it)).toList();
+      List<String> left =
+          cluster.replicas(partition).stream().filter(it -> !stopped.contains(it)).toList();
       if (left.size() == 1) {
         bySurvivor.computeIfAbsent(left.getFirst(), _ -> new ArrayList<>()).add(partition);
       }
@@ -168,8 +169,10 @@ class PlansIT {
     List<Integer> lost = bySurvivor.get(restarted);
     cluster.kill(restarted);
     cluster.start(restarted);
-    cluster.awaitStatus(status -> assertThat(status.groupsOf(restarted))
-        .allMatch(group -> group.leader().isEmpty() == group.partition().filter(lost::contains).isPresent()));
+    cluster.awaitStatus(status ->
+        assertThat(status.groupsOf(restarted))
+            .allMatch(group ->
+                group.leader().isEmpty() == group.partition().filter(lost::contains).isPresent()));
 
     PlanClient.Pending strict = plans.ask(Question.of(SITES, 0));
     Plan partial = plans.plan(Question.of(SITES, 0).withAllowPartial(true));

@@ -61,7 +61,10 @@ record FaultTrial(
         "--repair-after",
         "" + Nemesis.REPAIR_AFTER_SECONDS,
         "--zone-repair-after",
-        "" + (rounds.contains(FaultSchedule.ZONE_AWAY) ? DEFAULT_ZONE_REPAIR_SECONDS : Nemesis.REPAIR_AFTER_SECONDS));
+        ""
+            + (rounds.contains(FaultSchedule.ZONE_AWAY)
+                ? DEFAULT_ZONE_REPAIR_SECONDS
+                : Nemesis.REPAIR_AFTER_SECONDS));
     if (rounds.stream().anyMatch(FaultSchedule::needsFormerCluster)) {
       fillAndFoundAgain(home);
     }

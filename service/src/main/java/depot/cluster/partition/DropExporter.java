@@ -1,8 +1,8 @@
 package depot.cluster.partition;
 
-import depot.plan.Coverage;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.client.PartitionClient;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.HeaderAndPayload;
@@ -12,6 +12,8 @@ import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.index.SkippedDrops;
+import depot.plan.Coverage;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
 import depot.search.Deadline;
@@ -56,6 +58,8 @@ public final class DropExporter {
       RpcMethod.of("partition.digest", DigestRequest.class, DigestReply.class);
   private static final RpcMethod<QuorumPins.Request, AppliedReply> READ_APPLIED =
       RpcMethod.of("partition.applied", QuorumPins.Request.class, AppliedReply.class);
+  private static final RpcMethod<SkipRequest, SkipReply> SKIP =
+      RpcMethod.of("partition.skip", SkipRequest.class, SkipReply.class);
 
   /// A page, or why there is none.
   public sealed interface Outcome {
@@ -73,6 +77,11 @@ public final class DropExporter {
   record PageRequest(int partition, long version, double[] after) {}
 
   record ReceiptsRequest(int partition, long version, Optional<Digest> after) {}
+
+  record SkipRequest(int partition, long version, long maxDrops) {}
+
+  /// @param skipped empty if the replica cannot serve the version
+  record SkipReply(Optional<SkippedDrops> skipped) {}
 
   record DigestRequest(int partition, long pinned, long version) {}
 
@@ -109,6 +118,7 @@ public final class DropExporter {
         READ_ERASURES, (it, _) -> served(host.erasures(it.partition(), it.version(), it.after())));
     peers.serve(READ_DIGEST, (request, _) -> serveDigest(request));
     peers.serve(READ_APPLIED, (request, _) -> serveApplied(request.partition()));
+    peers.serve(SKIP, (request, _) -> serveSkip(request));
   }
 
   /// @param after the coordinates of the last place of the page before; none for the first page
@@ -129,6 +139,27 @@ public final class DropExporter {
     return gone ? new Outcome.Gone() : new Outcome.Unavailable();
   }
 
+  /// Up to so many of a partition's first drops: none, unless a replica can count them. Every
+  /// replica is told that the version is in use, so that any can serve the pages that follow.
+  public SkippedDrops skip(int partition, long version, long maxDrops) {
+    if (topology.map().formatLevel() < FormatLevels.RELEASE_0_2) {
+      return SkippedDrops.NONE;
+    }
+    List<String> replicas = replicasOf(partition);
+    var use = new SkipRequest(partition, version, 0);
+    for (String node : replicas) {
+      Threads.virtual("renewal")
+          .start(() -> {
+            var _ = peers.tryCall(node, SKIP, use, Timing.CLIENT_READ);
+          });
+    }
+    var request = new SkipRequest(partition, version, maxDrops);
+    return ask(replicas, SKIP, request, reply -> reply.skipped().isPresent()).stream()
+        .flatMap(reply -> reply.skipped().stream())
+        .findFirst()
+        .orElse(SkippedDrops.NONE);
+  }
+
   /// The digest of a partition's history up to a version, even if that version has been compacted
   /// away. Empty if no replica answers.
   ///
@@ -147,7 +178,11 @@ public final class DropExporter {
     List<String> replicas = replicasOf(partition);
     List<Coverage.Entry> applied =
         ask(replicas, READ_APPLIED, new QuorumPins.Request(partition), _ -> false).stream()
-            .flatMap(it -> it.digest().map(digest -> new Coverage.Entry(partition, it.version(), it.drops(), digest)).stream())
+            .flatMap(it ->
+                it
+                    .digest()
+                    .map(digest -> new Coverage.Entry(partition, it.version(), it.drops(), digest))
+                    .stream())
             .toList();
     return applied.stream()
         .max(Comparator.comparingLong(Coverage.Entry::version))
@@ -254,9 +289,20 @@ public final class DropExporter {
 
   private AppliedReply serveApplied(int partition) {
     return host.statistics(partition)
-        .map(it -> new AppliedReply(it.version(), it.drops(),
-            serveDigest(new DigestRequest(partition, it.version(), it.version())).digest()))
+        .map(it ->
+            new AppliedReply(
+                it.version(),
+                it.drops(),
+                serveDigest(new DigestRequest(partition, it.version(), it.version())).digest()))
         .orElse(new AppliedReply(0, 0, Optional.empty()));
+  }
+
+  private SkipReply serveSkip(SkipRequest request) {
+    return new SkipReply(
+        host.read(
+            request.partition(),
+            request.version(),
+            snapshot -> SkippedDrops.atMost(request.maxDrops(), snapshot.segments())));
   }
 
   private DigestReply serveDigest(DigestRequest request) {

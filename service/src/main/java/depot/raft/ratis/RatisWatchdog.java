@@ -82,8 +82,6 @@ public final class RatisWatchdog {
     }
   }
 
-  
-
   /// Whether a member has an entry that the leader could commit next.
   private boolean hasUncommittedEntry(RaftMember member) {
     RaftLog log = division.getRaftLog();

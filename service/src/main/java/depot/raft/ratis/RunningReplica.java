@@ -314,7 +314,8 @@ public final class RunningReplica {
   /// Whether it has a leader, other than itself while most members are silent.
   public boolean isLed() {
     return leader().isPresent()
-        && (!requests.leading() || adapter.hearsMajority(ratisServer.peerClient.adaptiveTimeout().fenceAfter()));
+        && (!requests.leading()
+            || adapter.hearsMajority(ratisServer.peerClient.adaptiveTimeout().fenceAfter()));
   }
 
   /// The term is read first, so that a leader's is never later than the one in which it led.

@@ -1,6 +1,5 @@
 package depot.raft.recovery;
 
-import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 
 import depot.raft.ProcessStart;
@@ -21,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -52,8 +52,8 @@ public final class PeerStateCollector {
   /// The answers, by id, of these peers and of all that they name in turn.
   ///
   /// @param enough whether the answers so far will do. Peers that are slow to add theirs then count
-  ///   as silent, so that a frozen one does not delay a start that has no need of it. So do those that
-  ///   have been silent before, since the others may soon have better answers
+  ///   as silent, so that a frozen one does not delay a start that has no need of it. So do those
+  ///   that have been silent before, since the others may soon have better answers
   public Map<String, PeerState> ask(
       String group, Collection<RaftMember> known, Predicate<Map<String, PeerState>> enough)
       throws InterruptedException {
@@ -99,7 +99,8 @@ public final class PeerStateCollector {
     askFurther.run();
     var arrived = new HashSet<>(Set.of(self));
     while (arrived.size() < asked.size()) {
-      Arrival next = arrivals.poll(Timing.Replicas.SPARE_ANSWER_WAIT.toNanos(), TimeUnit.NANOSECONDS);
+      Arrival next =
+          arrivals.poll(Timing.Replicas.SPARE_ANSWER_WAIT.toNanos(), TimeUnit.NANOSECONDS);
       if (next == null) {
         if (enough.test(answers)
             || asked.stream().allMatch(id -> arrived.contains(id) || unresponsive.contains(id))) {

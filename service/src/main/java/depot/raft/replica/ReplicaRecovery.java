@@ -1,6 +1,5 @@
 package depot.raft.replica;
 
-import java.util.function.Supplier;
 import depot.raft.FenceRecord;
 import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /// Takes a stopped replica from whatever is on its disk to the point where Ratis may run it. Each
 /// [attempt][#attempt] asks the peers anew, so the target can also fall.
@@ -245,7 +245,8 @@ final class ReplicaRecovery {
     return withSource.map(it -> waiting("a majority to show which log is right: " + it.describe()));
   }
 
-  /// One round of questions. It ends early if more answers could not change what happens next, or an invitation has come.
+  /// One round of questions. It ends early if more answers could not change what happens next, or
+  /// an invitation has come.
   private Round askPeers(Optional<FenceRecord> record, Predicate<Round> enough)
       throws InterruptedException {
     PeerState own = handle.publish(stored);

@@ -17,6 +17,7 @@ import depot.formats.RequestIntegrity;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.index.SkippedDrops;
 import depot.plan.Coverage;
 import depot.runtime.Timing;
 import depot.server.http.HttpCall;
@@ -347,10 +348,19 @@ public final class PartitionRoutes {
         call.query("version")
             .map(PartitionRoutes::version)
             .orElseGet(() -> pinWhole(call, partition, unchecked));
-    return switch (exporter.page(partition, version, after)) {
+    Optional<SkippedDrops> skipped =
+        call.query("skip")
+            .map(text -> exporter.skip(partition, version, DropPages.dropsToSkip(text, after)));
+    return switch (exporter.page(
+        partition, version, skipped.map(SkippedDrops::last).orElse(after))) {
       case DropExporter.Outcome.Page(Segment page) -> {
         HttpReply reply =
             DropPages.reply(partition, version, page, call.header("Accept").orElse(""));
+        if (skipped.isPresent()) {
+          reply =
+              reply.withHeader(
+                  PartitionClient.SKIPPED_HEADER, Long.toString(skipped.get().drops()));
+        }
         yield unchecked.get() ? reply.withHeader(PartitionClient.UNCHECKED_HEADER, "true") : reply;
       }
       case DropExporter.Outcome.Gone() ->
@@ -372,12 +382,16 @@ public final class PartitionRoutes {
   }
 
   /// An export that names no version promises every batch that was acknowledged before it. Two
-  /// replicas cannot prove that without the catalog, so a client that is rescuing drops may waive it.
+  /// replicas cannot prove that without the catalog, so a client that is rescuing drops may waive
+  /// it.
   private long pinWhole(HttpCall call, int partition, AtomicBoolean unchecked) {
-    boolean rescues = call.header("Prefer").filter(it -> it.contains(PartitionClient.RESCUE)).isPresent();
+    boolean rescues =
+        call.header("Prefer").filter(it -> it.contains(PartitionClient.RESCUE)).isPresent();
     Optional<Coverage> confirmed = host.pin(partition, Timing.CLIENT_READ);
-    Coverage pinned = confirmed.or(() -> rescues ? exporter.unconfirmedCut(partition) : Optional.empty())
-        .orElseThrow(() -> unavailable(partition));
+    Coverage pinned =
+        confirmed
+            .or(() -> rescues ? exporter.unconfirmedCut(partition) : Optional.empty())
+            .orElseThrow(() -> unavailable(partition));
     Optional<String> reason;
     try {
       reason = exportCheck.objectionTo(pinned, () -> unchecked.set(true));
@@ -398,8 +412,7 @@ public final class PartitionRoutes {
   }
 
   private Coverage cutOf(int partition) {
-    return host.pin(partition, Timing.CLIENT_READ)
-        .orElseThrow(() -> unavailable(partition));
+    return host.pin(partition, Timing.CLIENT_READ).orElseThrow(() -> unavailable(partition));
   }
 
   private static ProblemException unavailable(int partition) {

@@ -63,8 +63,6 @@ class RepairIT {
       cluster.kill("node-01");
       deliveries.saveRound();
       deliveries.assertNothingIsLost();
-
-      
     }
   }
 
@@ -208,9 +206,10 @@ class RepairIT {
             .allMatch(copy -> copy.detail().orElse("").contains("dropped")));
   }
 
-  /// Two replicas of a partition are a majority of it, but not of a catalog of four.
-  /// They need no witness once they have omitted the first, which is dead.
-  private static void assertIngestionNeedsNoCatalog(TestCluster cluster, List<String> replicas) throws IOException {
+  /// Two replicas of a partition are a majority of it, but not of a catalog of four. They need no
+  /// witness once they have omitted the first, which is dead.
+  private static void assertIngestionNeedsNoCatalog(TestCluster cluster, List<String> replicas)
+      throws IOException {
     cluster.awaitStatus(status ->
         assertThat(status.partitions().getFirst().replicas())
             .anyMatch(copy -> copy.detail().orElse("").startsWith("it omits " + replicas.get(0))));
@@ -225,7 +224,15 @@ class RepairIT {
                   .send(ApiRequest.of("PUT", "/v1/partitions/0/batches/last", "text/csv", csv))
                   .statusCode())
           .isEqualTo(200);
-      assertThat(connection.send(ApiRequest.of("POST", "/v1/partitions/0/batches/last/retract", "application/json", new byte[0])).statusCode())
+      assertThat(
+              connection
+                  .send(
+                      ApiRequest.of(
+                          "POST",
+                          "/v1/partitions/0/batches/last/retract",
+                          "application/json",
+                          new byte[0]))
+                  .statusCode())
           .isEqualTo(200);
     }
   }

@@ -122,13 +122,13 @@ public enum FaultSchedule {
 
   /// Whether its cluster must have three zones. The trial's other rounds then have them too.
   public boolean needsZones() {
-    return this == ZONE_LOST
-        || this == ZONE_CUT_OFF
-        || needsTwoMachinesInEachZone();
+    return this == ZONE_LOST || this == ZONE_CUT_OFF || needsTwoMachinesInEachZone();
   }
 
   private boolean needsTwoMachinesInEachZone() {
-    return this == ZONE_THEN_RESTART || this == MACHINE_THEN_ZONE || EnumSet.range(ZONE_THEN_RESTART_OLD_DISK, ZONE_AWAY).contains(this);
+    return this == ZONE_THEN_RESTART
+        || this == MACHINE_THEN_ZONE
+        || EnumSet.range(ZONE_THEN_RESTART_OLD_DISK, ZONE_AWAY).contains(this);
   }
 
   /// With fewer nodes it still runs, but misses what it is for.

@@ -1,20 +1,20 @@
 package depot.lab.faults.nemesis;
 
-import java.util.Collections;
-import java.util.Comparator;
-import depot.cluster.membership.ClusterStatus;
-import java.util.stream.Collectors;
 import static depot.lab.faults.history.Promise.RECOVERS;
 
+import depot.cluster.membership.ClusterStatus;
 import depot.lab.faults.history.Violation;
 import depot.lab.faults.rig.FaultyLink;
 import depot.lab.faults.rig.FaultyMachine;
 import depot.lab.faults.rig.FaultyNetwork;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /// Outages that must end with no operator, while a machine stays away.
@@ -54,34 +54,49 @@ final class UnattendedSchedules {
     context.waitSeconds(20, 25);
   }
 
-  /// Two replicas of a partition do not return, of which the catalog has one at most. The partitions
-  /// that lack one replica must go on, and the status must give the remedy for the others.
+  /// Two replicas of a partition do not return, of which the catalog has one at most. The
+  /// partitions that lack one replica must go on, and the status must give the remedy for the
+  /// others.
   static void powerCutWithTwoGone(FaultContext context) throws IOException, InterruptedException {
     ClusterStatus status = context.status();
     FaultyMachine outsider = context.any(context.allBut(machinesOf(context, status.catalog())));
     List<FaultyMachine> peers = machinesOf(context, context.any(context.groupsOf(outsider)));
-    List<FaultyMachine> gone = List.of(outsider, context.any(peers.stream().filter(it -> !it.equals(outsider)).toList()));
+    List<FaultyMachine> gone =
+        List.of(outsider, context.any(peers.stream().filter(it -> !it.equals(outsider)).toList()));
     context.faultLog().inject("blackout-two-gone", gone);
     context.cutPower(context.rig().machines());
     start(context.allBut(gone));
     long endNanos = System.nanoTime() + Duration.ofSeconds(RETURN_SECONDS).toNanos();
     for (ClusterStatus.Group group : status.partitions()) {
       if (!machinesOf(context, group).containsAll(gone)
-          && !context.traffic().write(group.partition().orElseThrow(), 1, Duration.ofNanos(endNanos - System.nanoTime()))) {
+          && !context
+              .traffic()
+              .write(
+                  group.partition().orElseThrow(),
+                  1,
+                  Duration.ofNanos(endNanos - System.nanoTime()))) {
         throw new BrokenPromiseException(
-            RECOVERS.broken("%s took no write within %d s of a power cut without %s", group.name(), RETURN_SECONDS, gone));
+            RECOVERS.broken(
+                "%s took no write within %d s of a power cut without %s",
+                group.name(), RETURN_SECONDS, gone));
       }
     }
-    String remedy = gone.stream().map(FaultyMachine::id).sorted().collect(Collectors.joining(",", "'depot admin lost ", "'"));
+    String remedy =
+        gone.stream()
+            .map(FaultyMachine::id)
+            .sorted()
+            .collect(Collectors.joining(",", "'depot admin lost ", "'"));
     List<String> problems = ClusterStatus.fetch(context.rig().operator()).problems();
     if (problems.stream().noneMatch(it -> it.contains(remedy))) {
-      throw new BrokenPromiseException(RECOVERS.broken("the status does not give %s: %s", remedy, problems));
+      throw new BrokenPromiseException(
+          RECOVERS.broken("the status does not give %s: %s", remedy, problems));
     }
   }
 
   /// A zone with two members of the catalog is lost, and a third member loses power ten seconds
   /// later.
-  static void zoneThenRestart(FaultContext context, boolean faultyDisk) throws IOException, InterruptedException {
+  static void zoneThenRestart(FaultContext context, boolean faultyDisk)
+      throws IOException, InterruptedException {
     List<FaultyMachine> catalog = machinesOf(context, context.status().catalog());
     List<String> zones = catalog.stream().map(FaultyMachine::zone).toList();
     String name =
@@ -134,7 +149,8 @@ final class UnattendedSchedules {
 
   /// The same, and then power fails everywhere, and a disk goes back to before the rebuilds, or is
   /// emptied. The former members return with it.
-  static void machineThenZoneThenFaultyDisk(FaultContext context) throws IOException, InterruptedException {
+  static void machineThenZoneThenFaultyDisk(FaultContext context)
+      throws IOException, InterruptedException {
     context.damageable().disk().copy();
     machineThenZone(context);
     context.cutPower(context.rig().machines());
@@ -142,7 +158,8 @@ final class UnattendedSchedules {
   }
 
   /// A machine reboots beside a dead one, at about the time when that one's repair begins.
-  static void rebootDuringRepair(FaultContext context, boolean faultyDisk) throws IOException, InterruptedException {
+  static void rebootDuringRepair(FaultContext context, boolean faultyDisk)
+      throws IOException, InterruptedException {
     List<FaultyMachine> pair = context.shuffled(context.rig().machines()).subList(0, 2);
     context.faultLog().inject("reboot-during-repair", pair);
     if (faultyDisk) {
@@ -156,7 +173,8 @@ final class UnattendedSchedules {
   }
 
   /// One faulty disk beside one silent member is within what three disks allow.
-  private static void restart(FaultContext context, FaultyMachine machine, boolean faultyDisk) throws IOException, InterruptedException {
+  private static void restart(FaultContext context, FaultyMachine machine, boolean faultyDisk)
+      throws IOException, InterruptedException {
     if (faultyDisk) {
       spoil(context, machine);
     }
@@ -164,7 +182,8 @@ final class UnattendedSchedules {
     requireService(context, RETURN_SECONDS, "the restart of " + machine);
   }
 
-  private static void spoil(FaultContext context, FaultyMachine machine) throws IOException, InterruptedException {
+  private static void spoil(FaultContext context, FaultyMachine machine)
+      throws IOException, InterruptedException {
     if (context.random().nextBoolean()) {
       machine.disk().wipe();
     } else {

@@ -1,11 +1,8 @@
 package depot.lab.faults.nemesis;
 
-import java.util.TreeSet;
-import depot.cluster.membership.ClusterStatus;
-import java.util.stream.Collectors;
-import java.util.Set;
 import static depot.lab.faults.history.Promise.RECOVERS;
 
+import depot.cluster.membership.ClusterStatus;
 import depot.lab.faults.history.HttpExchangeRecord;
 import depot.lab.faults.rig.FaultyLink;
 import depot.lab.faults.rig.FaultyMachine;
@@ -13,6 +10,9 @@ import depot.lab.faults.rig.FaultyNetwork.Ports;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /// Schedules in which one of three zones fails as a whole. The other two must refuse no plan.
 final class ZoneSchedules {
@@ -37,7 +37,8 @@ final class ZoneSchedules {
     }
   }
 
-  /// It is cut off for a fifth of the default `--zone-repair-after`, so hardly anything may be copied.
+  /// It is cut off for a fifth of the default `--zone-repair-after`, so hardly anything may be
+  /// copied.
   static void awayForTwoMinutes(FaultContext context) throws IOException, InterruptedException {
     List<FaultyMachine> zone = anyZone(context, "zone-away");
     Set<String> before = replicasIn(context.status());
@@ -51,9 +52,12 @@ final class ZoneSchedules {
       Thread.sleep(Duration.ofSeconds(1));
     }
     seen.removeAll(before);
-    context.faultLog().note("  %d of %d replicas were copied".formatted(seen.size(), before.size()));
+    context
+        .faultLog()
+        .note("  %d of %d replicas were copied".formatted(seen.size(), before.size()));
     if (seen.size() >= MAX_COPIED_SHARE * before.size()) {
-      throw new BrokenPromiseException(RECOVERS.broken("for a short absence of %s, these were copied: %s", zone, seen));
+      throw new BrokenPromiseException(
+          RECOVERS.broken("for a short absence of %s, these were copied: %s", zone, seen));
     }
   }
 
