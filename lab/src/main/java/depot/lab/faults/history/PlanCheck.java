@@ -151,8 +151,8 @@ final class PlanCheck {
     if (covered.size() != entry.version() || drops != entry.drops() + entry.leftOut()) {
       violations.add(
           EXACT.broken(
-              "%s has %s, but clients know of %d batches up to there, with %d drops",
-              plan, entry, covered.size(), drops));
+              "%s has %s, but clients know of %d batches up to there, with %d drops. %d of its batches were never answered, and may fill the gap",
+              plan, entry, covered.size(), drops, saved.unanswered(entry.partition())));
     }
     covered.stream()
         .filter(batch -> batch.first().sentMicros() > firstSeen.endedMicros())

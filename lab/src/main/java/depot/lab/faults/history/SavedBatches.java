@@ -49,11 +49,13 @@ final class SavedBatches {
 
   private final List<NavigableMap<Long, Batch>> byPartition = new ArrayList<>();
   private final Space space;
+  private final int[] unansweredByPartition;
   private final Consumer<Violation> report;
 
   SavedBatches(History history, Consumer<Violation> report) {
     this.space = history.space();
     this.report = report;
+    this.unansweredByPartition = new int[history.partitions()];
     for (int partition = 0; partition < history.partitions(); partition++) {
       byPartition.add(new TreeMap<>());
     }
@@ -70,6 +72,11 @@ final class SavedBatches {
 
   int count() {
     return byPartition.stream().mapToInt(NavigableMap::size).sum();
+  }
+
+  /// How many batches and removals got no answer, even at the end. Each may have made a version.
+  int unanswered(int partition) {
+    return unansweredByPartition[partition];
   }
 
   Collection<Batch> upTo(int partition, long version) {
@@ -127,6 +134,8 @@ final class SavedBatches {
     }
     if (earliest != null) {
       enter(new Batch(answer(earliest).path("version").asLong(), drops.get(), first, earliest));
+    } else if (drops.isPresent() && attempts.stream().allMatch(HttpExchangeRecord::inconclusive)) {
+      unansweredByPartition[partitionOf(first)]++;
     }
   }
 
@@ -138,7 +147,7 @@ final class SavedBatches {
   }
 
   private void enter(Batch batch) {
-    int partition = Integer.parseInt(batch.first.target().split("/", -1)[3]);
+    int partition = partitionOf(batch.first);
     JsonNode answer = answer(batch.acknowledgment);
     if (answer.path("partition").asInt(-1) != partition
         || (!isRemoval(batch.first) && answer.path("drops").asLong(-1) != batch.drops.size())
@@ -191,6 +200,10 @@ final class SavedBatches {
     return pathOf(exchange).endsWith(RETRACT)
         || exchange.target().contains(ERASURES)
         || exchange.target().contains(EXPIRIES);
+  }
+
+  private static int partitionOf(HttpExchangeRecord exchange) {
+    return Integer.parseInt(exchange.target().split("/", -1)[3]);
   }
 
   private static String pathOf(HttpExchangeRecord exchange) {

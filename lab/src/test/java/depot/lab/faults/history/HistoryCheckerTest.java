@@ -66,6 +66,16 @@ class HistoryCheckerTest {
         .contains(NEVER_WRONG);
   }
 
+  /// That happens when a cluster has not recovered, and so does not answer the last repeats.
+  @Test
+  void aPlanOverABatchThatWasNeverAnsweredFailsAndSaysWhy() {
+    story.put(1, "d", 20, HttpExchangeRecord.NO_ANSWER, "timed out").ask(story.plan(1, 3, 20));
+
+    assertThat(HistoryChecker.check(story.history()).violations())
+        .allMatch(it -> it.promise() == Promise.EXACT)
+        .anyMatch(it -> it.toString().contains("1 of its batches were never answered"));
+  }
+
   @Test
   void findsALostBatch() {
     assertThat(story.save(1, "d", 5, 2).broken()).containsExactly(SAVED_ONCE);
