@@ -166,7 +166,7 @@ class PlansIT {
     assertThat(versions(complete)).containsOnly((long) rounds).hasSize(PARTITIONS);
 
     String restarted = bySurvivor.lastKey();
-    List<Integer> lost = bySurvivor.get(restarted);
+    List<Integer> lost = bySurvivor.lastEntry().getValue();
     cluster.kill(restarted);
     cluster.start(restarted);
     cluster.awaitStatus(status ->

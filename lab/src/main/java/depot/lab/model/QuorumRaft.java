@@ -18,6 +18,9 @@ final class QuorumRaft {
   private final QuorumModel model;
   private final Set<Integer> wonTerms = new HashSet<>();
 
+  /// The catalog's own log says so, and thus every later leader knows it.
+  private boolean catalogSwitchIsDue;
+
   QuorumRaft(QuorumModel model) {
     this.model = model;
   }
@@ -134,7 +137,7 @@ final class QuorumRaft {
   private boolean isMajority(QuorumNode x, Set<NodeName> holders) {
     Set<NodeName> former = x.log.formerList(x.commit);
     return x.log.isMajority(holders)
-        && (former.size() < 4
+        && (model.kind == Kind.PARTITION || !x.switched || former.size() < 4
             || ModelLog.isMajority(holders, former)
             || model.is(Weakening.QUORUM_DROPS_THE_OLD_LIST));
   }
@@ -198,10 +201,10 @@ final class QuorumRaft {
     }
   }
 
-  /// Ratis's own change of members, which a partition no longer uses once it has switched.
+  /// Ratis's own change of members.
   boolean addOrRemove(QuorumNode x, QuorumNode y) {
     Set<NodeName> members = x.log.members;
-    if (!x.settled() || (members.contains(y.name) ? members.size() <= 3 : !y.running())) {
+    if (!x.settled() || (catalogSwitchIsDue && !x.switched) || (members.contains(y.name) ? members.size() <= 3 : !y.running())) {
       return false;
     }
     x.replies.remove(y.name);
@@ -213,6 +216,9 @@ final class QuorumRaft {
 
   /// The passage from the rules of format level 4.
   boolean switchRule(QuorumNode x) {
-    return x.ready() && !x.switched && Model.now(() -> x.switched = true);
+    return x.ready() && x.log.previous.isEmpty() && !x.switched && Model.now(() -> {
+      x.switched = true;
+      catalogSwitchIsDue = model.kind == Kind.CATALOG;
+    });
   }
 }

@@ -42,8 +42,17 @@ record PartitionFences(
     return hasMachinesEnough(cache.map());
   }
 
+  /// Whether a group should switch to quorums of three disks. For the catalog that must stay true
+  /// once it is, so former members count.
+  static boolean switchIsDue(CatalogMap map, int group) {
+    return map.formatLevel() >= FormatLevels.RELEASE_0_2
+        && (group == GroupAssignment.CATALOG
+            ? map.nodeRecords().size() >= MIN_MACHINES
+            : map.config().replicas() > 1 && hasMachinesEnough(map));
+  }
+
   /// Whether partitions should rely on the catalog, for fences or as their witness.
-  static boolean hasMachinesEnough(CatalogMap map) {
+  private static boolean hasMachinesEnough(CatalogMap map) {
     return map.members().stream().map(Member::machine).distinct().limit(MIN_MACHINES).count()
         == MIN_MACHINES;
   }

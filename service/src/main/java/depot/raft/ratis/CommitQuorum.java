@@ -133,7 +133,7 @@ final class CommitQuorum {
       Acknowledgment last = standing.get(count - 1);
       holding.add(last.sender.peer());
       twoMachines |= last.elsewhere && members.includes(last.sender.peer());
-      if (!twoMachines || !voters.get().majority(holding::contains)) {
+      if (!twoMachines || !voters.get().majority(holding::contains, threeDisks)) {
         continue;
       }
       if (last.index > majority) {

@@ -33,6 +33,7 @@ public final class ThreeDiskSwitch {
   private volatile Optional<Witness> witness = Optional.empty();
   private volatile Optional<SyncedByLeader> syncedByLeader = Optional.empty();
   private volatile boolean on;
+  private volatile boolean announced;
 
   ThreeDiskSwitch(RepairMarkers markers) {
     this.markers = markers;
@@ -47,6 +48,11 @@ public final class ThreeDiskSwitch {
   /// Present if elections and commits need it in place of any member.
   Optional<Witness> witness() {
     return on ? witness : Optional.empty();
+  }
+
+  /// Whether a start may miss a member on the strength of majorities alone, with no witness.
+  boolean restsOnMajorities() {
+    return witness.isEmpty() && (on || announced);
   }
 
   Optional<SyncedByLeader> syncedByLeader() {
@@ -80,6 +86,9 @@ public final class ThreeDiskSwitch {
   AppendEntriesReplyProto follow(AppendEntriesRequestProto request, AppendEntriesHandler handler)
       throws IOException {
     List<Long> stated = request.getUnknownFields().getField(FIELD).getVarintList();
+    if (!stated.isEmpty()) {
+      announced = true;
+    }
     if (!stated.isEmpty() && witness.isPresent()) {
       turnOn();
     }

@@ -17,7 +17,8 @@ import org.apache.ratis.server.raftlog.RaftLog;
 ///
 /// A leader that is elected during a change of members drops the old list at once. But until the
 /// change is committed, a start may take that list for the present one, and go on without one of
-/// its members. So elections and commits need a majority of it too.
+/// its members. So elections and commits need all of it or the witness, and a majority of it where
+/// there is no witness.
 record Voters(GroupMembers members, List<RaftMember> former) {
   /// Empty if the log cannot be read.
   static Optional<Voters> of(GroupMembers latest, RaftLog log) {
@@ -34,10 +35,12 @@ record Voters(GroupMembers members, List<RaftMember> former) {
     return of(GroupMembers.of(division.getRaftConf()), division.getRaftLog());
   }
 
-  boolean majority(Predicate<String> test) {
+  /// A leaver that has seen its removal stops, so the old list may have no majority left. It is
+  /// therefore spared wherever no start relies on it.
+  boolean majority(Predicate<String> test, ThreeDiskSwitch threeDisks) {
     Predicate<RaftMember> passes = member -> test.test(member.id());
     return members.majority(passes)
-        && (former.size() < PeerState.MIN_LIST_FOR_THREE_DISKS
+        && (!threeDisks.restsOnMajorities() || former.size() < PeerState.MIN_LIST_FOR_THREE_DISKS
             || GroupMembers.of(former).majority(passes));
   }
 

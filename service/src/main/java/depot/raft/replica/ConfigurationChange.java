@@ -111,6 +111,12 @@ final class ConfigurationChange {
   }
 
   private RaftReply setMembers(List<RaftMember> expected, List<RaftMember> members) {
+    // An earlier leader may have switched some members. Whoever gets this change must then know that.
+    if (fenceKeeper.isEmpty()
+        && ratisServer.switchIsDue.test(replica.adapter().replicaDir().group())
+        && !replica.adapter().threeDisks().isOn()) {
+      return new RaftReply.Unavailable("it has yet to switch to quorums of three disks");
+    }
     Supplier<CompletableFuture<RaftReply>> change =
         () -> replica.requests().setMembers(expected, members);
     return fenceKeeper.map(keeper -> keeper.unfenced(change)).orElseGet(() -> change.get().join());

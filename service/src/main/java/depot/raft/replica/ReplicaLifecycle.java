@@ -461,11 +461,13 @@ public final class ReplicaLifecycle implements Replica {
     }
   }
 
+  /// Not during a change of members, which another leader might end under the earlier rules.
   private void switchIfDue(RunningReplica running) throws IOException {
     ThreeDiskSwitch threeDisks = running.adapter().threeDisks();
     if (!threeDisks.isOn()
         && founding.passed()
         && running.requests().leading()
+        && running.members().previous().isEmpty()
         && ratisServer.switchIsDue.test(replicaDir.group())) {
       threeDisks.turnOn();
       announceCommits();

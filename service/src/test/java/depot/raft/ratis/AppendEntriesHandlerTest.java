@@ -607,7 +607,12 @@ class AppendEntriesHandlerTest {
     Set<String> threeOfFive = Set.of(SELF.id(), "x", "newcomer");
     Voters voters = Voters.of(replica.members(), replica.log()).orElseThrow();
     assertThat(voters.isSettled("newcomer")).isEqualTo(sameLeader);
-    assertThat(voters.majority(threeOfFive::contains)).isEqualTo(sameLeader);
-    assertThat(voters.majority(Set.of(SELF.id(), "x", "y")::contains)).isTrue();
+    ThreeDiskSwitch threeDisks = replica.adapter().threeDisks();
+    assertThat(voters.majority(threeOfFive::contains, threeDisks)).isTrue();
+    threeDisks.turnOn();
+    assertThat(voters.majority(threeOfFive::contains, threeDisks)).isEqualTo(sameLeader);
+    assertThat(voters.majority(Set.of(SELF.id(), "x", "y")::contains, threeDisks)).isTrue();
+    threeDisks.relyOn(_ -> Optional.empty());
+    assertThat(voters.majority(threeOfFive::contains, threeDisks)).isTrue();
   }
 }
