@@ -230,8 +230,7 @@ class RepairIT {
                       ApiRequest.of(
                           "POST",
                           "/v1/partitions/0/batches/last/retract",
-                          "application/json",
-                          new byte[0]))
+                          "text/csv", csv))
                   .statusCode())
           .isEqualTo(200);
     }
