@@ -55,8 +55,9 @@ final class SavedBatches {
   SavedBatches(History history, Consumer<Violation> report) {
     this.space = history.space();
     this.report = report;
-    this.unansweredByPartition = new int[history.partitions()];
-    for (int partition = 0; partition < history.partitions(); partition++) {
+    int partitions = history.partitionCountsBy(Long.MAX_VALUE).max().orElseThrow();
+    this.unansweredByPartition = new int[partitions];
+    for (int partition = 0; partition < partitions; partition++) {
       byPartition.add(new TreeMap<>());
     }
     history.exchanges().stream()
@@ -67,7 +68,7 @@ final class SavedBatches {
         .values()
         .forEach(this::add);
     byPartition.forEach(this::checkOrder);
-    IntStream.range(0, history.partitions()).forEach(this::checkRemovedCounts);
+    IntStream.range(0, partitions).forEach(this::checkRemovedCounts);
   }
 
   int count() {
@@ -77,6 +78,14 @@ final class SavedBatches {
   /// How many batches and removals got no answer, even at the end. Each may have made a version.
   int unanswered(int partition) {
     return unansweredByPartition[partition];
+  }
+
+  /// Whether any partition from `first` on had acknowledged a change before some time.
+  boolean anyAcknowledgedFrom(int first, long micros) {
+    return byPartition.stream()
+        .skip(first)
+        .flatMap(versions -> versions.values().stream())
+        .anyMatch(batch -> batch.acknowledgment.endedMicros() < micros);
   }
 
   Collection<Batch> upTo(int partition, long version) {
