@@ -137,7 +137,9 @@ final class QuorumRaft {
   private boolean isMajority(QuorumNode x, Set<NodeName> holders) {
     Set<NodeName> former = x.log.formerList(x.commit);
     return x.log.isMajority(holders)
-        && (model.kind == Kind.PARTITION || !x.switched || former.size() < 4
+        && (model.kind == Kind.PARTITION
+            || !x.switched
+            || former.size() < 4
             || ModelLog.isMajority(holders, former)
             || model.is(Weakening.QUORUM_DROPS_THE_OLD_LIST));
   }
@@ -204,7 +206,9 @@ final class QuorumRaft {
   /// Ratis's own change of members.
   boolean addOrRemove(QuorumNode x, QuorumNode y) {
     Set<NodeName> members = x.log.members;
-    if (!x.settled() || (catalogSwitchIsDue && !x.switched) || (members.contains(y.name) ? members.size() <= 3 : !y.running())) {
+    if (!x.settled()
+        || (catalogSwitchIsDue && !x.switched)
+        || (members.contains(y.name) ? members.size() <= 3 : !y.running())) {
       return false;
     }
     x.replies.remove(y.name);
@@ -216,9 +220,12 @@ final class QuorumRaft {
 
   /// The passage from the rules of format level 4.
   boolean switchRule(QuorumNode x) {
-    return x.ready() && x.log.previous.isEmpty() && !x.switched && Model.now(() -> {
-      x.switched = true;
-      catalogSwitchIsDue = model.kind == Kind.CATALOG;
-    });
+    return x.ready()
+        && x.log.previous.isEmpty()
+        && !x.switched
+        && Model.now(() -> {
+          x.switched = true;
+          catalogSwitchIsDue = model.kind == Kind.CATALOG;
+        });
   }
 }

@@ -33,7 +33,8 @@ final class VoteGate {
   boolean isOpen(long term) {
     boolean needsAll = adapter.threeDisks().witness().isPresent() && !hasWitnessVote(term);
     return voters()
-        .filter(it -> needsAll ? it.all(voted(term)) : it.majority(voted(term), adapter.threeDisks()))
+        .filter(
+            it -> needsAll ? it.all(voted(term)) : it.majority(voted(term), adapter.threeDisks()))
         .isPresent();
   }
 
@@ -53,7 +54,8 @@ final class VoteGate {
                       System.nanoTime() - adapter.silentSinceNanos(id, term))
                   > Timing.Raft.WITNESS_AFTER.toNanos();
       if (voters()
-          .filter(it -> it.majority(voted(term), adapter.threeDisks()) && it.all(voted(term).or(late)))
+          .filter(
+              it -> it.majority(voted(term), adapter.threeDisks()) && it.all(voted(term).or(late)))
           .isPresent()) {
         askWitness(
             new FenceCommand.Vote(

@@ -40,7 +40,8 @@ record Voters(GroupMembers members, List<RaftMember> former) {
   boolean majority(Predicate<String> test, ThreeDiskSwitch threeDisks) {
     Predicate<RaftMember> passes = member -> test.test(member.id());
     return members.majority(passes)
-        && (!threeDisks.restsOnMajorities() || former.size() < PeerState.MIN_LIST_FOR_THREE_DISKS
+        && (!threeDisks.restsOnMajorities()
+            || former.size() < PeerState.MIN_LIST_FOR_THREE_DISKS
             || GroupMembers.of(former).majority(passes));
   }
 

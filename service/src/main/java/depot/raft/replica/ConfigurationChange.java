@@ -111,7 +111,8 @@ final class ConfigurationChange {
   }
 
   private RaftReply setMembers(List<RaftMember> expected, List<RaftMember> members) {
-    // An earlier leader may have switched some members. Whoever gets this change must then know that.
+    // An earlier leader may have switched some members. Whoever gets this change must then know
+    // that.
     if (fenceKeeper.isEmpty()
         && ratisServer.switchIsDue.test(replica.adapter().replicaDir().group())
         && !replica.adapter().threeDisks().isOn()) {

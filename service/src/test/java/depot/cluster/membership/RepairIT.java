@@ -228,9 +228,7 @@ class RepairIT {
               connection
                   .send(
                       ApiRequest.of(
-                          "POST",
-                          "/v1/partitions/0/batches/last/retract",
-                          "text/csv", csv))
+                          "POST", "/v1/partitions/0/batches/last/retract", "text/csv", csv))
                   .statusCode())
           .isEqualTo(200);
     }
