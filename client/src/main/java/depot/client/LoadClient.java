@@ -1,5 +1,6 @@
 package depot.client;
 
+import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.LoadJson;
@@ -134,6 +135,11 @@ public final class LoadClient {
     return list(partition, "");
   }
 
+  /// As [#listAll], but a partition that cannot commit answers too, and may then be out of date.
+  public List<Load> listForRescue(int partition) throws IOException {
+    return list("&partition=" + partition, it -> it.withHeader("Prefer", PartitionClient.RESCUE));
+  }
+
   /// One page of the ids of a partition's batches up to a version, for a backup: 36 bytes for each,
   /// of which the first 16 are the cursor. The last page is empty.
   ///
@@ -177,11 +183,14 @@ public final class LoadClient {
   }
 
   private List<Load> list(OptionalInt partition, String filter) throws IOException {
-    String query = (partition.isPresent() ? "&partition=" + partition.getAsInt() : "") + filter;
+    return list((partition.isPresent() ? "&partition=" + partition.getAsInt() : "") + filter, it -> it);
+  }
+
+  private List<Load> list(String query, UnaryOperator<ApiRequest> withHeaders) throws IOException {
     var loads = new ArrayList<Load>();
     var next = Optional.of(listPath(query));
     while (next.isPresent()) {
-      HttpResponse<byte[]> page = connection.send(ApiRequest.get(next.get()));
+      HttpResponse<byte[]> page = connection.send(withHeaders.apply(ApiRequest.get(next.get())));
       List<Load> listed =
           ClusterConnection.json(page, "loads")
               .path("loads")

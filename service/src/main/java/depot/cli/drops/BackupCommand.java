@@ -221,13 +221,14 @@ public final class BackupCommand implements Callable<Integer> {
 
   private Copy copy(ClusterConnection connection, int partition) throws IOException {
     var loads = new LoadClient(connection);
-    List<Load> restores = restores(loads, partition);
+    List<Load> restores = restores(loads.listForRescue(partition), partition);
     Export export = export(connection, partition);
     long version = export.version();
     DraftFile draft = draftOf(partition);
     DurableFiles.sync(draft.path());
+    List<Load> listed = export.unchecked() ? loads.listForRescue(partition) : loads.listAll(OptionalInt.of(partition));
     // A restore that began meanwhile would leave drops here without their batch ids.
-    if (!restores.equals(restores(loads, partition))) {
+    if (!restores.equals(restores(listed, partition))) {
       throw new IOException(
           "partition %s was restored during the backup; take it again".formatted(partition));
     }
@@ -242,7 +243,7 @@ public final class BackupCommand implements Callable<Integer> {
             export.drops(),
             BackupManifest.sha256(draft.path()),
             BackupManifest.sha256(receipts),
-            BackupManifest.sha256(copyLoads(loads, partition)),
+            BackupManifest.sha256(copyLoads(listed, partition)),
             erased ? copyErasures(loads, partition, version) : null);
     return new Copy(
         part, export.layout(), erased && part.erasuresSha256() == null, export.unchecked());
@@ -286,9 +287,9 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /// @throws IOException if one of them is unfinished
-  private static List<Load> restores(LoadClient client, int partition) throws IOException {
+  private static List<Load> restores(List<Load> loads, int partition) throws IOException {
     List<Load> restores =
-        client.listAll(OptionalInt.of(partition)).stream()
+        loads.stream()
             .filter(load -> load.manifest().restore())
             .toList();
     if (restores.stream().anyMatch(Load::isOpen)) {
@@ -331,9 +332,9 @@ public final class BackupCommand implements Callable<Integer> {
 
   /// Read after the drops, so the list has every load of which they hold a part. A restore counts
   /// each load's saved rows again, from the receipts.
-  private Path copyLoads(LoadClient client, int partition) throws IOException {
+  private Path copyLoads(List<Load> loads, int partition) throws IOException {
     String lines =
-        client.listAll(OptionalInt.of(partition)).stream()
+        loads.stream()
             .filter(load -> !load.manifest().restore())
             .map(load -> LoadJson.write(load).without("rowsBySender") + "\n")
             .collect(Collectors.joining());

@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import depot.store.LoadQuery;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.client.PartitionClient;
 import depot.cluster.catalog.FormatLevels;
@@ -56,8 +57,7 @@ public final class DropExporter {
           MessageCodec.packed(ReadStatus.class));
   private static final RpcMethod<DigestRequest, DigestReply> READ_DIGEST =
       RpcMethod.of("partition.digest", DigestRequest.class, DigestReply.class);
-  private static final RpcMethod<QuorumPins.Request, AppliedReply> READ_APPLIED =
-      RpcMethod.of("partition.applied", QuorumPins.Request.class, AppliedReply.class);
+  private static final RpcMethod<byte[], PartitionReply> READ_UNCONFIRMED = new RpcMethod<>("partition.read-unconfirmed", LeaderForwarder.SUBMIT.request(), LeaderForwarder.SUBMIT.reply());
   private static final RpcMethod<SkipRequest, SkipReply> SKIP =
       RpcMethod.of("partition.skip", SkipRequest.class, SkipReply.class);
 
@@ -88,8 +88,7 @@ public final class DropExporter {
   /// @param digest empty if the replica cannot serve the pinned version
   record DigestReply(Optional<Long> digest) {}
 
-  /// @param digest empty if the node has no replica that can be read
-  record AppliedReply(long version, long drops, Optional<Long> digest) {}
+  
 
   /// The header of a replica's reply with a page of drops or of receipts.
   enum ReadStatus {
@@ -117,7 +116,7 @@ public final class DropExporter {
     peers.serve(
         READ_ERASURES, (it, _) -> served(host.erasures(it.partition(), it.version(), it.after())));
     peers.serve(READ_DIGEST, (request, _) -> serveDigest(request));
-    peers.serve(READ_APPLIED, (request, _) -> serveApplied(request.partition()));
+    peers.serve(READ_UNCONFIRMED, (command, _) -> serveUnconfirmed(command));
     peers.serve(SKIP, (request, _) -> serveSkip(request));
   }
 
@@ -175,19 +174,19 @@ public final class DropExporter {
   /// The latest version that any replica has applied, if most of them answer. Unlike a pin, it may
   /// lack acknowledged batches.
   public Optional<Coverage> unconfirmedCut(int partition) {
+    return unconfirmedLoads(partition, PartitionHost.NO_LOAD)
+        .map(it -> Coverage.of(new Coverage.Entry(partition, it.version(), it.drops(), it.digest())));
+  }
+
+  /// The same, with a page of that replica's loads.
+  public Optional<PartitionReply> unconfirmedLoads(int partition, LoadQuery query) {
     List<String> replicas = replicasOf(partition);
-    List<Coverage.Entry> applied =
-        ask(replicas, READ_APPLIED, new QuorumPins.Request(partition), _ -> false).stream()
-            .flatMap(it ->
-                it
-                    .digest()
-                    .map(digest -> new Coverage.Entry(partition, it.version(), it.drops(), digest))
-                    .stream())
-            .toList();
-    return applied.stream()
-        .max(Comparator.comparingLong(Coverage.Entry::version))
-        .filter(_ -> 2 * applied.size() > replicas.size())
-        .map(Coverage::of);
+    byte[] command = new PartitionCommand.ListLoads(partition, query).encode();
+    List<PartitionReply> replies =
+        ask(replicas, READ_UNCONFIRMED, command, _ -> false).stream().filter(it -> it.kind() == PartitionReply.Kind.DONE).toList();
+    return replies.stream()
+        .max(Comparator.comparingLong(PartitionReply::version))
+        .filter(_ -> 2 * replies.size() > replicas.size());
   }
 
   /// A page of the encoded [BackupReceipt]s of the batches up to a version; empty if no replica can
@@ -287,14 +286,12 @@ public final class DropExporter {
         .orElseGet(() -> noPage(ReadStatus.UNAVAILABLE));
   }
 
-  private AppliedReply serveApplied(int partition) {
-    return host.statistics(partition)
-        .map(it ->
-            new AppliedReply(
-                it.version(),
-                it.drops(),
-                serveDigest(new DigestRequest(partition, it.version(), it.version())).digest()))
-        .orElse(new AppliedReply(0, 0, Optional.empty()));
+  private PartitionReply serveUnconfirmed(byte[] command) {
+    Optional<PartitionReply> reply =
+        PartitionCommand.decode(command) instanceof PartitionCommand.ListLoads(int partition, LoadQuery query)
+            ? host.find(partition).flatMap(here -> here.readUnconfirmed(query))
+            : Optional.empty();
+    return reply.orElse(PartitionReply.of(PartitionReply.Kind.UNKNOWN, ""));
   }
 
   private SkipReply serveSkip(SkipRequest request) {

@@ -65,7 +65,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       PartitionReply.of(Kind.BUSY, "this node has too many batches in flight");
 
   /// No load has this hash.
-  private static final LoadQuery NO_LOAD = new LoadQuery("", "", "none", "");
+  static final LoadQuery NO_LOAD = new LoadQuery("", "", "none", "");
 
   private final Topology topology;
   private final Path scratch;
@@ -638,7 +638,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
         .isPresent();
   }
 
-  private Optional<HostedPartition> find(int partition) {
+  Optional<HostedPartition> find(int partition) {
     return Optional.ofNullable(hosted.get(partition));
   }
 

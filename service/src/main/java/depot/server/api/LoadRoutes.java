@@ -119,7 +119,7 @@ public final class LoadRoutes {
   private HttpReply close(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
     call.requireOnlyParameters("restored");
-    if (page(partition, new LoadQuery(Load.State.OPEN.toString(), id(call), "", "")).stream()
+    if (page(call, partition, new LoadQuery(Load.State.OPEN.toString(), id(call), "", "")).stream()
         .anyMatch(load -> load.manifest().restore())) {
       return finishRestore(call, partition);
     }
@@ -200,7 +200,7 @@ public final class LoadRoutes {
     int end = only.map(partition -> partition + 1).orElse(topology.map().partitions());
     Page page =
         gather(
-            first, end, partition -> page(partition, partition == first ? firstQuery : laterQuery));
+            first, end, partition -> page(call, partition, partition == first ? firstQuery : laterQuery));
     HttpReply reply =
         HttpReply.json(200, Map.of("loads", page.loads().stream().map(LoadJson::write).toList()));
     return page.more() ? reply.withHeader("Link", linkAfter(call, page.loads().getLast())) : reply;
@@ -250,9 +250,10 @@ public final class LoadRoutes {
             afterId));
   }
 
-  private List<Load> page(int partition, LoadQuery query) {
+  private List<Load> page(HttpCall call, int partition, LoadQuery query) {
     try {
-      return loads(partition, host.listLoads(partition, query, Timing.CLIENT_READ));
+      PartitionReply answer = host.listLoads(partition, query, Timing.CLIENT_READ);
+      return loads(partition, answer.kind() == PartitionReply.Kind.UNKNOWN ? batches.rescueLoads(call, partition, query).orElse(answer) : answer);
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw new ProblemException(503, "the listing was interrupted; ask again");

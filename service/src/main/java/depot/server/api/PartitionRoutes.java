@@ -1,5 +1,6 @@
 package depot.server.api;
 
+import depot.store.LoadQuery;
 import depot.client.BatchAcknowledgment;
 import depot.client.PartitionClient;
 import depot.cluster.archive.ArchiveUnavailableException;
@@ -399,12 +400,11 @@ public final class PartitionRoutes {
   /// replicas cannot prove that without the catalog, so a client that is rescuing drops may waive
   /// it.
   private long pinWhole(HttpCall call, int partition, AtomicBoolean unchecked) {
-    boolean rescues =
-        call.header("Prefer").filter(it -> it.contains(PartitionClient.RESCUE)).isPresent();
+    
     Optional<Coverage> confirmed = host.pin(partition, Timing.CLIENT_READ);
     Coverage pinned =
         confirmed
-            .or(() -> rescues ? exporter.unconfirmedCut(partition) : Optional.empty())
+            .or(() -> rescues(call) ? exporter.unconfirmedCut(partition) : Optional.empty())
             .orElseThrow(() -> unavailable(partition));
     Optional<String> reason;
     try {
@@ -419,6 +419,15 @@ public final class PartitionRoutes {
       throw new ProblemException(409, reason.get()).with("version", pinned.versionOf(partition));
     }
     return pinned.versionOf(partition);
+  }
+
+  private static boolean rescues(HttpCall call) {
+    return call.header("Prefer").filter(it -> it.contains(PartitionClient.RESCUE)).isPresent();
+  }
+
+  /// For a partition whose log does not answer. Empty unless the client is rescuing drops.
+  Optional<PartitionReply> rescueLoads(HttpCall call, int partition, LoadQuery query) {
+    return rescues(call) ? exporter.unconfirmedLoads(partition, query) : Optional.empty();
   }
 
   private long pin(int partition) {

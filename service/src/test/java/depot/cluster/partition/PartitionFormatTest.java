@@ -24,6 +24,5 @@ class PartitionFormatTest {
     FormatSamples.checkCodec("read statuses", DropExporter.ReadStatus[].class);
     FormatSamples.checkCodec("digest request", DropExporter.DigestRequest.class);
     FormatSamples.checkCodec("digest reply", DropExporter.DigestReply.class);
-    FormatSamples.checkCodec("applied reply", DropExporter.AppliedReply.class);
   }
 }
