@@ -1,6 +1,5 @@
 package depot.client;
 
-import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.LoadJson;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -183,7 +183,8 @@ public final class LoadClient {
   }
 
   private List<Load> list(OptionalInt partition, String filter) throws IOException {
-    return list((partition.isPresent() ? "&partition=" + partition.getAsInt() : "") + filter, it -> it);
+    return list(
+        (partition.isPresent() ? "&partition=" + partition.getAsInt() : "") + filter, it -> it);
   }
 
   private List<Load> list(String query, UnaryOperator<ApiRequest> withHeaders) throws IOException {

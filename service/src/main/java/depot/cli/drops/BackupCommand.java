@@ -226,7 +226,10 @@ public final class BackupCommand implements Callable<Integer> {
     long version = export.version();
     DraftFile draft = draftOf(partition);
     DurableFiles.sync(draft.path());
-    List<Load> listed = export.unchecked() ? loads.listForRescue(partition) : loads.listAll(OptionalInt.of(partition));
+    List<Load> listed =
+        export.unchecked()
+            ? loads.listForRescue(partition)
+            : loads.listAll(OptionalInt.of(partition));
     // A restore that began meanwhile would leave drops here without their batch ids.
     if (!restores.equals(restores(listed, partition))) {
       throw new IOException(
@@ -288,10 +291,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   /// @throws IOException if one of them is unfinished
   private static List<Load> restores(List<Load> loads, int partition) throws IOException {
-    List<Load> restores =
-        loads.stream()
-            .filter(load -> load.manifest().restore())
-            .toList();
+    List<Load> restores = loads.stream().filter(load -> load.manifest().restore()).toList();
     if (restores.stream().anyMatch(Load::isOpen)) {
       throw new IOException(
           "partition %s is being restored; finish that with 'depot restore --resume' first"

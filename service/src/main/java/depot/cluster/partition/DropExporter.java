@@ -1,6 +1,5 @@
 package depot.cluster.partition;
 
-import depot.store.LoadQuery;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.client.PartitionClient;
 import depot.cluster.catalog.FormatLevels;
@@ -20,6 +19,7 @@ import depot.runtime.Timing;
 import depot.search.Deadline;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
+import depot.store.LoadQuery;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -57,7 +57,11 @@ public final class DropExporter {
           MessageCodec.packed(ReadStatus.class));
   private static final RpcMethod<DigestRequest, DigestReply> READ_DIGEST =
       RpcMethod.of("partition.digest", DigestRequest.class, DigestReply.class);
-  private static final RpcMethod<byte[], PartitionReply> READ_UNCONFIRMED = new RpcMethod<>("partition.read-unconfirmed", LeaderForwarder.SUBMIT.request(), LeaderForwarder.SUBMIT.reply());
+  private static final RpcMethod<byte[], PartitionReply> READ_UNCONFIRMED =
+      new RpcMethod<>(
+          "partition.read-unconfirmed",
+          LeaderForwarder.SUBMIT.request(),
+          LeaderForwarder.SUBMIT.reply());
   private static final RpcMethod<SkipRequest, SkipReply> SKIP =
       RpcMethod.of("partition.skip", SkipRequest.class, SkipReply.class);
 
@@ -87,8 +91,6 @@ public final class DropExporter {
 
   /// @param digest empty if the replica cannot serve the pinned version
   record DigestReply(Optional<Long> digest) {}
-
-  
 
   /// The header of a replica's reply with a page of drops or of receipts.
   enum ReadStatus {
@@ -175,7 +177,8 @@ public final class DropExporter {
   /// lack acknowledged batches.
   public Optional<Coverage> unconfirmedCut(int partition) {
     return unconfirmedLoads(partition, PartitionHost.NO_LOAD)
-        .map(it -> Coverage.of(new Coverage.Entry(partition, it.version(), it.drops(), it.digest())));
+        .map(it ->
+            Coverage.of(new Coverage.Entry(partition, it.version(), it.drops(), it.digest())));
   }
 
   /// The same, with a page of that replica's loads.
@@ -183,7 +186,9 @@ public final class DropExporter {
     List<String> replicas = replicasOf(partition);
     byte[] command = new PartitionCommand.ListLoads(partition, query).encode();
     List<PartitionReply> replies =
-        ask(replicas, READ_UNCONFIRMED, command, _ -> false).stream().filter(it -> it.kind() == PartitionReply.Kind.DONE).toList();
+        ask(replicas, READ_UNCONFIRMED, command, _ -> false).stream()
+            .filter(it -> it.kind() == PartitionReply.Kind.DONE)
+            .toList();
     return replies.stream()
         .max(Comparator.comparingLong(PartitionReply::version))
         .filter(_ -> 2 * replies.size() > replicas.size());
@@ -288,7 +293,8 @@ public final class DropExporter {
 
   private PartitionReply serveUnconfirmed(byte[] command) {
     Optional<PartitionReply> reply =
-        PartitionCommand.decode(command) instanceof PartitionCommand.ListLoads(int partition, LoadQuery query)
+        PartitionCommand.decode(command)
+                instanceof PartitionCommand.ListLoads(int partition, LoadQuery query)
             ? host.find(partition).flatMap(here -> here.readUnconfirmed(query))
             : Optional.empty();
     return reply.orElse(PartitionReply.of(PartitionReply.Kind.UNKNOWN, ""));

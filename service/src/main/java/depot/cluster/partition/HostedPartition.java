@@ -172,11 +172,21 @@ record HostedPartition(
 
   /// This replica's own version, which may be behind, and then its loads.
   Optional<PartitionReply> readUnconfirmed(LoadQuery query) {
-    return machine.store().flatMap(store -> {
-      PartitionStore.Statistics now = store.statistics();
-      return digestAt(now.version())
-          .map(digest -> new PartitionReply(Kind.DONE, now.version(), now.drops(), digest, "", false, store.loads(query)));
-    });
+    return machine
+        .store()
+        .flatMap(store -> {
+          PartitionStore.Statistics now = store.statistics();
+          return digestAt(now.version())
+              .map(digest ->
+                  new PartitionReply(
+                      Kind.DONE,
+                      now.version(),
+                      now.drops(),
+                      digest,
+                      "",
+                      false,
+                      store.loads(query)));
+        });
   }
 
   Optional<QuorumPins.LocalPin> pinLocally() {

@@ -200,7 +200,9 @@ public final class LoadRoutes {
     int end = only.map(partition -> partition + 1).orElse(topology.map().partitions());
     Page page =
         gather(
-            first, end, partition -> page(call, partition, partition == first ? firstQuery : laterQuery));
+            first,
+            end,
+            partition -> page(call, partition, partition == first ? firstQuery : laterQuery));
     HttpReply reply =
         HttpReply.json(200, Map.of("loads", page.loads().stream().map(LoadJson::write).toList()));
     return page.more() ? reply.withHeader("Link", linkAfter(call, page.loads().getLast())) : reply;
@@ -253,7 +255,11 @@ public final class LoadRoutes {
   private List<Load> page(HttpCall call, int partition, LoadQuery query) {
     try {
       PartitionReply answer = host.listLoads(partition, query, Timing.CLIENT_READ);
-      return loads(partition, answer.kind() == PartitionReply.Kind.UNKNOWN ? batches.rescueLoads(call, partition, query).orElse(answer) : answer);
+      return loads(
+          partition,
+          answer.kind() == PartitionReply.Kind.UNKNOWN
+              ? batches.rescueLoads(call, partition, query).orElse(answer)
+              : answer);
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw new ProblemException(503, "the listing was interrupted; ask again");

@@ -1,6 +1,5 @@
 package depot.server.api;
 
-import depot.store.LoadQuery;
 import depot.client.BatchAcknowledgment;
 import depot.client.PartitionClient;
 import depot.cluster.archive.ArchiveUnavailableException;
@@ -28,6 +27,7 @@ import depot.server.http.ProblemException;
 import depot.server.http.Router;
 import depot.spatial.Area;
 import depot.store.Digest;
+import depot.store.LoadQuery;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
@@ -400,7 +400,7 @@ public final class PartitionRoutes {
   /// replicas cannot prove that without the catalog, so a client that is rescuing drops may waive
   /// it.
   private long pinWhole(HttpCall call, int partition, AtomicBoolean unchecked) {
-    
+
     Optional<Coverage> confirmed = host.pin(partition, Timing.CLIENT_READ);
     Coverage pinned =
         confirmed
