@@ -268,6 +268,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A 429 from a planner that had just been cut off](bugs/no-slot-on-a-cut-off-planner.md) | A request that found no slot ended there, though other planners were idle |
 | [A secured cluster's files were readable by all (SE13)](bugs/node-directory-mode.md) | SE13 |
 | [Old files that were believed during a restart (no id)](bugs/old-files-at-a-restart.md) | no id |
+| [The old list of members had no majority left](bugs/old-list-without-a-majority.md) | A leaver stops once it sees its removal, so only a catalog that has switched still needs the old list |
 | [One stale address lost acknowledged drops](bugs/one-cluster-identity.md) | N3, TC1 |
 | [The plan for one k said that it had no discs (RQ9)](bugs/one-k-discs.md) | RQ9 |
 | [A key had two plans after a late commit (RQ12)](bugs/one-plan-for-a-key.md) | RQ12 |

@@ -119,7 +119,7 @@ public final class FaultsCommand implements Callable<Integer> {
     return started > 0 && (one || enough) ? List.of() : trialsOf(seed + started++);
   }
 
-  /// The mixed trial, and then the standalone and the unattended schedule whose turn it is. After
+  /// The mixed trial, and then the standalone and the unattended schedules whose turn it is. After
   /// the last standalone one come storms over dated drops, and after the first, added partitions.
   List<FaultTrial> trialsOf(long own) {
     if (rounds != null) {
@@ -139,7 +139,9 @@ public final class FaultsCommand implements Callable<Integer> {
               List.of(FaultSchedule.GROWTH, FaultSchedule.GROWTH_POWER_LOSS, FaultSchedule.STORM)));
     }
     List<FaultSchedule> unattended = FaultSchedule.unattended();
-    trials.add(trial(own, List.of(unattended.get(Math.floorMod(own, unattended.size())))));
+    for (int next = turn; next < unattended.size(); next += standalone.size()) {
+      trials.add(trial(own, List.of(unattended.get(next))));
+    }
     return trials;
   }
 
