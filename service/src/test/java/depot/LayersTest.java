@@ -123,8 +123,11 @@ class LayersTest {
     oneWay("server", "api", "http");
     oneWay(
         "cluster",
+        "backup",
+        "objectstore",
         "purge",
         "jobs",
+        "roads",
         "workers",
         "archive",
         "tree",
@@ -279,6 +282,17 @@ class LayersTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage("org.apache.ratis..")
+        .check(SHIPPED);
+  }
+
+  @Test
+  void onlyTheObjectStoreUsesTheS3Client() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("depot.cluster.objectstore")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("software.amazon..")
         .check(SHIPPED);
   }
 

@@ -3,6 +3,7 @@ package depot.server;
 import depot.cluster.archive.LossCheck;
 import depot.cluster.archive.PlanChain;
 import depot.cluster.archive.RecordAdministration;
+import depot.cluster.backup.Backups;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogTable;
 import depot.cluster.catalog.DiskLevel;
@@ -18,6 +19,8 @@ import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionOpener;
 import depot.cluster.purge.NodePurge;
+import depot.cluster.roads.ClusterRoads;
+import depot.cluster.roads.RoadMapTable;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.workers.WorkerHost;
@@ -26,6 +29,7 @@ import depot.raft.StateMachine;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Timing;
 import depot.server.api.ApiDescription;
+import depot.server.api.BackupRoutes;
 import depot.server.api.ExpiryRoutes;
 import depot.server.api.GrowthRoutes;
 import depot.server.api.LoadRoutes;
@@ -33,6 +37,7 @@ import depot.server.api.PartitionRoutes;
 import depot.server.api.ProbeRoutes;
 import depot.server.api.RecordRoutes;
 import depot.server.api.RemovalRoutes;
+import depot.server.api.RoadRoutes;
 import depot.server.http.Router;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,7 +56,13 @@ import java.util.function.Supplier;
 final class NodeServices implements PartitionLifecycle, AutoCloseable {
   /// The tables that the catalog keeps in addition to the map.
   static final Map<String, Supplier<CatalogTable>> CATALOG_TABLES =
-      Map.of(PlanChain.NAME, PlanChain::new, FenceTable.NAME, FenceTable::new);
+      Map.of(
+          PlanChain.NAME,
+          PlanChain::new,
+          FenceTable.NAME,
+          FenceTable::new,
+          RoadMapTable.NAME,
+          RoadMapTable::new);
 
   private static final long ARCHIVE_LIMIT_BYTES = 2L << 30;
 
@@ -60,10 +71,12 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final LoadRoutes loadRoutes;
   private final RemovalRoutes removalRoutes;
   private final ExpiryRoutes expiryRoutes;
+  private final ClusterRoads roads;
   private final PlanningServices planning;
   private final RecordRoutes recordRoutes;
   private final GrowthRoutes growthRoutes;
   private final PeriodicTask opening;
+  private final Backups backups;
   private final JitWarmUp warmUp;
   private final WorkerHost worker;
   private final PeriodicTask workerUpkeep;
@@ -80,9 +93,18 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
       throws IOException {
     partitions = new PartitionHost(topology, peers, directory.resolve("partitions"), steadyClock());
     partitions.keepSummariesIn(directory.resolve(NodeDirectory.SUMMARIES));
+    roads =
+        new ClusterRoads(
+            topology, peers, catalog, partitions, directory.resolve(NodeDirectory.ROADS));
     planning =
         new PlanningServices(
-            topology, peers, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
+            topology,
+            peers,
+            catalog,
+            partitions,
+            roads,
+            directory.resolve("plans"),
+            ARCHIVE_LIMIT_BYTES);
     recordRoutes =
         new RecordRoutes(topology, new RecordAdministration(planning.records(), partitions));
     partitionRoutes =
@@ -117,6 +139,16 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             "opening-partitions",
             Timing.Membership.RECONCILE_PERIOD,
             new PartitionOpener(topology, catalog, catalogReplica, partitions)::openIfDue);
+    backups =
+        new Backups(
+            topology.map().identity(),
+            topology,
+            peers,
+            partitions,
+            planning.archive().backup(),
+            planning.records(),
+            policy.backups(),
+            InstantSource.system());
     warmUp = new JitWarmUp(topology, partitions, planning);
     worker = new WorkerHost(topology, peers);
     workerUpkeep =
@@ -138,7 +170,9 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     growthRoutes.addTo(router);
     removalRoutes.addTo(router);
     expiryRoutes.addTo(router);
+    new BackupRoutes(backups).addTo(router);
     planning.addTo(router, maxSeconds);
+    new RoadRoutes(roads).addTo(router);
     ApiDescription.addTo(router);
   }
 
@@ -146,6 +180,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   /// schedule releases its reserved name.
   void addMetricsTo(ProbeRoutes probes) {
     planning.addMetricsTo(probes);
+    probes.measure(backups);
   }
 
   Optional<NightlyScheduler> startSchedule(Optional<NightlySchedule> schedule) {
@@ -175,7 +210,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   @Override
   public PlanCopies countPlanCopies(Set<String> nodes) throws IOException {
-    return planning.archive().countCopies(nodes);
+    return planning.archive().countCopies(nodes).withRoadMapsLacking(roads.lackingCopies(nodes));
   }
 
   @Override
@@ -204,11 +239,13 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   @Override
   public void close() {
+    backups.close();
     warmUp.close();
     opening.close();
     workerUpkeep.close();
     worker.close();
     planning.close();
+    roads.close();
     partitions.close();
   }
 }

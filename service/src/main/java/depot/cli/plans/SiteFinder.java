@@ -8,6 +8,7 @@ import depot.plan.Plan;
 import depot.plan.RoadMap;
 import depot.roads.SnappedPlaces;
 import depot.roads.StopIndex;
+import depot.roads.StopPages;
 import depot.roadsearch.DriveTimes;
 import depot.search.schedule.Scheduler;
 import java.util.Arrays;
@@ -51,7 +52,7 @@ interface SiteFinder {
             .compute(loop ->
                 new DriveTimes(map.hierarchy(rule.direction()), stops, 1, loop)
                     .from(snapped, loop));
-    StopIndex.Snapper snapper = map.stopIndex().new Snapper();
+    StopPages.Snapper snapper = map.stopIndex().paged().new Snapper();
     return (places, place) -> {
       int stop =
           Arrays.binarySearch(stops, snapper.snap(places.coordinates(), places.offset(place)));
