@@ -311,10 +311,12 @@ public final class RunningReplica {
     return members().find(id.toString()).map(ratisServer.peerClient::located);
   }
 
-  /// Whether it has a leader. With a witness, it does not count itself while most members are silent.
+  /// Whether it has a leader. With a witness, it does not count itself while most members are
+  /// silent.
   public boolean isLed() {
     return leader().isPresent()
-        && (marks().isEmpty() || adapter.hearsMajority(ratisServer.peerClient.adaptiveTimeout().fenceAfter()));
+        && (marks().isEmpty()
+            || adapter.hearsMajority(ratisServer.peerClient.adaptiveTimeout().fenceAfter()));
   }
 
   /// The term is read first, so that a leader's is never later than the one in which it led.
