@@ -1,6 +1,7 @@
 package depot.lab.model;
 
 import java.util.Arrays;
+import java.util.Set;
 
 /// The latest known start of each node: the crash vector of Michael, Ports, Sharma and Szekeres
 /// (DISC 2017). Immutable.
@@ -32,6 +33,14 @@ final class StartVector {
     int[] one = new int[starts.length];
     one[node.ordinal()] = of(node);
     return new StartVector(one);
+  }
+
+  /// These nodes' starts. No start of any other is later than this.
+  StartVector limitedTo(Set<NodeName> nodes) {
+    int[] limits = new int[starts.length];
+    Arrays.setAll(
+        limits, i -> nodes.contains(NodeName.values()[i]) ? starts[i] : Integer.MAX_VALUE);
+    return new StartVector(limits);
   }
 
   StartVector merged(StartVector other) {

@@ -27,6 +27,7 @@ import depot.server.http.ProblemException;
 import depot.server.http.Router;
 import depot.spatial.Area;
 import depot.store.Digest;
+import depot.store.LoadQuery;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
@@ -361,7 +362,7 @@ public final class PartitionRoutes {
     long version =
         call.query("version")
             .map(PartitionRoutes::version)
-            .orElseGet(() -> pinWhole(partition, () -> unchecked.set(true)));
+            .orElseGet(() -> pinWhole(call, partition, unchecked));
     Optional<SkippedDrops> skipped =
         call.query("skip")
             .map(text -> exporter.skip(partition, version, DropPages.dropsToSkip(text, after)));
@@ -395,14 +396,24 @@ public final class PartitionRoutes {
     };
   }
 
-  /// An export that names no version promises every batch that was acknowledged before it.
-  private long pinWhole(int partition, Runnable onUnchecked) {
-    Coverage pinned = cutOf(partition);
+  /// An export that names no version promises every batch that was acknowledged before it. Two
+  /// replicas cannot prove that without the catalog, so a client that is rescuing drops may waive
+  /// it.
+  private long pinWhole(HttpCall call, int partition, AtomicBoolean unchecked) {
+
+    Optional<Coverage> confirmed = host.pin(partition, Timing.CLIENT_READ);
+    Coverage pinned =
+        confirmed
+            .or(() -> rescues(call) ? exporter.unconfirmedCut(partition) : Optional.empty())
+            .orElseThrow(() -> unavailable(partition));
     Optional<String> reason;
     try {
-      reason = exportCheck.objectionTo(pinned, onUnchecked);
+      reason = exportCheck.objectionTo(pinned, () -> unchecked.set(true));
     } catch (ArchiveUnavailableException e) {
       throw new ProblemException(503, String.valueOf(e.getMessage()));
+    }
+    if (confirmed.isEmpty() && !unchecked.get()) {
+      throw unavailable(partition);
     }
     if (reason.isPresent()) {
       throw new ProblemException(409, reason.get()).with("version", pinned.versionOf(partition));
@@ -410,13 +421,25 @@ public final class PartitionRoutes {
     return pinned.versionOf(partition);
   }
 
+  private static boolean rescues(HttpCall call) {
+    return call.header("Prefer").filter(it -> it.contains(PartitionClient.RESCUE)).isPresent();
+  }
+
+  /// For a partition whose log does not answer. Empty unless the client is rescuing drops.
+  Optional<PartitionReply> rescueLoads(HttpCall call, int partition, LoadQuery query) {
+    return rescues(call) ? exporter.unconfirmedLoads(partition, query) : Optional.empty();
+  }
+
   private long pin(int partition) {
     return cutOf(partition).versionOf(partition);
   }
 
   private Coverage cutOf(int partition) {
-    return host.pin(partition, Timing.CLIENT_READ)
-        .orElseThrow(() -> new ProblemException(503, "partition " + partition + " is unavailable"));
+    return host.pin(partition, Timing.CLIENT_READ).orElseThrow(() -> unavailable(partition));
+  }
+
+  private static ProblemException unavailable(int partition) {
+    return new ProblemException(503, "partition " + partition + " is unavailable");
   }
 
   int partition(HttpCall call) {

@@ -1,0 +1,86 @@
+package depot.raft.ratis;
+
+import depot.raft.RaftMember;
+import depot.raft.storage.GroupMembers;
+import depot.raft.storage.PeerState;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.LogEntryHeader;
+import org.apache.ratis.server.raftlog.RaftLog;
+
+/// Those who count in a quorum: the latest list of members, and perhaps the one before.
+///
+/// A leader that is elected during a change of members drops the old list at once. But until the
+/// change is committed, a start may take that list for the present one, and go on without one of
+/// its members. So elections and commits need all of it or the witness, and a majority of it where
+/// there is no witness.
+record Voters(GroupMembers members, List<RaftMember> former) {
+  /// Empty if the log cannot be read.
+  static Optional<Voters> of(GroupMembers latest, RaftLog log) {
+    try {
+      return Optional.of(
+          new Voters(
+              latest, latest.index() > log.getLastCommittedIndex() ? formerList(log) : List.of()));
+    } catch (IOException unreadable) {
+      return Optional.empty();
+    }
+  }
+
+  static Optional<Voters> of(RaftServer.Division division) {
+    return of(GroupMembers.of(division.getRaftConf()), division.getRaftLog());
+  }
+
+  /// A leaver that has seen its removal stops, so the old list may have no majority left. It is
+  /// therefore spared wherever no start relies on it.
+  boolean majority(Predicate<String> test, ThreeDiskSwitch threeDisks) {
+    Predicate<RaftMember> passes = member -> test.test(member.id());
+    return members.majority(passes)
+        && (!threeDisks.restsOnMajorities()
+            || former.size() < PeerState.MIN_LIST_FOR_THREE_DISKS
+            || GroupMembers.of(former).majority(passes));
+  }
+
+  boolean all(Predicate<String> test) {
+    return everyone().allMatch(member -> test.test(member.id()));
+  }
+
+  /// With repeats.
+  Stream<RaftMember> everyone() {
+    return Stream.of(members.current(), members.previous(), former).flatMap(List::stream);
+  }
+
+  /// Whether a node is in every list, and so counts in every quorum that can follow this log.
+  boolean isSettled(String id) {
+    return Stream.of(members.current(), members.previous(), former)
+        .allMatch(list -> list.isEmpty() || GroupMembers.of(list).includes(id));
+  }
+
+  /// The old list of the log's last change. Empty if that is known to be committed: its own leader
+  /// has ended it, or a later one has taken a command.
+  private static List<RaftMember> formerList(RaftLog log) throws IOException {
+    LogEntryHeader[] headers = log.getEntries(log.getLastCommittedIndex() + 1, Long.MAX_VALUE);
+    List<RaftMember> former = List.of();
+    long termOfChange = -1;
+    for (LogEntryHeader header : headers == null ? new LogEntryHeader[0] : headers) {
+      if (header.getLogEntryBodyCase() != LogEntryProto.LogEntryBodyCase.CONFIGURATIONENTRY) {
+        former = header.getTerm() == termOfChange ? former : List.of();
+        continue;
+      }
+      LogEntryProto entry = log.get(header.getIndex());
+      if (entry == null) {
+        throw new IOException("entry %d has left the log".formatted(header.getIndex()));
+      }
+      GroupMembers list = GroupMembers.of(entry.getIndex(), entry.getConfigurationEntry());
+      if (!list.previous().isEmpty() || header.getTerm() == termOfChange) {
+        former = list.previous();
+        termOfChange = header.getTerm();
+      }
+    }
+    return former;
+  }
+}
