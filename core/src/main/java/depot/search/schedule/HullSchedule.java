@@ -45,22 +45,28 @@ public final class HullSchedule {
   private static final double GRACE_SHARE = 0.03;
 
   /// A search that is stopped before its first sites are whole leaves the greedy ones, which reach
-  /// a third farther. So it may overrun its span by this much, or by the span's length if that is
-  /// less.
-  private static final double MAX_OVERTIME_SECONDS = 0.5;
+  /// a third farther. So it may overrun its span by this much.
+  private static final double MAX_OVERTIME_SECONDS = 1;
 
-  /// Polishing may use this share of that to close violations.
-  private static final double POLISHING_OVERTIME_SHARE = 0.2;
+  /// Cooling, and then polishing, may end this late if they have had too few rounds.
+  private static final double COOLING_OVERTIME_SECONDS = 0.25;
+
+  private static final double POLISHING_OVERTIME_SECONDS = 0.5;
 
   /// With this much processor time for each site, a quarter of it is enough.
   private static final double AMPLE_SECONDS_PER_SITE = 0.012;
+
+  /// A search with less time than this is *short*: it cannot wait for queries of a large cluster.
+  public static final double MAX_SHORT_SECONDS = 3;
+
+  /// Where the caller audits the last sites anyway, their own audit may take this share at most.
+  private static final double MAX_AUDITED_SHARE = 0.12;
 
   private final SiteSchedule audits;
   private final Scheduler span;
   private final int sites;
   private final boolean warm;
   private final Overtime overtime;
-  private final double overtimeSeconds;
   private boolean sitesOwed;
 
   /// How many first stages the time would hold.
@@ -71,9 +77,7 @@ public final class HullSchedule {
     this.span = span;
     this.sites = sites;
     this.warm = warm;
-    this.overtimeSeconds =
-        Math.min(MAX_OVERTIME_SECONDS, span.secondsElapsed() + span.secondsLeft());
-    this.overtime = new Overtime(span, overtimeSeconds);
+    this.overtime = new Overtime(span, MAX_OVERTIME_SECONDS);
     this.sitesOwed = !warm;
     overtime.grant(sitesOwed);
     this.firstStages = span.secondsLeft() * span.threads() / sites / FIRST_STAGE_SECONDS_PER_SITE;
@@ -85,10 +89,18 @@ public final class HullSchedule {
         < MAX_BRIEF_FIRST_STAGES * FIRST_STAGE_SECONDS_PER_SITE;
   }
 
+  public static boolean isShort(Scheduler span) {
+    return span.secondsLeft() < MAX_SHORT_SECONDS;
+  }
+
+  /// The longest that a fresh search may last.
+  public static Scheduler withAllOvertime(Scheduler span) {
+    return span.with(span.deadline().extendedBy(MAX_OVERTIME_SECONDS));
+  }
+
   /// Whether a quarter of a span's threads would do about as well as more.
   public static boolean isAmple(Scheduler span, int sites) {
-    int threads = span.threads() + span.workers().ready().size();
-    return span.secondsLeft() * threads / sites >= AMPLE_SECONDS_PER_SITE;
+    return span.secondsLeft() * span.threads() / sites >= AMPLE_SECONDS_PER_SITE;
   }
 
   /// The whole span, and some overtime until a fresh search has given its first sites.
@@ -118,18 +130,33 @@ public final class HullSchedule {
   /// The span of a stage that is followed by this many more.
   public Scheduler stage(int following) {
     double left = span.secondsLeft();
+    double seconds = Math.max(left / 3, left - secondsForAudits());
+    double exponent = following == 0 ? 0 : (double) following / earlyStages();
+    return span.forSeconds(seconds / StrictMath.pow(firstStages, exponent));
+  }
+
+  /// Whether a search that needs no audit of its own gains more by doing without.
+  public boolean isTooShortForAudits() {
+    return isShort(span) && secondsForAudits() >= MAX_AUDITED_SHARE * span.secondsLeft();
+  }
+
+  /// The only stage of such a search. One that starts late takes some of the overtime.
+  public Scheduler unauditedStage() {
+    double left = span.secondsLeft();
+    return span.forSeconds(
+        Math.max((1 - MIN_RESERVED_SHARE) * left, (span.secondsElapsed() + left) / 3));
+  }
+
+  private double secondsForAudits() {
+    double left = span.secondsLeft();
     double audit = audits.auditSeconds();
     double reserve =
         Math.max(
             MIN_RESERVED_AUDITS * audit,
             Math.min(RESERVED_AUDITS * audit, MAX_RESERVED_SHARE * left));
-    double reserved =
-        earlyStages() == 0
-            ? Math.max(SINGLE_STAGE_RESERVED_SHARE * left, SINGLE_STAGE_RESERVED_AUDITS * audit)
-            : MIN_RESERVED_SHARE * left + reserve;
-    double seconds = Math.max(left / 3, left - reserved);
-    double exponent = following == 0 ? 0 : (double) following / earlyStages();
-    return span.forSeconds(seconds / StrictMath.pow(firstStages, exponent));
+    return earlyStages() == 0
+        ? Math.max(SINGLE_STAGE_RESERVED_SHARE * left, SINGLE_STAGE_RESERVED_AUDITS * audit)
+        : MIN_RESERVED_SHARE * left + reserve;
   }
 
   /// The number of rounds into which a stage is divided.
@@ -144,11 +171,18 @@ public final class HullSchedule {
     return usable.isOver() ? Optional.empty() : Optional.of(usable.share(REPAIR_SHARE));
   }
 
+  /// The span from now until which cooling may overrun its share of a stage.
+  public Scheduler coolingLimit(Scheduler stage) {
+    return sitesOwed ? lateBy(COOLING_OVERTIME_SECONDS) : stage.share(1);
+  }
+
+  private Scheduler lateBy(double seconds) {
+    return span.forSeconds(span.deadline().extendedBy(seconds).secondsLeft());
+  }
+
   /// The span from now until which polishing may overrun its stage.
   public Scheduler polishingLimit() {
-    return sitesOwed
-        ? span.with(span.deadline().extendedBy(POLISHING_OVERTIME_SHARE * overtimeSeconds))
-        : beforeLastAudit().share(REPAIR_SHARE);
+    return sitesOwed ? lateBy(POLISHING_OVERTIME_SECONDS) : beforeLastAudit().share(REPAIR_SHARE);
   }
 
   /// The span from now after which there is just time for one audit.

@@ -7,6 +7,7 @@ import depot.spatial.HullBuilder;
 import depot.spatial.Vectors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /// The area that the sites must cover, made from [CellHulls]. Immutable.
 ///
@@ -27,6 +28,8 @@ public final class HullRegion {
   /// Polygons are widened by this, so that a hull of two vertices can be hit.
   private static final float POLYGON_MARGIN = 1e-4f;
 
+  private static final int MIN_CELLS_PER_TASK = 4_096;
+
   private static final float[] SOLID = {};
 
   /// Where a segment enters the region.
@@ -40,7 +43,6 @@ public final class HullRegion {
     double normalY;
   }
 
-  private final HullSummary summary;
   private final Surface surface;
   private final int halfColumns;
   private final long[] tileKeys;
@@ -55,7 +57,6 @@ public final class HullRegion {
   private final Vectors samples;
 
   public HullRegion(Space space, HullSummary summary) {
-    this.summary = summary;
     CellHulls hulls = summary.hulls();
     surface = Surface.of(space, summary.exponent());
     halfColumns = (int) Math.min(CellHulls.MAX_INDEX, surface.columns() / 2);
@@ -65,17 +66,40 @@ public final class HullRegion {
     }
     tileKeys = new long[4 * Integer.highestOneBit(tileCount)];
     tiles = new int[tileKeys.length][];
+    var firstCells = new ArrayList<>(List.of(0));
     var reached = new byte[hulls.size()];
     for (int cell = 0; cell < hulls.size(); cell++) {
       index(hulls.column(cell), hulls.row(cell), cell);
-      reached[cell] = (byte) hulls.reachedCorners(cell);
+      if (cell - firstCells.getLast() >= MIN_CELLS_PER_TASK
+          && startsGroup(hulls, cell, BLOCK_KEY_BITS)) {
+        firstCells.add(cell);
+      }
     }
+    firstCells.add(hulls.size());
+    IntStream.range(0, hulls.size())
+        .parallel()
+        .forEach(cell -> reached[cell] = (byte) hulls.reachedCorners(cell));
     polygons = new float[hulls.size()][];
+    List<Part> parts =
+        IntStream.range(1, firstCells.size())
+            .parallel()
+            .mapToObj(
+                part -> addCells(hulls, firstCells.get(part - 1), firstCells.get(part), reached))
+            .toList();
+    // The first cell has an empty one below it, so there is a block.
+    rim = new RimPoints(parts.stream().flatMap(part -> part.blocks().stream()).toList());
+    samples =
+        Vectors.VectorList.join(Space.EUCLIDEAN_3, parts.stream().map(Part::samples).toList());
+  }
+
+  private record Part(List<RimPoints.Block> blocks, Vectors.VectorList samples) {}
+
+  private Part addCells(CellHulls hulls, int from, int to, byte[] reached) {
     var sampleList = new Vectors.VectorList();
     var blocks = new ArrayList<RimPoints.Block>();
     var points = new ArrayList<double[]>();
     var hull = new HullBuilder();
-    for (int cell = 0; cell < hulls.size(); cell++) {
+    for (int cell = from; cell < to; cell++) {
       if (startsGroup(hulls, cell, BLOCK_KEY_BITS)) {
         sampleList.add(vectorOf(hulls, cell, hulls.vertex(cell, 0)));
       }
@@ -86,9 +110,7 @@ public final class HullRegion {
         points.clear();
       }
     }
-    // The first cell has an empty one below it, so there is a block.
-    rim = new RimPoints(blocks);
-    samples = Vectors.VectorList.join(Space.EUCLIDEAN_3, List.of(sampleList));
+    return new Part(blocks, sampleList);
   }
 
   private static boolean startsGroup(CellHulls hulls, int cell, int keyBits) {
@@ -204,10 +226,6 @@ public final class HullRegion {
             : (int) (Math.floorMod((long) column + halfColumns, 2L * halfColumns) - halfColumns);
     int[] tile = tiles[slotOf(wrapped, row)];
     return tile == null ? -1 : tile[(row & TILE_MASK) << TILE_BITS | (wrapped & TILE_MASK)] - 1;
-  }
-
-  HullSummary summary() {
-    return summary;
   }
 
   Surface surface() {

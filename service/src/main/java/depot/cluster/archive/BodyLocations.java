@@ -5,6 +5,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.membership.PlanCopies;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -86,6 +87,7 @@ final class BodyLocations {
             .toList(),
         kept.stream()
             .flatMap(plan -> plan.holders().stream())
-            .collect(Collectors.groupingBy(node -> node, TreeMap::new, Collectors.counting())));
+            .collect(Collectors.groupingBy(node -> node, TreeMap::new, Collectors.counting())),
+        Optional.empty());
   }
 }

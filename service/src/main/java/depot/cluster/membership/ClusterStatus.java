@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -191,7 +192,14 @@ public record ClusterStatus(
                 .map(it ->
                     "%s copies of plans are missing, such as one of plan %s"
                         .formatted(it.missingCopies(), it.lacking().getFirst()));
-    return Stream.concat(ofPlans.stream(), groups.stream().flatMap(it -> it.problem().stream()));
+    Stream<String> ofRoadMaps =
+        plans.flatMap(PlanCopies::roadMapsLacking).orElse(List.of()).stream()
+            .map(
+                "the road map %s lacks a copy. If that lasts while all nodes are up, add it again or remove it"
+                    ::formatted);
+    return Stream.of(
+            ofPlans.stream(), ofRoadMaps, groups.stream().flatMap(it -> it.problem().stream()))
+        .flatMap(Function.identity());
   }
 
   static ClusterStatus of(
@@ -282,6 +290,7 @@ public record ClusterStatus(
             lostPlans,
             growth(map),
             ofNodes.limit(MAX_PROBLEMS / 2),
+            remedy(groups),
             noPlanner(map),
             stuckNewcomers(copies),
             notSpread(map, plans),
@@ -290,6 +299,31 @@ public record ClusterStatus(
         .flatMap(Function.identity())
         .limit(MAX_PROBLEMS)
         .toList();
+  }
+
+  /// The one command for the partitions that have lost two replicas, and that may wait for them.
+  private static Stream<String> remedy(List<Group> groups) {
+    var partitions = new ArrayList<Integer>();
+    var absent = new TreeSet<String>();
+    for (Group group : groups) {
+      List<String> silent =
+          group.replicas().stream()
+              .filter(it -> it.phase().equals("unreachable"))
+              .map(Copy::node)
+              .toList();
+      if (group.partition().isPresent()
+          && group.leader().isEmpty()
+          && silent.size() > 1
+          && silent.size() == group.replicas().size() - 1) {
+        partitions.add(group.partition().get());
+        absent.addAll(silent);
+      }
+    }
+    return partitions.stream()
+        .limit(1)
+        .map(first ->
+            "%s partitions, such as partition %s, have one replica left. If they stay so and the other nodes cannot be started, see 'depot admin lost %s'"
+                .formatted(partitions.size(), first, String.join(",", absent)));
   }
 
   private static Stream<String> growth(CatalogMap map) {

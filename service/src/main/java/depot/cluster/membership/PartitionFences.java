@@ -9,6 +9,7 @@ import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
+import depot.cluster.catalog.NodeState;
 import depot.cluster.catalog.PlacementPolicy;
 import depot.raft.FenceCommand;
 import depot.raft.FenceRecord;
@@ -38,11 +39,21 @@ record PartitionFences(
 
   @Override
   public boolean mayFence() {
-    return cache.map().members().stream()
-            .map(Member::machine)
-            .distinct()
-            .limit(MIN_MACHINES)
-            .count()
+    return hasMachinesEnough(cache.map());
+  }
+
+  /// Whether a group should switch to quorums of three disks. For the catalog that must stay true
+  /// once it is, so former members count.
+  static boolean switchIsDue(CatalogMap map, int group) {
+    return map.formatLevel() >= FormatLevels.RELEASE_0_2
+        && (group == GroupAssignment.CATALOG
+            ? map.nodeRecords().size() >= MIN_MACHINES
+            : map.config().replicas() > 1 && hasMachinesEnough(map));
+  }
+
+  /// Whether partitions should rely on the catalog, for fences or as their witness.
+  private static boolean hasMachinesEnough(CatalogMap map) {
+    return map.members().stream().map(Member::machine).distinct().limit(MIN_MACHINES).count()
         == MIN_MACHINES;
   }
 
@@ -69,6 +80,12 @@ record PartitionFences(
                 new MapChange.Confirm(partition, group.epoch()),
                 Timing.Membership.BACKGROUND_COMMIT)
             instanceof CatalogClient.Outcome.Accepted;
+  }
+
+  @Override
+  public boolean confirmsLost(String node) {
+    return cache.map().nodeRecord(node).filter(it -> it.standing() == NodeState.LOST).isPresent()
+        && change(new MapChange.ConfirmLost(node));
   }
 
   /// Each call takes one step: it assigns the replacements, or it returns them. It also reports the
