@@ -162,13 +162,6 @@ public final class Segment {
     withMonths(space, parts, taken, sink, tree -> subtractTrees(space, parts, taken, tree));
   }
 
-  /// The same, on the heap.
-  public static Segment difference(Space space, List<Segment> parts, List<Segment> taken) {
-    var sink = new HeapSink();
-    difference(space, parts, taken, sink);
-    return sink.segment();
-  }
-
   private static void subtractTrees(
       Space space, List<Segment> parts, List<Segment> taken, Sink sink) {
     List<PlaceCursor> cursors = start(space, taken, Optional.empty());
