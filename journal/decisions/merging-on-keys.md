@@ -13,3 +13,13 @@ Processor nanoseconds a drop, the best of six rounds, for runs of 65,536 on a bu
 | courier-dense | 90 | 56 | 125 | 57 |
 | courier | 92 | 53 | 120 | 56 |
 | uniform-4d | 136 | 81 | 170 | 89 |
+
+**The whole backfill gains about a tenth, and stays far from 20 million drops a second.** `depot generate courier-dense --points 400000000 --partitions 96 --url URL` on a new cluster of 16 nodes, on 32 quiet cores, alternately:
+
+| | Million drops a second | Processor seconds of the merging threads |
+|---|---|---|
+| Before | 6.5 (the host was busy), 9.5, 10.1 | 261, 219, 218 |
+| After | 9.9, 10.7, 10.8 | 148, 136, 136 |
+
+Of the 1,100 processor seconds that remain, the 16 JVMs' compilers take 270, the groups' own threads over 300, the carriers of virtual threads 165, replication 85 and the collector 77.
+Not tried: sorting a batch once, and logging the packed segment; and compiling less.
