@@ -130,7 +130,16 @@ class LayersTest {
         "tls");
     oneWay("raft", "replica", "ratis", "recovery", "transport", "storage");
     oneWay(
-        "solver", "partial", "trips", "hull", "repair", "anneal", "cover", "state", "index",
+        "solver",
+        "capacity",
+        "partial",
+        "trips",
+        "hull",
+        "repair",
+        "anneal",
+        "cover",
+        "state",
+        "index",
         "greedy");
     oneWay("bound", "boxes", "raster", "lattice", "volume", "exact", "lp", "tiling");
     oneWay("search", "cells", "workingset", "schedule");
