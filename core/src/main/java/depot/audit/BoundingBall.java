@@ -9,13 +9,16 @@ import depot.index.SegmentNode;
 /// @param middle the coordinates of the centre
 /// @param centre its vector
 record BoundingBall(double[] middle, double[] centre, double chord) {
-  static BoundingBall around(SegmentNode node, Space space) {
+  static BoundingBall around(SegmentNode node, Space space) { return around(node.box(), space); }
+
+ /// @param box the least coordinate on each axis, then the greatest
+ static BoundingBall around(double[] box, Space space) {
     var middle = new double[space.axes()];
     double squares = 0;
     for (int axis = 0; axis < middle.length; axis++) {
-      middle[axis] = (node.low(axis) + node.high(axis)) / 2;
-      double half = Math.max(middle[axis] - node.low(axis), node.high(axis) - middle[axis]);
-      double halfLength = half * maxLengthPerUnit(node, axis, space);
+      double high = box[middle.length + axis]; middle[axis] = (box[axis] + high) / 2;
+      double half = Math.max(middle[axis] - box[axis], high - middle[axis]);
+      double halfLength = half * maxLengthPerUnit(box, axis, space);
       squares += halfLength * halfLength;
     }
     var centre = new double[space.components()];
@@ -25,11 +28,11 @@ record BoundingBall(double[] middle, double[] centre, double chord) {
   }
 
   /// The greatest length of one unit of an axis anywhere in the box.
-  private static double maxLengthPerUnit(SegmentNode node, int axis, Space space) {
+  private static double maxLengthPerUnit(double[] box, int axis, Space space) {
     if (space != Space.GEO) {
       return 1;
     }
-    double nearestToEquator = Math.max(0, Math.max(node.low(0), -node.high(0)));
+    double nearestToEquator = Math.max(0, Math.max(box[0], -box[space.axes()]));
     return Sphere.METRES_PER_DEGREE * (axis == 0 ? 1 : Sphere.cos(nearestToEquator));
   }
 }

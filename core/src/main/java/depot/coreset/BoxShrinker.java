@@ -56,7 +56,7 @@ public final class BoxShrinker extends BoxTraversal {
   }
 
   @Override
-  void subtree(int box, SegmentNode node) {
+  protected void subtree(int box, SegmentNode node) {
     if (node.weight() < wanted[box]) {
       return;
     }
@@ -75,7 +75,7 @@ public final class BoxShrinker extends BoxTraversal {
 
   /// Tries one run of consecutive places after another.
   @Override
-  void places(int box, SegmentLeaf leaf, int from, int to) {
+  protected void places(int box, SegmentLeaf leaf, int from, int to) {
     long weight = 0;
     for (int place = from; place < to; place++) {
       for (int axis = 0; axis < 2; axis++) {

@@ -26,6 +26,12 @@ public final class BoxSplitter extends BoxTraversal {
   }
 
   public static CellBoxes merge(CellBoxes left, CellBoxes right, IntUnaryOperator levels) {
+ return merge(left, right, (from, cell) -> levels.applyAsInt(from.parents()[cell])); }
+
+ /// Gives the level of the grid's cell that one of some boxes stands for.
+ interface CellLevels { int of(CellBoxes boxes, int box); }
+
+ static CellBoxes merge(CellBoxes left, CellBoxes right, CellLevels levels) {
     if (left.size() == 0 || right.size() == 0) {
       return left.size() == 0 ? right : left;
     }
@@ -51,13 +57,13 @@ public final class BoxSplitter extends BoxTraversal {
           at + CellBoxes.HIGH,
           from.weights()[cell],
           parent,
-          levels.applyAsInt(parent));
+          levels.of(from, cell));
     }
     return merged.build();
   }
 
   @Override
-  void subtree(int box, SegmentNode node) {
+  protected void subtree(int box, SegmentNode node) {
     if (node.drops() == 0) {
       return;
     }
@@ -75,7 +81,7 @@ public final class BoxSplitter extends BoxTraversal {
   }
 
   @Override
-  void places(int box, SegmentLeaf leaf, int from, int to) {
+  protected void places(int box, SegmentLeaf leaf, int from, int to) {
     for (int place = from; place < to; place++) {
       cells.unite(
           leaf.coordinates(),

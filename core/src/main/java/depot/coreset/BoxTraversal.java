@@ -8,22 +8,22 @@ import depot.spatial.CellBoxes;
 import depot.spatial.NestedGrid;
 
 /// Walks the parts of a segment that lie in some boxes, which are ordered as [CellBoxes] are.
-abstract class BoxTraversal {
+public abstract class BoxTraversal {
   final double[] boxes;
-  final SegmentReader reader;
+  protected final SegmentReader reader;
 
-  BoxTraversal(double[] boxes, Segment segment) {
+  protected BoxTraversal(double[] boxes, Segment segment) {
     this.boxes = boxes;
     this.reader = segment.reader();
   }
 
   /// Takes a subtree that lies wholly in a box.
-  abstract void subtree(int box, SegmentNode node);
+  protected abstract void subtree(int box, SegmentNode node);
 
   /// Takes the places `[from, to)` of a leaf, which all lie in a box.
-  abstract void places(int box, SegmentLeaf leaf, int from, int to);
+  protected abstract void places(int box, SegmentLeaf leaf, int from, int to);
 
-  final void run() {
+  protected final void run() {
     reader.root().ifPresent(root -> visit(root, 0, boxes.length / CellBoxes.STRIDE));
   }
 

@@ -51,7 +51,7 @@ public record DateWindow(
       Arguments.require(
           List.of("include", "exclude").contains(text),
           "undated",
-          shown(text),
+          Arguments.shown(text),
           "include or exclude");
       return valueOf(text.toUpperCase(Locale.ROOT));
     }
@@ -97,14 +97,14 @@ public record DateWindow(
       return LocalDate.parse(text);
     } catch (DateTimeParseException _) {
       throw new IllegalArgumentException(
-          "%s must be a day such as 2026-12-31, not %s".formatted(name, shown(text)));
+          "%s must be a day such as 2026-12-31, not %s".formatted(name, Arguments.shown(text)));
     }
   }
 
   /// Reads a length such as `12mo` or `90d`.
   public static Period parseLength(String text) {
     Matcher length = LENGTH.matcher(text);
-    Arguments.require(length.matches(), "last", shown(text), "months or days, such as 12mo or 90d");
+    Arguments.require(length.matches(), "last", Arguments.shown(text), "months or days, such as 12mo or 90d");
     int count = Integer.parseInt(length.group(1));
     return length.group(2).equals("d") ? Period.ofDays(count) : Period.ofMonths(count);
   }
@@ -116,9 +116,7 @@ public record DateWindow(
         : length.get(ChronoUnit.DAYS) + "d";
   }
 
-  private static String shown(String text) {
-    return "'%.40s'".formatted(text).replaceAll("\\p{Cc}", "?");
-  }
+  
 
   /// Sets the first day.
   public DateWindow withSince(LocalDate day) {

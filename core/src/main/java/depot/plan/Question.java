@@ -90,7 +90,7 @@ public record Question(
       Effort effort,
       Naming naming) {
     this.goal = goal;
-    this.rules = rules;
+    this.rules = rules.find(Capacity.class).map(rule -> rules.with(rule.withColumns(naming.columns()))).orElse(rules);
     this.scope = scope;
     this.constraints = constraints;
     this.start = start;
@@ -199,6 +199,9 @@ public record Question(
   public Question withLeaveOut(double weight) {
     return withRules(rules.with(PartialCover.leavingOut(weight)));
   }
+
+  /// Limits the weight that one depot serves: `5000`, `2x` the mean, or `300/day`. See [Capacity].
+  public Question withCapacity(String capacity) { return withRules(rules.with(Capacity.parse(capacity))); }
 
   /// Measures by drive time, as in `withRoads(ByRoad.on(map))`. A radius is then in seconds.
   public Question withRoads(ByRoad roads) {
@@ -349,7 +352,7 @@ public record Question(
   }
 
   /// The factor that every plan of k sites keeps, however little time it had: 2 + ε, or 3 + ε among
-  /// candidates. Under a [PartialCover] no factor is guaranteed.
+  /// candidates. Under a [PartialCover] or a [Capacity] no factor is guaranteed.
   public double guaranteedFactor() {
     return Siting.greedyFactor(siting()) + epsilon();
   }
@@ -404,7 +407,8 @@ public record Question(
     refuse(
         space != Space.GEO && rules.find(ByRoad.class).isPresent(),
         "roads need drops with a latitude and a longitude, and cannot be combined with " + space);
-    scope.requireAmong(partitions);
+    rules.find(Capacity.class).ifPresent(capacity -> capacity.requireComplete(this, space));
+scope.requireAmong(partitions);
     scope.requireIn(space);
   }
 

@@ -1,5 +1,8 @@
 package depot.planner;
 
+import java.util.Objects;
+import depot.plan.Plan;
+
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
 import depot.cut.BoxFetcher;
@@ -110,7 +113,23 @@ record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance a
             .orElse(Points.of(sites.space()));
   }
 
-  static Points without(Points sites, BitSet gone) {
+  /// The sites from which a question starts: those of a lost planner, an earlier plan or its own.
+ static Points givenSites(StrategyContext context, Cut cut) {
+    SearchDraft inherited = context.handover().inherited().orElse(null);
+    if (inherited != null) {
+      return surviving(inherited.sites(), inherited.cut(), cut);
+    }
+    Plan earlier = context.earlier();
+    if (earlier == null) {
+      return Objects.requireNonNullElse(context.question().from(), Points.of(context.space()));
+    }
+    BitSet gone =
+        cut.descendsFrom(earlier.coverage()) ? new BitSet() : VacatedSites.of(earlier, cut);
+    gone.set(0, earlier.fixedSites());
+    return without(earlier.sites(), gone);
+  }
+
+private static Points without(Points sites, BitSet gone) {
     return sites.select(IntStream.range(0, sites.size()).filter(site -> !gone.get(site)).toArray());
   }
 

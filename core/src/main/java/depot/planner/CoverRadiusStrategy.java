@@ -1,5 +1,7 @@
 package depot.planner;
 
+import depot.plan.PartialCover;
+
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
 import depot.cut.Cut;
@@ -132,7 +134,7 @@ final class CoverRadiusStrategy implements PlanStrategy {
       found = audit.exact(cut, best.sites(), best.radius());
     }
     if (found.evaluation().radius() > 0
-        && bound.allowing(found.allowance().uncovered()).sites() <= k) {
+        && bound.sitesAllowing(found.allowance().uncovered()) <= k) {
       Points audited = best.sites();
       requireBound(startOn(cut));
       found = best.sites().equals(audited) ? found : audit.exact(cut, best.sites(), best.radius());
@@ -184,19 +186,7 @@ final class CoverRadiusStrategy implements PlanStrategy {
     if (cells != null) {
       return CoverCells.surviving(best.sites(), cells.cut().coverage(), cut);
     }
-    SearchDraft inherited = context.handover().inherited().orElse(null);
-    if (inherited != null) {
-      return CoverCells.surviving(inherited.sites(), inherited.cut(), cut);
-    }
-    Plan earlier = context.earlier();
-    if (earlier == null) {
-      return Objects.requireNonNullElse(context.question().from(), Points.of(context.space()));
-    }
-    BitSet gone =
-        cut.descendsFrom(earlier.coverage()) ? new BitSet() : VacatedSites.of(earlier, cut);
-    gone.set(0, earlier.fixedSites());
-    return CoverCells.without(earlier.sites(), gone);
-  }
+return CoverCells.givenSites(context, cut);}
 
   private void shrinkRadius(CoverCells on, Scheduler scheduler) {
     PartialCoverSearch search = on.siteSearch();

@@ -1,5 +1,7 @@
 package depot.planner;
 
+import depot.plan.PartialCover;
+
 import depot.bound.boxes.BoxWeights;
 import depot.cut.Cut;
 import depot.cut.DistanceQuantile;
@@ -91,7 +93,7 @@ final class CoverSitesStrategy implements PlanStrategy {
       best = completed(cellsOf(cut), best).orElseThrow(this::unreachable);
       found = audit.exact(cut, best, radius);
     }
-    int least = leastSites(bound.allowing(found.allowance().uncovered()));
+    int least = (int) Math.ceil(bound.sitesAllowing(found.allowance().uncovered()));
     return least == 0
         ? found.evaluation()
         : found

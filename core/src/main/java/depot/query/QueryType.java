@@ -34,7 +34,9 @@ public enum QueryType {
   BAND(22, FormatLevel.RELEASE_0_2, BandQuery::decode),
   MONTHS(23, FormatLevel.RELEASE_0_2, (_, space) -> new MonthsQuery(space)),
   DAYS(24, FormatLevel.RELEASE_0_2, DayFilter::decode),
-  STOP_DEMAND(25, FormatLevel.RELEASE_0_2, StopDemandQuery::decode);
+  PIVOT_CELLS(30, FormatLevel.RELEASE_0_2, PivotCellsQuery::decode),
+ TRIPS(31, FormatLevel.RELEASE_0_2, TripQuery::decode),
+ STOP_DEMAND(25, FormatLevel.RELEASE_0_2, StopDemandQuery::decode);
 
   /// The types of [FilteredQuery], from the innermost to the outermost.
   static final List<QueryType> FILTERS = List.of(AREA, DAYS);

@@ -81,7 +81,10 @@ public record CellBoxes(Space space, double[] corners, long[] weights, int[] par
     return some.build();
   }
 
-  /// Collects boxes in Z-order.
+  /// The same boxes, claiming no more than a weight each.
+ public CellBoxes weighingAtMost(long limit) { return new CellBoxes(space, corners, Arrays.stream(weights).map(weight -> Math.min(weight, limit)).toArray(), parents); }
+
+ /// Collects boxes in Z-order.
   public static final class Builder {
     private final Space space;
     private double[] corners = new double[16 * STRIDE];

@@ -1,5 +1,9 @@
 package depot.bound.boxes;
 
+import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
+import depot.cluster.tree.Reach;
+
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Sphere;
@@ -31,30 +35,32 @@ final class BallSweep {
   private static final int MIN_ROWS_TO_FORK = 400;
 
   /// A ball that was too heavy.
-  @SuppressWarnings("ArrayRecordComponent")
-  record Violation(double[] centre, int[] rows) {}
+  ///
+/// @param candidate at which it is centred, or −1
+@SuppressWarnings("ArrayRecordComponent") record Violation(double[] centre, int[] rows, int candidate) {}
 
   private final CellBalls rows;
   private final Space space;
   private final double[] weights;
-  private final double chord;
+  private final @Nullable CellPrices prices;
+private final double chord;
   private final double resolution;
   private final double reportedLoad;
   private final ParallelLoop loop;
 
-  /// @param resolution a rectangle within this chord of its middle is not halved
+  /// @param prices null unless depots have capacities. What a ball earns leaves less for its rows
+/// @param resolution a rectangle within this chord of its middle is not halved
   /// @param reportedLoad lighter balls are mended, but not returned
   BallSweep(
       CellBalls rows,
-      double[] weights,
-      double chord,
+      double[] weights, @Nullable CellPrices prices, double chord,
       double resolution,
       double reportedLoad,
       ParallelLoop loop) {
     this.rows = rows;
     this.space = rows.boxes().space();
     this.weights = weights;
-    this.chord = chord;
+    this.prices = prices; this.chord = chord;
     this.resolution = resolution;
     this.reportedLoad = reportedLoad;
     this.loop = loop;
@@ -67,7 +73,7 @@ final class BallSweep {
         .forEach(
             centres.size(),
             Search::new,
-            (search, centre) -> search.mendAt(CellBalls.vectorOf(centres, centre)))
+            (search, centre) -> search.mendAt(CellBalls.vectorOf(centres, centre), centre))
         .stream()
         .flatMap(search -> search.found.stream())
         .toList();
@@ -76,17 +82,13 @@ final class BallSweep {
   /// For balls centred anywhere. On the plane, a centre only comes nearer to every row by moving to
   /// the box around them.
   List<Violation> anywhere() {
-    BoundingBox box =
-        BoundingBox.around(
-            space == Space.GEO ? CellBoxes.everywhere(space).corners() : rows.boxes().corners(),
-            2,
-            0,
-            space == Space.GEO ? 2 : 2 * rows.size());
+    double[] corners = space == Space.GEO ? CellBoxes.everywhere(space).corners() : DoubleStream.concat(DoubleStream.of(rows.boxes().corners()), prices == null ? DoubleStream.empty() : DoubleStream.of(prices.corners())).toArray();
+ BoundingBox box = BoundingBox.around(corners, 2, 0, corners.length / 2);
     var search = new Search();
     search.undecided = IntStream.range(0, rows.size()).filter(row -> weights[row] > 0).toArray();
     if (search.undecided.length > 0) {
       search.run(
-          new Rectangle(span(box.low()[0], box.high()[0]), span(box.low()[1], box.high()[1])));
+          new Rectangle(span(box.low()[0], box.high()[0]), span(box.low()[1], box.high()[1])), prices == null ? null : prices.everywhere());
     }
     return search.found;
   }
@@ -154,18 +156,18 @@ final class BallSweep {
     private long tests;
     private int mended;
 
-    void run(Rectangle all) {
+    void run(Rectangle all, CellPrices.@Nullable Reach priced) {
       loop.abortIfOver();
-      visit(all, 0, undecided.length, inside.length, sum(inside, 0, inside.length));
+      visit(all, priced, 0, undecided.length, inside.length, sum(inside, 0, inside.length));
       loop.countWork(4 * tests);
     }
 
-    void mendAt(double[] centre) {
+    void mendAt(double[] centre, int candidate) {
       rows.near(centre, chord, Double.POSITIVE_INFINITY, near);
-      mend(centre, near.toArray());
+      mend(new Violation(centre, near.toArray(), candidate), prices == null ? 0 : prices.earningsAt(candidate, centre));
     }
 
-    private void visit(Rectangle region, int from, int to, int insideCount, double insideWeight) {
+    private void visit(Rectangle region, CellPrices.@Nullable Reach wider, int from, int to, int insideCount, double insideWeight) {
       if (2 * to - from >= undecided.length) {
         undecided = Arrays.copyOf(undecided, 2 * (2 * to - from) + 1);
       }
@@ -192,28 +194,28 @@ final class BallSweep {
         count += surely;
       }
       double weight = insideWeight + sum(sure, insideCount, count);
-      if (weight + sum(stack, to, end) <= LIMIT) {
-        return;
-      }
-      if (end == to || !region.canBeHalved()) {
+      double most = weight + sum(stack, to, end);
+ CellPrices.Reach priced = wider == null || most + wider.earnings <= LIMIT ? wider : wider.narrowed(region.x, region.y, region.z, region.spread);
+ double earnings = priced == null ? 0 : priced.earnings;
+ if (most + earnings <= LIMIT) { return; } if ((end == to && (priced == null || priced.isDecided)) || !region.canBeHalved()) {
         int[] touched = Arrays.copyOf(sure, count + end - to);
         System.arraycopy(stack, to, touched, count, end - to);
-        mend(new double[] {region.x, region.y, region.z}, touched);
+        mend(new Violation(new double[] {region.x, region.y, region.z}, touched, -1), earnings);
       } else if (end - to >= MIN_ROWS_TO_FORK && region.spread > chord / 8) {
-        fork(region, to, end, count);
+        fork(region, priced, to, end, count);
       } else {
         int before = mended;
-        visit(region.half(false), to, end, count, weight);
-        visit(region.half(true), to, end, count, mended == before ? weight : sum(inside, 0, count));
+        visit(region.half(false), priced, to, end, count, weight);
+        visit(region.half(true), priced, to, end, count, mended == before ? weight : sum(inside, 0, count));
       }
     }
 
-    private void fork(Rectangle region, int from, int to, int insideCount) {
+    private void fork(Rectangle region, CellPrices.@Nullable Reach priced, int from, int to, int insideCount) {
       Search lower = copy(from, to, insideCount);
       Search upper = copy(from, to, insideCount);
       ForkJoinTask.invokeAll(
-          ForkJoinTask.adapt(() -> lower.run(region.half(false))),
-          ForkJoinTask.adapt(() -> upper.run(region.half(true))));
+          ForkJoinTask.adapt(() -> lower.run(region.half(false), priced)),
+          ForkJoinTask.adapt(() -> upper.run(region.half(true), priced)));
       found.addAll(lower.found);
       found.addAll(upper.found);
       mended++;
@@ -226,22 +228,21 @@ final class BallSweep {
       return copy;
     }
 
-    private void mend(double[] centre, int[] touched) {
+    private void mend(Violation ball, double earnings) { int[] touched = ball.rows;
       double load = sum(touched, 0, touched.length);
       mended++;
       tests += touched.length;
-      if (load <= LIMIT) {
+      if (load + earnings <= LIMIT) {
         return;
       }
-      double factor = 1 / load;
+      double factor = Math.max(0, 1 - earnings) / load;
       for (int row : touched) {
         double old;
         do {
           old = (double) WEIGHT.getVolatile(weights, row);
         } while (!WEIGHT.compareAndSet(weights, row, old, old * factor));
       }
-      if (load > reportedLoad) {
-        found.add(new Violation(centre, touched));
+      if (load + earnings > reportedLoad) { found.add(ball);
       }
     }
 

@@ -1,5 +1,9 @@
 package depot.bound.boxes;
 
+import org.jspecify.annotations.Nullable;
+import depot.search.cells.SiteCapacities;
+import depot.search.cells.Tune;
+
 import depot.geometry.Space;
 import depot.plan.Question;
 import depot.plan.Siting;
@@ -84,6 +88,10 @@ public final class BoxBoundSearch {
   private final CellBalls cells;
   private final int maxRows;
   private final Consumer<BoxWeights> found;
+ private @Nullable Pricing pricing;
+
+ /// @param cells those that may get a price
+ private record Pricing(SiteCapacities capacities, CellBalls cells) {}
 
   /// @param problem where the number of sites is sought, its k is a guess at that
   /// @param found gets every result, good or not
@@ -103,7 +111,12 @@ public final class BoxBoundSearch {
     this.found = found;
   }
 
-  /// Among candidates, proves the radius within which too few drops have any candidate or depot.
+  /// Makes it a search for depots that have capacities.
+ ///
+ /// @param priced the cells that may get a price
+ public BoxBoundSearch withPrices(SiteCapacities capacities, CellBalls priced) { pricing = new Pricing(capacities, priced); return this; }
+
+ /// Among candidates, proves the radius within which too few drops have any candidate or depot.
   public void proveOutOfReach(ParallelLoop loop) {
     if (problem.siting() instanceof Siting.Among among) {
       double[] chords = cells.chordsTo(problem.withFixed(among.candidates()), loop);
@@ -117,7 +130,8 @@ public final class BoxBoundSearch {
         // No ball touches them, so any weights will do.
         double[] weights =
             Arrays.stream(far.weights()).mapToDouble(it -> 2.0 * Question.MAX_SITES * it).toArray();
-        found.accept(BoxWeights.of(far, weights, radius, allowance.uncovered()));
+        PricedDemand none = pricing == null ? null : new PricedDemand(new CellBoxes.Builder(space).build(), new double[0], pricing.capacities.greatest(), 0);
+ found.accept(BoxWeights.of(far, weights, radius, allowance.uncovered(), none));
       }
     }
   }
@@ -210,14 +224,14 @@ public final class BoxBoundSearch {
             * (LEFT_OUT_WEIGHT_PER_SITE / (allowance.uncovered() + 1)
                 + NEEDED_WEIGHT_PER_SITE / allowance.needed());
     double[] even = evenWeights(radius, price, loop);
-    var programme =
+    PriceProgramme prices = pricing == null ? null : new PriceProgramme(pricing.cells, pricing.capacities, problem, allowance.uncovered());
+var programme =
         new BoxProgramme(
             rowsFor(parents, even, price),
             even,
             allowance.uncovered(),
             price,
-            !(problem.siting() instanceof Siting.Among),
-            loop);
+            !(problem.siting() instanceof Siting.Among), prices, loop);
     double[] toFixed = programme.rows().chordsTo(problem.fixed(), loop);
     double lastResolution = hasFewCells() ? LAST_RESOLUTION_FOR_FEW_CELLS : LAST_RESOLUTION;
     int refinements = 0;
@@ -246,15 +260,17 @@ public final class BoxBoundSearch {
       programme.solve(
           round == 0 ? 1 : STEPS_PER_SWEEP, step, nearFixed(programme.rows(), toFixed, radius));
       double[] weights = programme.weights().clone();
-      programme.add(
+      CellPrices frozen = prices == null ? null : prices.frozen(touchingChord(radius), loop);
+programme.add(
           sweep(
               programme.rows(),
-              weights,
+              weights, frozen,
               radius,
               resolution,
               1 + REPORTED_EXCESS_PER_STEP * step,
               loop));
-      BoxWeights proved = report(programme.rows(), weights, radius);
+      BoxWeights proved = report(programme.rows(), weights, radius, frozen == null ? null : frozen.demand());
+ if (frozen != null) Tune.log("bound %d p %.2f L %.0f sites %.1f priced %.1f rowsum %.1f rows %d pcells %d/%d pool %s", round, progress, radius, proved.sites(), proved.priced().total(), Arrays.stream(programme.weights()).sum(), weights.length, proved.priced().prices().length, pricing.cells.size(), programme.stats());
       radius = nextRadius.applyAsDouble(proved);
     }
   }
@@ -285,14 +301,15 @@ public final class BoxBoundSearch {
   }
 
   private CellBalls rowsFor(CellBalls parents, double[] weights, double price) {
-    return new CellBalls(
+    long maxDemand = pricing == null || allowance.uncovered() == 0 ? Long.MAX_VALUE : pricing.capacities.greatest();
+return new CellBalls(
         refiner.shrink(
             parents,
             cell ->
                 Math.clamp(
                     (long) (DEMAND_HEADROOM * weights[cell] / price),
                     1,
-                    allowance.uncovered() + 1)));
+                    Math.min(maxDemand, allowance.uncovered() + 1))).weighingAtMost(maxDemand));
   }
 
   /// Forgets the cells of negligible rows, splits those of heavy ones, and returns the new cells.
@@ -344,32 +361,30 @@ public final class BoxBoundSearch {
 
   private BoxWeights prove(
       CellBalls rows, double[] weights, double radius, double resolution, ParallelLoop loop) {
-    var _ = sweep(rows, weights, radius, resolution, Double.POSITIVE_INFINITY, loop);
-    return report(rows, weights, radius);
+    var _ = sweep(rows, weights, null, radius, resolution, Double.POSITIVE_INFINITY, loop);
+    return report(rows, weights, radius, null);
   }
 
-  private BoxWeights report(CellBalls rows, double[] weights, double radius) {
-    BoxWeights proved = BoxWeights.of(rows.boxes(), weights, radius, allowance.uncovered());
+  private BoxWeights report(CellBalls rows, double[] weights, double radius, @Nullable PricedDemand priced) { BoxWeights proved = BoxWeights.of(rows.boxes(), weights, radius, allowance.uncovered(), priced);
     found.accept(proved);
     return proved;
   }
 
   private List<BallSweep.Violation> sweep(
       CellBalls rows,
-      double[] weights,
-      double radius,
-      double resolution,
-      double reportedLoad,
+      double[] weights, @Nullable CellPrices prices, double radius, double resolution, double reportedLoad,
       ParallelLoop loop) {
     double chord = touchingChord(radius);
-    var sweep = new BallSweep(rows, weights, chord, resolution * chord, reportedLoad, loop);
+    var sweep = new BallSweep(rows, weights, prices, chord, resolution * chord, reportedLoad, loop);
     return problem.siting() instanceof Siting.Among among
         ? sweep.at(among.candidates())
         : sweep.anywhere();
   }
 
-  /// The chord of a radius, with room for a checker whose arithmetic differs.
-  private double touchingChord(double radius) {
+  private double touchingChord(double radius) { return touchingChord(space, radius); }
+
+ /// The chord of a radius, with room for a checker whose arithmetic differs.
+ static double touchingChord(Space space, double radius) {
     return space.toChord(radius) * (1 + Slack.CHECKABLE) + 20 * space.embeddingError();
   }
 

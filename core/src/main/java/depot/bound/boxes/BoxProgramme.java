@@ -1,5 +1,7 @@
 package depot.bound.boxes;
 
+import org.jspecify.annotations.Nullable;
+
 import depot.search.IntList;
 import depot.search.cells.CellBalls;
 import depot.search.schedule.ParallelLoop;
@@ -28,6 +30,9 @@ final class BoxProgramme {
 
   private static final int ROWS_PER_TASK = 2_048;
 
+/// The logarithm of the most that a row grows by in one step. A float must hold that.
+private static final double MAX_CUT = 30;
+
   private static final class Ball {
     final double[] centre;
     int[] rows;
@@ -37,6 +42,9 @@ final class BoxProgramme {
 
     double load = 1;
 
+/// Null unless depots have capacities.
+PriceProgramme.@Nullable Shares shares;
+
     Ball(double[] centre, int[] rows) {
       this.centre = centre;
       this.rows = rows;
@@ -45,7 +53,8 @@ final class BoxProgramme {
 
   private final long allowed;
   private final double maxWeight;
-  private final ParallelLoop loop;
+  private final @Nullable PriceProgramme prices;
+private final ParallelLoop loop;
   private final List<Ball> pool = new ArrayList<>();
   private long uncovered;
   private CellBalls rows;
@@ -59,6 +68,7 @@ final class BoxProgramme {
 
   private double price;
   private double step = 1;
+private double chord;
 
   /// @param price λ, for each thousandth of demand
   /// @param allTouched whether some ball touches each row
@@ -67,8 +77,7 @@ final class BoxProgramme {
       double[] weights,
       long uncovered,
       double price,
-      boolean allTouched,
-      ParallelLoop loop) {
+      boolean allTouched, @Nullable PriceProgramme prices, ParallelLoop loop) { this.prices = prices;
     this.rows = rows;
     this.weights = weights;
     this.allowed = uncovered;
@@ -93,13 +102,15 @@ final class BoxProgramme {
     return Math.clamp(1 - StrictMath.log(shrinkage[row]) / step, 0, 1);
   }
 
-  double price() {
+  String stats() { return pool.size() + " " + entries(); } // Tune.
+double price() {
     return price;
   }
 
   void add(List<BallSweep.Violation> violations) {
     pool.removeIf(ball -> ball.scale >= 1 && ball.load < MIN_LOAD_IN_POOL);
-    violations.forEach(found -> pool.add(new Ball(found.centre(), found.rows())));
+    int first = pool.size(); violations.forEach(found -> pool.add(new Ball(found.centre(), found.rows())));
+ if (prices != null) { loop.forEach(violations.size(), i -> pool.get(first + i).shares = prices.sharesOf(violations.get(i).centre(), chord, violations.get(i).candidate())); }
   }
 
   /// Keeps the balls' centres and multipliers. Call [#resizeBalls] next.
@@ -109,13 +120,13 @@ final class BoxProgramme {
     weights = theirWeights;
   }
 
-  void resizeBalls(double chord) {
+  void resizeBalls(double chord) { this.chord = chord; if (prices != null) { prices.resize(chord, loop); }
     loop.forEach(
         pool.size(),
         IntList::new,
         (near, ball) -> {
           rows.near(pool.get(ball).centre, chord, Double.POSITIVE_INFINITY, near);
-          pool.get(ball).rows = near.toArray();
+          pool.get(ball).rows = near.toArray(); PriceProgramme.Shares shares = pool.get(ball).shares; if (shares != null) { shares.resize(pool.get(ball).centre, chord); }
         });
     loop.countWork(10 * entries());
   }
@@ -125,13 +136,15 @@ final class BoxProgramme {
     double power = stepSize / step;
     step = stepSize;
     var growth = new double[rows.size()];
-    Arrays.fill(growth, StrictMath.exp(step));
+    Arrays.fill(growth, StrictMath.exp(step)); if (prices != null) { prices.begin(step);
+ // A row that takes several depots counts for each.
+ forEachRow(row -> { if (rows.weight(row) > prices.capacity()) { growth[row] = StrictMath.exp(Math.min(MAX_CUT, step * Math.ceilDiv(rows.weight(row), prices.capacity()))); } }); }
     loop.forEach(
         pool.size(),
         index -> {
           Ball ball = pool.get(index);
           if (ball.scale < 1) {
-            ball.scale = StrictMath.pow(ball.scale, power);
+            ball.scale = StrictMath.pow(ball.scale, power); if (ball.shares != null) { ball.shares.cut(-StrictMath.log(ball.scale)); }
             for (int row : ball.rows) {
               growth[row] *= ball.scale;
             }
@@ -146,7 +159,7 @@ final class BoxProgramme {
         state[2 * row + 1] = excluded.test(row) ? 0 : (float) cap(row);
       });
       loop.forEach(pool.size(), ball -> project(pool.get(ball)));
-      movePrice();
+      movePrice(); if (prices != null) { prices.endStep(loop); }
       forEachRow(row -> {
         growth[row] = state[2 * row] / weights[row];
         weights[row] = excluded.test(row) ? 0 : Math.min(state[2 * row], cap(row));
@@ -156,7 +169,7 @@ final class BoxProgramme {
   }
 
   private long entries() {
-    return pool.stream().mapToLong(ball -> ball.rows.length).sum();
+    return pool.stream().mapToLong(ball -> ball.rows.length + (ball.shares == null ? 0L : 3L * ball.shares.size())).sum();
   }
 
   private void forEachRow(IntConsumer task) {
@@ -181,7 +194,8 @@ final class BoxProgramme {
       load += Math.min(all[2 * row], all[2 * row + 1]);
     }
     ball.load = load;
-    double scale = load <= ball.scale ? 1 : ball.scale / load;
+    double scale = load <= ball.scale ? 1 : ball.scale / load; if (ball.shares != null && ball.shares.size() > 0) {
+ scale = StrictMath.exp(-ball.shares.project(-StrictMath.log(ball.scale), load)); ball.load = ball.shares.lastLoad; }
     if (scale != ball.scale) {
       float factor = (float) (scale / ball.scale);
       ball.scale = scale;

@@ -60,6 +60,14 @@ public record CellRefiner(BoxSource source) {
         budget);
   }
 
+  /// Splits the cells whose weight is spread most widely. The error of n parts falls with √n, so
+  /// parts go with the error to the power of two thirds.
+  ///
+  /// @param maxWeight a greater weight counts as this
+  public CellBalls bySpread(CellBalls start, double maxWeight, int budget) {
+    return repeatedly(start, (cells, cell) -> StrictMath.pow(Math.min((double) cells.weight(cell), maxWeight) * cells.reach(cell), 2.0 / 3), budget);
+  }
+
   /// Splits the heavy cells that the edge of some sites' cover crosses.
   ///
   /// @param growth about how many times as many cells result

@@ -1,5 +1,7 @@
 package depot.search.schedule;
 
+import java.util.function.DoubleConsumer;
+
 import java.util.function.IntConsumer;
 
 /// Repeats a search that cools over a given number of rounds, each run longer than the last. Short
@@ -19,7 +21,10 @@ public final class GrowingRuns {
 
   private GrowingRuns() {}
 
-  public static void run(int firstRounds, Scheduler scheduler, IntConsumer run) {
+  /// One run: some rounds, or fewer if the time ends first. Each is told the progress, from 0 to 1.
+ public static void repeat(double rounds, Scheduler scheduler, DoubleConsumer round) { for (int done = 0; done < rounds && !scheduler.isOver(); done++) { round.accept(Math.max(done / rounds, scheduler.progress())); } }
+
+ public static void run(int firstRounds, Scheduler scheduler, IntConsumer run) {
     for (int rounds = firstRounds; !scheduler.isOver(); ) {
       double before = scheduler.progress();
       run.accept(rounds);

@@ -1,85 +1,206 @@
 package depot.solver.capacity;
 
-import depot.geometry.Points;
-import depot.search.IntList;
-import depot.search.cells.Allowance;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.concurrent.CancellationException;
 import depot.search.cells.CellBalls;
-import depot.search.cells.CellRefiner;
-import depot.spatial.Slack;
-import java.util.BitSet;
-import java.util.Optional;
+import depot.spatial.CellBoxes;
+import java.util.HashSet;
+import depot.search.IntList;
 import java.util.stream.IntStream;
+import java.util.List;
+import depot.spatial.NestedGrid;
+import java.util.Optional;
+import depot.search.schedule.ParallelLoop;
+import depot.geometry.Points;
+import depot.search.cells.Tune;
 
-/// Finds about the least radius at which given sites can serve enough, within their capacities.
+import depot.solver.capacity.CellFlow.Cell;
+import depot.solver.capacity.CellFlow.Station;
+
+/// Assigns counted cells to depots, within their capacities and a chord that only grows.
 ///
-/// It bisects on the radius. Cells that are wholly in reach show that a radius suffices, and cells
-/// that are partly in reach that it does not. While neither does, the cells that a rim crosses are
-/// split.
-public record BottleneckAssignment(CellRefiner refiner, Allowance allowance, int maxCells) {
-  private static final int MAX_TRIALS = 80;
-  private static final int CELL_GROWTH_PER_SPLIT = 2;
+/// It is a parametric maximum flow. While that serves too little, its [Blockage] shows what to do:
+/// add the arcs that are in reach, split the cells that are partly in reach, or else open a site or
+/// lengthen the chord. So a cell has arcs only to the depots that it needs, the nearest first.
+public final class BottleneckAssignment {
+  /// The chord ends within this share of the least, until the work grows large.
+  private static final double FIRST_TOLERANCE = Tune.of("tol", 0.001);
 
-  /// Empty if the capacities cannot hold what must be served.
-  ///
-  /// @param capacities in thousandths
-  /// @param precision the factor within which the radius is the least, unless the cells run out
-  public Optional<CellAssignment> solve(
-      CellBalls start, Points sites, long[] capacities, double precision) {
-    CellBalls cells = start;
-    CellAssignment best =
-        CellAssignment.of(
-            cells, sites, capacities, chordToAll(cells, sites), CellAssignment.Reach.WHOLLY);
-    if (best.served() < allowance.needed()) {
-      return Optional.empty();
-    }
-    double tooShort = 0;
-    for (int trial = 0; trial < MAX_TRIALS && best.chord() > precision * tooShort; trial++) {
-      double chord = (tooShort + best.chord()) / 2;
-      CellAssignment tried =
-          CellAssignment.of(cells, sites, capacities, chord, CellAssignment.Reach.WHOLLY);
-      if (tried.served() >= allowance.needed()) {
-        best = tried;
-      } else if (cells.size() < maxCells
-          && CellAssignment.of(cells, sites, capacities, chord, CellAssignment.Reach.PARTLY)
-                  .served()
-              >= allowance.needed()) {
-        cells = splitOnRims(cells, sites, chord);
-      } else {
-        tooShort = chord;
+  /// The tolerance doubles after so many visits to cells.
+  private static final double VISITS_PER_DOUBLING = Tune.of("vpd", 1e6);
+
+  private static final double MAX_TOLERANCE = 0.25;
+  private static final int VISITS_PER_QUERY = 40_000;
+  private static final int OPERATIONS_PER_VISIT = 200;
+  private static final byte HALVINGS = 3;
+
+  /// Cells are split until their parts in reach should weigh this many times what is unserved.
+  private static final double SPLIT_WEIGHT_PER_UNSERVED = 3;
+
+  private final CapacityProblem problem;
+  private final ParallelLoop loop;
+  private final CellFlow flow = new CellFlow();
+  private final Depots depots;
+
+  /// In Z-order.
+  private List<Cell> cells;
+
+  private double chord;
+  private long visits;
+
+  /// @param chord the least that is tried
+  public BottleneckAssignment(CapacityProblem problem, CellBalls start, Points newSites, double chord, ParallelLoop loop) {
+    this.problem = problem;
+    this.loop = loop;
+    this.chord = chord;
+    depots = new Depots(problem, newSites);
+    cells = IntStream.range(0, start.size()).mapToObj(cell -> flow.addCell(start, cell)).toList();
+  }
+
+  /// Begins with as much as still fits of an assignment of another cut to the same sites.
+  public void inherit(CellAssignment earlier) {
+    List<Station> stations = IntStream.range(0, earlier.sites().size()).mapToObj(site -> depots.stationAt(earlier.sites().select(site))).toList();
+    int next = 0;
+    for (CellAssignment.Row row : earlier.rows()) {
+      while (next + 1 < cells.size() && endsBefore(cells.get(next), earlier.cells(), row.cell())) {
+        next++;
+      }
+      if (cells.get(next).isWithin(chord, stations.get(row.site()).vector)) {
+        var _ = flow.connect(cells.get(next), stations.get(row.site()), row.weight());
       }
     }
-    return Optional.of(best);
   }
 
-  private static double chordToAll(CellBalls cells, Points sites) {
-    double[] first = cells.centre(0);
-    double toCells =
-        IntStream.range(0, cells.size())
-            .mapToDouble(cell -> cells.chord(cell, first) + cells.reach(cell))
-            .max()
-            .orElseThrow();
-    double toSites =
-        IntStream.range(0, sites.size())
-            .mapToDouble(site -> cells.chord(0, CellBalls.vectorOf(sites, site)))
-            .max()
-            .orElseThrow();
-    return (toCells + toSites) * Slack.CHORD_SUM;
+  /// Lengthens the chord until enough is served. It opens sites only once those that are left
+  /// should do. Empty if the depots cannot hold the weight.
+  public Optional<CellAssignment> byLengthening(int maxSites) {
+    return solve(maxSites, true);
   }
 
-  private CellBalls splitOnRims(CellBalls cells, Points sites, double chord) {
-    var crossed = new BitSet();
-    var near = new IntList();
-    for (int site = 0; site < sites.size(); site++) {
-      double[] centre = CellBalls.vectorOf(sites, site);
-      cells.near(centre, chord, Double.POSITIVE_INFINITY, near);
-      IntStream.of(near.toArray())
-          .filter(cell -> cells.chord(cell, centre) + cells.reach(cell) > chord)
-          .forEach(crossed::set);
+  /// Opens sites until enough is served. Empty if no more of those are allowed, or would help.
+  public Optional<CellAssignment> byOpening(int maxSites) {
+    return solve(maxSites, false);
+  }
+
+  private Optional<CellAssignment> solve(int maxSites, boolean mayLengthen) {
+    while (true) {
+      var blockage = new Blockage(flow, flow.maximise(this::count), depots.stations(), loop);
+      if (blockage.connectWithin(chord, loop.random())) {
+        continue;
+      }
+      long shortfall = flow.unserved() - problem.allowance().uncovered();
+      Tune.log("flow chord %.1f short %.4f blocked %d cells %d visits %d sites %d", chord, shortfall / (double) problem.capacities().greatest(), blockage.cells.size(), cells.size(), visits, depots.newSites());
+      if (shortfall <= 0) {
+        return Optional.of(depots.assignment(cells, chord));
+      }
+      if (!(mayLengthen ? lengthen(blockage, shortfall, maxSites) : open(blockage, shortfall, maxSites))) {
+        return Optional.empty();
+      }
     }
-    return new CellBalls(
-        refiner.split(
-            cells.boxes(),
-            cell -> crossed.get(cell) ? Math.sqrt(cells.reach(cell) * cells.weight(cell)) : 0,
-            Math.min(maxCells, CELL_GROWTH_PER_SPLIT * cells.size())));
+  }
+
+  private boolean lengthen(Blockage blockage, long shortfall, int maxSites) {
+    double enough = blockage.chordFor(shortfall, 1);
+    double wanted = Math.min(enough, blockage.chordFor(shortfall, -1) * (1 + tolerance()));
+    if (wanted <= chord * (1 + tolerance() / 2) && enough > wanted && splitOnRims(blockage, shortfall)) {
+      return true;
+    }
+    if (depots.newSites() < maxSites) {
+      var opener = new SiteOpener(problem, flow, depots, blockage, chord);
+      if (depots.newSites() + opener.sitesNeeded(shortfall) <= maxSites && opener.open(maxSites)) {
+        return true;
+      }
+    }
+    double least = visits > VISITS_PER_DOUBLING ? chord * (1 + tolerance() / 2) : chord;
+    chord = Math.max(least, wanted > chord ? wanted : enough);
+    return Double.isFinite(chord);
+  }
+
+  private boolean open(Blockage blockage, long shortfall, int maxSites) {
+    if (blockage.chordFor(shortfall, -1) <= chord && splitOnRims(blockage, shortfall)) {
+      return true;
+    }
+    var opener = new SiteOpener(problem, flow, depots, blockage, chord);
+    return opener.open(maxSites) || (depots.newSites() < maxSites && split(opener.partlyInReach()));
+  }
+
+  private double tolerance() {
+    return Math.min(MAX_TOLERANCE, FIRST_TOLERANCE * StrictMath.pow(2, visits / VISITS_PER_DOUBLING));
+  }
+
+  private void count(long cellsVisited) {
+    if (problem.cancelled().getAsBoolean()) { throw new CancellationException(); }
+visits += cellsVisited;
+    loop.countWork(OPERATIONS_PER_VISIT * cellsVisited);
+  }
+
+  /// In each cluster, splits the cells that have the most weight within the chord of their exits.
+  private boolean splitOnRims(Blockage blockage, long shortfall) {
+    double minReach = tolerance() * chord / 4;
+    var gains = new double[blockage.cells.size()];
+    Arrays.setAll(gains, i -> {
+      Cell cell = blockage.cells.get(i);
+      double depth = chord + cell.reach() - blockage.chordToExit(i);
+      return cell.reach() > minReach && depth > 0 ? cell.weight() * Math.pow(depth / (2 * cell.reach()), 2) : 0;
+    });
+    var chosen = new ArrayList<Cell>();
+    for (Blockage.Cluster cluster : blockage.clusters()) {
+      IntList members = cluster.members();
+      members.sortBy(i -> gains[i]);
+      double wanted = SPLIT_WEIGHT_PER_UNSERVED * Math.min(shortfall, cluster.unserved());
+      for (int rank = members.size() - 1; rank >= 0 && wanted > 0 && gains[members.get(rank)] > 0; rank--) {
+        chosen.add(blockage.cells.get(members.get(rank)));
+        wanted -= gains[members.get(rank)];
+      }
+    }
+    return split(chosen);
+  }
+
+  /// Replaces as many of some cells as there is room for by their parts. Says whether it did any.
+  private boolean split(List<Cell> wanted) {
+    int room = Math.max(0, problem.maxCells() - cells.size()) >> HALVINGS;
+    var chosen = new HashSet<>(wanted.subList(0, Math.min(room, wanted.size())));
+    if (chosen.isEmpty()) {
+      return false;
+    }
+    int[] positions = IntStream.range(0, cells.size()).filter(at -> chosen.contains(cells.get(at))).toArray();
+    var boxes = new CellBoxes.Builder(problem.space());
+    IntStream.of(positions).forEach(at -> boxes.add(cells.get(at).source.boxes(), cells.get(at).index, at));
+    var halvings = new byte[positions.length];
+    Arrays.fill(halvings, HALVINGS);
+    var parts = new CellBalls(problem.refiner().source().split(boxes.build(), halvings));
+    visits += VISITS_PER_QUERY;
+    var all = new ArrayList<Cell>(cells.size() + parts.size());
+    for (int at = 0, part = 0; at < cells.size(); at++) {
+      int first = all.size();
+      while (part < parts.size() && positions[parts.boxes().parents()[part]] == at) {
+        all.add(flow.addCell(parts, part++));
+      }
+      if (all.size() == first) {
+        all.add(cells.get(at));
+      } else {
+        handDown(cells.get(at), all.subList(first, all.size()));
+      }
+    }
+    cells = all;
+    return true;
+  }
+
+  /// A part's drops are within the chord of its cell's stations, even where its ball is not.
+  private void handDown(Cell cell, List<Cell> parts) {
+    long[] flows = cell.arcs.stream().mapToLong(arc -> arc.flow).toArray();
+    flow.removeCell(cell);
+    for (Cell part : parts) {
+      for (int arc = 0; arc < flows.length; arc++) {
+        if (flows[arc] > 0 && part.left > 0) {
+          flows[arc] -= flow.connect(part, cell.arcs.get(arc).station, flows[arc]);
+        }
+      }
+    }
+  }
+
+  private static boolean endsBefore(Cell cell, CellBoxes others, int other) {
+    return NestedGrid.compare(cell.source.boxes().corners(), CellBoxes.STRIDE * cell.index + CellBoxes.HIGH, others.corners(), CellBoxes.STRIDE * other, 2) < 0;
   }
 }

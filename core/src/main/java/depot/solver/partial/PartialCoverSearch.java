@@ -1,5 +1,8 @@
 package depot.solver.partial;
 
+import depot.search.cells.AllowedPlaces;
+import depot.search.schedule.GrowingRuns;
+
 import depot.geometry.Points;
 import depot.search.IntList;
 import depot.search.Problem;
@@ -151,8 +154,7 @@ public final class PartialCoverSearch {
                 loop);
         best.refineTo(finer, finer.chordsTo(problem.fixed(), loop));
         int done = stage;
-        repeat(
-            (1 - COOLING_SHARE) * rounds / REFINEMENTS,
+        GrowingRuns.repeat((1 - COOLING_SHARE) * rounds / REFINEMENTS,
             scheduler.share(1.0 / (REFINEMENTS - stage)),
             progress -> best.freeze((done + progress) / REFINEMENTS, loop));
       }
@@ -188,9 +190,7 @@ public final class PartialCoverSearch {
         (own, loop) -> {
           CoverAnnealer annealer =
               fresh.apply(new SplittableRandom(loop.random().nextLong() + runs));
-          repeat(
-              rounds,
-              own,
+          GrowingRuns.repeat(rounds, own,
               progress -> {
                 annealer.cool(from + (1 - from) * progress, loop);
                 afterRound.accept(annealer, loop);
@@ -200,12 +200,7 @@ public final class PartialCoverSearch {
     return Collections.min(cooled, Comparator.comparingDouble(CoverAnnealer::area));
   }
 
-  private static void repeat(double rounds, Scheduler scheduler, DoubleConsumer round) {
-    int done = 0;
-    for (; done < rounds && !scheduler.isOver(); done++) {
-      round.accept(Math.max(done / rounds, scheduler.progress()));
-    }
-  }
+  
 
   private Points busiest(Points sites, int count) {
     var tree = new KdTree(Vectors.of(sites));

@@ -1,11 +1,11 @@
-package depot.solver.partial;
+package depot.search.cells;
+
+import java.util.function.IntPredicate;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Sphere;
 import depot.plan.Siting;
-import depot.search.cells.CellBalls;
-import depot.search.cells.CellRefiner;
 import depot.spatial.KdTree;
 import depot.spatial.Vectors;
 import java.util.SplittableRandom;
@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// Where a site may stand: anywhere, or at one of a list of places.
-final class AllowedPlaces {
+public final class AllowedPlaces {
   private final Points places;
   private final Vectors vectors;
   private final KdTree tree;
@@ -25,7 +25,7 @@ final class AllowedPlaces {
   }
 
   /// Sites at drops get one drop of each cell to choose from.
-  static AllowedPlaces of(Siting siting, CellBalls cells, CellRefiner refiner) {
+  public static AllowedPlaces of(Siting siting, CellBalls cells, CellRefiner refiner) {
     return new AllowedPlaces(
         switch (siting) {
           case Siting.Anywhere _ -> Points.of(cells.boxes().space());
@@ -34,23 +34,29 @@ final class AllowedPlaces {
         });
   }
 
-  boolean isAnywhere() {
+  /// Those at some positions in the list.
+ public AllowedPlaces only(IntPredicate kept) { return new AllowedPlaces(places.select(IntStream.range(0, places.size()).filter(kept).toArray())); }
+
+ public boolean isAnywhere() {
     return places.isEmpty();
   }
 
   /// The allowed vector nearest to one of the space.
-  double[] nearest(double[] vector) {
+  public double[] nearest(double[] vector) {
     return isAnywhere() ? vector : vector(tree.nearest(vector, 0));
   }
 
+  /// The position in the list of the place nearest to a vector.
+  public int indexOf(double[] vector) { return tree.nearest(vector, 0); }
+
   /// The listed vector nearest to a wanted one, other than a site's own if there is another.
-  double[] nearestOther(double[] wanted, double[] own) {
+  public double[] nearestOther(double[] wanted, double[] own) {
     int place = tree.nearestExcept(wanted, 0, tree.nearest(own, 0));
     return place < 0 ? own : vector(place);
   }
 
   /// An allowed vector about a step from a site, at random.
-  double[] displaced(double[] site, double step, SplittableRandom random) {
+  public double[] displaced(double[] site, double step, SplittableRandom random) {
     var moved = new double[3];
     double square = 0;
     for (int component = 0; component < vectors.components(); component++) {
@@ -67,7 +73,7 @@ final class AllowedPlaces {
   }
 
   /// Adds the allowed place nearest to a cell's middle.
-  void addNearest(CellBalls cells, int cell, Points.Builder sites) {
+  public void addNearest(CellBalls cells, int cell, Points.Builder sites) {
     if (isAnywhere()) {
       sites.add(cells.middles(), cell);
     } else {
@@ -76,7 +82,7 @@ final class AllowedPlaces {
   }
 
   /// The allowed places nearest to some vectors.
-  Points locate(double[][] sites) {
+  public Points locate(double[][] sites) {
     if (!isAnywhere()) {
       return places.select(Stream.of(sites).mapToInt(site -> tree.nearest(site, 0)).toArray());
     }
@@ -88,11 +94,11 @@ final class AllowedPlaces {
   }
 
   /// Moves each site to the nearest allowed place.
-  Points snap(Points sites) {
+  public Points snap(Points sites) {
     return isAnywhere() ? sites : locate(vectorsOf(sites));
   }
 
-  static double[][] vectorsOf(Points sites) {
+  public static double[][] vectorsOf(Points sites) {
     return IntStream.range(0, sites.size())
         .mapToObj(site -> CellBalls.vectorOf(sites, site))
         .toArray(double[][]::new);

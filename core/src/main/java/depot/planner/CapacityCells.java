@@ -1,0 +1,153 @@
+package depot.planner;
+
+import depot.search.cells.Allowance;
+import depot.search.cells.AllowedPlaces;
+import java.util.Arrays;
+import depot.solver.capacity.BottleneckAssignment;
+import depot.bound.boxes.BoxBoundSearch;
+import depot.cut.BoxFetcher;
+import depot.bound.boxes.BoxWeights;
+import depot.plan.Capacity;
+import depot.solver.capacity.CapacityProblem;
+import depot.solver.capacity.CapacitySearch;
+import depot.solver.capacity.CellAssignment;
+import depot.search.cells.CellBalls;
+import depot.search.cells.CellRefiner;
+import java.util.function.Consumer;
+import depot.cut.Cut;
+import depot.search.IntList;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import depot.search.schedule.ParallelLoop;
+import depot.plan.PartialCover;
+import depot.solver.partial.PartialCoverSearch;
+import depot.query.PivotCellsQuery;
+import depot.geometry.Points;
+import depot.search.Problem;
+import depot.plan.Question;
+import depot.search.cells.SiteCapacities;
+import depot.plan.Siting;
+import depot.search.cells.Tune;
+
+/// The counted cells of one cut under a [Capacity], and the searches that work on them.
+record CapacityCells(StrategyContext context, Cut cut, CellBalls cells, Allowance allowance, CapacityLimits limits, AllowedPlaces places) {
+  private static final int EVEN_CELLS_PER_SITE = (int) Tune.of("even", 25);
+  private static final int CELLS_PER_SITE = (int) Tune.of("cells", 40);
+  private static final int ROWS_PER_SITE = (int) Tune.of("rows", 50);
+  private static final int PRICED_CELLS_PER_SITE = (int) Tune.of("priced", 20);
+  private static final int MIN_CELLS = 2_048;
+
+  /// An assignment of so many cells, and a certificate of as many rows and a quarter as many
+  /// prices, fit in one message beside the most candidates.
+  private static final int MAX_CELLS = 400_000;
+
+  /// Only cells with this share of a capacity within the radius get a price. Rows serve the others better.
+  private static final double MIN_CAPACITIES_IN_REACH = Tune.of("mincap", 0.3);
+
+  /// Drops that arrive during the search raise what a share leaves out. The bound allows for this much more.
+  private static final double ARRIVALS_SHARE = 0.005;
+
+  /// A few cells with all the drops.
+  ///
+  /// @param earlier the limits of an earlier cut, if there was one
+  static CapacityCells coarsest(StrategyContext context, Cut cut, @Nullable CapacityLimits earlier) {
+    return of(context, cut, new CellRefiner(new BoxFetcher(cut)).coarsest(context.space()), earlier, null);
+  }
+
+  /// A later cut's drops, in the cells of an assignment on this one.
+  CapacityCells following(CellAssignment assigned, Cut later) {
+    return of(context, later, new CellBalls(later.ask(new PivotCellsQuery(assigned.cells().lows()))), limits, places);
+  }
+
+  /// A multiple of the mean keeps its figure, unless drops have been removed or it no longer holds them.
+  private static CapacityCells of(StrategyContext context, Cut cut, CellBalls cells, @Nullable CapacityLimits earlier, @Nullable AllowedPlaces known) {
+    Question question = context.question();
+    long total = cells.boxes().totalWeight();
+    Allowance allowance = new CoverAudit(cover(question), context.fixed()).allowance(total);
+    int newSites = question.kind() == Question.Kind.FEWEST ? Question.MAX_SITES : question.k();
+    CapacityLimits limits =
+        earlier != null && earlier.outcome().meanOf() <= total && earlier.sitesToHold(allowance.needed()) <= newSites
+            ? earlier
+            : CapacityLimits.of(question, context.space(), total, cut.inArea().drops());
+    limits.requireRoom(allowance.needed(), newSites);
+    AllowedPlaces places =
+        known == null || question.siting() instanceof Siting.AtDrops
+            ? AllowedPlaces.of(question.siting(), cells, new CellRefiner(new BoxFetcher(cut)))
+            : known;
+    return new CapacityCells(context, cut, cells, allowance, limits, places);
+  }
+
+  private static PartialCover cover(Question question) {
+    return question.rules().find(PartialCover.class).orElse(PartialCover.ofShare(1));
+  }
+
+  CapacityCells forSites(int newSites) {
+    int sites = newSites + context.fixed().size();
+    CellBalls even = refiner().evenly(cells, allowance.stake(), sites, budget(sites, EVEN_CELLS_PER_SITE));
+    int all = budget(sites, EVEN_CELLS_PER_SITE) * CELLS_PER_SITE / EVEN_CELLS_PER_SITE;
+    return of(context, cut, refiner().bySpread(even, (double) limits.capacities().greatest(), all), limits, places);
+  }
+
+  CapacityCells forChord(double chord) {
+ CellBalls small = refiner().toReach(cells, chord / 3, allowance.stake(), MAX_CELLS / 4);
+ return of(context, cut, small, limits, places); }
+
+ /// @param same has the same drops, and its own time
+ CapacityCells withCut(Cut same) { return new CapacityCells(context, same, cells, allowance, limits, places); }
+
+  CapacitySearch siteSearch() {
+    return new CapacitySearch(problem(), cells);
+  }
+
+  /// For sites that ignore the capacities.
+  PartialCoverSearch coverSearch() {
+    return new PartialCoverSearch(Problem.of(context.question(), context.space(), 1), allowance, refiner(), cells);
+  }
+
+  BottleneckAssignment assignment(CellBalls finer, Points newSites, double chord, ParallelLoop loop) {
+    return new BottleneckAssignment(problem(), finer, newSites, chord, loop);
+  }
+
+  
+
+  /// What a later cut is unlikely to leave out more than.
+  private long uncoveredLater() {
+    boolean grows = cover(context.question()).share() < 1 && cut.drops().acceptsWrites();
+    return allowance.uncovered() + (grows ? (long) (ARRIVALS_SHARE * allowance.stake()) : 0);
+  }
+
+  /// @param radius about the one to be proved
+  BoxBoundSearch boundSearch(int k, double radius, Consumer<BoxWeights> found, ParallelLoop loop) {
+    int sites = k + context.fixed().size();
+    return new BoxBoundSearch(
+            Problem.of(context.question(), context.space(), k),
+            new Allowance(uncoveredLater(), allowance.total()),
+            refiner(),
+            refiner().evenly(cells, allowance.stake(), sites, budget(sites, ROWS_PER_SITE)),
+            MAX_CELLS, found)
+        .withPrices(limits.capacities(), pricedCells(sites, context.space().toChord(radius), loop));
+  }
+
+  private CellBalls pricedCells(int sites, double chord, ParallelLoop loop) {
+    SiteCapacities capacities = limits.capacities();
+    double enough = MIN_CAPACITIES_IN_REACH * Arrays.stream(capacities.fixed()).reduce(capacities.least(), Math::min);
+    var dense = new boolean[cells.size()];
+    loop.forEach(cells.size(), IntList::new, (near, cell) -> {
+      cells.near(cells.centre(cell), chord, 0, near);
+      dense[cell] = cells.size() < MIN_CELLS / 2 || IntStream.of(near.toArray()).mapToLong(cells::weight).sum() >= enough;
+    });
+    return refiner().bySpread(new CellBalls(cells.boxes().filter(cell -> dense[cell])), capacities.greatest() * Tune.of("pw", 0.01), budget(sites, PRICED_CELLS_PER_SITE));
+  }
+
+  private static int budget(int sites, int cellsPerSite) {
+    return Math.clamp((long) sites * cellsPerSite, MIN_CELLS, Math.max(MAX_CELLS / 4, Math.min(2 * sites, MAX_CELLS / 2)));
+  }
+
+  private CapacityProblem problem() {
+    return new CapacityProblem(context.fixed(), places, limits.capacities(), allowance, refiner(), MAX_CELLS, cut::isCancelled);
+  }
+
+  private CellRefiner refiner() {
+    return new CellRefiner(new BoxFetcher(cut));
+  }
+}

@@ -1,0 +1,306 @@
+package depot.planner;
+
+import depot.bound.boxes.BoxBound;
+import depot.bound.boxes.BoxBoundSearch;
+import depot.bound.boxes.BoxWeights;
+import depot.solver.capacity.CapacitySearch;
+import depot.solver.capacity.CellAssignment;
+import depot.search.cells.CellBalls;
+import depot.plan.Certificate;
+import depot.cut.Cut;
+import depot.search.schedule.GrowingRuns;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import depot.search.schedule.ParallelLoop;
+import depot.plan.Plan;
+import depot.plan.PlanProgress;
+import depot.geometry.Points;
+import depot.plan.Question;
+import depot.spatial.Rounding;
+import depot.search.schedule.Scheduler;
+import depot.spatial.Slack;
+import depot.search.Solution;
+import depot.geometry.Space;
+import java.util.SplittableRandom;
+import depot.bound.boxes.TownPacking;
+import depot.search.cells.Tune;
+
+/// Finds the smallest radius at which k sites serve enough within their capacities.
+final class CapacityRadiusStrategy implements PlanStrategy {
+  private static final int FIRST_SITE_ROUNDS = 100;
+  private static final int FIRST_BOUND_ROUNDS = 60;
+  private static final int QUICK_BOUND_ROUNDS = 8;
+  private static final double BOUND_THREAD_SHARE = 0.5;
+
+  /// With more sites, each search has time for one run only.
+  private static final int MAX_SITES_FOR_SEVERAL_RUNS = 100;
+
+  /// Annealing leaves the rest of its time to the exact assignment.
+  private static final double ANNEALING_SHARE = Tune.of("ann", 0.8);
+
+  /// With many sites, the assignment begins at this share of its estimate.
+  private static final double TRUSTED_SHARE = Tune.of("trust", 0.98);
+
+  /// A first guess at the radius, as a share of that of a greedy cover.
+  private static final double GREEDY_SHARE = 0.8;
+
+  /// That cover has all the sites, less this share of those that the weight would fill.
+  private static final double STACKED_SHARE = 0.6;
+
+  /// Neither search is more exact than this.
+  private static final double OPTIMAL_FACTOR = 1.002;
+
+  /// Sites that users have seen stay unless the radius falls to this share.
+  private static final double WARM_GAIN = 0.99;
+
+  /// Late drops that raise the radius by this factor are worth a short search on the final cut.
+  private static final double GROWTH_TO_REPAIR = 1.05;
+
+  private static final double REPAIR_SECONDS = 0.7;
+  private static final int MAX_REPAIRS = 2;
+
+  /// One in so many sites is kept for drops that the others turn out not to reach or hold.
+  private static final int SITES_PER_SPARE = (int) Tune.of("spare", 250);
+
+  /// The final cut's queries take about this share of the time of the first cells.
+  private static final double FINAL_SHARE_OF_SUMMARY = 0.7;
+
+  private static final double PUBLISHING_SHARE = 0.03;
+
+  private final StrategyContext context;
+  private final int k;
+  private volatile @Nullable AssignedCut best;
+  private volatile BoxBound bound;
+
+/// The cells that the bound is about.
+ private @Nullable CapacityCells provedOn;
+
+  /// About the radius that a search will reach, as a chord.
+  private double guess;
+
+  /// The sites that users have seen, while those are the best.
+  private boolean unchanged;
+
+  private boolean warm;
+  private int repairs;
+
+  CapacityRadiusStrategy(StrategyContext context) {
+    this.context = context;
+    this.k = context.question().k();
+    this.bound = BoxWeights.none(context.space());
+  }
+
+  @Override
+  public void search(Cut cut, double pinSeconds) {
+    CapacityCells on = cellsOf(cut);
+    double reserve =
+        FINAL_SHARE_OF_SUMMARY * context.timer().charge("summarise")
+            + Math.min(pinSeconds, 0.1)
+            + PUBLISHING_SHARE * Math.min(context.question().seconds(), Question.DEFAULT_SECONDS);
+    try {
+      Points start = startOn(on);
+      context.timer().charge("solve");
+      improve(on, start, context.deadline().secondsLeft() - reserve);
+    } finally {
+      context.timer().charge("search");
+    }
+  }
+
+  @Override
+  public SiteEvaluation evaluate(Cut cut) {
+    AssignedCut searched = best;
+    if (searched == null || !cut.descendsFrom(searched.on().cut().coverage()) || !carryOver(searched, cut)) {
+      CapacityCells on = cellsOf(cut);
+      boolean hasTime = context.question().seconds() > 0 && repairs++ < MAX_REPAIRS;
+      improve(on, startOn(on), hasTime ? REPAIR_SECONDS : 0);
+    }
+    AssignedCut found = Objects.requireNonNull(best);
+    SiteEvaluation evaluation = new CapacityAudit(found.on(), found.assigned()).run();
+    if (evaluation.radius() == 0) {
+      return evaluation;
+    }
+    requireBound(found.on());
+    return evaluation.withCertificate(bound.certificate());
+  }
+
+  @Override
+  public boolean meetsGuarantees(Plan plan) {
+    return plan.newSites().size() <= k && plan.lowerBound() <= plan.radius() && Double.isFinite(plan.factor());
+  }
+
+  /// Fits the best assignment to a cut that has all of its drops. Says whether that will do.
+  private boolean carryOver(AssignedCut searched, Cut cut) {
+    AssignedCut moved = searched.movedTo(cut, flow -> flow.byLengthening(k)).orElse(null);
+    if (moved == null || !moved.on().limits().equals(searched.on().limits())) {
+      return false;
+    }
+    best = moved;
+    return repairs >= MAX_REPAIRS || moved.assigned().chord() <= GROWTH_TO_REPAIR * searched.assigned().chord();
+  }
+
+  private CapacityCells cellsOf(Cut cut) {
+    return CapacityCells.coarsest(context, cut, provedOn == null ? null : provedOn.limits()).forSites(k);
+  }
+
+  
+
+  /// Keeps the bound only if it holds for a cut, and returns the sites from which to search there.
+  private Points startOn(CapacityCells on) {
+    Points given = startingSites(on.cut());
+    if (provedOn != null && !(on.limits().equals(provedOn.limits()) && on.cut().descendsFrom(provedOn.cut().coverage()) && beatsK(bound, on))) {
+      bound = BoxWeights.none(context.space());
+    }
+    boolean first = provedOn == null;
+    provedOn = on;
+    return context.untimedScheduler().compute(loop -> {
+      warm = given.size() > 0.9 * k && given.size() < 1.1 * k;
+      int covering = Math.clamp((long) (k - STACKED_SHARE * on.limits().sitesToHold(on.allowance().needed())), Math.clamp(given.size(), 1, k), k);
+      Solution cover = on.coverSearch().resized(given, covering, loop);
+      guess = context.space().toChord(cover.radius()) * GREEDY_SHARE;
+      Points start = on.siteSearch().filledUp(cover.sites(), k - k / SITES_PER_SPARE, loop.random());
+      Optional<CellAssignment> assigned = withRadiusZero(on, loop);
+      if (assigned.isEmpty() && (warm || guess == 0 || k <= MAX_SITES_FOR_SEVERAL_RUNS)) {
+        assigned = Optional.of(assign(on, on.cells(), warm ? cover.sites() : start, 0, loop));
+        guess = assigned.orElseThrow().chord() * (warm ? 1 : GREEDY_SHARE);
+      }
+      best = assigned.map(it -> new AssignedCut(on, it)).orElse(null);
+      unchanged = first && warm && cover.sites().equals(given);
+      return start;
+    });
+  }
+
+  private Optional<CellAssignment> withRadiusZero(CapacityCells on, ParallelLoop loop) {
+    CellBalls cells = on.cells();
+    long atPlaces = IntStream.range(0, cells.size()).filter(cell -> cells.reach(cell) == 0).mapToLong(cells::weight).sum();
+    return atPlaces < on.allowance().needed() ? Optional.empty() : on.assignment(cells, Points.of(context.space()), 0, loop).byOpening(k);
+  }
+
+  private Points startingSites(Cut cut) {
+    AssignedCut own = best;
+    return own == null ? CoverCells.givenSites(context, cut) : CoverCells.surviving(own.newSites(), own.on().cut().coverage(), cut);
+  }
+
+  /// Ends with an assignment, however little time there is.
+  private void improve(CapacityCells on, Points start, double seconds) {
+    double target = Math.max(OPTIMAL_FACTOR, context.question().factor() * (1 - Slack.CHECKABLE));
+    Scheduler scheduler = context.scheduler(seconds).until(() -> radius() <= target * bound.radius());
+    boolean timed = !scheduler.isOver();
+    if (timed) {
+      scheduler.runSideBySide(BOUND_THREAD_SHARE, sites -> shrinkRadius(on, start, sites), proof -> raiseBound(on, proof));
+    }
+    if (best == null || (!timed && !warm)) {
+      anneal(on, on.siteSearch(), start, FIRST_SITE_ROUNDS, context.untimedScheduler());
+    }
+    if (radius() > 0) {
+      requireBound(on);
+    }
+  }
+
+  private void shrinkRadius(CapacityCells on, Points start, Scheduler scheduler) {
+    CapacitySearch search = on.siteSearch();
+    var random = new SplittableRandom(context.planner().seed());
+    GrowingRuns.run(
+        k > MAX_SITES_FOR_SEVERAL_RUNS && context.question().factor() == 1 ? GrowingRuns.UNLIMITED : FIRST_SITE_ROUNDS,
+        scheduler.share(ANNEALING_SHARE * ANNEALING_SHARE),
+        rounds -> {
+          AssignedCut last = best;
+          Points from = last == null ? start : search.filledUp(warm ? last.newSites() : CapacitySearch.withoutAFew(last.newSites(), random), start.size(), random);
+          anneal(on, search, from, rounds, scheduler.share(ANNEALING_SHARE));
+        });
+  }
+
+  private void anneal(CapacityCells on, CapacitySearch search, Points start, int rounds, Scheduler scheduler) {
+    if (radius() == 0) {
+      return;
+    }
+    CapacitySearch.Result found = search.anneal(start, Math.min(guess, context.space().toChord(radius())), warm, rounds, scheduler);
+    double least = k > MAX_SITES_FOR_SEVERAL_RUNS ? TRUSTED_SHARE * found.chord() : 0;
+    offer(new AssignedCut(on, scheduler.compute(loop -> assign(on, found.cells(), found.sites(), least, loop))));
+  }
+
+  /// Where drops may yet arrive, it leaves them a quarter of the spare sites.
+  private CellAssignment assign(CapacityCells on, CellBalls cells, Points sites, double chord, ParallelLoop loop) {
+    int kept = on.cut().drops().acceptsWrites() ? Math.ceilDiv(k / SITES_PER_SPARE, 4) : 0;
+    return on.assignment(cells, on.siteSearch().withRoom(sites, k), chord, loop).byLengthening(k - kept).orElseThrow();
+  }
+
+  private void raiseBound(CapacityCells on, Scheduler scheduler) {
+    scheduler.runAbortably(loop -> {
+      if (k <= MAX_SITES_FOR_SEVERAL_RUNS) {
+        packTowns(on);
+      }
+      BoxBoundSearch search = on.boundSearch(k, likelyRadius(), weights -> offer(weights, on), loop);
+      search.proveOutOfReach(loop);
+      GrowingRuns.run(
+          k > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_BOUND_ROUNDS,
+          scheduler,
+          rounds -> search.raiseRadius(Math.max(bound.radius(), GREEDY_SHARE * likelyRadius()), this::radius, rounds, scheduler.share(1), loop));
+    });
+  }
+
+  private void requireBound(CapacityCells on) {
+    if (beatsK(bound, on)) {
+      return;
+    }
+    bound = BoxWeights.none(context.space());
+    provedOn = on;
+    Scheduler untimed = context.untimedScheduler();
+    untimed.runAbortably(loop -> {
+      BoxBoundSearch search = on.boundSearch(k, radius(), weights -> offer(weights, on), loop);
+      search.proveOutOfReach(loop);
+      search.raiseRadius(radius() / 2, this::radius, QUICK_BOUND_ROUNDS, untimed, loop);
+    });
+    if (bound.radius() < radius() / 2) {
+      packTowns(on);
+    }
+    if (!beatsK(bound, on)) {
+      throw new UnanswerableException(
+          "no lower bound could be proved, since %s depots at the drops' own places hold almost exactly their weight; change k or the capacity a little".formatted(k));
+    }
+  }
+
+  private void packTowns(CapacityCells on) {
+    TownPacking.forK(on.cells(), context.fixed(), on.limits().capacities(), on.allowance().uncovered(), k, radius())
+        .ifPresent(packing -> offer(packing, on));
+  }
+
+  private boolean beatsK(BoxBound proof, CapacityCells on) {
+    return proof.sitesAllowing(on.allowance().uncovered()) > k;
+  }
+
+  /// No less than that of the best assignment.
+  private double radius() {
+    AssignedCut found = best;
+    return found == null ? Double.POSITIVE_INFINITY : context.space().toDistance(found.assigned().chord());
+  }
+
+  private double likelyRadius() {
+    return Math.min(radius(), context.space().toDistance(guess));
+  }
+
+  private synchronized void offer(AssignedCut found) {
+    Space space = context.space();
+    double radius = space.toDistance(found.assigned().chord());
+    if (radius < (unchanged ? WARM_GAIN : 1) * radius()) {
+      best = found;
+      unchanged = false;
+      context.handover().offer(new SearchDraft(found.on().cut().coverage(), found.newSites(), radius, Points.of(space), Certificate.none(space)));
+      report();
+    }
+  }
+
+  private void offer(BoxBound proof, CapacityCells on) {
+    if (proof.radius() > bound.radius() && beatsK(proof, on)) {
+      bound = proof;
+      report();
+    }
+  }
+
+  private synchronized void report() {
+    if (best != null) {
+      context.progress().accept(new PlanProgress(context.deadline().secondsElapsed(), Rounding.radiusUp(radius()), bound.radius()));
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package depot.planner;
+
+import depot.bound.boxes.BoxBound;
+import depot.bound.boxes.BoxBoundSearch;
+import depot.bound.boxes.BoxWeights;
+import depot.solver.capacity.CapacitySearch;
+import depot.cut.Cut;
+import depot.search.schedule.GrowingRuns;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import depot.plan.PlanProgress;
+import depot.geometry.Points;
+import depot.plan.Question;
+import depot.search.schedule.Scheduler;
+import depot.spatial.Slack;
+import depot.geometry.Space;
+import java.util.SplittableRandom;
+import depot.bound.boxes.TownPacking;
+import depot.search.cells.Tune;
+
+/// Finds the fewest new sites that serve enough within a radius and their capacities, and proves a
+/// lower bound on their number.
+final class CapacitySitesStrategy implements PlanStrategy {
+  private static final int FIRST_SITE_ROUNDS = 100;
+  private static final int FIRST_BOUND_ROUNDS = 60;
+  private static final int QUICK_BOUND_ROUNDS = 8;
+
+  /// With more sites, a run finds its own count.
+  private static final int MAX_SITES_FOR_FIXED_COUNTS = 30;
+
+  /// With more greedy sites, each search has time for one run only.
+  private static final int MAX_SITES_FOR_SEVERAL_RUNS = 250;
+
+  /// Good sites are about this share of greedy ones.
+  private static final double GREEDY_SHARE = 0.7;
+
+  /// Annealing leaves the rest of its time to the exact assignment.
+  private static final double ANNEALING_SHARE = 0.8;
+
+  /// Annealing aims at this share of the radius, since it counts cells on a rim in part.
+  private static final double AIM = Tune.of("aim", 0.985);
+
+  /// Of the question's seconds, for the final cut and publishing.
+  private static final double FINAL_SHARE = 0.08;
+
+  private final StrategyContext context;
+  private final double radius;
+  private final double chord;
+  private volatile @Nullable AssignedCut best;
+  private volatile BoxBound bound;
+  private volatile int leastSites;
+
+  CapacitySitesStrategy(StrategyContext context) {
+    this.context = context;
+    Space space = context.space();
+    radius = context.question().radius();
+    chord = Math.max(0, space.toChord(radius * Slack.CHORD_SUM) - 4 * space.embeddingError());
+    bound = BoxWeights.none(space);
+  }
+
+  @Override
+  public void search(Cut cut, double pinSeconds) {
+    CapacityCells on = startOn(cut);
+    context.timer().charge("solve");
+    double reserve = Math.min(pinSeconds, 0.1) + FINAL_SHARE * Math.min(context.question().seconds(), Question.DEFAULT_SECONDS);
+    try {
+      context.scheduler(context.deadline().secondsLeft() - reserve)
+          .until(() -> sites().size() <= leastSites)
+          .runSideBySide(0.5, sites -> reduceSites(on, sites), proof -> raiseBound(on, proof));
+      requireBound(on);
+    } finally {
+      context.timer().charge("search");
+    }
+  }
+
+  @Override
+  public SiteEvaluation evaluate(Cut cut) {
+    AssignedCut searched = best;
+    if (searched == null || !cut.descendsFrom(searched.on().cut().coverage())) {
+      requireBound(startOn(cut));
+    }
+    AssignedCut found = Objects.requireNonNull(best).movedTo(cut, flow -> flow.byOpening(Question.MAX_SITES)).orElseThrow(this::unreachable);
+    best = found;
+    SiteEvaluation evaluation = new CapacityAudit(found.on(), found.assigned()).run();
+    int least = sitesProved(bound, found.on());
+    return least == 0 ? evaluation : evaluation.withCertificate(bound.certificate().withBound(0)).withLeastSites(least);
+  }
+
+  /// Completes whatever sites there are on a cut, greedily, and returns cells for about that many.
+  private CapacityCells startOn(Cut cut) {
+    AssignedCut earlier = best;
+    Points kept = earlier == null ? Points.of(context.space()) : CoverCells.surviving(earlier.newSites(), earlier.on().cut().coverage(), cut);
+    CapacityCells coarse = CapacityCells.coarsest(context, cut, null).forChord(chord);
+    var found = new AssignedCut(coarse,
+        context.untimedScheduler().compute(loop -> coarse.assignment(coarse.cells(), kept, chord, loop).byOpening(Question.MAX_SITES)).orElseThrow(this::unreachable));
+    if (earlier == null || !cut.descendsFrom(earlier.on().cut().coverage())) {
+      bound = BoxWeights.none(context.space());
+    }
+    best = found;
+    leastSites = sitesProved(bound, coarse);
+    return coarse.forSites(likelySites());
+  }
+
+  private UnanswerableException unreachable() {
+    return new UnanswerableException(
+        "no choice of up to %s allowed sites was found that serves enough within the radius and the capacities; raise one of those".formatted(Question.MAX_SITES));
+  }
+
+  private void reduceSites(CapacityCells on, Scheduler scheduler) {
+    CapacitySearch search = on.siteSearch();
+    var random = new SplittableRandom(context.planner().seed());
+    int likely = likelySites();
+    GrowingRuns.run(
+        sites().size() > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_SITE_ROUNDS,
+        scheduler.share(ANNEALING_SHARE * ANNEALING_SHARE).until(() -> sites().size() <= 1),
+        rounds -> {
+          Scheduler run = scheduler.share(ANNEALING_SHARE);
+          int fewer = sites().size() - 1;
+          CapacitySearch.Result found =
+              fewer > MAX_SITES_FOR_FIXED_COUNTS
+                  ? search.annealForRadius(CapacitySearch.someOf(sites(), Math.min(fewer, likely), random), AIM * chord, rounds, run)
+                  : search.anneal(CapacitySearch.someOf(sites(), fewer, random), chord, false, rounds, run);
+          run.compute(loop -> on.assignment(found.cells(), found.sites(), chord, loop).byOpening(fewer))
+              .ifPresent(assigned -> {
+                best = new AssignedCut(on, assigned);
+                report();
+              });
+        });
+  }
+
+  private void raiseBound(CapacityCells on, Scheduler scheduler) {
+    scheduler.runAbortably(loop -> {
+      packTowns(on);
+      BoxBoundSearch search = on.boundSearch(likelySites(), radius, weights -> offer(weights, on), loop);
+      GrowingRuns.run(
+          sites().size() > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_BOUND_ROUNDS,
+          scheduler,
+          rounds -> search.raiseSites(openRadius(), rounds, scheduler.share(1), loop));
+    });
+  }
+
+  private void requireBound(CapacityCells on) {
+    if (2 * leastSites < sites().size()) {
+      packTowns(on);
+      Scheduler untimed = context.untimedScheduler();
+      untimed.runAbortably(loop ->
+          on.boundSearch(likelySites(), radius, weights -> offer(weights, on), loop).raiseSites(openRadius(), QUICK_BOUND_ROUNDS, untimed, loop));
+    }
+  }
+
+  private void packTowns(CapacityCells on) {
+    offer(TownPacking.forRadius(on.cells(), context.fixed(), on.limits().capacities(), on.allowance().uncovered(), openRadius()), on);
+  }
+
+  /// An open ball of this radius holds the closed one that was asked for.
+  private double openRadius() {
+    return radius * (1 + Slack.CHECKABLE);
+  }
+
+  private Points sites() {
+    return Objects.requireNonNull(best).newSites();
+  }
+
+  private int likelySites() {
+    return Math.max(1, (int) (GREEDY_SHARE * sites().size()));
+  }
+
+  private static int sitesProved(BoxBound proof, CapacityCells on) {
+    return (int) Math.ceil(proof.sitesAllowing(on.allowance().uncovered()));
+  }
+
+  private void offer(BoxBound proof, CapacityCells on) {
+    int proved = sitesProved(proof, on);
+    if (proved > leastSites) {
+      bound = proof;
+      leastSites = proved;
+      report();
+    }
+  }
+
+  private synchronized void report() {
+    context.progress().accept(new PlanProgress(context.deadline().secondsElapsed(), radius, 0, sites().size(), leastSites));
+  }
+}

@@ -1,0 +1,130 @@
+package depot.solver.capacity;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.IdentityHashMap;
+import depot.search.IntList;
+import java.util.stream.IntStream;
+import java.util.function.IntToDoubleFunction;
+import depot.spatial.KdTree;
+import java.util.LinkedHashMap;
+import java.util.List;
+import depot.search.schedule.ParallelLoop;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import depot.spatial.Vectors;
+
+import depot.solver.capacity.CellFlow.Arc;
+import depot.solver.capacity.CellFlow.Cell;
+import depot.solver.capacity.CellFlow.Station;
+
+/// The blocked cells of a maximum [CellFlow], each with its *exit*: the nearest station that is not
+/// blocked. By Hall's theorem, more can be served only if these cells reach such stations.
+final class Blockage {
+  /// Where many stations are in reach, a cell also gets an arc to one of so many, at random.
+  /// Otherwise all cells would fill the same station, one round after another.
+  private static final int STATIONS_DRAWN_FROM = 256;
+
+  private static final int MIN_ARCS_TO_DRAW = 3;
+
+  /// Blocked cells that are linked by their stations.
+  ///
+  /// @param unserved their weight that no depot serves
+  record Cluster(IntList members, long unserved) {}
+
+  final List<Cell> cells;
+  private final CellFlow flow;
+  private final List<Station> open;
+  private final KdTree tree;
+  private final int[] exits;
+  private final double[] chords;
+
+  Blockage(CellFlow flow, List<Cell> cells, Collection<Station> stations, ParallelLoop loop) {
+    this.flow = flow;
+    this.cells = cells;
+    open = stations.stream().filter(station -> !flow.isBlocked(station)).toList();
+    tree = treeOf(open.stream().map(station -> station.vector));
+    exits = new int[cells.size()];
+    chords = new double[cells.size()];
+    loop.forEach(cells.size(), i -> {
+      exits[i] = tree.nearest(cells.get(i).centre(), 0);
+      chords[i] = exits[i] < 0 ? Double.POSITIVE_INFINITY : cells.get(i).chord(open.get(exits[i]).vector);
+    });
+  }
+
+  static KdTree treeOf(Stream<double[]> vectors) {
+    return new KdTree(new Vectors(3, vectors.flatMapToDouble(Arrays::stream).toArray()));
+  }
+
+  /// From the middle of the cell at a position to its exit.
+  double chordToExit(int i) {
+    return chords[i];
+  }
+
+  /// Gives an arc to each cell that is wholly within a chord of its exit. Says whether any is.
+  boolean connectWithin(double chord, SplittableRandom random) {
+    boolean connected = false;
+    var near = new IntList();
+    for (int i = 0; i < cells.size(); i++) {
+      Cell cell = cells.get(i);
+      if (exits[i] >= 0 && chords[i] + cell.reach() <= chord) {
+        connected = true;
+        var _ = flow.connect(cell, open.get(exits[i]), cell.left);
+        if (cell.left > 0 && cell.arcs.size() >= MIN_ARCS_TO_DRAW) {
+          near.clear();
+          tree.within(cell.centre(), 0, chord - cell.reach(), STATIONS_DRAWN_FROM, near::add);
+          int drawn = near.size() == 0 ? exits[i] : near.get(random.nextInt(near.size()));
+          if (drawn != exits[i] && cell.isWithin(chord, open.get(drawn).vector)) {
+            var _ = flow.connect(cell, open.get(drawn), cell.left);
+          }
+        }
+      }
+    }
+    return connected;
+  }
+
+  /// The least chord within which cells of some weight have their exits, to six digits.
+  ///
+  /// @param side −1 to measure to the nearest point of each cell, 0 to its middle, and 1 to the farthest
+  double chordFor(long weight, int side) {
+    IntToDoubleFunction chord = i -> Math.max(0, chords[i] + side * cells.get(i).reach());
+    var order = new IntList();
+    IntStream.range(0, cells.size()).forEach(order::add);
+    order.sortBy(chord);
+    double longest = 0;
+    long left = weight;
+    for (int rank = 0; left > 0; rank++) {
+      left -= cells.get(order.get(rank)).weight();
+      longest = Math.max(longest, chord.applyAsDouble(order.get(rank)));
+    }
+    return longest;
+  }
+
+  List<Cluster> clusters() {
+    int[] parents = IntStream.range(0, cells.size()).toArray();
+    var firstCell = new IdentityHashMap<Station, Integer>();
+    for (int i = 0; i < cells.size(); i++) {
+      for (Arc arc : cells.get(i).arcs) {
+        Integer other = firstCell.putIfAbsent(arc.station, i);
+        if (other != null) {
+          parents[root(parents, i)] = root(parents, other);
+        }
+      }
+    }
+    var members = new LinkedHashMap<Integer, IntList>();
+    for (int i = 0; i < cells.size(); i++) {
+      members.computeIfAbsent(root(parents, i), _ -> new IntList()).add(i);
+    }
+    return members.values().stream()
+        .map(some -> new Cluster(some, IntStream.of(some.toArray()).mapToLong(i -> cells.get(i).left).sum()))
+        .toList();
+  }
+
+  private static int root(int[] parents, int member) {
+    while (parents[member] != member) {
+      parents[member] = parents[parents[member]];
+      member = parents[member];
+    }
+    return member;
+  }
+}

@@ -1,0 +1,140 @@
+package depot.solver.capacity;
+
+import depot.search.cells.AllowedPlaces;
+import java.util.ArrayList;
+import java.util.Arrays;
+import depot.search.cells.CellBalls;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import depot.search.schedule.GrowingRuns;
+import java.util.stream.IntStream;
+import depot.spatial.KdTree;
+import java.util.List;
+import depot.search.schedule.ParallelLoop;
+import depot.geometry.Points;
+import depot.search.schedule.Scheduler;
+import depot.search.cells.SiteCapacities;
+import java.util.SplittableRandom;
+import depot.search.cells.Tune;
+import depot.spatial.Vectors;
+
+/// Finds sites that can serve counted cells within their capacities. It counts a cell on a rim in
+/// part, so only a [BottleneckAssignment] tells the radius of what it returns.
+public final class CapacitySearch {
+  /// The share of a run that cools; the rest freezes.
+  private static final double COOLING_SHARE = Tune.of("cool", 0.55);
+
+  /// Sites that are good already begin this far into the cooling.
+  private static final double WARM_PROGRESS = 0.8;
+
+  /// How often cells are split while freezing, and how many that adds.
+  private static final int REFINEMENTS = (int) Tune.of("refs", 4);
+
+  private static final double CELL_GROWTH_PER_REFINEMENT = Tune.of("grow", 1.4);
+
+  private static final int MAX_SITES_SCATTERED = 3;
+
+/// @param cells finer where that matters for these sites
+  /// @param chord an estimate of their radius
+  public record Result(Points sites, CellBalls cells, double chord) {}
+
+  private final CapacityProblem problem;
+  private final CellBalls cells;
+
+  /// Every run has the same seed from its scheduler, so this tells them apart.
+  private int runs;
+
+  public CapacitySearch(CapacityProblem problem, CellBalls cells) {
+    this.problem = problem;
+    this.cells = cells;
+  }
+
+  /// Some sites, and more up to a count. Those go where the nearest site has too much to serve.
+  public Points filledUp(Points sites, int count, SplittableRandom random) {
+    Points all = problem.fixed().concat(sites);
+    var tree = new KdTree(Vectors.of(all));
+    int[] nearest = IntStream.range(0, cells.size()).map(cell -> 1 + tree.nearest(cells.centre(cell), 0)).toArray();
+    var demands = new double[1 + all.size()];
+    IntStream.range(0, cells.size()).forEach(cell -> demands[nearest[cell]] += (double) cells.weight(cell));
+    var sums = new double[cells.size()];
+    for (int cell = 0; cell < sums.length; cell++) {
+      double over = Math.max(0.01, 1 - problem.capacities().greatest() / demands[nearest[cell]]);
+      sums[cell] = (cell == 0 ? 0 : sums[cell - 1]) + over * cells.weight(cell);
+    }
+    var filled = new Points.Builder(problem.space()).addAll(sites);
+    int missing = count - sites.size();
+    for (int site = 0; site < missing; site++) {
+      int found = Arrays.binarySearch(sums, (site + random.nextDouble()) / missing * sums[sums.length - 1]);
+      problem.places().addNearest(cells, found < 0 ? -found - 1 : found, filled);
+    }
+    return filled.build();
+  }
+
+  /// Some sites, changed until they hold the weight: it adds sites of the greatest capacity up to a
+  /// count, and then puts such in place of the smallest.
+  public Points withRoom(Points sites, int count) {
+    SiteCapacities capacities = problem.capacities();
+    var smallestFirst = new ArrayList<>(List.of(AllowedPlaces.vectorsOf(sites)));
+    smallestFirst.sort(Comparator.comparingLong(problem::capacityAt));
+    long lacking = smallestFirst.stream().mapToLong(problem::capacityAt)
+        .reduce(capacities.beyondFixed(problem.allowance().needed()), (left, own) -> Math.max(0, left - own));
+    if (lacking == 0) {
+      return sites;
+    }
+    AllowedPlaces greatest = capacities.candidates().length == 0 ? problem.places()
+        : problem.places().only(candidate -> capacities.candidates()[candidate] == capacities.greatest());
+    for (int replaced = 0; lacking > 0; lacking -= capacities.greatest()) {
+      if (smallestFirst.size() < count) {
+        smallestFirst.add(greatest.nearest(cells.centre(smallestFirst.size() % cells.size())));
+      } else {
+        lacking += problem.capacityAt(smallestFirst.get(replaced));
+        smallestFirst.set(replaced, greatest.nearest(smallestFirst.get(replaced)));
+        replaced++;
+      }
+    }
+    return problem.places().locate(smallestFirst.toArray(double[][]::new));
+  }
+
+  /// So many of some sites, at random.
+  public static Points someOf(Points sites, int count, SplittableRandom random) {
+    return count <= 0 ? Points.of(sites.space()) : sites.select(random.ints(0, sites.size()).distinct().limit(count).toArray());
+  }
+
+  /// With few sites, cooling alone seldom changes how many serve each town.
+  public static Points withoutAFew(Points sites, SplittableRandom random) {
+    return someOf(sites, sites.size() - random.nextInt(MAX_SITES_SCATTERED + 1), random);
+  }
+
+  /// One run of annealing. It ends after some rounds or with its time, whichever is sooner.
+  ///
+  /// @param chord a guess at the radius, above 0
+  /// @param warm whether the sites are good already
+  public Result anneal(Points start, double chord, boolean warm, int rounds, Scheduler scheduler) {
+    return run(new SupplyAnnealer(problem, cells, start, chord), warm ? WARM_PROGRESS : 0, rounds, scheduler, _ -> {});
+  }
+
+  /// The same, but the number of sites changes, so that the radius ends near the chord.
+  public Result annealForRadius(Points start, double chord, int rounds, Scheduler scheduler) {
+    var annealer = new SupplyAnnealer(problem, cells, start, chord);
+    return run(annealer, 0, rounds, scheduler, loop -> annealer.steerCount(chord, loop));
+  }
+
+  private Result run(SupplyAnnealer annealer, double from, int rounds, Scheduler scheduler, Consumer<ParallelLoop> afterRound) {
+    runs++;
+    return scheduler.compute(loop -> {
+      var _ = loop.random().longs(runs).sum();
+      GrowingRuns.repeat(COOLING_SHARE * rounds, scheduler.share(COOLING_SHARE), progress -> {
+        annealer.round(from + (1 - from) * progress, loop);
+        afterRound.accept(loop);
+      });
+      CellBalls finest = cells;
+      for (int stage = 0; stage < REFINEMENTS && !scheduler.isOver(); stage++) {
+        finest = annealer.refine(CELL_GROWTH_PER_REFINEMENT);
+        int done = stage;
+        GrowingRuns.repeat((1 - COOLING_SHARE) * rounds / REFINEMENTS, scheduler.share(1.0 / (REFINEMENTS - stage)),
+            progress -> annealer.round(1 + (done + progress) / REFINEMENTS, loop));
+      }
+      return new Result(annealer.sites(), finest, annealer.radius());
+    });
+  }
+}
