@@ -1,5 +1,8 @@
 package depot.formats;
 
+import java.util.stream.IntStream;
+import depot.plan.PricedBoxes;
+
 import static depot.formats.BadInputException.quote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -24,10 +27,8 @@ import java.util.stream.LongStream;
 /// The files of a certificate. `certificate.csv` has the coordinate columns and `weight`.
 /// `discs.csv`, if there are solid discs, has the coordinate columns, `size`, `hole` and `weight`.
 /// If the rows are boxes, `certificate.csv` also has their greatest corners, such as `latMax` and
-/// `lonMax`, and `demand`. The bound itself is in `plan.json`.
+/// `lonMax`, and `demand`. Priced boxes follow the rows, with a `weight` of 0 and a `price`. The bound itself is in `plan.json`.
 public final class CertificateCsv {
-  private static final Pattern DEMAND = Pattern.compile("\\d{1,16}(\\.\\d{1,3})?");
-
   private CertificateCsv() {}
 
   /// All its files, by name.
@@ -46,19 +47,7 @@ public final class CertificateCsv {
   public static byte[] write(Certificate certificate) {
     RowBoxes boxes = certificate.boxes();
     if (boxes != null) {
-      List<String> axes = boxes.highs().space().axisNames();
-      return DropCsv.write(
-          certificate.rows(),
-          ",weight,%sMax,%sMax,demand".formatted(axes.get(0), axes.get(1)),
-          (row, index) ->
-              row.append(',')
-                  .append(certificate.weights()[index])
-                  .append(',')
-                  .append(boxes.highs().coordinate(index, 0))
-                  .append(',')
-                  .append(boxes.highs().coordinate(index, 1))
-                  .append(',')
-                  .append(Weights.decimal(boxes.demands()[index])));
+return writeBoxes(certificate, boxes);
     }
     return DropCsv.write(
         certificate.rows(),
@@ -81,44 +70,40 @@ public final class CertificateCsv {
 
   /// @param files gives the content of a file, by its name
   static Certificate read(CertificateHeader header, Function<String, byte[]> files) {
-    LongStream.Builder weights = LongStream.builder();
-    var csv = new CsvFile(PlanFiles.CERTIFICATE, files, header.space());
-    Points rows = csv.read("weight", text -> weights.add(weight(text)));
-    return new Certificate(
-        rows,
-        weights.build().toArray(),
-        header.lowerBound(),
-        header.discs() == 0 ? SolidDiscs.none(header.space()) : readDiscs(header, files),
-        header.centres(),
-        csv.header().names().contains(header.space().axisNames().getFirst() + "Max")
-            ? readBoxes(csv, rows)
-            : null);
-  }
+var csv = new PlanTable(PlanFiles.CERTIFICATE, files, header.space());
+ boolean hasBoxes = csv.has(header.space().axisNames().getFirst() + "Max");
+ boolean hasPrices = hasBoxes && csv.has("price");
+ LongStream.Builder column = LongStream.builder();
+ Points all = csv.read("weight", text -> column.add(hasPrices && text.strip().equals("0") ? 0 : weight(text)));
+ long[] weights = column.build().toArray();
+ int[] rows = IntStream.range(0, weights.length).filter(row -> weights[row] > 0).toArray();
+ return new Certificate(all.select(rows), select(weights, rows), header.lowerBound(),
+   header.discs() == 0 ? SolidDiscs.none(header.space()) : readDiscs(header, files), header.centres(), hasBoxes ? readBoxes(csv, all, rows) : null);
+ }
 
-  private static RowBoxes readBoxes(CsvFile csv, Points rows) {
-    List<double[]> columns = new ArrayList<>();
-    for (String axis : rows.space().axisNames()) {
-      DoubleStream.Builder column = DoubleStream.builder();
-      csv.read(axis + "Max", text -> column.add(Double.parseDouble(text)));
-      columns.add(column.build().toArray());
-    }
-    var highs = new double[rows.coordinates().length];
-    Arrays.setAll(highs, at -> columns.get(at % columns.size())[at / columns.size()]);
-    LongStream.Builder demands = LongStream.builder();
-    csv.read("demand", text -> demands.add(demand(text)));
-    return new RowBoxes(new Points(rows.space(), highs), demands.build().toArray());
-  }
+ /// @param rows those of the file that have a weight
+ private static RowBoxes readBoxes(PlanTable csv, Points lows, int[] rows) {
+ Points highs = csv.highs(); long[] demands = csv.thousandths("demand");
+ double[] prices = csv.has("price") ? csv.magnitudes("price") : new double[demands.length];
+ int[] priced = IntStream.range(0, prices.length).filter(row -> prices[row] > 0).toArray();
+ if (rows.length + priced.length != prices.length || IntStream.of(rows).anyMatch(row -> prices[row] > 0)) {
+   throw new BadInputException(PlanFiles.CERTIFICATE, "each row needs either a weight or a price, and 0 for the other"); }
+ return new RowBoxes(highs.select(rows), select(demands, rows),
+   new PricedBoxes(lows.select(priced), highs.select(priced), select(demands, priced), IntStream.of(priced).mapToDouble(row -> prices[row]).toArray()));
+ }
 
-  private static long demand(String text) {
-    if (!DEMAND.matcher(text.strip()).matches()) {
-      throw new NumberFormatException(
-          "demand %s is not a weight with at most three decimals".formatted(quote(text)));
-    }
-    return new BigDecimal(text.strip()).movePointRight(3).longValueExact();
-  }
+ private static long[] select(long[] values, int[] rows) { return IntStream.of(rows).mapToLong(row -> values[row]).toArray(); }
+
+ private static byte[] writeBoxes(Certificate certificate, RowBoxes boxes) {
+ PricedBoxes priced = boxes.priced(); Points highs = boxes.highs().concat(priced.highs()); List<String> axes = highs.space().axisNames(); int rows = certificate.weights().length;
+ return DropCsv.write(certificate.rows().concat(priced.lows()), ",weight,%sMax,%sMax,demand%s".formatted(axes.get(0), axes.get(1), priced.size() > 0 ? ",price" : ""),
+  (row, index) -> { row.append(',').append(index < rows ? certificate.weights()[index] : 0);
+   PlanTable.appendCorner(row, highs, index).append(',').append(Weights.decimal(index < rows ? boxes.demands()[index] : priced.demands()[index - rows]));
+   if (priced.size() > 0) { row.append(',').append(index < rows ? "0" : Double.toString(priced.prices()[index - rows])); } });
+ }
 
   private static SolidDiscs readDiscs(CertificateHeader header, Function<String, byte[]> files) {
-    var csv = new CsvFile(PlanFiles.DISCS, files, header.space());
+    var csv = new PlanTable(PlanFiles.DISCS, files, header.space());
     LongStream.Builder weights = LongStream.builder();
     Points centres = csv.read("weight", text -> weights.add(weight(text)));
     if (centres.size() != header.discs()) {
@@ -128,49 +113,10 @@ public final class CertificateCsv {
     }
     return new SolidDiscs(
         centres,
-        csv.lengths("size"),
-        csv.lengths("hole"),
+        csv.magnitudes("size"),
+        csv.magnitudes("hole"),
         weights.build().toArray(),
         header.ownKernels() ? new String(files.apply(PlanFiles.KERNELS), UTF_8) : null);
-  }
-
-  private record CsvFile(ColumnHeader header, CsvBlock block) {
-    CsvFile(String name, Function<String, byte[]> files, Space space) {
-      CsvBlock whole = CsvBlock.whole(files.apply(name));
-      this(
-          ColumnHeader.parse(name, whole.bytes(), ColumnMapping.DEFAULT)
-              .requireSpace(space, "the plan"),
-          whole);
-    }
-
-    /// Its points. The text of one more column goes to `values`.
-    Points read(String columnName, Consumer<String> values) {
-      int column = header.names().indexOf(columnName);
-      if (column < 0) {
-        throw new BadInputException(header.source(), 1, "there is no column '" + columnName + "'");
-      }
-      return CsvRowParser.parse(header, block, RowRules.OWN_FILES, column, values);
-    }
-
-    double[] lengths(String columnName) {
-      DoubleStream.Builder lengths = DoubleStream.builder();
-      read(columnName, text -> lengths.add(length(columnName, text)));
-      return lengths.build().toArray();
-    }
-  }
-
-  private static double length(String name, String text) {
-    double length;
-    try {
-      length = Double.parseDouble(text);
-    } catch (NumberFormatException e) {
-      length = Double.NaN;
-    }
-    if (!(length >= 0) || Double.isInfinite(length)) {
-      throw new NumberFormatException(
-          "%s %s is not a finite number of at least 0".formatted(name, quote(text)));
-    }
-    return length;
   }
 
   private static long weight(String text) {

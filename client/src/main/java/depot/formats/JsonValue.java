@@ -1,5 +1,7 @@
 package depot.formats;
 
+import java.util.Set;
+
 import static depot.formats.BadInputException.quote;
 
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
@@ -94,14 +96,13 @@ public record JsonValue(
     return parse(() -> JSON.readTree(json));
   }
 
-  /// The same, but the numbers in fields of one name keep all their digits.
-  static JsonValue parseKeepingDigits(byte[] json, String field) {
-    return parse(() -> {
+  /// The same, but the numbers in fields of some names keep all their digits.
+  static JsonValue parseKeepingDigits(byte[] json, Set<String> fields) { return parse(() -> {
       try (JsonParser parser =
           new JsonParserDelegate(JSON.createParser(json)) {
             @Override
             public NumberTypeFP getNumberTypeFP() {
-              return field.equals(currentName())
+              return currentName() != null && fields.contains(currentName())
                   ? NumberTypeFP.BIG_DECIMAL
                   : super.getNumberTypeFP();
             }

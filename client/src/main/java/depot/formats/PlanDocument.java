@@ -1,5 +1,7 @@
 package depot.formats;
 
+import depot.plan.Capacity;
+
 import static depot.formats.BadInputException.quote;
 
 import depot.geometry.Points;
@@ -165,7 +167,7 @@ record PlanDocument(
           onlyIf(site < plan.fixedSites(), true),
           plan.weight(site),
           statistics
-              .filter(all -> all.drops()[site] > 0)
+              .filter(all -> all.serves(site))
               .map(Plan.SiteStatistics::nearest)
               .map(nearest -> nearest[site]),
           town.map(Gazetteer.NearestTown::name),
@@ -421,7 +423,7 @@ record PlanDocument(
                 .toArray());
   }
 
-  private static long thousandths(String path, Optional<BigDecimal> weight) {
+  static long thousandths(String path, Optional<BigDecimal> weight) {
     try {
       return required(path, weight).scaleByPowerOfTen(3).longValueExact();
     } catch (ArithmeticException _) {
@@ -429,18 +431,23 @@ record PlanDocument(
     }
   }
 
-  private void compareDerivedFields(Plan plan) {
-    requireEqual("k", k, plan.k(), "the question's ");
-    requireEqual("drops", drops, plan.coverage().drops(), "the partitions' total of ");
+  void compareWeight(Plan plan) {
     Plan.SiteStatistics served = plan.statistics();
     if (weight.isPresent() || plan.weight().isPresent()) {
       long total = served == null ? 0 : Arrays.stream(served.weightsInThousandths()).sum();
       requireEqual(
           "weight",
           Weights.decimal(thousandths("weight", weight)),
-          Weights.decimal(total),
+          plan.weight().orElse(Weights.decimal(total)),
           "the sites' total of ");
     }
+}
+
+private void compareDerivedFields(Plan plan) {
+    requireEqual("k", k, plan.k(), "the question's ");
+    requireEqual("drops", drops, plan.coverage().drops(), "the partitions' total of ");
+// Under a capacity, it depends on details that are read later.
+if (plan.question().rules().find(Capacity.class).isEmpty()) { compareWeight(plan); }
     if (complete != plan.complete()) {
       String expected = "%s when %s partitions are missing".formatted(!complete, missing.size());
       throw mustBe("complete", expected, complete);

@@ -27,7 +27,8 @@ import tools.jackson.databind.node.MissingNode;
 public final class PlanFiles {
   public static final String PLAN = "plan.json";
   public static final String CERTIFICATE = "certificate.csv";
-  public static final String DISCS = "discs.csv";
+  public static final String ASSIGNMENT = "assignment.csv";
+public static final String DISCS = "discs.csv";
   public static final String KERNELS = "kernels.txt";
   public static final String CANDIDATES = "candidate-sites.csv";
   public static final String SITES = "sites.csv";
@@ -39,9 +40,9 @@ public final class PlanFiles {
 
   /// Every file that writing a plan may replace or delete. `plan.json` is the first.
   public static final List<String> NAMES =
-      List.of(PLAN, CERTIFICATE, DISCS, KERNELS, CANDIDATES, SITES, GEOJSON, MAP, COLUMNS);
+      List.of(PLAN, CERTIFICATE, DISCS, KERNELS, CANDIDATES, SITES, GEOJSON, MAP, COLUMNS, ASSIGNMENT);
 
-  private static final List<String> OPTIONAL_NAMES = List.of(GEOJSON, CANDIDATES, DISCS, KERNELS);
+  private static final List<String> OPTIONAL_NAMES = List.of(GEOJSON, CANDIDATES, DISCS, KERNELS, ASSIGNMENT);
 
   /// A plan of one round counts no drops for its sites.
   private static final Pattern START_OF_SITES =
@@ -80,7 +81,8 @@ public final class PlanFiles {
     return switch (name) {
       // A node serves the header of this file even for a plan without discs.
       case DISCS -> json.at("/certificate/discs").asInt(0) > 0 || hasHeaderOfDiscs(file);
-      case KERNELS -> json.at("/certificate/kernels").asBoolean(false);
+      case ASSIGNMENT -> json.path("question").has(CapacityFormat.CAPACITY);
+case KERNELS -> json.at("/certificate/kernels").asBoolean(false);
       case CANDIDATES ->
           json.at("/question/sites").asString("").equals(StreamingQuestionParser.CANDIDATES);
       default -> json.path("space").asString("").equals(Space.GEO.toString());
@@ -95,7 +97,8 @@ public final class PlanFiles {
     return switch (name) {
       case CANDIDATES, CERTIFICATE -> true;
       case DISCS -> hasHeaderOfDiscs(start.lines());
-      case SITES -> START_OF_SITES.matcher(start).lookingAt();
+      case ASSIGNMENT -> start.lines().limit(1).anyMatch(header -> header.endsWith(AssignmentCsv.LAST_COLUMNS));
+case SITES -> START_OF_SITES.matcher(start).lookingAt();
       case GEOJSON -> beginsLikeGeoJsonOfSites(start);
       default -> false;
     };
@@ -135,7 +138,7 @@ public final class PlanFiles {
       throws IOException {
     SequencedMap<String, byte[]> files = siteFiles(plan);
     files.putAll(companions);
-    files.putAll(CertificateCsv.files(plan.certificate()));
+    files.putAll(CertificateCsv.files(plan.certificate())); AssignmentCsv.write(plan).ifPresent(csv -> files.put(ASSIGNMENT, csv));
     if (plan.question().siting() instanceof Siting.Among among) {
       files.put(CANDIDATES, DropCsv.write(among.candidates()));
     }

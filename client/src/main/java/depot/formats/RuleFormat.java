@@ -26,4 +26,10 @@ interface RuleFormat<R extends ServiceRule> {
   /// The record that a plan's document has under the rule's name, if it has one. The names of its
   /// components are the format.
   Optional<Class<? extends ServiceRule.Details>> detailsType();
+
+ /// @param name the rule's
+ default void writeDetails(String name, ServiceRule.Details details, ObjectNode document) { document.set(name, JsonValue.JSON.valueToTree(details)); }
+
+ /// Reads what [#writeDetails] wrote.
+ default ServiceRule.Details readDetails(String name, JsonValue document) { JsonValue stated = document.get(name); stated.require(node -> node.isObject(), "an object"); return stated.bind(detailsType().orElseThrow()); }
 }

@@ -17,7 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 /// details are fields of the [PlanDocument].
 public final class RuleJson {
   private static final List<RuleFormat<?>> FORMATS =
-      List.of(new ShorterTripsFormat(), new PartialCoverFormat(), new ByRoadFormat());
+      List.of(new ShorterTripsFormat(), new PartialCoverFormat(), new CapacityFormat(), new ByRoadFormat());
 
   private RuleJson() {}
 
@@ -52,7 +52,7 @@ public final class RuleJson {
       formatOf(rule)
           .detailsType()
           .flatMap(plan::details)
-          .ifPresent(details -> document.set(rule.name(), JsonValue.JSON.valueToTree(details)));
+          .ifPresent(details -> formatOf(rule).writeDetails(rule.name(), details, document));
     }
   }
 
@@ -64,11 +64,7 @@ public final class RuleJson {
     for (ServiceRule rule : stated(plan.question().rules())) {
       formatOf(rule)
           .detailsType()
-          .ifPresent(type -> {
-            JsonValue stated = document.get(rule.name());
-            stated.require(node -> node.isObject(), "an object");
-            details.add(stated.bind(type));
-          });
+          .ifPresent(_ -> details.add(formatOf(rule).readDetails(rule.name(), document)));
     }
     List<Plan> smaller =
         IntStream.range(0, plan.smallerPlans().size())

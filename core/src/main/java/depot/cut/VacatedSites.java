@@ -114,7 +114,7 @@ public final class VacatedSites {
       return 0;
     } else if (statistics == null) {
       return fixed || siting instanceof Siting.Among ? Double.POSITIVE_INFINITY : 0;
-    } else if (statistics.drops()[site] == 0) {
+    } else if (!statistics.serves(site)) {
       return Double.POSITIVE_INFINITY;
     }
     return Objects.requireNonNullElse(statistics.nearest(), statistics.radii())[site];

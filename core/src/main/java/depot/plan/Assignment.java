@@ -33,7 +33,15 @@ public record Assignment(Points lows, Points highs, int[] sites, long[] weights)
         .toArray();
   }
 
-  private static boolean repeats(Points corners, int row) {
+  /// The least corner of each box, once.
+ public Points boxLows() { return lows.select(firstRows()); }
+
+ /// The greatest corner of each box, once.
+ public Points boxHighs() { return highs.select(firstRows()); }
+
+ private int[] firstRows() { int[] starts = boxStarts(); return Arrays.copyOf(starts, starts.length - 1); }
+
+ private static boolean repeats(Points corners, int row) {
     return corners.coordinate(row, 0) == corners.coordinate(row - 1, 0)
         && corners.coordinate(row, 1) == corners.coordinate(row - 1, 1);
   }

@@ -65,10 +65,9 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
   }
 
   private TripAudit tripAudit(Assignment assignment) {
-    int[] starts = assignment.boxStarts();
-    int[] firstRows = Arrays.copyOf(starts, starts.length - 1);
-    CellBoxes boxes = CellBoxes.between(assignment.lows().select(firstRows), assignment.highs().select(firstRows));
-    return new TripAudit(assigned.sites(), new Points(boxes.space(), boxes.corners()), starts, assignment.sites());
+    
+    CellBoxes boxes = CellBoxes.between(assignment.boxLows(), assignment.boxHighs());
+    return new TripAudit(assigned.sites(), new Points(boxes.space(), boxes.corners()), assignment.boxStarts(), assignment.sites());
   }
 
   /// A box's drops go to its sites in proportion to their weights.

@@ -59,14 +59,14 @@ record CapacityCells(StrategyContext context, Cut cut, CellBalls cells, Allowanc
     return of(context, later, new CellBalls(later.ask(new PivotCellsQuery(assigned.cells().lows()))), limits, places);
   }
 
-  /// A multiple of the mean keeps its figure, unless drops have been removed or it no longer holds them.
+  /// A multiple of the mean keeps its figure, as long as that stands and holds the drops.
   private static CapacityCells of(StrategyContext context, Cut cut, CellBalls cells, @Nullable CapacityLimits earlier, @Nullable AllowedPlaces known) {
     Question question = context.question();
     long total = cells.boxes().totalWeight();
     Allowance allowance = new CoverAudit(cover(question), context.fixed()).allowance(total);
     int newSites = question.kind() == Question.Kind.FEWEST ? Question.MAX_SITES : question.k();
     CapacityLimits limits =
-        earlier != null && earlier.outcome().meanOf() <= total && earlier.sitesToHold(allowance.needed()) <= newSites
+        earlier != null && earlier.standFor(total, cut.inArea().drops()) && earlier.sitesToHold(allowance.needed()) <= newSites
             ? earlier
             : CapacityLimits.of(question, context.space(), total, cut.inArea().drops());
     limits.requireRoom(allowance.needed(), newSites);

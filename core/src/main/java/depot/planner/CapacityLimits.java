@@ -18,7 +18,9 @@ import depot.spatial.Vectors;
 import depot.geometry.Weights;
 
 /// The figures that a question's [Capacity] comes to, in thousandths.
-record CapacityLimits(SiteCapacities capacities, Capacity.Outcome outcome) {
+///
+/// @param wholeDrops whether a multiple of the mean was rounded to whole drops
+record CapacityLimits(SiteCapacities capacities, Capacity.Outcome outcome, boolean wholeDrops) {
   /// @param total the weight of the drops in scope
   /// @param drops how many they are
   static CapacityLimits of(Question question, Space space, long total, long drops) {
@@ -26,7 +28,7 @@ record CapacityLimits(SiteCapacities capacities, Capacity.Outcome outcome) {
     int fixed = question.fixedIn(space).size();
     long days = rule.unit() == Capacity.Unit.PER_DAY ? days(question.scope().window()) : 1;
     boolean ofMean = rule.unit() == Capacity.Unit.TIMES_MEAN;
-    long usual = ofMean ? timesMean(rule.amount(), total, question.k() + fixed, total == drops * Weights.UNIT) : times(rule.amount(), days);
+    boolean whole = ofMean && total == drops * Weights.UNIT; long usual = ofMean ? timesMean(rule.amount(), total, question.k() + fixed, whole) : times(rule.amount(), days);
     Points candidates = question.siting() instanceof Siting.Among among ? among.candidates() : Points.of(space);
     long[] ofCandidates = each(rule.candidates(), candidates.size(), days, usual);
     if (!rule.candidates().isEmpty()) {
@@ -34,10 +36,14 @@ record CapacityLimits(SiteCapacities capacities, Capacity.Outcome outcome) {
     }
     return new CapacityLimits(
         new SiteCapacities(usual == 0 ? total : usual, each(rule.fixed(), fixed, days, usual), ofCandidates),
-        new Capacity.Outcome(false, usual, ofMean ? total : 0));
+        new Capacity.Outcome(false, usual, ofMean ? total : 0), whole);
   }
 
-  /// The fewest new sites that hold a weight, with the fixed depots.
+  /// Whether they stand on a later cut. A multiple of the mean does not once the weight has fallen
+ /// or doubled, or its rounding has changed.
+ boolean standFor(long total, long drops) { long first = outcome.meanOf(); return first == 0 || (first <= total && total <= 2 * first && wholeDrops == (total == drops * Weights.UNIT)); }
+
+ /// The fewest new sites that hold a weight, with the fixed depots.
   long sitesToHold(long weight) {
     return Math.ceilDiv(capacities.beyondFixed(weight), capacities.greatest());
   }

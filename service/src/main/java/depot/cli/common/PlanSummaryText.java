@@ -1,5 +1,7 @@
 package depot.cli.common;
 
+import depot.plan.Capacity;
+
 import depot.formats.BadInputException;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -59,7 +61,7 @@ public final class PlanSummaryText {
     String farthest =
         service == null
             ? "an upper bound, from one round"
-            : plan.details(PartialCover.Outcome.class).isPresent()
+            : plan.details(PartialCover.Outcome.class).isPresent() && plan.details(Capacity.Outcome.class).isEmpty()
                 ? "the least at which these sites cover enough"
                 : "to the drop at %s in partition %s"
                     .formatted(

@@ -1,5 +1,7 @@
 package depot.cli.plans;
 
+import depot.plan.Capacity;
+
 import depot.cli.common.PlanSummaryText;
 import depot.formats.Gazetteer;
 import depot.geometry.Space;
@@ -14,7 +16,8 @@ import java.util.Locale;
 
 /// What the commands print of a plan under [PartialCover].
 final class CoverText {
-  private static final int MAX_SITES_SHOWN = 3;
+  static final String NO_GUARANTEE = "the factor is proved, but none is guaranteed beforehand";
+private static final int MAX_SITES_SHOWN = 3;
 
   private CoverText() {}
 
@@ -31,12 +34,12 @@ final class CoverText {
                 asked,
                 what,
                 plan.question().kind() == Question.Kind.PLAN
-                    ? "; the factor is proved, but none is guaranteed beforehand"
+                    ? "; " + NO_GUARANTEE
                     : ""));
     plan.details(PartialCover.Outcome.class)
         .map(PartialCover.Outcome::beyond)
         .ifPresent(beyond -> {
-          lines.add("  beyond it    " + amount(plan, beyond.drops(), beyond.weight()));
+          String label = plan.details(Capacity.Outcome.class).isPresent() ? "  unserved     " : "  beyond it    "; lines.add(label + amount(plan, beyond.drops(), beyond.weight()));
           beyond.sites().stream()
               .filter(near -> near.site() >= 0 && near.site() < plan.sites().size())
               .limit(MAX_SITES_SHOWN)

@@ -1,5 +1,7 @@
 package depot.cli.plans;
 
+import depot.formats.AssignmentCsv;
+
 import depot.cli.common.ParallelTasks;
 import depot.cli.common.PlanSummaryText;
 import depot.client.ClusterConnection;
@@ -125,7 +127,8 @@ record PlanFreshnessCheck(List<String> faults, List<String> notes) {
             different.add(name);
           }
         });
-    return different;
+    if (!Arrays.equals(AssignmentCsv.write(plan).orElse(null), AssignmentCsv.write(archived).orElse(null))) { different.add(PlanFiles.ASSIGNMENT); }
+return different;
   }
 
   private void describeLags(Plan plan, SortedMap<Integer, Long> lags) {

@@ -1,5 +1,7 @@
 package depot.cli.plans;
 
+import depot.plan.Capacity;
+
 import depot.files.PolygonReader;
 import depot.formats.DistanceLiteral;
 import depot.geometry.Space;
@@ -44,7 +46,10 @@ final class ServiceOptions {
       description = "This many drops, or this much of their weight, may be beyond the radius.")
   private @Nullable Double leaveOut;
 
-  private final List<DistanceLiteral> lengths = new ArrayList<>();
+  @Option(names = "--capacity", paramLabel = "U|2x|N/day", description = "The most drops, or weight, that one depot serves: a number, a multiple of the mean, or so much for each day of the window. A column 'capacity' gives fixed depots and candidates their own; say 'column' if all have one.")
+ private @Nullable String capacity;
+
+ private final List<DistanceLiteral> lengths = new ArrayList<>();
 
   /// The lines that a plan's summary and its verification have for its rules.
   static List<String> describe(Plan plan) {
@@ -53,7 +58,8 @@ final class ServiceOptions {
       lines.addAll(
           switch (rule) {
             case ByRoad _ -> RoadOptions.describe(plan);
-            case NearestSite _ -> List.<String>of();
+            case Capacity limit -> CapacityText.of(limit, plan);
+case NearestSite _ -> List.<String>of();
             case PartialCover partial -> CoverText.of(partial, plan);
             case ShorterTrips trips ->
                 List.of(
@@ -80,7 +86,9 @@ final class ServiceOptions {
     if (leaveOut != null) {
       rules = rules.with(PartialCover.leavingOut(leaveOut));
     }
-    if (shortenTrips != null) {
+    if (capacity != null) { Capacity given = Capacity.parse(capacity);
+ rules = rules.with(defaults.find(Capacity.class).filter(own -> own.text().equals(given.text())).orElse(given)); }
+ if (shortenTrips != null) {
       rules = rules.with(ShorterTrips.parse(shortenTrips));
     }
     return rules;

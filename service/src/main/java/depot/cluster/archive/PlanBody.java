@@ -1,5 +1,8 @@
 package depot.cluster.archive;
 
+import depot.plan.Assignment;
+import java.util.Optional;
+
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.formats.CertificateHeader;
 import depot.formats.PlanJson;
@@ -22,6 +25,7 @@ import java.util.regex.Pattern;
 /// ```
 /// front: format u8 | length of the JSON i32 | the plan's JSON
 /// back:  how many coordinates of candidate sites i32 | those f64...
+///        | any assignment, as AssignmentCodec writes it
 ///        | for each smaller plan: the length of its certificate i32 | that certificate
 ///        | the certificate, as CertificateCodec writes it
 /// ```
@@ -55,7 +59,7 @@ record PlanBody(byte[] bytes) {
             .put(json)
             .array(),
         back(
-            plan.question(),
+            plan.question(), plan.details(Assignment.class).map(AssignmentCodec::bytes).orElse(new byte[0]),
             plan.smallerPlans().stream().map(Plan::certificate).toList(),
             plan.certificate()));
   }
@@ -65,7 +69,9 @@ record PlanBody(byte[] bytes) {
         ByteBuffer.allocate(front.length + back.length).put(front).put(back).array());
   }
 
-  static byte[] back(Question question, List<Certificate> ofSmallerPlans, Certificate certificate) {
+  static byte[] back(Question question, List<Certificate> ofSmallerPlans, Certificate certificate) { return back(question, new byte[0], ofSmallerPlans, certificate); }
+
+private static byte[] back(Question question, byte[] assignment, List<Certificate> ofSmallerPlans, Certificate certificate) {
     double[] candidates =
         question.siting() instanceof Siting.Among among
             ? among.candidates().coordinates()
@@ -73,13 +79,13 @@ record PlanBody(byte[] bytes) {
     var bytes =
         ByteBuffer.allocate(
             Integer.BYTES
-                + Double.BYTES * candidates.length
+                + Double.BYTES * candidates.length + assignment.length
                 + ofSmallerPlans.stream()
                     .mapToInt(it -> Integer.BYTES + CertificateCodec.sizeBytes(it))
                     .sum()
                 + CertificateCodec.sizeBytes(certificate));
     bytes.putInt(candidates.length);
-    Arrays.stream(candidates).forEachOrdered(bytes::putDouble);
+    Arrays.stream(candidates).forEachOrdered(bytes::putDouble); bytes.put(assignment);
     for (Certificate smaller : ofSmallerPlans) {
       bytes.putInt(CertificateCodec.sizeBytes(smaller));
       CertificateCodec.write(smaller, bytes);
@@ -126,7 +132,7 @@ record PlanBody(byte[] bytes) {
     };
   }
 
-  /// The plan of a body that has been checked. From the front alone its certificate has no rows,
+  /// The plan of a body that has been checked. From the front alone its certificate has no rows, it has no assignment,
   /// and its own sites stand in for any candidates.
   Plan plan() {
     var back = ByteBuffer.wrap(bytes).position(frontLength());
@@ -134,7 +140,8 @@ record PlanBody(byte[] bytes) {
       int candidateBytes = Double.BYTES * candidateCoordinates(back);
       back.position(back.position() + candidateBytes);
     }
-    return PlanJson.read(json(), header -> nextCertificate(header, back), this::candidates);
+    Optional<ByteBuffer> assignment = AssignmentCodec.take(back); Plan plan = PlanJson.read(json(), header -> nextCertificate(header, back), this::candidates);
+return assignment.map(rows -> plan.toBuilder().addDetails(List.of(AssignmentCodec.read(rows, plan.space()))).build()).orElse(plan);
   }
 
   /// The plan's JSON, in which the id is 0.

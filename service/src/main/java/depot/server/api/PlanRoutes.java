@@ -1,5 +1,7 @@
 package depot.server.api;
 
+import depot.formats.AssignmentCsv;
+
 import static java.util.Comparator.comparingLong;
 
 import depot.cluster.archive.ArchiveUnavailableException;
@@ -93,7 +95,8 @@ public final class PlanRoutes {
         .get(
             "/v1/plans/{id}/discs.csv",
             file("discs.csv", certificate(it -> CertificateCsv.write(it.discs()))))
-        .get("/v1/plans/{id}/candidate-sites.csv", file("candidate-sites.csv", this::candidates))
+        .get("/v1/plans/{id}/assignment.csv", file("assignment.csv", this::assignment))
+.get("/v1/plans/{id}/candidate-sites.csv", file("candidate-sites.csv", this::candidates))
         .get(
             "/v1/plans/{id}/curve.csv",
             file(
@@ -256,7 +259,11 @@ public final class PlanRoutes {
                     csv.apply(chosen(archive.read(listing, timeout), k).certificate())));
   }
 
-  private HttpReply candidates(PlanListing listing, Optional<Long> k, Duration timeout)
+  private HttpReply assignment(PlanListing listing, Optional<Long> k, Duration timeout) throws Exception {
+ return memoryLimit.withReservation(CERTIFICATE_HEAP_MULTIPLE * listing.header().bodyBytes(), () -> AssignmentCsv.write(chosen(archive.read(listing, timeout), k)).map(csv -> HttpReply.of(200, "text/csv", csv))
+ .orElseThrow(() -> new ProblemException(404, "plan %s has no capacity, so each drop goes to its nearest site".formatted(listing.id())))); }
+
+private HttpReply candidates(PlanListing listing, Optional<Long> k, Duration timeout)
       throws Exception {
     return memoryLimit.withReservation(
         CERTIFICATE_HEAP_MULTIPLE * listing.header().bodyBytes(),

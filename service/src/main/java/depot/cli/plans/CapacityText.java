@@ -1,0 +1,31 @@
+package depot.cli.plans;
+
+import java.util.ArrayList;
+import depot.plan.Capacity;
+import java.util.List;
+import depot.plan.PartialCover;
+import depot.plan.Plan;
+import depot.cli.common.PlanSummaryText;
+import depot.plan.Question;
+import depot.geometry.Weights;
+
+/// What the commands print of a plan under a [Capacity].
+final class CapacityText {
+  private CapacityText() {}
+
+  static List<String> of(Capacity rule, Plan plan) {
+    var parts = new ArrayList<String>();
+    long figure = plan.details(Capacity.Outcome.class).map(Capacity.Outcome::perDepot).orElse(0L);
+    boolean someOwn = !rule.fixed().isEmpty() || !rule.candidates().isEmpty();
+    parts.add(
+        figure == 0 ? "each depot's own"
+            : "%s%s for each depot%s".formatted(
+                PlanSummaryText.weight(Weights.decimal(figure)),
+                rule.unit() == Capacity.Unit.WEIGHT ? "" : " (%s)".formatted(rule.text()),
+                someOwn ? " that has none of its own" : ""));
+    if (plan.question().kind() == Question.Kind.PLAN && plan.question().rules().find(PartialCover.class).isEmpty()) {
+      parts.add(CoverText.NO_GUARANTEE);
+    }
+    return List.of("  capacity     " + String.join("; ", parts));
+  }
+}
