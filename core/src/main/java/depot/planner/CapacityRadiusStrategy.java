@@ -191,7 +191,9 @@ final class CapacityRadiusStrategy implements PlanStrategy {
       scheduler.runSideBySide(BOUND_THREAD_SHARE, sites -> shrinkRadius(on, start, sites), proof -> raiseBound(on, proof));
     }
     if (best == null || (!timed && !warm)) {
-      anneal(on, on.siteSearch(), start, FIRST_SITE_ROUNDS, context.untimedScheduler());
+      anneal(on, on.siteSearch(), start, (int) Tune.of("rounds", 100), context.untimedScheduler());
+ if (Tune.of("only", 0) > 0) { Tune.log("DONE %.0f cover %.0f", radius(), on.cut().tally(best.assigned().sites()).radius()); System.exit(0); } // Tune.
+
     }
     if (radius() > 0) {
       requireBound(on);

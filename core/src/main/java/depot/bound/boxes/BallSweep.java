@@ -2,7 +2,6 @@ package depot.bound.boxes;
 
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
-import depot.cluster.tree.Reach;
 
 import depot.geometry.Points;
 import depot.geometry.Space;

@@ -174,7 +174,7 @@ public final class BoxBoundSearch {
   public void proveAgainForK(BoxWeights earlier, ParallelLoop loop) {
     var rows = new CellBalls(refiner.source().recount(earlier.boxes()));
     double sites =
-        BoxWeights.of(rows.boxes(), scaled(earlier, rows, 1), 0, allowance.uncovered()).sites();
+        BoxWeights.of(rows.boxes(), scaled(earlier, rows, 1), 0, allowance.uncovered(), null).sites();
     for (double share : RADII_TO_PROVE_AGAIN) {
       double scale = problem.k() / sites * (1 + Slack.CHECKABLE + (1 - share) / 2);
       if (sites == 0

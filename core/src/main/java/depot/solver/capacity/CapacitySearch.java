@@ -127,12 +127,14 @@ public final class CapacitySearch {
         annealer.round(from + (1 - from) * progress, loop);
         afterRound.accept(loop);
       });
-      CellBalls finest = cells;
+      CellBalls finest = cells; var audited = new AtomicInteger(); double audits = Tune.of("audits", 24);
       for (int stage = 0; stage < REFINEMENTS && !scheduler.isOver(); stage++) {
         finest = annealer.refine(CELL_GROWTH_PER_REFINEMENT);
         int done = stage;
         GrowingRuns.repeat((1 - COOLING_SHARE) * rounds / REFINEMENTS, scheduler.share(1.0 / (REFINEMENTS - stage)),
-            progress -> annealer.round(1 + (done + progress) / REFINEMENTS, loop));
+            progress -> { double frozen = (done + progress) / REFINEMENTS;
+ if (frozen * audits >= audited.get()) { audited.set((int) (frozen * audits) + 1); annealer.findOutermostDrops(loop); }
+ annealer.round(1 + frozen, loop); });
       }
       return new Result(annealer.sites(), finest, annealer.radius());
     });

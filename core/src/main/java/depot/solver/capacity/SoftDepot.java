@@ -1,124 +1,91 @@
-package depot.solver.capacity;
-
-import depot.search.cells.AllowedPlaces;
-import depot.search.cells.Clamp;
-import depot.search.IntList;
-import java.util.SplittableRandom;
-import java.util.function.ToDoubleFunction;
-import depot.search.cells.Tune;
-import depot.spatial.Vectors;
-
-/// A depot in a [SoftSupply]. It spreads its capacity over the cells in its reach by water-filling:
-/// the neediest first, down to one price for each unit of mass. For one thread at a time.
+/// A depot of a [SupplyAnnealer]. It supplies cells within its capacity, and covers the outermost
+/// drops without limit. For one thread at a time.
 final class SoftDepot {
   private static final int PROPOSALS = (int) Tune.of("prop", 10);
-  private static final double TARGET_ACCEPTANCE = 0.35;
-  private static final double MAX_STEP_RADII = 0.1;
-  private static final double MIN_STEP_RADII = 1e-5;
+  private static final double TARGET_ACCEPTANCE = 0.3;
+  private static final double MAX_STEP_RADII = 0.06;
+  private static final double MIN_STEP_RADII = 1e-4;
 
   /// A walk ends within this many steps of where it began.
   private static final double RANGE_STEPS = 2;
 
-  /// Its list of cells reaches this much farther than it must, and so lasts for several rounds.
-  private static final double SKIN_RADII = 0.08;
-
   /// A cell that can change the cost by less than this share of the temperature is ignored.
-  private static final double NEGLIGIBLE = 0.002;
+  private static final double NEGLIGIBLE = 0.004;
 
-  private static final int MAX_FILLING_STEPS = 20;
-  private static final double FILLING_TOLERANCE = 1e-4;
+  /// What one thread needs.
+  record Tools(Catchment.Scratch forDemand, Catchment.Scratch forOutermost, SplittableRandom random) {
+    Tools(SplittableRandom random) {
+      this(new Catchment.Scratch(), new Catchment.Scratch(), random);
+    }
+  }
 
   double[] site;
+  Catchment demand;
+  Catchment outermost;
 
   /// As a mass.
-  double capacity;
+  private double capacity;
 
-  private final IntList near = new IntList();
-  private double[] listedAt;
-  private double listedChord;
-  private double[] chords = {};
-  private double[] shares = {};
-  private double price;
+  private final double[] values = new double[2];
   private double stepRadii = MAX_STEP_RADII;
 
-  SoftDepot(double[] site, double capacity) {
+  SoftDepot(double[] site, double capacity, SoftSupply demand, SoftSupply outermost) {
     this.site = site;
     this.capacity = capacity;
-    this.listedAt = site;
+    this.demand = new Catchment(demand);
+    this.outermost = new Catchment(outermost);
   }
 
-  int cellsNear() {
-    return near.size();
+  /// What its shares saved when it chose them.
+  double worth() {
+    return values[0];
   }
 
-  /// Gives the cells its shares again, or with −1 takes them back.
-  void supply(SoftSupply supply, int sign) {
-    for (int i = 0; i < near.size(); i++) {
-      if (shares[i] > 0) {
-        supply.needs[near.get(i)] -= sign * shares[i];
-      }
-    }
+  /// What they were worth at the cells' prices then.
+  double earnings() {
+    return values[1];
   }
 
-  /// Chooses its shares, while it supplies nothing. Returns what they would save.
-  double fill(SoftSupply supply) {
-    measure(supply, 0);
-    chooseShares(supply);
-    double saved = 0;
-    for (int i = 0; i < near.size(); i++) {
-      int cell = near.get(i);
-      saved += supply.cost(cell, supply.needs[cell], 0) - supply.cost(cell, supply.needs[cell] - shares[i], 0);
-    }
-    return saved;
+  /// Gives the cells its shares, or with −1 takes them back.
+  void supply(int sign) {
+    demand.supply(sign);
+    outermost.supply(sign);
+  }
+
+  /// Chooses its shares, while it supplies nothing.
+  SoftDepot fill(Tools tools) {
+    Arrays.fill(values, 0);
+    demand.fill(site, capacity, tools.forDemand, values);
+    outermost.fill(site, Double.POSITIVE_INFINITY, tools.forOutermost, values);
+    return this;
   }
 
   /// Chooses its shares again, where it stands.
-  void refill(SoftSupply supply) {
-    supply(supply, -1);
-    settle(supply);
-  }
-
-  /// What its shares are worth at the cells' present prices.
-  double earnings(SoftSupply supply) {
-    double sum = 0;
-    for (int i = 0; i < near.size(); i++) {
-      sum += shares[i] * supply.price(near.get(i));
-    }
-    return sum;
-  }
-
-  /// What the cost would rise by without it.
-  double worth(SoftSupply supply) {
-    double sum = 0;
-    for (int i = 0; i < near.size(); i++) {
-      int cell = near.get(i);
-      if (shares[i] > 0) {
-        sum += supply.cost(cell, supply.needs[cell] + shares[i], 0) - supply.cost(cell, supply.needs[cell], 0);
-      }
-    }
-    return sum;
+  void refill(Tools tools) {
+    supply(-1);
+    fill(tools).supply(1);
   }
 
   /// Moves by Metropolis steps at its present price, against the cells on its rim that need it.
   ///
   /// @param capacityAt gives the capacity at an allowed place
-  void walk(SoftSupply supply, AllowedPlaces places, ToDoubleFunction<double[]> capacityAt, double temperature, SplittableRandom random) {
+  void walk(double radius, AllowedPlaces places, ToDoubleFunction<double[]> capacityAt, double temperature, Tools tools) {
     double[] start = site;
-    double step = stepRadii * supply.radius();
+    double step = stepRadii * radius;
     if (!places.isAnywhere()) {
-      step = Math.max(step, Math.min(supply.radius(), chord(start, places.nearestOther(start, start))));
+      step = Math.max(step, Math.min(radius, chord(start, places.nearestOther(start, start))));
     }
-    supply(supply, -1);
-    measure(supply, RANGE_STEPS * step);
-    IntList rim = rim(supply, RANGE_STEPS * step, NEGLIGIBLE * temperature);
-    double cost = cost(supply, rim, site, capacity);
+    supply(-1);
+    demand.gatherRim(site, RANGE_STEPS * step, (float) (NEGLIGIBLE * temperature), tools.forDemand);
+    outermost.gatherRim(site, RANGE_STEPS * step, (float) (NEGLIGIBLE * temperature), tools.forOutermost);
+    double cost = cost(site, capacity, tools);
     int accepted = 0;
     for (int proposal = 0; proposal < PROPOSALS; proposal++) {
-      double[] moved = places.displaced(site, step, random);
+      double[] moved = places.displaced(site, step, tools.random);
       if (chord(start, moved) <= RANGE_STEPS * step) {
         double there = capacityAt.applyAsDouble(moved);
-        double after = cost(supply, rim, moved, there);
-        if (after <= cost || after - cost < temperature * random.nextExponential()) {
+        double after = cost(moved, there, tools);
+        if (after <= cost || after - cost < temperature * tools.random.nextExponential()) {
           site = moved;
           capacity = there;
           cost = after;
@@ -127,97 +94,11 @@ final class SoftDepot {
       }
     }
     stepRadii = Math.clamp(stepRadii * (1 + (double) accepted / PROPOSALS - TARGET_ACCEPTANCE), MIN_STEP_RADII, MAX_STEP_RADII);
-    settle(supply);
+    fill(tools).supply(1);
   }
 
-  private void settle(SoftSupply supply) {
-    measure(supply, 0);
-    chooseShares(supply);
-    supply(supply, 1);
-  }
-
-  /// Finds the chords to all the cells that it may reach after a move of some length.
-  private void measure(SoftSupply supply, double move) {
-    double needed = supply.range() + move;
-    double skin = SKIN_RADII * supply.radius();
-    if (chord(site, listedAt) + needed > listedChord || needed + 2 * skin < listedChord) {
-      listedAt = site;
-      listedChord = needed + skin;
-      supply.near(site, listedChord, near);
-      if (near.size() > chords.length) {
-        chords = new double[near.size() + near.size() / 4];
-        shares = new double[chords.length];
-      }
-    }
-    for (int i = 0; i < near.size(); i++) {
-      chords[i] = supply.cells.chord(near.get(i), site);
-    }
-  }
-
-  private IntList rim(SoftSupply supply, double move, double negligible) {
-    var rim = new IntList();
-    double paid = Math.max(0, price);
-    for (int i = 0; i < near.size(); i++) {
-      int cell = near.get(i);
-      if (supply.needs[cell] > 0) {
-        double least = supply.reached(cell, chords[i] + move);
-        if (least < supply.reached(cell, chords[i] - move) && supply.cost(cell, supply.needs[cell] - least, paid) > negligible) {
-          rim.add(cell);
-        }
-      }
-    }
-    return rim;
-  }
-
-  private double cost(SoftSupply supply, IntList rim, double[] at, double capacityThere) {
-    double paid = Math.max(0, price);
-    double sum = -paid * capacityThere;
-    for (int i = 0; i < rim.size(); i++) {
-      int cell = rim.get(i);
-      sum += supply.cost(cell, supply.needs[cell] - supply.reached(cell, supply.cells.chord(cell, at)), paid);
-    }
-    return sum;
-  }
-
-  /// Finds the price at which its shares use its capacity, by Newton's method within a bracket. The
-  /// price may be negative: supply that a cell does not need tells other depots that they can leave.
-  private void chooseShares(SoftSupply supply) {
-    double inReach = 0;
-    for (int i = 0; i < near.size(); i++) {
-      shares[i] = supply.reached(near.get(i), chords[i]);
-      inReach += shares[i] * supply.masses[near.get(i)];
-    }
-    if (inReach <= capacity) {
-      price = 0;
-      return;
-    }
-    double floor = -supply.massStiffness();
-    double low = Double.NEGATIVE_INFINITY;
-    double high = Double.POSITIVE_INFINITY;
-    double stride = supply.massStiffness() / 16;
-    double load = 0;
-    for (int step = 0; step < MAX_FILLING_STEPS; step++, stride *= 3) {
-      load = 0;
-      double slope = Double.MIN_NORMAL;
-      for (int i = 0; i < near.size(); i++) {
-        int cell = near.get(i);
-        double give = supply.masses[cell] / supply.stiffnesses[cell];
-        double wanted = supply.needs[cell] - price * give;
-        shares[i] = Clamp.between(0, wanted, supply.reached(cell, chords[i]));
-        load += shares[i] * supply.masses[cell];
-        slope += shares[i] == wanted ? give * supply.masses[cell] : 0;
-      }
-      if (Math.abs(load - capacity) <= FILLING_TOLERANCE * capacity || (load < capacity && price <= floor)) {
-        return;
-      }
-      low = load > capacity ? price : low;
-      high = load > capacity ? high : price;
-      double next = Math.max(floor, price + Clamp.between(-stride, (load - capacity) / slope, stride));
-      price = (next <= low || next >= high) && Double.isFinite(high - low) ? (low + high) / 2 : next;
-    }
-    for (int i = 0; i < near.size() && load > capacity; i++) {
-      shares[i] *= capacity / load;
-    }
+  private double cost(double[] at, double capacityThere, Tools tools) {
+    return demand.cost(at, tools.forDemand) + outermost.cost(at, tools.forOutermost) - demand.price() * capacityThere;
   }
 
   private static double chord(double[] a, double[] b) {

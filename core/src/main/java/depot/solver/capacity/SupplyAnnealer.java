@@ -31,7 +31,9 @@ final class SupplyAnnealer {
 
   private static final Schedule TEMPERATURE = new Schedule("T", 0.01, 0.002, 0.00005);
   private static final Schedule BLUR = new Schedule("B", 0.1, 0.03, 0.002);
-  private static final Schedule CELL_STIFFNESS = new Schedule("A", 0.1, 0.3, 0.3);
+  private static final Schedule CELL_STIFFNESS = new Schedule("A", 0.1, 0.1, 0.01);
+ private static final Schedule LONE_CELL_STIFFNESS = new Schedule("L", 0.1, 0.3, 0.3);
+ private static final Schedule DROP_STIFFNESS = new Schedule("D", 0.1, 0.2, 0.3);
   private static final Schedule MASS_STIFFNESS = new Schedule("M", 2, 10, 30);
   private static final Schedule STEERING_GAIN = new Schedule("G", 0.01, 0.004, 0.0005);
 
@@ -52,14 +54,23 @@ final class SupplyAnnealer {
   private static final int OPERATIONS_PER_CELL_NEAR = 60;
   private static final int OPERATIONS_PER_SITE = 2_000;
 
-  private record Hole(SoftDepot depot, double gain) {}
+  private static final int SETTLING_PASSES = (int) Tune.of("settle", 10);
+ private static final double MAX_STEERING_BOOST = 5;
+
+ /// Audits look for drops within this share of the radius from the rim.
+ private static final double OUTERMOST_SHARE = Tune.of("osh", 0.02);
 
   private final CapacityProblem problem;
   private final double unit;
   private final double massPerCapacity;
   private final List<SoftDepot> fixed = new ArrayList<>();
   private final List<SoftDepot> sites = new ArrayList<>();
-  private SoftSupply supply;
+  
+ /// Shares of a cell add up even if they are the same part of it, so cells alone leave small holes. Where those matter, single drops show them.
+ private final boolean watchesOutermost;
+
+ private final List<SoftDepot.Tools> tools = new ArrayList<>();
+ private SoftSupply demand; private SoftSupply outermost; private boolean settled; private boolean outermostAreNew;
   private double radius;
   private double maxPrice;
 
@@ -73,10 +84,11 @@ final class SupplyAnnealer {
     unit = (double) Math.min(capacities.greatest(), allowance.total());
     double room = Arrays.stream(capacities.fixed()).asDoubleStream().sum() + (double) capacities.greatest() * start.size();
     massPerCapacity = (1 - Math.clamp((1 - allowance.needed() / room) / 4, 0, CAPACITY_MARGIN)) / unit;
-    supply = new SoftSupply(cells, unit);
+    demand = new SoftSupply(cells, unit); outermost = new SoftSupply(new CellBalls(new CellBoxes.Builder(problem.space()).build()), unit);
+ watchesOutermost = allowance.uncovered() / problem.meanWeight() < start.size() && IntStream.range(0, cells.size()).anyMatch(cell -> cells.reach(cell) > 0);
     maxPrice = allowance.uncovered() == 0 ? MAX_PRICE : unit * start.size() * (0.2 / allowance.uncovered() + 1.5 / allowance.needed());
     for (int depot = 0; depot < problem.fixed().size(); depot++) {
-      fixed.add(new SoftDepot(CellBalls.vectorOf(problem.fixed(), depot), massPerCapacity * capacities.fixed()[depot]));
+      fixed.add(new SoftDepot(CellBalls.vectorOf(problem.fixed(), depot), massPerCapacity * capacities.fixed()[depot], demand, outermost));
     }
     Stream.of(AllowedPlaces.vectorsOf(start.select(ZOrder.of(start)))).forEach(site -> sites.add(depotAt(site)));
   }
@@ -92,40 +104,67 @@ final class SupplyAnnealer {
 
   /// Splits the cells whose size costs most.
   CellBalls refine(double growth) {
-    CellBalls cells = supply.cells;
+    CellBalls cells = demand.cells;
     var parts = new CellBalls(problem.refiner().split(
         cells.boxes(),
-        cell -> StrictMath.pow(supply.price(cell) * cells.reach(cell), Tune.of("rp", 0.3)),
-        (int) Math.min(problem.maxCells() * 0.7, growth * cells.size() + 1)));
-    supply = supply.refinedTo(parts);
-    Stream.of(fixed, sites).forEach(depots -> depots.replaceAll(old -> new SoftDepot(old.site, old.capacity)));
+        cell -> StrictMath.pow(Math.min(demand.price(cell), (watchesOutermost ? Tune.of("rcap", 2) : MAX_PRICE) * demand.masses[cell]) * cells.reach(cell), Tune.of("rp", 0.5)),
+        (int) Math.min(problem.maxCells() / 2.0, growth * cells.size() + 1)));
+    demand = new SoftSupply(parts, unit).withPricesOf(demand);
+    all().forEach(depot -> depot.demand = new Catchment(demand));
+    settled = false;
     return parts;
+  }
+
+  /// Adds the drops that an audit finds near the edge of the cover, and forgets those that are well inside it.
+  void findOutermostDrops(ParallelLoop loop) {
+    if (!watchesOutermost) {
+      return;
+    }
+    Points standing = problem.fixed().concat(sites());
+    double inside = radius * (1 - demand.terms().blur() - OUTERMOST_SHARE);
+    double[] chords = outermost.cells.chordsTo(standing, loop);
+    CellBoxes kept = outermost.cells.boxes().filter(drop -> chords[drop] > inside * (1 - 3 * OUTERMOST_SHARE) || outermost.needs[drop] > 0);
+    var found = problem.auditor().audit(standing, problem.space().toDistance(inside));
+    Tune.log("audit %.0f kept %d new %d", found.radius(), kept.size(), found.drops().size());
+    Points drops = kept.lows().concat(found.drops());
+    var parents = new HashMap<Points, Integer>();
+    IntStream.range(0, kept.size()).forEach(drop -> parents.put(drops.select(drop), kept.parents()[drop]));
+    var boxes = new CellBoxes.Builder(problem.space());
+    int last = -1;
+    for (int drop : ZOrder.of(drops)) {
+      if (last < 0 || NestedGrid.compare(drops.coordinates(), 2 * last, drops.coordinates(), 2 * drop, 2) != 0) {
+        boxes.add(drops.coordinates(), 2 * drop, 2 * drop, problem.meanWeight(), parents.getOrDefault(drops.select(drop), -1));
+      }
+      last = drop;
+    }
+    outermost = new SoftSupply(new CellBalls(boxes.build()), unit).withPricesOf(outermost);
+    all().forEach(depot -> depot.outermost = new Catchment(outermost));
+    outermostAreNew = true;
   }
 
   /// @param progress from 0 to 1 while it cools, and then to 2 while it freezes
   void round(double progress, ParallelLoop loop) {
-    double sparseness = Math.max(1, USUAL_CELLS_PER_SITE * sites.size() / supply.cells.size());
-    supply.reset(radius, BLUR.at(progress), sparseness * CELL_STIFFNESS.at(progress), MASS_STIFFNESS.at(progress), maxPrice);
-    List<SoftDepot> all = Stream.concat(fixed.stream(), sites.stream()).toList();
-    if (all.stream().allMatch(depot -> depot.cellsNear() == 0)) {
-      for (int pass = 0; pass < Tune.of("settle", 8); pass++) {
-        loop.forEach(all.size(), depot -> all.get(depot).refill(supply));
-      }
-    } else {
-      all.forEach(depot -> depot.supply(supply, 1));
+    double sparseness = Math.max(1, USUAL_CELLS_PER_SITE * sites.size() / demand.cells.size());
+    float blur = (float) BLUR.at(progress);
+    double stiffness = watchesOutermost ? CELL_STIFFNESS.at(progress) : sparseness * LONE_CELL_STIFFNESS.at(progress);
+    demand.reset(new SoftSupply.Terms(radius, blur, (float) stiffness, (float) MASS_STIFFNESS.at(progress), (float) maxPrice));
+    outermost.reset(new SoftSupply.Terms(radius, blur, (float) DROP_STIFFNESS.at(progress), 0, (float) maxPrice));
+    List<SoftDepot> all = all();
+    all.forEach(depot -> depot.supply(1));
+    for (int pass = 0; pass < (!settled ? SETTLING_PASSES : outermostAreNew ? 1 : 0); pass++) {
+      forEach(all, SoftDepot::refill, loop);
     }
-    loop.forEach(fixed.size(), depot -> fixed.get(depot).refill(supply));
+    settled = true;
+    outermostAreNew = false;
+    forEach(fixed, SoftDepot::refill, loop);
     double temperature = TEMPERATURE.at(progress);
-    loop.forEach(sites.size(), () -> loop.random().split(),
-        (random, site) -> sites.get(site).walk(supply, problem.places(), this::capacityAt, temperature, random));
-    var earnings = new double[sites.size()];
-    loop.forEach(sites.size(), site -> earnings[site] = sites.get(site).earnings(supply));
+    forEach(sites, (depot, tools) -> depot.walk(radius, problem.places(), this::capacityAt, temperature, tools), loop);
+    double mean = sites.stream().mapToDouble(SoftDepot::earnings).average().orElseThrow();
     relocate(RELOCATION_BIAS.at(progress), loop);
-    double mean = Arrays.stream(earnings).average().orElseThrow();
-    radius *= 1 + STEERING_GAIN.at(progress) * Math.min(sparseness, 5) * Math.clamp(StrictMath.log(mean), -2, 2);
+    radius *= 1 + STEERING_GAIN.at(progress) * Math.min(sparseness, MAX_STEERING_BOOST) * Math.clamp(StrictMath.log(mean), -2, 2);
     steerPrice();
-    loop.countWork(all.stream().mapToLong(depot -> OPERATIONS_PER_SITE + (long) OPERATIONS_PER_CELL_NEAR * depot.cellsNear()).sum());
-    if (++rounds % 20 == 0) Tune.log("anneal %d p %.2f R %.0f earn %.2f cells %d near %d moved %d n %d maxp %.2f", rounds, progress, radius, mean, supply.cells.size(), all.stream().mapToInt(SoftDepot::cellsNear).sum(), moves, sites.size(), Math.min(1e6, maxPrice));
+    loop.countWork(all.stream().mapToLong(depot -> OPERATIONS_PER_SITE + (long) OPERATIONS_PER_CELL_NEAR * (depot.demand.size() + depot.outermost.size())).sum());
+    if (++rounds % 50 == 0) Tune.log("anneal %d p %.2f R %.0f earn %.2f cells %d near %d moved %d n %d maxp %.2f", rounds, progress, radius, mean, demand.cells.size(), all.stream().mapToInt(it -> it.demand.size()).sum(), moves, sites.size(), Math.min(1e6, maxPrice));
   }
   int rounds, moves; // Tune.
 
@@ -134,15 +173,25 @@ final class SupplyAnnealer {
     double change = Math.clamp(COUNT_GAIN * (radius / chord - 1), -MAX_COUNT_CHANGE, MAX_COUNT_CHANGE);
     int count = Math.clamp((long) (sites.size() * (1 + change) + loop.random().nextDouble()), 1, Question.MAX_SITES);
     if (count > sites.size()) {
-      for (Hole hole : bestHoles(loop).stream().limit(count - sites.size()).toList()) {
-        hole.depot.supply(supply, 1);
-        sites.add(hole.depot);
-      }
+      List<SoftDepot> opened = bestHoles(loop).stream().limit(count - sites.size()).toList();
+      opened.forEach(depot -> depot.supply(1));
+      sites.addAll(opened);
     } else if (count < sites.size()) {
-      List<SoftDepot> closed = IntStream.of(cheapestFirst(loop)).limit(sites.size() - count).mapToObj(sites::get).toList();
-      closed.forEach(depot -> depot.supply(supply, -1));
+      List<SoftDepot> closed = cheapestFirst().subList(0, sites.size() - count);
+      closed.forEach(depot -> depot.supply(-1));
       sites.removeAll(new HashSet<>(closed));
     }
+  }
+
+  private List<SoftDepot> all() {
+    return Stream.concat(fixed.stream(), sites.stream()).toList();
+  }
+
+  private void forEach(List<SoftDepot> depots, BiConsumer<SoftDepot, SoftDepot.Tools> task, ParallelLoop loop) {
+    while (tools.size() < loop.threads()) {
+      tools.add(new SoftDepot.Tools(loop.random().split()));
+    }
+    loop.forEach(depots.size(), tools.iterator()::next, (own, depot) -> task.accept(depots.get(depot), own));
   }
 
   private double capacityAt(double[] site) {
@@ -150,58 +199,45 @@ final class SupplyAnnealer {
   }
 
   private SoftDepot depotAt(double[] site) {
-    return new SoftDepot(site, capacityAt(site));
+    return new SoftDepot(site, capacityAt(site), demand, outermost);
   }
 
   /// The greatest price rises while too much is left out.
   private void steerPrice() {
     Allowance allowance = problem.allowance();
     if (allowance.uncovered() > 0) {
-      double leftOut = unit * IntStream.range(0, supply.cells.size()).mapToDouble(supply::massLeftOut).sum();
+      double leftOut = unit * Math.max(demand.massLeftOut(), outermost.massLeftOut());
       double excess = Math.clamp((leftOut - allowance.uncovered()) / allowance.stake(), -1, 1);
       maxPrice = Math.clamp(maxPrice * (1 + PRICE_GAIN * excess), 1 / MAX_PRICE, MAX_PRICE);
     }
   }
 
-  /// Some places for a new site, drawn by the cells' costs, the best first.
-  private List<Hole> bestHoles(ParallelLoop loop) {
-    var sums = new double[supply.cells.size()];
-    for (int cell = 0; cell < sums.length; cell++) {
-      sums[cell] = (cell == 0 ? 0 : sums[cell - 1]) + supply.cost(cell, supply.needs[cell], 0);
-    }
-    double[] draws = loop.random().doubles(1 + sites.size() / SITES_PER_HOLE_TRIED).toArray();
-    return loop.map(draws.length, i -> {
-          int found = Arrays.binarySearch(sums, draws[i] * sums[sums.length - 1]);
-          SoftDepot depot = depotAt(problem.places().nearest(supply.cells.centre(found < 0 ? -found - 1 : found)));
-          return new Hole(depot, depot.fill(supply));
-        })
-        .stream().sorted(Comparator.comparingDouble(Hole::gain).reversed()).toList();
+  /// Some depots that could be opened, the best first.
+  private List<SoftDepot> bestHoles(ParallelLoop loop) {
+    int count = 1 + sites.size() / SITES_PER_HOLE_TRIED;
+    List<SoftDepot> holes =
+        Stream.concat(demand.draw(count, loop.random()), outermost.draw(count, loop.random()))
+            .map(middle -> depotAt(problem.places().nearest(middle))).toList();
+    forEach(holes, SoftDepot::fill, loop);
+    return holes.stream().sorted(Comparator.comparingDouble(SoftDepot::worth).reversed()).toList();
   }
 
-  private int[] cheapestFirst(ParallelLoop loop) {
-    var worths = new double[sites.size()];
-    loop.forEach(sites.size(), site -> worths[site] = Math.max(0, sites.get(site).worth(supply)));
-    var order = new IntList();
-    IntStream.range(0, sites.size()).forEach(order::add);
-    order.sortBy(site -> worths[site]);
-    return order.toArray();
+  private List<SoftDepot> cheapestFirst() {
+    return sites.stream().sorted(Comparator.comparingDouble(SoftDepot::worth)).toList();
   }
 
   /// Moves the sites that are worth least to the best holes.
   private void relocate(double bias, ParallelLoop loop) {
-    int[] cheapest = cheapestFirst(loop);
-    int next = 0;
-    for (Hole hole : bestHoles(loop)) {
-      SoftDepot old = sites.get(cheapest[next]);
-      if (bias * hole.gain <= old.worth(supply)) {
-        return;
-      }
-      old.supply(supply, -1);
-      if (bias * hole.depot.fill(supply) > old.fill(supply)) {
-        sites.set(cheapest[next], hole.depot);
-        moves++; // Tune.
-      }
-      sites.get(cheapest[next++]).supply(supply, 1);
+    List<SoftDepot> cheapest = cheapestFirst();
+    List<SoftDepot> holes = bestHoles(loop);
+    SoftDepot.Tools own = tools.getFirst();
+    for (int i = 0; i < Math.min(holes.size(), cheapest.size()) && bias * holes.get(i).worth() > cheapest.get(i).worth(); i++) {
+      SoftDepot old = cheapest.get(i);
+      old.supply(-1);
+      SoftDepot kept = bias * holes.get(i).fill(own).worth() > old.fill(own).worth() ? holes.get(i) : old;
+      sites.set(sites.indexOf(old), kept);
+      kept.supply(1);
+      moves += kept == old ? 0 : 1; // Tune.
     }
   }
 }

@@ -1,5 +1,7 @@
 package depot.solver.partial;
 
+import depot.search.cells.AllowedPlaces;
+
 import depot.geometry.Points;
 import depot.plan.Question;
 import depot.search.IntList;
@@ -247,3 +249,4 @@ final class CoverAnnealer {
     return first * StrictMath.pow(last / first, progress);
   }
 }
+

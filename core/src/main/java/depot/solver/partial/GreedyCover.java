@@ -1,5 +1,7 @@
 package depot.solver.partial;
 
+import depot.search.cells.AllowedPlaces;
+
 import depot.geometry.Points;
 import depot.search.IntList;
 import depot.search.cells.Allowance;
@@ -116,3 +118,4 @@ final class GreedyCover {
     return sites.build();
   }
 }
+
