@@ -1,5 +1,7 @@
 package depot.solver.capacity;
 
+import depot.search.Auditor;
+
 import depot.search.cells.Allowance;
 import depot.search.cells.AllowedPlaces;
 import java.util.function.BooleanSupplier;

@@ -1,5 +1,7 @@
 package depot.solver.capacity;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 import depot.search.cells.AllowedPlaces;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,3 +1,10 @@
+package depot.solver.capacity;
+
+import depot.search.cells.Clamp;
+import depot.search.IntList;
+import depot.search.cells.Tune;
+import depot.spatial.Vectors;
+
 /// The cells of a [SoftSupply] near one depot, and its shares of them. It spreads its capacity by
 /// water-filling: the neediest first, down to one price for each unit of mass.
 ///

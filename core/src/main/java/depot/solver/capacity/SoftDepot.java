@@ -1,3 +1,12 @@
+package depot.solver.capacity;
+
+import depot.search.cells.AllowedPlaces;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.function.ToDoubleFunction;
+import depot.search.cells.Tune;
+import depot.spatial.Vectors;
+
 /// A depot of a [SupplyAnnealer]. It supplies cells within its capacity, and covers the outermost
 /// drops without limit. For one thread at a time.
 final class SoftDepot {
@@ -23,7 +32,10 @@ final class SoftDepot {
   Catchment demand;
   Catchment outermost;
 
-  /// As a mass.
+  /// Adds to its worth when a site is chosen to be moved.
+ double tenure;
+
+/// As a mass.
   private double capacity;
 
   private final double[] values = new double[2];

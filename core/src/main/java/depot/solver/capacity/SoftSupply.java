@@ -1,3 +1,13 @@
+package depot.solver.capacity;
+
+import java.util.Arrays;
+import depot.search.cells.CellBalls;
+import depot.search.cells.Clamp;
+import java.util.stream.IntStream;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import depot.search.cells.Tune;
+
 /// What share of each counted cell the depots supply, and what the rest costs.
 ///
 /// The cost is an augmented Lagrangian: half the cell's stiffness times the square of its *need*,
@@ -9,15 +19,22 @@
 final class SoftSupply {
   private static final float MULTIPLIER_GAIN = (float) Tune.of("up", 0.3);
 
-  /// Without it, the multipliers would be arbitrary where the depots have no room to spare.
-  private static final float MULTIPLIER_FADE = (float) Tune.of("fade", 0.01);
+  /// The multiplier of a cell that no depot supplies also grows by this factor, as it pulls at none.
+ private static final float NEGLECT_GROWTH = (float) Tune.of("neg", 1.1);
 
-  /// The settings of one round.
+  /// Beyond it, a float would lose the shares beside the multiplier.
+ private static final float MAX_MULTIPLIER = 1_000;
+
+ /// A greater surplus lowers a multiplier no faster.
+ private static final float MAX_SURPLUS = (float) Tune.of("sur", 0.3);
+
+ /// The settings of one round.
   ///
   /// @param radius a chord
   /// @param blur widens every rim, as a share of the radius
   /// @param maxPrice no mass costs more, since it would be left out instead
-  record Terms(double radius, float blur, float cellStiffness, float massStiffness, float maxPrice) {
+/// @param fade the share of itself that a multiplier loses
+  record Terms(double radius, float blur, float cellStiffness, float massStiffness, float maxPrice, float fade) {
     float stiffness(float mass) {
       return cellStiffness + massStiffness * mass;
     }
@@ -27,7 +44,7 @@ final class SoftSupply {
   final float[] masses;
   final float[] needs;
   private final float[] multipliers;
-  private Terms terms = new Terms(1, 1, 1, 0, 0);
+  private Terms terms = new Terms(1, 1, 1, 0, 0, 0);
 
   /// @param unit the weight of a mass of 1, in thousandths
   SoftSupply(CellBalls cells, double unit) {
@@ -60,7 +77,7 @@ final class SoftSupply {
   /// Moves the multipliers towards the needs, and takes all supply away.
   void reset(Terms next) {
     for (int cell = 0; cell < needs.length; cell++) {
-      float moved = (1 - MULTIPLIER_FADE - MULTIPLIER_GAIN) * multipliers[cell] + MULTIPLIER_GAIN * needs[cell];
+      float unsupplied = needs[cell] - multipliers[cell]; float moved = (unsupplied > 0.99f ? NEGLECT_GROWTH : 1 - next.fade) * Math.min(multipliers[cell], MAX_MULTIPLIER) + MULTIPLIER_GAIN * Math.max(-MAX_SURPLUS, unsupplied);
       float price = Math.max(0, Math.min(moved * terms.stiffness(masses[cell]), next.maxPrice * masses[cell]));
       multipliers[cell] = price / next.stiffness(masses[cell]);
       needs[cell] = 1 + multipliers[cell];

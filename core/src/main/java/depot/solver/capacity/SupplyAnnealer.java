@@ -1,5 +1,10 @@
 package depot.solver.capacity;
 
+import java.util.function.BiConsumer;
+import depot.spatial.CellBoxes;
+import java.util.HashMap;
+import depot.spatial.NestedGrid;
+
 import depot.search.cells.Allowance;
 import depot.search.cells.AllowedPlaces;
 import java.util.ArrayList;
@@ -46,7 +51,20 @@ final class SupplyAnnealer {
   /// Depots are filled to this much less than their capacity, if that leaves enough.
   private static final double CAPACITY_MARGIN = Tune.of("margin", 0.004);
 
-  private static final double PRICE_GAIN = 0.1;
+  /// Where the weight fills this share of the capacities, multipliers must fade or they are arbitrary.
+ private static final double TIGHT_SHARE = 0.95;
+
+ private static final float TIGHT_FADE = 0.005f;
+
+ /// A site that has moved counts as worth this many times its gain, for a while. Otherwise a town
+ /// that needs a little of one more depot would lose it again as soon as its prices fell.
+ private static final double TENURE_PER_GAIN = Tune.of("ten", 3);
+
+ private static final Schedule TENURE_FADE = new Schedule("F", 0.1, 0.005, 0.0001);
+
+ /// A site that earns more steers the radius no harder.
+ private static final double MAX_EARNINGS = Tune.of("maxe", 4);
+ private static final double PRICE_GAIN = 0.1;
   private static final double MAX_PRICE = 1e30;
   private static final double COUNT_GAIN = Tune.of("cg", 0.07);
   private static final double MAX_COUNT_CHANGE = 0.03;
@@ -62,7 +80,7 @@ final class SupplyAnnealer {
 
   private final CapacityProblem problem;
   private final double unit;
-  private final double massPerCapacity;
+  private final double massPerCapacity; private final float fade;
   private final List<SoftDepot> fixed = new ArrayList<>();
   private final List<SoftDepot> sites = new ArrayList<>();
   
@@ -84,7 +102,7 @@ final class SupplyAnnealer {
     unit = (double) Math.min(capacities.greatest(), allowance.total());
     double room = Arrays.stream(capacities.fixed()).asDoubleStream().sum() + (double) capacities.greatest() * start.size();
     massPerCapacity = (1 - Math.clamp((1 - allowance.needed() / room) / 4, 0, CAPACITY_MARGIN)) / unit;
-    demand = new SoftSupply(cells, unit); outermost = new SoftSupply(new CellBalls(new CellBoxes.Builder(problem.space()).build()), unit);
+    fade = allowance.needed() > TIGHT_SHARE * room ? TIGHT_FADE : (float) Tune.of("fade", 0); demand = new SoftSupply(cells, unit); outermost = new SoftSupply(new CellBalls(new CellBoxes.Builder(problem.space()).build()), unit);
  watchesOutermost = allowance.uncovered() / problem.meanWeight() < start.size() && IntStream.range(0, cells.size()).anyMatch(cell -> cells.reach(cell) > 0);
     maxPrice = allowance.uncovered() == 0 ? MAX_PRICE : unit * start.size() * (0.2 / allowance.uncovered() + 1.5 / allowance.needed());
     for (int depot = 0; depot < problem.fixed().size(); depot++) {
@@ -125,8 +143,8 @@ final class SupplyAnnealer {
     double[] chords = outermost.cells.chordsTo(standing, loop);
     CellBoxes kept = outermost.cells.boxes().filter(drop -> chords[drop] > inside * (1 - 3 * OUTERMOST_SHARE) || outermost.needs[drop] > 0);
     var found = problem.auditor().audit(standing, problem.space().toDistance(inside));
-    Tune.log("audit %.0f kept %d new %d", found.radius(), kept.size(), found.drops().size());
-    Points drops = kept.lows().concat(found.drops());
+    Tune.log("audit %.0f kept %d new %d", found.radius(), kept.size(), found.violators().size());
+    Points drops = kept.lows().concat(found.violators());
     var parents = new HashMap<Points, Integer>();
     IntStream.range(0, kept.size()).forEach(drop -> parents.put(drops.select(drop), kept.parents()[drop]));
     var boxes = new CellBoxes.Builder(problem.space());
@@ -147,8 +165,8 @@ final class SupplyAnnealer {
     double sparseness = Math.max(1, USUAL_CELLS_PER_SITE * sites.size() / demand.cells.size());
     float blur = (float) BLUR.at(progress);
     double stiffness = watchesOutermost ? CELL_STIFFNESS.at(progress) : sparseness * LONE_CELL_STIFFNESS.at(progress);
-    demand.reset(new SoftSupply.Terms(radius, blur, (float) stiffness, (float) MASS_STIFFNESS.at(progress), (float) maxPrice));
-    outermost.reset(new SoftSupply.Terms(radius, blur, (float) DROP_STIFFNESS.at(progress), 0, (float) maxPrice));
+    demand.reset(new SoftSupply.Terms(radius, blur, (float) stiffness, (float) MASS_STIFFNESS.at(progress), (float) maxPrice, fade));
+    outermost.reset(new SoftSupply.Terms(radius, blur, (float) DROP_STIFFNESS.at(progress), 0, (float) maxPrice, 0));
     List<SoftDepot> all = all();
     all.forEach(depot -> depot.supply(1));
     for (int pass = 0; pass < (!settled ? SETTLING_PASSES : outermostAreNew ? 1 : 0); pass++) {
@@ -159,8 +177,8 @@ final class SupplyAnnealer {
     forEach(fixed, SoftDepot::refill, loop);
     double temperature = TEMPERATURE.at(progress);
     forEach(sites, (depot, tools) -> depot.walk(radius, problem.places(), this::capacityAt, temperature, tools), loop);
-    double mean = sites.stream().mapToDouble(SoftDepot::earnings).average().orElseThrow();
-    relocate(RELOCATION_BIAS.at(progress), loop);
+    double mean = sites.stream().mapToDouble(depot -> Math.min(MAX_EARNINGS, depot.earnings())).average().orElseThrow();
+    double kept = 1 - TENURE_FADE.at(progress); sites.forEach(depot -> depot.tenure *= kept); relocate(RELOCATION_BIAS.at(progress), loop);
     radius *= 1 + STEERING_GAIN.at(progress) * Math.min(sparseness, MAX_STEERING_BOOST) * Math.clamp(StrictMath.log(mean), -2, 2);
     steerPrice();
     loop.countWork(all.stream().mapToLong(depot -> OPERATIONS_PER_SITE + (long) OPERATIONS_PER_CELL_NEAR * (depot.demand.size() + depot.outermost.size())).sum());
@@ -223,7 +241,7 @@ final class SupplyAnnealer {
   }
 
   private List<SoftDepot> cheapestFirst() {
-    return sites.stream().sorted(Comparator.comparingDouble(SoftDepot::worth)).toList();
+    return sites.stream().sorted(Comparator.comparingDouble(depot -> depot.worth() + depot.tenure)).toList();
   }
 
   /// Moves the sites that are worth least to the best holes.
@@ -234,8 +252,8 @@ final class SupplyAnnealer {
     for (int i = 0; i < Math.min(holes.size(), cheapest.size()) && bias * holes.get(i).worth() > cheapest.get(i).worth(); i++) {
       SoftDepot old = cheapest.get(i);
       old.supply(-1);
-      SoftDepot kept = bias * holes.get(i).fill(own).worth() > old.fill(own).worth() ? holes.get(i) : old;
-      sites.set(sites.indexOf(old), kept);
+      SoftDepot kept = bias * holes.get(i).fill(own).worth() > old.fill(own).worth() + old.tenure ? holes.get(i) : old;
+      holes.get(i).tenure = TENURE_PER_GAIN * holes.get(i).worth(); sites.set(sites.indexOf(old), kept);
       kept.supply(1);
       moves += kept == old ? 0 : 1; // Tune.
     }
