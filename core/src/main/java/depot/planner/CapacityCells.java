@@ -144,7 +144,7 @@ record CapacityCells(StrategyContext context, Cut cut, CellBalls cells, Allowanc
   }
 
   private CapacityProblem problem() {
-    return new CapacityProblem(context.fixed(), places, limits.capacities(), allowance, allowance.total() / cut.inArea().drops(), cut, refiner(), MAX_CELLS, cut::isCancelled);
+    return new CapacityProblem(context.fixed(), places, limits.capacities(), allowance,  cut, refiner(), MAX_CELLS, cut::isCancelled);
   }
 
   private CellRefiner refiner() {

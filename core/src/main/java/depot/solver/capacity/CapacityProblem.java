@@ -13,10 +13,9 @@ import depot.geometry.Space;
 /// Serving counted cells from depots of limited capacity, on one cut.
 ///
 /// @param places where a new site may stand
-/// @param meanWeight of one drop, in thousandths
 /// @param maxCells the most cells into which the drops may be split
 public record CapacityProblem(
-    Points fixed, AllowedPlaces places, SiteCapacities capacities, Allowance allowance, long meanWeight, Auditor auditor, CellRefiner refiner, int maxCells, BooleanSupplier cancelled) {
+    Points fixed, AllowedPlaces places, SiteCapacities capacities, Allowance allowance,  Auditor auditor, CellRefiner refiner, int maxCells, BooleanSupplier cancelled) {
   Space space() {
     return fixed.space();
   }

@@ -135,7 +135,7 @@ public final class CapacitySearch {
         int done = stage;
         GrowingRuns.repeat((1 - COOLING_SHARE) * rounds / REFINEMENTS, scheduler.share(1.0 / (REFINEMENTS - stage)),
             progress -> { double frozen = (done + progress) / REFINEMENTS;
- if (frozen * audits >= audited.get()) { audited.set((int) (frozen * audits) + 1); annealer.findOutermostDrops(loop); }
+ if (frozen * audits >= audited.get()) { audited.set((int) (frozen * audits) + 1); annealer.auditRims(); }
  annealer.round(1 + frozen, loop); });
       }
       return new Result(annealer.sites(), finest, annealer.radius());

@@ -26,7 +26,7 @@ final class Catchment {
   /// Arrays that one thread uses for one catchment after another.
   static final class Scratch {
     private final IntList near = new IntList();
-    private float[][] arrays = new float[12][0];
+    private float[][] arrays = new float[RIM_CAP + 1][0];
 
     /// How many cells are on the rim.
     private int rim;
@@ -45,13 +45,13 @@ final class Catchment {
   private static final int GIVE = 2;
   private static final int TERM = 3;
   private static final int DEPTH = 4;
-  private static final int RIM_X = 5;
-  private static final int RIM_Y = 6;
-  private static final int RIM_Z = 7;
-  private static final int RIM_SLOPE = 8;
-  private static final int RIM_NEED = 9;
-  private static final int RIM_STIFFNESS = 10;
-  private static final int RIM_CAP = 11;
+  private static final int STIFFNESS = 5; private static final int RIM_X = 6;
+  private static final int RIM_Y = 7;
+  private static final int RIM_Z = 8;
+  private static final int RIM_SLOPE = 9;
+  private static final int RIM_NEED = 10;
+  private static final int RIM_STIFFNESS = 11;
+  private static final int RIM_CAP = 12;
 
   private final SoftSupply supply;
   private double[] anchor = new double[3];
@@ -96,7 +96,7 @@ final class Catchment {
     float[] need = arrays[NEED];
     float[] reached = arrays[REACHED];
     float[] give = arrays[GIVE];
-    float[] term = arrays[TERM];
+    float[] term = arrays[TERM]; float[] stiffnesses = arrays[STIFFNESS];
     if (dot(reached, masses, cells.length) <= capacity) {
       price = 0;
       System.arraycopy(reached, 0, shares, 0, cells.length);
@@ -105,7 +105,7 @@ final class Catchment {
     }
     SoftSupply.Terms terms = supply.terms();
     for (int i = 0; i < cells.length; i++) {
-      float stiffness = terms.stiffness(masses[i]);
+      float stiffness = stiffnesses[i];
       float cap = terms.maxPrice() * masses[i];
       float after = Math.max(0, need[i] - shares[i]);
       reached[i] = Math.max(0, need[i]) - after;
@@ -126,7 +126,7 @@ final class Catchment {
     int rim = 0;
     for (int i = 0; i < cells.length; i++) {
       float need = arrays[NEED][i] - paid * arrays[GIVE][i];
-      float stiffness = terms.stiffness(masses[i]);
+      float stiffness = arrays[STIFFNESS][i];
       if (Math.abs(arrays[DEPTH][i]) < band + rims[i] && stiffness * need * Math.abs(need) > negligible) {
         arrays[RIM_X][rim] = xs[i];
         arrays[RIM_Y][rim] = ys[i];
@@ -167,17 +167,17 @@ final class Catchment {
     }
     float[][] arrays = scratch.atLeast(cells.length);
     float[] need = arrays[NEED];
-    float[] depth = arrays[DEPTH];
+    float[] depth = arrays[DEPTH]; float[] stiffnesses = arrays[STIFFNESS];
     float[] reached = arrays[REACHED];
     float[] give = arrays[GIVE];
     for (int i = 0; i < cells.length; i++) {
-      need[i] = supply.needs[cells[i]];
+      need[i] = supply.needs[cells[i]]; stiffnesses[i] = supply.stiffnesses[cells[i]];
     }
     depths(site, xs, ys, zs, depth, cells.length);
     float blur = (float) (terms.blur() * terms.radius() / listedChord);
     for (int i = 0; i < cells.length; i++) {
       reached[i] = Math.max(0, Math.min(0.5f + 0.5f * depth[i] / (rims[i] + blur), 1));
-      give[i] = masses[i] / terms.stiffness(masses[i]);
+      give[i] = masses[i] / stiffnesses[i];
     }
     return arrays;
   }

@@ -7,13 +7,15 @@ import java.util.function.ToDoubleFunction;
 import depot.search.cells.Tune;
 import depot.spatial.Vectors;
 
-/// A depot of a [SupplyAnnealer]. It supplies cells within its capacity, and covers the outermost
-/// drops without limit. For one thread at a time.
+/// A depot of a [SupplyAnnealer]. It supplies cells within its capacity, and keeps near
+/// its [RimDrops]. For one thread at a time.
 final class SoftDepot {
   private static final int PROPOSALS = (int) Tune.of("prop", 10);
   private static final double TARGET_ACCEPTANCE = 0.3;
-  private static final double MAX_STEP_RADII = 0.06;
-  private static final double MIN_STEP_RADII = 1e-4;
+  private static final double FIRST_STEP_RADII = 0.06;
+
+/// Of the longest step.
+ private static final double MIN_STEP_SHARE = Tune.of("mins", 0.1);
 
   /// A walk ends within this many steps of where it began.
   private static final double RANGE_STEPS = 2;
@@ -22,30 +24,29 @@ final class SoftDepot {
   private static final double NEGLIGIBLE = 0.004;
 
   /// What one thread needs.
-  record Tools(Catchment.Scratch forDemand, Catchment.Scratch forOutermost, SplittableRandom random) {
+  record Tools(Catchment.Scratch scratch, SplittableRandom random) {
     Tools(SplittableRandom random) {
-      this(new Catchment.Scratch(), new Catchment.Scratch(), random);
+      this(new Catchment.Scratch(), random);
     }
   }
 
   double[] site;
   Catchment demand;
-  Catchment outermost;
+  final List<RimDrops.Pull> pulls = new ArrayList<>();
 
-  /// Adds to its worth when a site is chosen to be moved.
- double tenure;
+  
 
 /// As a mass.
   private double capacity;
 
   private final double[] values = new double[2];
-  private double stepRadii = MAX_STEP_RADII;
+  private double stepRadii = FIRST_STEP_RADII;
 
-  SoftDepot(double[] site, double capacity, SoftSupply demand, SoftSupply outermost) {
+  SoftDepot(double[] site, double capacity, SoftSupply demand) {
     this.site = site;
     this.capacity = capacity;
     this.demand = new Catchment(demand);
-    this.outermost = new Catchment(outermost);
+    
   }
 
   /// What its shares saved when it chose them.
@@ -61,14 +62,14 @@ final class SoftDepot {
   /// Gives the cells its shares, or with −1 takes them back.
   void supply(int sign) {
     demand.supply(sign);
-    outermost.supply(sign);
+    
   }
 
   /// Chooses its shares, while it supplies nothing.
   SoftDepot fill(Tools tools) {
     Arrays.fill(values, 0);
-    demand.fill(site, capacity, tools.forDemand, values);
-    outermost.fill(site, Double.POSITIVE_INFINITY, tools.forOutermost, values);
+    demand.fill(site, capacity, tools.scratch, values);
+    
     return this;
   }
 
@@ -81,15 +82,15 @@ final class SoftDepot {
   /// Moves by Metropolis steps at its present price, against the cells on its rim that need it.
   ///
   /// @param capacityAt gives the capacity at an allowed place
-  void walk(double radius, AllowedPlaces places, ToDoubleFunction<double[]> capacityAt, double temperature, Tools tools) {
+  void walk(double radius, double maxStepRadii, AllowedPlaces places, ToDoubleFunction<double[]> capacityAt, double temperature, Tools tools) {
     double[] start = site;
     double step = stepRadii * radius;
     if (!places.isAnywhere()) {
       step = Math.max(step, Math.min(radius, chord(start, places.nearestOther(start, start))));
     }
     supply(-1);
-    demand.gatherRim(site, RANGE_STEPS * step, (float) (NEGLIGIBLE * temperature), tools.forDemand);
-    outermost.gatherRim(site, RANGE_STEPS * step, (float) (NEGLIGIBLE * temperature), tools.forOutermost);
+    demand.gatherRim(site, RANGE_STEPS * step, (float) (NEGLIGIBLE * temperature), tools.scratch);
+    
     double cost = cost(site, capacity, tools);
     int accepted = 0;
     for (int proposal = 0; proposal < PROPOSALS; proposal++) {
@@ -97,7 +98,7 @@ final class SoftDepot {
       if (chord(start, moved) <= RANGE_STEPS * step) {
         double there = capacityAt.applyAsDouble(moved);
         double after = cost(moved, there, tools);
-        if (after <= cost || after - cost < temperature * tools.random.nextExponential()) {
+        if (after < cost || (after > cost && after - cost < temperature * tools.random.nextExponential())) {
           site = moved;
           capacity = there;
           cost = after;
@@ -105,12 +106,12 @@ final class SoftDepot {
         }
       }
     }
-    stepRadii = Math.clamp(stepRadii * (1 + (double) accepted / PROPOSALS - TARGET_ACCEPTANCE), MIN_STEP_RADII, MAX_STEP_RADII);
+    stepRadii = Math.clamp(stepRadii * (1 + (double) accepted / PROPOSALS - TARGET_ACCEPTANCE), MIN_STEP_SHARE * maxStepRadii, maxStepRadii); pulls.clear();
     fill(tools).supply(1);
   }
 
   private double cost(double[] at, double capacityThere, Tools tools) {
-    return demand.cost(at, tools.forDemand) + outermost.cost(at, tools.forOutermost) - demand.price() * capacityThere;
+    double sum = demand.cost(at, tools.scratch) - demand.price() * capacityThere; for (RimDrops.Pull pull : pulls) { sum += pull.cost(at); } return sum;
   }
 
   private static double chord(double[] a, double[] b) {

@@ -17,33 +17,34 @@ import depot.search.cells.Tune;
 /// Threads update the needs without locks. A lost update only misleads the search until the next
 /// [#reset].
 final class SoftSupply {
-  private static final float MULTIPLIER_GAIN = (float) Tune.of("up", 0.3);
+  private static final float MULTIPLIER_GAIN = (float) Tune.of("up", 0.1);
 
-  /// The multiplier of a cell that no depot supplies also grows by this factor, as it pulls at none.
- private static final float NEGLECT_GROWTH = (float) Tune.of("neg", 1.1);
+  /// A greater multiplier would reward supplying a cell twice, so its stiffness grows instead.
+  private static final float MAX_MULTIPLIER = (float) Tune.of("mm", 0.1);
 
-  /// Beyond it, a float would lose the shares beside the multiplier.
- private static final float MAX_MULTIPLIER = 1_000;
+  /// A boost grows at its full rate while this share of a cell is unsupplied.
+  private static final float SHORTFALL_FOR_FULL_GROWTH = (float) Tune.of("sfg", 0.2);
 
- /// A greater surplus lowers a multiplier no faster.
- private static final float MAX_SURPLUS = (float) Tune.of("sur", 0.3);
+  private static final float BOOST_FADE = (float) Tune.of("bf", 0.003);
+  private static final float MAX_BOOST = 1e4f;
 
- /// The settings of one round.
+  /// The settings of one round.
   ///
   /// @param radius a chord
   /// @param blur widens every rim, as a share of the radius
   /// @param maxPrice no mass costs more, since it would be left out instead
-/// @param fade the share of itself that a multiplier loses
-  record Terms(double radius, float blur, float cellStiffness, float massStiffness, float maxPrice, float fade) {
-    float stiffness(float mass) {
-      return cellStiffness + massStiffness * mass;
-    }
-  }
+  /// @param growth the most that a boost grows by, as a share of itself
+  record Terms(double radius, float blur, float cellStiffness, float massStiffness, float maxPrice, float growth) {}
 
   final CellBalls cells;
   final float[] masses;
   final float[] needs;
+  final float[] stiffnesses;
   private final float[] multipliers;
+
+  /// Each cell's stiffness is this many times the usual one, since it has often been short.
+  private final float[] boosts;
+
   private Terms terms = new Terms(1, 1, 1, 0, 0, 0);
 
   /// @param unit the weight of a mass of 1, in thousandths
@@ -51,35 +52,38 @@ final class SoftSupply {
     this.cells = cells;
     masses = new float[cells.size()];
     needs = new float[cells.size()];
+    stiffnesses = new float[cells.size()];
     multipliers = new float[cells.size()];
+    boosts = new float[cells.size()];
+    Arrays.fill(boosts, 1);
     for (int cell = 0; cell < masses.length; cell++) {
       masses[cell] = (float) (cells.weight(cell) / unit);
     }
   }
 
-  /// Shares each earlier cell's price among the cells whose parent it is. A parent of −1 is none.
-  SoftSupply withPricesOf(SoftSupply earlier) {
-    terms = earlier.terms;
+  /// Takes over what has been learnt about the parents of its cells.
+  SoftSupply continuing(SoftSupply earlier) {
     int[] parents = cells.boxes().parents();
-    var stiffness = new float[earlier.cells.size()];
-    int[] heirs = IntStream.range(0, parents.length).filter(part -> parents[part] >= 0).toArray();
-    for (int part : heirs) {
-      stiffness[parents[part]] += terms.stiffness(masses[part]);
-    }
-    for (int part : heirs) {
-      int cell = parents[part];
-      multipliers[part] = earlier.multipliers[cell] * terms.stiffness(earlier.masses[cell]) / stiffness[cell];
+    for (int part = 0; part < parents.length; part++) {
+      multipliers[part] = earlier.multipliers[parents[part]];
       needs[part] = multipliers[part];
+      boosts[part] = earlier.boosts[parents[part]];
     }
     return this;
   }
 
-  /// Moves the multipliers towards the needs, and takes all supply away.
+  /// Adjusts the multipliers and boosts to the needs, and takes all supply away.
   void reset(Terms next) {
     for (int cell = 0; cell < needs.length; cell++) {
-      float unsupplied = needs[cell] - multipliers[cell]; float moved = (unsupplied > 0.99f ? NEGLECT_GROWTH : 1 - next.fade) * Math.min(multipliers[cell], MAX_MULTIPLIER) + MULTIPLIER_GAIN * Math.max(-MAX_SURPLUS, unsupplied);
-      float price = Math.max(0, Math.min(moved * terms.stiffness(masses[cell]), next.maxPrice * masses[cell]));
-      multipliers[cell] = price / next.stiffness(masses[cell]);
+      float forMass = next.massStiffness * masses[cell];
+      float usual = next.cellStiffness + forMass;
+      float limit = MAX_MULTIPLIER * forMass / usual;
+      float moved = multipliers[cell] + MULTIPLIER_GAIN * (needs[cell] - multipliers[cell]);
+      float shortfall = stiffnesses[cell] * needs[cell] < next.maxPrice * masses[cell] ? (moved - limit) / MULTIPLIER_GAIN : 0;
+      float growth = next.growth * Math.max(0, Math.min(shortfall / SHORTFALL_FOR_FULL_GROWTH, 1));
+      boosts[cell] = Math.max(1, Math.min(boosts[cell] * (1 + growth - BOOST_FADE), MAX_BOOST));
+      stiffnesses[cell] = boosts[cell] * usual;
+      multipliers[cell] = Math.max(0, Math.min(moved, Math.min(limit, next.maxPrice * masses[cell] / stiffnesses[cell])));
       needs[cell] = 1 + multipliers[cell];
     }
     terms = next;
@@ -91,14 +95,14 @@ final class SoftSupply {
 
   /// What a whole cell is worth at the margin.
   double price(int cell) {
-    return Clamp.between(0, terms.stiffness(masses[cell]) * needs[cell], terms.maxPrice * masses[cell]);
+    return Clamp.between(0, stiffnesses[cell] * needs[cell], terms.maxPrice * masses[cell]);
   }
 
   /// The mass that is unsupplied because it costs too little.
   double massLeftOut() {
     double sum = 0;
     for (int cell = 0; cell < needs.length; cell++) {
-      sum += masses[cell] * Clamp.between(0, needs[cell] - terms.maxPrice * masses[cell] / terms.stiffness(masses[cell]), 1);
+      sum += masses[cell] * Clamp.between(0, needs[cell] - terms.maxPrice * masses[cell] / stiffnesses[cell], 1);
     }
     return sum;
   }

@@ -36,10 +36,11 @@ final class SupplyAnnealer {
 
   private static final Schedule TEMPERATURE = new Schedule("T", 0.01, 0.002, 0.00005);
   private static final Schedule BLUR = new Schedule("B", 0.1, 0.03, 0.002);
-  private static final Schedule CELL_STIFFNESS = new Schedule("A", 0.1, 0.1, 0.01);
- private static final Schedule LONE_CELL_STIFFNESS = new Schedule("L", 0.1, 0.3, 0.3);
- private static final Schedule DROP_STIFFNESS = new Schedule("D", 0.1, 0.2, 0.3);
-  private static final Schedule MASS_STIFFNESS = new Schedule("M", 2, 10, 30);
+  private static final Schedule CELL_STIFFNESS = new Schedule("A", 0.2, 0.5, 0.5);
+ private static final Schedule BOOST_GROWTH = new Schedule("E", 0.02, 0.06, 0.2);
+ private static final Schedule TOLERATED_EXCESS = new Schedule("X", 0.1, 0.06, 0.002);
+ private static final Schedule MAX_STEP_RADII = new Schedule("S", 0.1, 0.05, 0.01);
+private static final Schedule MASS_STIFFNESS = new Schedule("M", 2, 10, 30);
   private static final Schedule STEERING_GAIN = new Schedule("G", 0.01, 0.004, 0.0005);
 
   /// A site moves to a hole that is worth this much less, since its neighbours will close in.
@@ -51,19 +52,8 @@ final class SupplyAnnealer {
   /// Depots are filled to this much less than their capacity, if that leaves enough.
   private static final double CAPACITY_MARGIN = Tune.of("margin", 0.004);
 
-  /// Where the weight fills this share of the capacities, multipliers must fade or they are arbitrary.
- private static final double TIGHT_SHARE = 0.95;
-
- private static final float TIGHT_FADE = 0.005f;
-
- /// A site that has moved counts as worth this many times its gain, for a while. Otherwise a town
- /// that needs a little of one more depot would lose it again as soon as its prices fell.
- private static final double TENURE_PER_GAIN = Tune.of("ten", 3);
-
- private static final Schedule TENURE_FADE = new Schedule("F", 0.1, 0.005, 0.0001);
-
- /// A site that earns more steers the radius no harder.
- private static final double MAX_EARNINGS = Tune.of("maxe", 4);
+  /// A site that earns more steers the radius no harder.
+ static final double MAX_EARNINGS = Tune.of("maxe", 4);
  private static final double PRICE_GAIN = 0.1;
   private static final double MAX_PRICE = 1e30;
   private static final double COUNT_GAIN = Tune.of("cg", 0.07);
@@ -75,12 +65,9 @@ final class SupplyAnnealer {
   private static final int SETTLING_PASSES = (int) Tune.of("settle", 10);
  private static final double MAX_STEERING_BOOST = 5;
 
- /// Audits look for drops within this share of the radius from the rim.
- private static final double OUTERMOST_SHARE = Tune.of("osh", 0.02);
-
-  private final CapacityProblem problem;
+ private final CapacityProblem problem;
   private final double unit;
-  private final double massPerCapacity; private final float fade;
+  private final double massPerCapacity; 
   private final List<SoftDepot> fixed = new ArrayList<>();
   private final List<SoftDepot> sites = new ArrayList<>();
   
@@ -88,7 +75,7 @@ final class SupplyAnnealer {
  private final boolean watchesOutermost;
 
  private final List<SoftDepot.Tools> tools = new ArrayList<>();
- private SoftSupply demand; private SoftSupply outermost; private boolean settled; private boolean outermostAreNew;
+ private SoftSupply demand; private final RimDrops rimDrops; private boolean settled; 
   private double radius;
   private double maxPrice;
 
@@ -102,11 +89,11 @@ final class SupplyAnnealer {
     unit = (double) Math.min(capacities.greatest(), allowance.total());
     double room = Arrays.stream(capacities.fixed()).asDoubleStream().sum() + (double) capacities.greatest() * start.size();
     massPerCapacity = (1 - Math.clamp((1 - allowance.needed() / room) / 4, 0, CAPACITY_MARGIN)) / unit;
-    fade = allowance.needed() > TIGHT_SHARE * room ? TIGHT_FADE : (float) Tune.of("fade", 0); demand = new SoftSupply(cells, unit); outermost = new SoftSupply(new CellBalls(new CellBoxes.Builder(problem.space()).build()), unit);
- watchesOutermost = allowance.uncovered() / problem.meanWeight() < start.size() && IntStream.range(0, cells.size()).anyMatch(cell -> cells.reach(cell) > 0);
+     demand = new SoftSupply(cells, unit); rimDrops = new RimDrops(problem);
+ watchesOutermost = allowance.uncovered() == 0 && IntStream.range(0, cells.size()).anyMatch(cell -> cells.reach(cell) > 0);
     maxPrice = allowance.uncovered() == 0 ? MAX_PRICE : unit * start.size() * (0.2 / allowance.uncovered() + 1.5 / allowance.needed());
     for (int depot = 0; depot < problem.fixed().size(); depot++) {
-      fixed.add(new SoftDepot(CellBalls.vectorOf(problem.fixed(), depot), massPerCapacity * capacities.fixed()[depot], demand, outermost));
+      fixed.add(new SoftDepot(CellBalls.vectorOf(problem.fixed(), depot), massPerCapacity * capacities.fixed()[depot], demand));
     }
     Stream.of(AllowedPlaces.vectorsOf(start.select(ZOrder.of(start)))).forEach(site -> sites.add(depotAt(site)));
   }
@@ -133,55 +120,29 @@ final class SupplyAnnealer {
     return parts;
   }
 
-  /// Adds the drops that an audit finds near the edge of the cover, and forgets those that are well inside it.
-  void findOutermostDrops(ParallelLoop loop) {
-    if (!watchesOutermost) {
-      return;
-    }
-    Points standing = problem.fixed().concat(sites());
-    double inside = radius * (1 - demand.terms().blur() - OUTERMOST_SHARE);
-    double[] chords = outermost.cells.chordsTo(standing, loop);
-    CellBoxes kept = outermost.cells.boxes().filter(drop -> chords[drop] > inside * (1 - 3 * OUTERMOST_SHARE) || outermost.needs[drop] > 0);
-    var found = problem.auditor().audit(standing, problem.space().toDistance(inside));
-    Tune.log("audit %.0f kept %d new %d", found.radius(), kept.size(), found.violators().size());
-    Points drops = kept.lows().concat(found.violators());
-    var parents = new HashMap<Points, Integer>();
-    IntStream.range(0, kept.size()).forEach(drop -> parents.put(drops.select(drop), kept.parents()[drop]));
-    var boxes = new CellBoxes.Builder(problem.space());
-    int last = -1;
-    for (int drop : ZOrder.of(drops)) {
-      if (last < 0 || NestedGrid.compare(drops.coordinates(), 2 * last, drops.coordinates(), 2 * drop, 2) != 0) {
-        boxes.add(drops.coordinates(), 2 * drop, 2 * drop, problem.meanWeight(), parents.getOrDefault(drops.select(drop), -1));
-      }
-      last = drop;
-    }
-    outermost = new SoftSupply(new CellBalls(boxes.build()), unit).withPricesOf(outermost);
-    all().forEach(depot -> depot.outermost = new Catchment(outermost));
-    outermostAreNew = true;
-  }
+  void auditRims() { if (watchesOutermost) { rimDrops.audit(problem.fixed().concat(sites()), radius); } }
 
   /// @param progress from 0 to 1 while it cools, and then to 2 while it freezes
   void round(double progress, ParallelLoop loop) {
     double sparseness = Math.max(1, USUAL_CELLS_PER_SITE * sites.size() / demand.cells.size());
-    float blur = (float) BLUR.at(progress);
-    double stiffness = watchesOutermost ? CELL_STIFFNESS.at(progress) : sparseness * LONE_CELL_STIFFNESS.at(progress);
-    demand.reset(new SoftSupply.Terms(radius, blur, (float) stiffness, (float) MASS_STIFFNESS.at(progress), (float) maxPrice, fade));
-    outermost.reset(new SoftSupply.Terms(radius, blur, (float) DROP_STIFFNESS.at(progress), 0, (float) maxPrice, 0));
+    demand.reset(new SoftSupply.Terms(radius, (float) BLUR.at(progress), (float) (sparseness * CELL_STIFFNESS.at(progress)), (float) MASS_STIFFNESS.at(progress), (float) maxPrice, (float) BOOST_GROWTH.at(progress)));
     List<SoftDepot> all = all();
     all.forEach(depot -> depot.supply(1));
-    for (int pass = 0; pass < (!settled ? SETTLING_PASSES : outermostAreNew ? 1 : 0); pass++) {
+    for (int pass = 0; pass < SETTLING_PASSES && !settled; pass++) {
       forEach(all, SoftDepot::refill, loop);
     }
     settled = true;
-    outermostAreNew = false;
     forEach(fixed, SoftDepot::refill, loop);
     double temperature = TEMPERATURE.at(progress);
-    forEach(sites, (depot, tools) -> depot.walk(radius, problem.places(), this::capacityAt, temperature, tools), loop);
-    double mean = sites.stream().mapToDouble(depot -> Math.min(MAX_EARNINGS, depot.earnings())).average().orElseThrow();
-    double kept = 1 - TENURE_FADE.at(progress); sites.forEach(depot -> depot.tenure *= kept); relocate(RELOCATION_BIAS.at(progress), loop);
+    double maxStep = MAX_STEP_RADII.at(progress);
+    double fromDrops = rimDrops.pullAt(all, radius, TOLERATED_EXCESS.at(progress), 2 * maxStep, loop);
+    fixed.forEach(depot -> depot.pulls.clear());
+    forEach(sites, (depot, tools) -> depot.walk(radius, maxStep, problem.places(), this::capacityAt, temperature, tools), loop);
+    double mean = (fromDrops + sites.stream().mapToDouble(depot -> Math.min(MAX_EARNINGS, depot.earnings())).sum()) / sites.size();
+    relocate(RELOCATION_BIAS.at(progress), loop);
     radius *= 1 + STEERING_GAIN.at(progress) * Math.min(sparseness, MAX_STEERING_BOOST) * Math.clamp(StrictMath.log(mean), -2, 2);
     steerPrice();
-    loop.countWork(all.stream().mapToLong(depot -> OPERATIONS_PER_SITE + (long) OPERATIONS_PER_CELL_NEAR * (depot.demand.size() + depot.outermost.size())).sum());
+    loop.countWork(all.stream().mapToLong(depot -> OPERATIONS_PER_SITE + (long) OPERATIONS_PER_CELL_NEAR * depot.demand.size()).sum());
     if (++rounds % 50 == 0) Tune.log("anneal %d p %.2f R %.0f earn %.2f cells %d near %d moved %d n %d maxp %.2f", rounds, progress, radius, mean, demand.cells.size(), all.stream().mapToInt(it -> it.demand.size()).sum(), moves, sites.size(), Math.min(1e6, maxPrice));
   }
   int rounds, moves; // Tune.
@@ -217,14 +178,14 @@ final class SupplyAnnealer {
   }
 
   private SoftDepot depotAt(double[] site) {
-    return new SoftDepot(site, capacityAt(site), demand, outermost);
+    return new SoftDepot(site, capacityAt(site), demand);
   }
 
   /// The greatest price rises while too much is left out.
   private void steerPrice() {
     Allowance allowance = problem.allowance();
     if (allowance.uncovered() > 0) {
-      double leftOut = unit * Math.max(demand.massLeftOut(), outermost.massLeftOut());
+      double leftOut = unit * demand.massLeftOut();
       double excess = Math.clamp((leftOut - allowance.uncovered()) / allowance.stake(), -1, 1);
       maxPrice = Math.clamp(maxPrice * (1 + PRICE_GAIN * excess), 1 / MAX_PRICE, MAX_PRICE);
     }
@@ -234,14 +195,14 @@ final class SupplyAnnealer {
   private List<SoftDepot> bestHoles(ParallelLoop loop) {
     int count = 1 + sites.size() / SITES_PER_HOLE_TRIED;
     List<SoftDepot> holes =
-        Stream.concat(demand.draw(count, loop.random()), outermost.draw(count, loop.random()))
+        demand.draw(count, loop.random())
             .map(middle -> depotAt(problem.places().nearest(middle))).toList();
     forEach(holes, SoftDepot::fill, loop);
     return holes.stream().sorted(Comparator.comparingDouble(SoftDepot::worth).reversed()).toList();
   }
 
   private List<SoftDepot> cheapestFirst() {
-    return sites.stream().sorted(Comparator.comparingDouble(depot -> depot.worth() + depot.tenure)).toList();
+    return sites.stream().sorted(Comparator.comparingDouble(SoftDepot::worth)).toList();
   }
 
   /// Moves the sites that are worth least to the best holes.
@@ -252,8 +213,8 @@ final class SupplyAnnealer {
     for (int i = 0; i < Math.min(holes.size(), cheapest.size()) && bias * holes.get(i).worth() > cheapest.get(i).worth(); i++) {
       SoftDepot old = cheapest.get(i);
       old.supply(-1);
-      SoftDepot kept = bias * holes.get(i).fill(own).worth() > old.fill(own).worth() + old.tenure ? holes.get(i) : old;
-      holes.get(i).tenure = TENURE_PER_GAIN * holes.get(i).worth(); sites.set(sites.indexOf(old), kept);
+      SoftDepot kept = bias * holes.get(i).fill(own).worth() > old.fill(own).worth()  ? holes.get(i) : old;
+       sites.set(sites.indexOf(old), kept);
       kept.supply(1);
       moves += kept == old ? 0 : 1; // Tune.
     }
