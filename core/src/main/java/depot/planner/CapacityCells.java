@@ -31,8 +31,8 @@ import depot.search.cells.Tune;
 
 /// The counted cells of one cut under a [Capacity], and the searches that work on them.
 record CapacityCells(StrategyContext context, Cut cut, CellBalls cells, Allowance allowance, CapacityLimits limits, AllowedPlaces places) {
-  private static final int EVEN_CELLS_PER_SITE = (int) Tune.of("even", 25);
-  private static final int CELLS_PER_SITE = (int) Tune.of("cells", 40);
+  private static final int EVEN_CELLS_PER_SITE = (int) Tune.of("even", 20);
+  private static final int CELLS_PER_SITE = (int) Tune.of("cells", 30);
   private static final int ROWS_PER_SITE = (int) Tune.of("rows", 50);
   private static final int PRICED_CELLS_PER_SITE = (int) Tune.of("priced", 20);
   private static final int MIN_CELLS = 2_048;

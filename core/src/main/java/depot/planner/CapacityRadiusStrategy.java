@@ -41,7 +41,7 @@ final class CapacityRadiusStrategy implements PlanStrategy {
   private static final double ANNEALING_SHARE = Tune.of("ann", 0.8);
 
   /// With many sites, the assignment begins at this share of its estimate.
-  private static final double TRUSTED_SHARE = Tune.of("trust", 0.98);
+  private static final double TRUSTED_SHARE = Tune.of("trust", 1);
 
   /// A first guess at the radius, as a share of that of a greedy cover.
   private static final double GREEDY_SHARE = 0.8;
@@ -62,7 +62,7 @@ final class CapacityRadiusStrategy implements PlanStrategy {
   private static final int MAX_REPAIRS = 2;
 
   /// One in so many sites is kept for drops that the others turn out not to reach or hold.
-  private static final int SITES_PER_SPARE = (int) Tune.of("spare", 250);
+  private static final int SITES_PER_SPARE = (int) Tune.of("spare", 200);
 
   /// The final cut's queries take about this share of the time of the first cells.
   private static final double FINAL_SHARE_OF_SUMMARY = 0.7;

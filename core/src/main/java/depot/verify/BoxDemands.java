@@ -36,11 +36,19 @@ final class BoxDemands {
     root = lows.isEmpty() ? null : build(order, 0, order.length, 0);
   }
 
-  void add(Points places, long[] weights) {
+  /// The same boxes, with nothing added.
+ BoxDemands(BoxDemands other) { lows = other.lows; highs = other.highs; root = other.root; seen = new AtomicLongArray(lows.size()); }
+
+ /// The box that a place counts for, or −1.
+ int boxOf(Points places, int place) { return find(root, places.coordinate(place, 0), places.coordinate(place, 1)); }
+
+ void add(int box, long weight) { seen.addAndGet(box, weight); }
+
+ void add(Points places, long[] weights) {
     for (int place = 0; place < places.size(); place++) {
-      int box = find(root, places.coordinate(place, 0), places.coordinate(place, 1));
+      int box = boxOf(places, place);
       if (box >= 0) {
-        seen.addAndGet(box, weights[place]);
+        add(box, weights[place]);
       }
     }
   }

@@ -1,5 +1,8 @@
 package depot.verify;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+
 import java.util.Arrays;
 import depot.plan.Assignment;
 import java.math.BigDecimal;

@@ -38,7 +38,7 @@ final class PartialCoverCheck implements RuleCheck {
     this.rule = rule;
     this.plan = plan;
     this.nearest = new NearestSiteCheck(plan);
-    this.certificate = new BoxCertificateCheck(plan);
+    this.certificate = new BoxCertificateCheck(plan, null);
     this.beyond = new NearestSiteCounts(plan.sites().size());
   }
 
@@ -101,13 +101,7 @@ final class PartialCoverCheck implements RuleCheck {
 
   @Override
   public synchronized void report(VerificationErrors errors) {
-    long needed =
-        BigDecimal.valueOf(rule.share())
-                .multiply(new BigDecimal(total.sum()))
-                .setScale(0, RoundingMode.CEILING)
-                .longValueExact()
-            - rule.leaveOut();
-    long allowed = total.sum() - needed;
+long allowed = allowed(rule, total.sum());
     var groups = new HashMap<List<Integer>, NearestSiteCounts.Group>();
     beyond.addTo(groups);
     long surelyBeyond =
@@ -135,7 +129,10 @@ final class PartialCoverCheck implements RuleCheck {
     certificate.report(allowed, errors);
   }
 
-  private void checkOutcome(
+  /// The weight that may be left out of a total.
+ static long allowed(PartialCover rule, long total) { return total + rule.leaveOut() - BigDecimal.valueOf(rule.share()).multiply(new BigDecimal(total)).setScale(0, RoundingMode.CEILING).longValueExact(); }
+
+ private void checkOutcome(
       PartialCover.Outcome stated,
       Map<List<Integer>, NearestSiteCounts.Group> groups,
       VerificationErrors errors) {

@@ -1,5 +1,7 @@
 package depot.verify;
 
+import depot.plan.Capacity;
+
 import depot.geometry.Points;
 import depot.plan.ByRoad;
 import depot.plan.NearestSite;
@@ -43,8 +45,11 @@ interface RuleCheck {
   static RuleCheck of(ServiceRule rule, Plan plan) {
     return switch (rule) {
       case ByRoad roads -> new RoadCheck(roads, plan);
-      case NearestSite _ -> new NearestSiteCheck(plan);
-      case PartialCover cover -> new PartialCoverCheck(cover, plan);
+      case Capacity capacity -> new CapacityCheck(capacity, plan);
+case NearestSite _ -> new NearestSiteCheck(plan);
+      // The check of a capacity includes the cover.
+case PartialCover _ when plan.question().rules().find(Capacity.class).isPresent() -> new NoClaim();
+case PartialCover cover -> new PartialCoverCheck(cover, plan);
       case ShorterTrips _ -> new NoClaim();
     };
   }

@@ -1,5 +1,7 @@
 package depot.verify;
 
+import java.util.function.IntFunction;
+
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.util.Arrays;
@@ -74,22 +76,28 @@ final class TouchedBoxes {
 
   /// The coordinates of a centre whose ball touches more than a weight, or could not be shown not
   /// to.
-  Optional<String> heavyCentreAnywhere(long limit) {
+  Optional<String> heavyCentreAnywhere(long limit, @Nullable BoxPrices prices) {
     // On the plane, a centre comes nearer to every box by moving to the rectangle around them.
     Points extent =
-        geometry.space() == Space.GEO ? Points.of(Space.GEO, -90, -180, 90, 180) : corners;
-    return search(Region.around(extent, null), IntStream.range(0, weights.length).toArray(), limit);
+        geometry.space() == Space.GEO ? Points.of(Space.GEO, -90, -180, 90, 180) : prices == null ? corners : corners.concat(prices.boxes.corners);
+    return search(Region.around(extent, null), IntStream.range(0, weights.length).toArray(), prices == null ? null : prices.everywhere(), limit);
   }
 
   /// The same among some centres.
-  Optional<String> heavyCentreAmong(Points centres, long limit) {
+  Optional<String> heavyCentreAmong(Points centres, long limit, @Nullable BoxPrices prices) {
     return centres.isEmpty()
         ? Optional.empty()
         : search(
-            Region.around(centres, centres), IntStream.range(0, weights.length).toArray(), limit);
+            Region.around(centres, centres), IntStream.range(0, weights.length).toArray(), prices == null ? null : prices.everywhere(), limit);
   }
 
-  /// A rectangle of coordinates.
+  /// For each box, those of some centres whose balls may touch it. For one thread.
+ IntFunction<int[]> touching(Points centres) { VantagePointTree.Search search = new VantagePointTree(geometry.vectors(centres), 0).new Search(middles); return box -> search.within(box, ranges[box]); }
+
+ /// By how much the ball around a vector misses a box; negative if it touches it.
+ double gap(int box, double[] centre) { return Math.sqrt(ReferenceGeometry.squaredChord(centre, 0, middles, box)) - ranges[box]; }
+
+ /// A rectangle of coordinates.
   ///
   /// @param listed the centres in it that count; null if all do
   @SuppressWarnings("ArrayRecordComponent")
@@ -132,8 +140,9 @@ final class TouchedBoxes {
   /// Branch and bound.
   ///
   /// @param undecided the boxes that some balls of the parent region touch, and others may not
-  /// @param spare what those may weigh
-  private Optional<String> search(Region region, int[] undecided, long spare) {
+  /// @param wider what a depot in the parent region may earn, if there are prices
+/// @param spare what those may weigh, with its earnings
+  private Optional<String> search(Region region, int[] undecided, BoxPrices.@Nullable Offer wider, long spare) {
     double[] middle = {region.middle(0), region.middle(1)};
     double[] centre = geometry.vectors(new Points(geometry.space(), middle));
     double first = region.halfWidth(0);
@@ -153,7 +162,7 @@ final class TouchedBoxes {
     long atMiddle = 0;
     long possibly = 0;
     for (int box : undecided) {
-      double gap = Math.sqrt(ReferenceGeometry.squaredChord(centre, 0, middles, box)) - ranges[box];
+      double gap = gap(box, centre);
       atMiddle += gap < 0 ? weights[box] : 0;
       if (gap < -spread) {
         surely += weights[box];
@@ -162,7 +171,10 @@ final class TouchedBoxes {
         open[count++] = box;
       }
     }
-    if (surely + possibly <= spare) {
+    long room = spare - surely - possibly;
+ BoxPrices.Offer offer = wider == null || wider.most() <= room ? wider : wider.near(centre, spread);
+ long earned = offer == null ? 0 : region.listed != null && spread == 0 ? offer.mostAt(region.listed) : offer.most();
+ if (earned <= room) {
       return Optional.empty();
     }
     int axis = first > second ? 0 : 1;
@@ -178,12 +190,12 @@ final class TouchedBoxes {
     int[] rest = Arrays.copyOf(open, count);
     long left = spare - surely;
     if (count < MIN_BOXES_TO_FORK) {
-      return search(region.half(axis, false), rest, left)
-          .or(() -> search(region.half(axis, true), rest, left));
+      return search(region.half(axis, false), rest, offer, left)
+          .or(() -> search(region.half(axis, true), rest, offer, left));
     }
     return Stream.of(false, true)
         .parallel()
-        .flatMap(upper -> search(region.half(axis, upper), rest, left).stream())
+        .flatMap(upper -> search(region.half(axis, upper), rest, offer, left).stream())
         .findAny();
   }
 

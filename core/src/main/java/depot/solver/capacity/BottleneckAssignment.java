@@ -28,7 +28,7 @@ public final class BottleneckAssignment {
   private static final double FIRST_TOLERANCE = Tune.of("tol", 0.001);
 
   /// The tolerance doubles after so many visits to cells.
-  private static final double VISITS_PER_DOUBLING = Tune.of("vpd", 1e6);
+  private static final double VISITS_PER_DOUBLING = Tune.of("vpd", 6e6);
 
   private static final double MAX_TOLERANCE = 0.25;
   private static final int VISITS_PER_QUERY = 40_000;

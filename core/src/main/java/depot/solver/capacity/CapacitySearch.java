@@ -32,7 +32,7 @@ public final class CapacitySearch {
   /// How often cells are split while freezing, and how many that adds.
   private static final int REFINEMENTS = (int) Tune.of("refs", 4);
 
-  private static final double CELL_GROWTH_PER_REFINEMENT = Tune.of("grow", 1.4);
+  private static final double CELL_GROWTH_PER_REFINEMENT = Tune.of("grow", 1.25);
 
   private static final int MAX_SITES_SCATTERED = 3;
 
@@ -129,7 +129,7 @@ public final class CapacitySearch {
         annealer.round(from + (1 - from) * progress, loop);
         afterRound.accept(loop);
       });
-      CellBalls finest = cells; var audited = new AtomicInteger(); double audits = Tune.of("audits", 24);
+      CellBalls finest = cells; var audited = new AtomicInteger(); double audits = Tune.of("audits", 16);
       for (int stage = 0; stage < REFINEMENTS && !scheduler.isOver(); stage++) {
         finest = annealer.refine(CELL_GROWTH_PER_REFINEMENT);
         int done = stage;

@@ -20,7 +20,8 @@ final class Catchment {
   /// Its list of cells reaches this much farther than it must, and so lasts for several rounds.
   private static final double SKIN_RADII = 0.08;
 
-  private static final int MAX_FILLING_STEPS = 20;
+  private static final float MAX_INSET = (float) Tune.of("inset", 0.4);
+private static final int MAX_FILLING_STEPS = 20;
   private static final double FILLING_TOLERANCE = 2e-4;
 
   /// Arrays that one thread uses for one catchment after another.
@@ -68,6 +69,10 @@ final class Catchment {
   private float[] shares = {};
   private double price;
 
+/// Depots that share a town reach the same part of a cell on their rims, so each counts it as
+/// farther by this share of its width.
+ private float inset;
+
   Catchment(SoftSupply supply) {
     this.supply = supply;
   }
@@ -97,7 +102,7 @@ final class Catchment {
     float[] reached = arrays[REACHED];
     float[] give = arrays[GIVE];
     float[] term = arrays[TERM]; float[] stiffnesses = arrays[STIFFNESS];
-    if (dot(reached, masses, cells.length) <= capacity) {
+    double inReach = dot(reached, masses, cells.length); inset = inReach <= capacity ? 0 : MAX_INSET * (float) (1 - capacity / inReach); if (inReach <= capacity) {
       price = 0;
       System.arraycopy(reached, 0, shares, 0, cells.length);
     } else {
@@ -146,10 +151,10 @@ final class Catchment {
     float[] term = arrays[TERM];
     float[] slope = arrays[RIM_SLOPE];
     float[] need = arrays[RIM_NEED];
-    float[] cap = arrays[RIM_CAP];
+    float[] cap = arrays[RIM_CAP]; float middle = 0.5f - inset;
     depths(site, arrays[RIM_X], arrays[RIM_Y], arrays[RIM_Z], term, scratch.rim);
     for (int i = 0; i < scratch.rim; i++) {
-      float left = need[i] - Math.max(0, Math.min(0.5f + term[i] * slope[i], 1));
+      float left = need[i] - Math.max(0, Math.min(middle + term[i] * slope[i], 1));
       float capped = Math.max(0, Math.min(left, cap[i]));
       term[i] = capped * (left - capped / 2);
     }
@@ -173,10 +178,10 @@ final class Catchment {
     for (int i = 0; i < cells.length; i++) {
       need[i] = supply.needs[cells[i]]; stiffnesses[i] = supply.stiffnesses[cells[i]];
     }
-    depths(site, xs, ys, zs, depth, cells.length);
+    depths(site, xs, ys, zs, depth, cells.length); float middle = 0.5f - inset;
     float blur = (float) (terms.blur() * terms.radius() / listedChord);
     for (int i = 0; i < cells.length; i++) {
-      reached[i] = Math.max(0, Math.min(0.5f + 0.5f * depth[i] / (rims[i] + blur), 1));
+      reached[i] = Math.max(0, Math.min(middle + 0.5f * depth[i] / (rims[i] + blur), 1));
       give[i] = masses[i] / stiffnesses[i];
     }
     return arrays;

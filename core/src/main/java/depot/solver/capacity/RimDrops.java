@@ -1,3 +1,16 @@
+package depot.solver.capacity;
+
+import depot.search.cells.CellBalls;
+import depot.search.cells.Clamp;
+import depot.spatial.KdTree;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import depot.search.schedule.ParallelLoop;
+import depot.geometry.Points;
+import depot.search.cells.Tune;
+import depot.spatial.Vectors;
+
 /// The drops that audits have found near the edge of a cover. Each costs its stiffness times the
 /// square of its *excess*: the share of the radius by which its nearest depot is too far. The
 /// stiffness grows while that is more than is tolerated.

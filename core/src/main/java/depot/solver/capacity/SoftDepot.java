@@ -1,5 +1,8 @@
 package depot.solver.capacity;
 
+import java.util.ArrayList;
+import java.util.List;
+
 import depot.search.cells.AllowedPlaces;
 import java.util.Arrays;
 import java.util.SplittableRandom;

@@ -1,5 +1,8 @@
 package depot.solver.capacity;
 
+import depot.search.IntList;
+import depot.search.schedule.ParallelLoop;
+
 import java.util.Arrays;
 import depot.search.cells.CellBalls;
 import depot.search.cells.Clamp;
@@ -23,7 +26,7 @@ final class SoftSupply {
   private static final float MAX_MULTIPLIER = (float) Tune.of("mm", 0.1);
 
   /// A boost grows at its full rate while this share of a cell is unsupplied.
-  private static final float SHORTFALL_FOR_FULL_GROWTH = (float) Tune.of("sfg", 0.2);
+  private static final float SHORTFALL_FOR_FULL_GROWTH = (float) Tune.of("sfg", 0.1);
 
   private static final float BOOST_FADE = (float) Tune.of("bf", 0.003);
   private static final float MAX_BOOST = 1e4f;
@@ -45,7 +48,10 @@ final class SoftSupply {
   /// Each cell's stiffness is this many times the usual one, since it has often been short.
   private final float[] boosts;
 
-  private Terms terms = new Terms(1, 1, 1, 0, 0, 0);
+  /// How many cells each stands for. An island of few cells needs its depot as much as any place.
+ private final float[] importances;
+
+private Terms terms = new Terms(1, 1, 1, 0, 0, 0);
 
   /// @param unit the weight of a mass of 1, in thousandths
   SoftSupply(CellBalls cells, double unit) {
@@ -55,19 +61,23 @@ final class SoftSupply {
     stiffnesses = new float[cells.size()];
     multipliers = new float[cells.size()];
     boosts = new float[cells.size()];
-    Arrays.fill(boosts, 1);
+    Arrays.fill(boosts, 1); importances = boosts.clone();
     for (int cell = 0; cell < masses.length; cell++) {
       masses[cell] = (float) (cells.weight(cell) / unit);
     }
   }
 
-  /// Takes over what has been learnt about the parents of its cells.
+  /// Makes the cells within any chord about equally stiff together.
+ void balance(double chord, ParallelLoop loop) { loop.forEach(cells.size(), IntList::new, (near, cell) -> { cells.near(cells.centre(cell), chord, 0, near); importances[cell] = 1f / near.size(); }); loop.countWork(300L * cells.size()); }
+
+ double lack() { double s = 0; for (int c = 0; c < needs.length; c++) s += masses[c] * Math.max(0, needs[c] - multipliers[c] - 0.004); return s; } // Tune.
+ /// Takes over what has been learnt about the parents of its cells.
   SoftSupply continuing(SoftSupply earlier) {
-    int[] parents = cells.boxes().parents();
+    int[] parents = cells.boxes().parents(); var counts = new int[earlier.cells.size()]; IntStream.of(parents).forEach(cell -> counts[cell]++);
     for (int part = 0; part < parents.length; part++) {
       multipliers[part] = earlier.multipliers[parents[part]];
       needs[part] = multipliers[part];
-      boosts[part] = earlier.boosts[parents[part]];
+      boosts[part] = earlier.boosts[parents[part]]; importances[part] = earlier.importances[parents[part]] / (float) Math.sqrt(counts[parents[part]]);
     }
     return this;
   }
@@ -76,7 +86,7 @@ final class SoftSupply {
   void reset(Terms next) {
     for (int cell = 0; cell < needs.length; cell++) {
       float forMass = next.massStiffness * masses[cell];
-      float usual = next.cellStiffness + forMass;
+      float usual = next.cellStiffness * importances[cell] + forMass;
       float limit = MAX_MULTIPLIER * forMass / usual;
       float moved = multipliers[cell] + MULTIPLIER_GAIN * (needs[cell] - multipliers[cell]);
       float shortfall = stiffnesses[cell] * needs[cell] < next.maxPrice * masses[cell] ? (moved - limit) / MULTIPLIER_GAIN : 0;

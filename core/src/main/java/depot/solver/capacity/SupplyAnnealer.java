@@ -36,18 +36,17 @@ final class SupplyAnnealer {
 
   private static final Schedule TEMPERATURE = new Schedule("T", 0.01, 0.002, 0.00005);
   private static final Schedule BLUR = new Schedule("B", 0.1, 0.03, 0.002);
-  private static final Schedule CELL_STIFFNESS = new Schedule("A", 0.2, 0.5, 0.5);
+  private static final Schedule CELL_STIFFNESS = new Schedule("A", 2, 5, 5);
  private static final Schedule BOOST_GROWTH = new Schedule("E", 0.02, 0.06, 0.2);
  private static final Schedule TOLERATED_EXCESS = new Schedule("X", 0.1, 0.06, 0.002);
  private static final Schedule MAX_STEP_RADII = new Schedule("S", 0.1, 0.05, 0.01);
-private static final Schedule MASS_STIFFNESS = new Schedule("M", 2, 10, 30);
+private static final Schedule MASS_STIFFNESS = new Schedule("M", 4, 20, 100);
   private static final Schedule STEERING_GAIN = new Schedule("G", 0.01, 0.004, 0.0005);
 
   /// A site moves to a hole that is worth this much less, since its neighbours will close in.
-  private static final Schedule RELOCATION_BIAS = new Schedule("R", 3, 1, 1);
+  private static final Schedule RELOCATION_BIAS = new Schedule("R", 2.5, 1, 0.7);
 
-  /// With fewer cells for each site, each is stiffer.
-  private static final double USUAL_CELLS_PER_SITE = 20;
+  
 
   /// Depots are filled to this much less than their capacity, if that leaves enough.
   private static final double CAPACITY_MARGIN = Tune.of("margin", 0.004);
@@ -76,7 +75,7 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 2, 10, 30);
 
  private final List<SoftDepot.Tools> tools = new ArrayList<>();
  private SoftSupply demand; private final RimDrops rimDrops; private boolean settled; 
-  private double radius;
+  private double radius; private double balancedFor;
   private double maxPrice;
 
   /// @param start at least one site
@@ -114,7 +113,7 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 2, 10, 30);
         cells.boxes(),
         cell -> StrictMath.pow(Math.min(demand.price(cell), (watchesOutermost ? Tune.of("rcap", 2) : MAX_PRICE) * demand.masses[cell]) * cells.reach(cell), Tune.of("rp", 0.5)),
         (int) Math.min(problem.maxCells() / 2.0, growth * cells.size() + 1)));
-    demand = new SoftSupply(parts, unit).withPricesOf(demand);
+    demand = new SoftSupply(parts, unit).continuing(demand);
     all().forEach(depot -> depot.demand = new Catchment(demand));
     settled = false;
     return parts;
@@ -124,8 +123,8 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 2, 10, 30);
 
   /// @param progress from 0 to 1 while it cools, and then to 2 while it freezes
   void round(double progress, ParallelLoop loop) {
-    double sparseness = Math.max(1, USUAL_CELLS_PER_SITE * sites.size() / demand.cells.size());
-    demand.reset(new SoftSupply.Terms(radius, (float) BLUR.at(progress), (float) (sparseness * CELL_STIFFNESS.at(progress)), (float) MASS_STIFFNESS.at(progress), (float) maxPrice, (float) BOOST_GROWTH.at(progress)));
+    if (progress < 1 && Math.abs(radius - balancedFor) > balancedFor / 4) { demand.balance(radius * Tune.of("bal", 0.7), loop); balancedFor = radius; }
+    demand.reset(new SoftSupply.Terms(radius, (float) BLUR.at(progress), (float) CELL_STIFFNESS.at(progress), (float) MASS_STIFFNESS.at(progress), (float) maxPrice, (float) BOOST_GROWTH.at(progress)));
     List<SoftDepot> all = all();
     all.forEach(depot -> depot.supply(1));
     for (int pass = 0; pass < SETTLING_PASSES && !settled; pass++) {
@@ -139,11 +138,11 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 2, 10, 30);
     fixed.forEach(depot -> depot.pulls.clear());
     forEach(sites, (depot, tools) -> depot.walk(radius, maxStep, problem.places(), this::capacityAt, temperature, tools), loop);
     double mean = (fromDrops + sites.stream().mapToDouble(depot -> Math.min(MAX_EARNINGS, depot.earnings())).sum()) / sites.size();
-    relocate(RELOCATION_BIAS.at(progress), loop);
-    radius *= 1 + STEERING_GAIN.at(progress) * Math.min(sparseness, MAX_STEERING_BOOST) * Math.clamp(StrictMath.log(mean), -2, 2);
+    if (progress < Tune.of("stop", 1.4)) { relocate(RELOCATION_BIAS.at(progress), loop); }
+    radius *= 1 + STEERING_GAIN.at(progress) * (1 + MAX_STEERING_BOOST / sites.size()) * Math.clamp(StrictMath.log(mean), -2, 2);
     steerPrice();
     loop.countWork(all.stream().mapToLong(depot -> OPERATIONS_PER_SITE + (long) OPERATIONS_PER_CELL_NEAR * depot.demand.size()).sum());
-    if (++rounds % 50 == 0) Tune.log("anneal %d p %.2f R %.0f earn %.2f cells %d near %d moved %d n %d maxp %.2f", rounds, progress, radius, mean, demand.cells.size(), all.stream().mapToInt(it -> it.demand.size()).sum(), moves, sites.size(), Math.min(1e6, maxPrice));
+    if (++rounds % 50 == 0) Tune.log("anneal %d p %.2f R %.0f earn %.2f cells %d near %d moved %d n %d maxp %.2f", rounds, progress, radius, mean, demand.cells.size(), all.stream().mapToInt(it -> it.demand.size()).sum(), moves, sites.size(), demand.lack());
   }
   int rounds, moves; // Tune.
 
