@@ -32,14 +32,14 @@ public abstract class BoxTraversal {
     if (node.drops() == 0) {
       return;
     }
-    int from = firstEndingAtOrAfter(node.box(), 0, inheritedFrom, inheritedTo);
+    int from = CellBoxes.firstEndingAtOrAfter(boxes, node.box(), 0, inheritedFrom, inheritedTo);
     if (from == inheritedTo
         || NestedGrid.compare(boxes, CellBoxes.STRIDE * from, node.box(), CellBoxes.HIGH, 2) > 0) {
       return;
     }
     int to =
         Math.min(
-            inheritedTo, 1 + firstEndingAtOrAfter(node.box(), CellBoxes.HIGH, from, inheritedTo));
+            inheritedTo, 1 + CellBoxes.firstEndingAtOrAfter(boxes, node.box(), CellBoxes.HIGH, from, inheritedTo));
     if (CellBoxes.holds(boxes, from, node.box(), 0)
         && CellBoxes.holds(boxes, from, node.box(), CellBoxes.HIGH)) {
       subtree(from, node);
@@ -53,7 +53,7 @@ public abstract class BoxTraversal {
 
   private void scan(SegmentLeaf leaf, int box, int to) {
     for (int place = 0; place < leaf.size(); ) {
-      box = firstEndingAtOrAfter(leaf.coordinates(), 2 * place, box, to);
+      box = CellBoxes.firstEndingAtOrAfter(boxes, leaf.coordinates(), 2 * place, box, to);
       if (box == to) {
         return;
       }
@@ -68,16 +68,4 @@ public abstract class BoxTraversal {
     }
   }
 
-  private int firstEndingAtOrAfter(double[] point, int offset, int from, int to) {
-    while (from < to) {
-      int middle = (from + to) >>> 1;
-      if (NestedGrid.compare(boxes, CellBoxes.STRIDE * middle + CellBoxes.HIGH, point, offset, 2)
-          < 0) {
-        from = middle + 1;
-      } else {
-        to = middle;
-      }
-    }
-    return from;
-  }
 }

@@ -1,5 +1,8 @@
 package depot.planner;
 
+import java.util.SplittableRandom;
+import depot.solver.capacity.SwapSearch;
+
 import depot.search.cells.Allowance;
 import depot.search.cells.AllowedPlaces;
 import java.util.Arrays;
@@ -99,7 +102,9 @@ record CapacityCells(StrategyContext context, Cut cut, CellBalls cells, Allowanc
     return new CapacitySearch(problem(), cells);
   }
 
-  /// For sites that ignore the capacities.
+  SwapSearch swapSearch(SplittableRandom random) { return new SwapSearch(problem(), cells, random); }
+
+/// For sites that ignore the capacities.
   PartialCoverSearch coverSearch() {
     return new PartialCoverSearch(Problem.of(context.question(), context.space(), 1), allowance, refiner(), cells);
   }

@@ -1,5 +1,7 @@
 package depot.planner;
 
+import depot.solver.capacity.SwapSearch;
+
 import depot.bound.boxes.BoxBound;
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
@@ -29,7 +31,7 @@ import depot.search.cells.Tune;
 
 /// Finds the smallest radius at which k sites serve enough within their capacities.
 final class CapacityRadiusStrategy implements PlanStrategy {
-  private static final int FIRST_SITE_ROUNDS = 100;
+  private static final int FIRST_SITE_ROUNDS = CapacitySearch.MIN_ROUNDS;
   private static final int FIRST_BOUND_ROUNDS = 60;
   private static final int QUICK_BOUND_ROUNDS = 8;
   private static final double BOUND_THREAD_SHARE = 0.5;
@@ -37,7 +39,15 @@ final class CapacityRadiusStrategy implements PlanStrategy {
   /// With more sites, each search has time for one run only.
   private static final int MAX_SITES_FOR_SEVERAL_RUNS = 100;
 
-  /// Annealing leaves the rest of its time to the exact assignment.
+  /// With few sites, the best of several runs beats a longer one.
+ private static final int MAX_ROUNDS_FOR_FEW_SITES = 1_500;
+
+/// Before each run, swaps get so many moves for each of its rounds, and at most this share of the time left.
+ private static final int MOVES_PER_ROUND = 5;
+
+ private static final double SWAPPING_SHARE = 0.4;
+
+ /// Annealing leaves the rest of its time to the exact assignment.
   private static final double ANNEALING_SHARE = Tune.of("ann", 0.8);
 
   /// With many sites, the assignment begins at this share of its estimate.
@@ -60,9 +70,6 @@ final class CapacityRadiusStrategy implements PlanStrategy {
 
   private static final double REPAIR_SECONDS = 0.7;
   private static final int MAX_REPAIRS = 2;
-
-  /// One in so many sites is kept for drops that the others turn out not to reach or hold.
-  private static final int SITES_PER_SPARE = (int) Tune.of("spare", 200);
 
   /// The final cut's queries take about this share of the time of the first cells.
   private static final double FINAL_SHARE_OF_SUMMARY = 0.7;
@@ -159,7 +166,7 @@ final class CapacityRadiusStrategy implements PlanStrategy {
       int covering = Math.clamp((long) (k - STACKED_SHARE * on.limits().sitesToHold(on.allowance().needed())), Math.clamp(given.size(), 1, k), k);
       Solution cover = on.coverSearch().resized(given, covering, loop);
       guess = context.space().toChord(cover.radius()) * GREEDY_SHARE;
-      Points start = on.siteSearch().filledUp(cover.sites(), k - k / SITES_PER_SPARE, loop.random());
+      Points start = on.siteSearch().filledUp(cover.sites(), k - k / CapacitySearch.SITES_PER_SPARE, loop.random());
       Optional<CellAssignment> assigned = withRadiusZero(on, loop);
       if (assigned.isEmpty() && (warm || guess == 0 || k <= MAX_SITES_FOR_SEVERAL_RUNS)) {
         assigned = Optional.of(assign(on, on.cells(), warm ? cover.sites() : start, 0, loop));
@@ -191,7 +198,7 @@ final class CapacityRadiusStrategy implements PlanStrategy {
       scheduler.runSideBySide(BOUND_THREAD_SHARE, sites -> shrinkRadius(on, start, sites), proof -> raiseBound(on, proof));
     }
     if (best == null || (!timed && !warm)) {
-      anneal(on, on.siteSearch(), start, (int) Tune.of("rounds", 100), context.untimedScheduler());
+      anneal(on, on.siteSearch(), start, (int) Tune.of("rounds", 200), context.untimedScheduler());
  if (Tune.of("only", 0) > 0) { Tune.log("DONE %.0f cover %.0f", radius(), on.cut().tally(best.assigned().sites()).radius()); System.exit(0); } // Tune.
 
     }
@@ -209,11 +216,17 @@ final class CapacityRadiusStrategy implements PlanStrategy {
         rounds -> {
           AssignedCut last = best;
           Points from = last == null ? start : search.filledUp(warm ? last.newSites() : CapacitySearch.withoutAFew(last.newSites(), random), start.size(), random);
-          anneal(on, search, from, rounds, scheduler.share(ANNEALING_SHARE));
+          swap(on, search, random, MOVES_PER_ROUND * (long) rounds, scheduler.share(SWAPPING_SHARE)); anneal(on, search, from, k > MAX_SITES_FOR_SEVERAL_RUNS ? rounds : Math.min(rounds, MAX_ROUNDS_FOR_FEW_SITES), scheduler.share(ANNEALING_SHARE));
         });
   }
 
-  private void anneal(CapacityCells on, CapacitySearch search, Points start, int rounds, Scheduler scheduler) {
+  private void swap(CapacityCells on, CapacitySearch search, SplittableRandom random, long moves, Scheduler scheduler) {
+ SwapSearch swaps = on.swapSearch(random);
+ scheduler.runAbortably(loop -> { for (double before = Double.POSITIVE_INFINITY; radius() > 0 && radius() < before; ) { before = radius(); AssignedCut last = Objects.requireNonNull(best);
+ swaps.within((unchanged ? WARM_GAIN : 1) * last.assigned().chord() / OPTIMAL_FACTOR, search.filledUp(last.newSites(), k, random), moves, scheduler, loop)
+ .ifPresent(sites -> offer(new AssignedCut(on, assign(on, on.cells(), sites, 0, loop)))); } }); }
+
+ private void anneal(CapacityCells on, CapacitySearch search, Points start, int rounds, Scheduler scheduler) {
     if (radius() == 0) {
       return;
     }
@@ -224,7 +237,7 @@ final class CapacityRadiusStrategy implements PlanStrategy {
 
   /// Where drops may yet arrive, it leaves them a quarter of the spare sites.
   private CellAssignment assign(CapacityCells on, CellBalls cells, Points sites, double chord, ParallelLoop loop) {
-    int kept = on.cut().drops().acceptsWrites() ? Math.ceilDiv(k / SITES_PER_SPARE, 4) : 0;
+    int kept = on.cut().drops().acceptsWrites() ? Math.ceilDiv(k / CapacitySearch.SITES_PER_SPARE, 4) : 0;
     return on.assignment(cells, on.siteSearch().withRoom(sites, k), chord, loop).byLengthening(k - kept).orElseThrow();
   }
 

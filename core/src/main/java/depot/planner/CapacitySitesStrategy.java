@@ -21,9 +21,9 @@ import depot.search.cells.Tune;
 /// Finds the fewest new sites that serve enough within a radius and their capacities, and proves a
 /// lower bound on their number.
 final class CapacitySitesStrategy implements PlanStrategy {
-  private static final int FIRST_SITE_ROUNDS = 100;
+  private static final int FIRST_SITE_ROUNDS = CapacitySearch.MIN_ROUNDS;
   private static final int FIRST_BOUND_ROUNDS = 60;
-  private static final int QUICK_BOUND_ROUNDS = 8;
+  private static final int QUICK_BOUND_ROUNDS = 8; private static final int MOVES_PER_ROUND = 5;
 
   /// With more sites, a run finds its own count.
   private static final int MAX_SITES_FOR_FIXED_COUNTS = 30;
@@ -120,7 +120,7 @@ final class CapacitySitesStrategy implements PlanStrategy {
               fewer > MAX_SITES_FOR_FIXED_COUNTS
                   ? search.annealForRadius(CapacitySearch.someOf(sites(), Math.min(fewer, likely), random), AIM * chord, rounds, run)
                   : search.anneal(CapacitySearch.someOf(sites(), fewer, random), chord, false, rounds, run);
-          run.compute(loop -> on.assignment(found.cells(), found.sites(), chord, loop).byOpening(fewer))
+          run.compute(loop -> on.assignment(found.cells(), on.swapSearch(random).within(chord, found.sites(), MOVES_PER_ROUND * (long) rounds, scheduler, loop).orElse(found.sites()), chord, loop).byOpening(fewer))
               .ifPresent(assigned -> {
                 best = new AssignedCut(on, assigned);
                 report();

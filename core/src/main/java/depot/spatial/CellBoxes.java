@@ -57,7 +57,21 @@ public record CellBoxes(Space space, double[] corners, long[] weights, int[] par
         && point[offset + 1] <= corners[at + HIGH + 1];
   }
 
-  public int size() {
+  /// The first of the boxes `[from, to)` that does not end before a point in Z-order, or `to`.
+  public static int firstEndingAtOrAfter(double[] boxes, double[] point, int offset, int from, int to) {
+    while (from < to) {
+      int middle = (from + to) >>> 1;
+      if (NestedGrid.compare(boxes, STRIDE * middle + HIGH, point, offset, 2)
+          < 0) {
+        from = middle + 1;
+      } else {
+        to = middle;
+      }
+    }
+    return from;
+  }
+
+public int size() {
     return weights.length;
   }
 

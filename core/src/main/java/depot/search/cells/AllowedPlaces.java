@@ -1,5 +1,7 @@
 package depot.search.cells;
 
+import depot.search.IntList;
+
 import java.util.function.IntPredicate;
 
 import depot.geometry.Points;
@@ -49,7 +51,10 @@ public final class AllowedPlaces {
   /// The position in the list of the place nearest to a vector.
   public int indexOf(double[] vector) { return tree.nearest(vector, 0); }
 
-  /// The listed vector nearest to a wanted one, other than a site's own if there is another.
+  /// A listed vector within a chord of one, at random; or else the nearest.
+ public double[] anyWithin(double[] vector, double chord, SplittableRandom random) { var near = new IntList(); tree.within(vector, 0, chord, near::add); return near.size() == 0 ? nearest(vector) : vector(near.get(random.nextInt(near.size()))); }
+
+ /// The listed vector nearest to a wanted one, other than a site's own if there is another.
   public double[] nearestOther(double[] wanted, double[] own) {
     int place = tree.nearestExcept(wanted, 0, tree.nearest(own, 0));
     return place < 0 ? own : vector(place);

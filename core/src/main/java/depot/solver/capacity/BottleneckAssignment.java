@@ -38,7 +38,11 @@ public final class BottleneckAssignment {
   /// Cells are split until their parts in reach should weigh this many times what is unserved.
   private static final double SPLIT_WEIGHT_PER_UNSERVED = 3;
 
-  private final CapacityProblem problem;
+  /// @param weight how much more is unserved than may be
+ /// @param cells of the start, whose service that depends on
+ @SuppressWarnings("ArrayRecordComponent") record Shortage(long weight, int[] cells) {}
+
+ private final CapacityProblem problem;
   private final ParallelLoop loop;
   private final CellFlow flow = new CellFlow();
   private final Depots depots;
@@ -83,12 +87,15 @@ public final class BottleneckAssignment {
     return solve(maxSites, false);
   }
 
-  private Optional<CellAssignment> solve(int maxSites, boolean mayLengthen) {
+  /// With the sites, cells and chord of the start.
+ Shortage shortage() { int[] blocked = saturate().cells.stream().mapToInt(cell -> cell.index).toArray(); return new Shortage(flow.unserved() - problem.allowance().uncovered(), blocked); }
+
+ /// Serves as much as the present sites, cells and chord allow.
+ private Blockage saturate() { Blockage blockage; do { blockage = new Blockage(flow, flow.maximise(this::count), depots.stations(), loop); } while (blockage.connectWithin(chord, loop.random())); return blockage; }
+
+ private Optional<CellAssignment> solve(int maxSites, boolean mayLengthen) {
     while (true) {
-      var blockage = new Blockage(flow, flow.maximise(this::count), depots.stations(), loop);
-      if (blockage.connectWithin(chord, loop.random())) {
-        continue;
-      }
+      Blockage blockage = saturate();
       long shortfall = flow.unserved() - problem.allowance().uncovered();
       Tune.log("flow chord %.1f short %.4f blocked %d cells %d visits %d sites %d", chord, shortfall / (double) problem.capacities().greatest(), blockage.cells.size(), cells.size(), visits, depots.newSites());
       if (shortfall <= 0) {
@@ -102,7 +109,9 @@ public final class BottleneckAssignment {
 
   private boolean lengthen(Blockage blockage, long shortfall, int maxSites) {
     double enough = blockage.chordFor(shortfall, 1);
-    double wanted = Math.min(enough, blockage.chordFor(shortfall, -1) * (1 + tolerance()));
+    int spare = problem.allowance().uncovered() == 0 ? maxSites - depots.newSites() : 0;
+ double needed = Math.min(blockage.chordFor(shortfall, -1), spare > 0 ? blockage.chordForAllBut(spare) : enough);
+ double wanted = Math.min(enough, needed * (1 + tolerance()));
     if (wanted <= chord * (1 + tolerance() / 2) && enough > wanted && splitOnRims(blockage, shortfall)) {
       return true;
     }
@@ -113,7 +122,7 @@ public final class BottleneckAssignment {
       }
     }
     double least = visits > VISITS_PER_DOUBLING ? chord * (1 + tolerance() / 2) : chord;
-    chord = Math.max(least, wanted > chord ? wanted : enough);
+    chord = Math.max(least, wanted > chord ? wanted : spare > 0 && needed > 0 ? chord * (1 + tolerance()) : enough);
     return Double.isFinite(chord);
   }
 

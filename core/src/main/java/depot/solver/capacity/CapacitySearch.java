@@ -1,5 +1,7 @@
 package depot.solver.capacity;
 
+import java.util.function.DoubleConsumer;
+
 import java.util.concurrent.atomic.AtomicInteger;
 
 import depot.search.cells.AllowedPlaces;
@@ -29,10 +31,18 @@ public final class CapacitySearch {
   /// Sites that are good already begin this far into the cooling.
   private static final double WARM_PROGRESS = 0.8;
 
-  /// How often cells are split while freezing, and how many that adds.
-  private static final int REFINEMENTS = (int) Tune.of("refs", 4);
+/// A shorter run leaves towns without depots, and is worse than none.
+ public static final int MIN_ROUNDS = 200;
 
-  private static final double CELL_GROWTH_PER_REFINEMENT = Tune.of("grow", 1.25);
+ /// One in so many sites should be kept for the gaps that annealing leaves.
+ public static final int SITES_PER_SPARE = (int) Tune.of("spare", 150);
+
+/// Each step of freezing begins with an audit.
+ private static final int FREEZING_STEPS = (int) Tune.of("audits", 16);
+
+ private static final int STEPS_WITH_RELOCATION = (int) Tune.of("stop", 4);
+ private static final int MAX_RETRIES = 3; private static final int STEPS_PER_REFINEMENT = FREEZING_STEPS / 4;
+  private static final double CELL_GROWTH_PER_REFINEMENT = Tune.of("grow", 1.15);
 
   private static final int MAX_SITES_SCATTERED = 3;
 
@@ -107,7 +117,7 @@ public final class CapacitySearch {
     return someOf(sites, sites.size() - random.nextInt(MAX_SITES_SCATTERED + 1), random);
   }
 
-  /// One run of annealing. It ends after some rounds or with its time, whichever is sooner.
+  /// One run of annealing. It ends after some rounds or with its time, but has at least [#MIN_ROUNDS].
   ///
   /// @param chord a guess at the radius, above 0
   /// @param warm whether the sites are good already
@@ -121,24 +131,27 @@ public final class CapacitySearch {
     return run(annealer, 0, rounds, scheduler, loop -> annealer.steerCount(chord, loop));
   }
 
-  private Result run(SupplyAnnealer annealer, double from, int rounds, Scheduler scheduler, Consumer<ParallelLoop> afterRound) {
+  /// @param first if not, it begins by closing the gaps that the last freezing left
+ private static void freeze(SupplyAnnealer annealer, boolean first, int rounds, Scheduler scheduler, ParallelLoop loop) {
+ for (int step = first ? 0 : STEPS_WITH_RELOCATION; step < FREEZING_STEPS; step++) {
+ if (first && step % STEPS_PER_REFINEMENT == 1) { annealer.refine(CELL_GROWTH_PER_REFINEMENT); }
+ if (step == STEPS_WITH_RELOCATION) { annealer.closeGaps(1 + (double) step / FREEZING_STEPS, loop); }
+ annealer.auditRims(); int done = step;
+ stage((1 - COOLING_SHARE) / FREEZING_STEPS, rounds, scheduler.share(1.0 / (FREEZING_STEPS - step)), progress -> annealer.round(1 + (done + progress) / FREEZING_STEPS, loop)); } }
+
+ /// A share of a run's rounds. It has its share of the fewest even if the time is over.
+ private static void stage(double share, int rounds, Scheduler scheduler, DoubleConsumer round) {
+ for (int done = 0; done < share * MIN_ROUNDS || (done < share * rounds && !scheduler.isOver()); done++) {
+ round.accept(Math.min(done / (share * MIN_ROUNDS), Math.max(done / (share * rounds), scheduler.progress()))); } }
+
+ private Result run(SupplyAnnealer annealer, double from, int rounds, Scheduler scheduler, Consumer<ParallelLoop> afterRound) {
     runs++;
     return scheduler.compute(loop -> {
       var _ = loop.random().longs(runs).sum();
-      GrowingRuns.repeat(COOLING_SHARE * rounds, scheduler.share(COOLING_SHARE), progress -> {
-        annealer.round(from + (1 - from) * progress, loop);
-        afterRound.accept(loop);
-      });
-      CellBalls finest = cells; var audited = new AtomicInteger(); double audits = Tune.of("audits", 16);
-      for (int stage = 0; stage < REFINEMENTS && !scheduler.isOver(); stage++) {
-        finest = annealer.refine(CELL_GROWTH_PER_REFINEMENT);
-        int done = stage;
-        GrowingRuns.repeat((1 - COOLING_SHARE) * rounds / REFINEMENTS, scheduler.share(1.0 / (REFINEMENTS - stage)),
-            progress -> { double frozen = (done + progress) / REFINEMENTS;
- if (frozen * audits >= audited.get()) { audited.set((int) (frozen * audits) + 1); annealer.auditRims(); }
- annealer.round(1 + frozen, loop); });
-      }
-      return new Result(annealer.sites(), finest, annealer.radius());
+      stage(COOLING_SHARE, rounds, scheduler.share(COOLING_SHARE), progress -> { annealer.round(from + (1 - from) * progress, loop); afterRound.accept(loop); });
+freeze(annealer, true, rounds, scheduler, loop);
+ for (int retry = 0; retry < MAX_RETRIES && annealer.hasGaps(annealer.sites().size() / SITES_PER_SPARE); retry++) { freeze(annealer, false, MIN_ROUNDS, scheduler, loop); }
+ return new Result(annealer.sites(), annealer.cells(), annealer.radius());
     });
   }
 }

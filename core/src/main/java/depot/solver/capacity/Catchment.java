@@ -1,5 +1,7 @@
 package depot.solver.capacity;
 
+import java.util.stream.IntStream;
+
 import depot.search.cells.Clamp;
 import depot.search.IntList;
 import depot.search.cells.Tune;
@@ -66,7 +68,7 @@ private static final int MAX_FILLING_STEPS = 20;
   private float[] zs = {};
   private float[] rims = {};
   private float[] masses = {};
-  private float[] shares = {};
+  private float[] shares = {}; private float[] given = {};
   private double price;
 
 /// Depots that share a town reach the same part of a cell on their rims, so each counts it as
@@ -86,14 +88,16 @@ private static final int MAX_FILLING_STEPS = 20;
     return Math.max(0, price);
   }
 
-  /// Gives the cells its shares, or with −1 takes them back.
-  void supply(int sign) {
-    for (int i = 0; i < cells.length; i++) {
-      supply.needs[cells[i]] -= sign * shares[i];
-    }
-  }
+  /// Gives the cells its shares, in place of what it gave them. Other threads never see them without.
+ void supply() { for (int i = 0; i < cells.length; i++) { if (given[i] != shares[i]) { supply.needs[cells[i]] += given[i] - shares[i]; given[i] = shares[i]; } } }
 
-  /// Chooses its shares, while it supplies nothing.
+ /// Takes back what it gave.
+ void withdraw() { for (int i = 0; i < cells.length; i++) { supply.needs[cells[i]] += given[i]; given[i] = 0; } }
+
+ /// After a [SoftSupply#reset].
+ void supplyAgain() { for (int i = 0; i < cells.length; i++) { supply.needs[cells[i]] -= given[i]; } }
+
+  /// Chooses its shares.
   ///
   /// @param values gets what they save, and then what they are worth at the margin, added
   void fill(double[] site, double capacity, Scratch scratch, double[] values) {
@@ -121,7 +125,7 @@ private static final int MAX_FILLING_STEPS = 20;
     values[1] += dot(give, shares, cells.length);
   }
 
-  /// Prepares [#cost] for sites within a chord of one, while it supplies nothing.
+  /// Prepares [#cost] for sites within a chord of one.
   void gatherRim(double[] site, double move, float negligible, Scratch scratch) {
     float[][] arrays = measure(site, move, scratch);
     SoftSupply.Terms terms = supply.terms();
@@ -145,7 +149,11 @@ private static final int MAX_FILLING_STEPS = 20;
     scratch.rim = rim;
   }
 
-  /// What the cells on the rim cost, if it supplies them from a site at its present price.
+  /// Marks the cells near its rim that it wants to supply.
+ void markRim(double[] site, Scratch scratch, boolean[] marks) { float[][] arrays = measure(site, 0, scratch); float blur = (float) (supply.terms().blur() * supply.terms().radius() / listedChord);
+ for (int i = 0; i < cells.length; i++) { if (Math.abs(arrays[DEPTH][i]) < 2 * rims[i] + blur && arrays[NEED][i] > price() * arrays[GIVE][i]) { marks[cells[i]] = true; } } }
+
+ /// What the cells on the rim cost, if it supplies them from a site at its present price.
   double cost(double[] site, Scratch scratch) {
     float[][] arrays = scratch.arrays;
     float[] term = arrays[TERM];
@@ -176,7 +184,7 @@ private static final int MAX_FILLING_STEPS = 20;
     float[] reached = arrays[REACHED];
     float[] give = arrays[GIVE];
     for (int i = 0; i < cells.length; i++) {
-      need[i] = supply.needs[cells[i]]; stiffnesses[i] = supply.stiffnesses[cells[i]];
+      need[i] = supply.needs[cells[i]] + given[i]; stiffnesses[i] = supply.stiffnesses[cells[i]];
     }
     depths(site, xs, ys, zs, depth, cells.length); float middle = 0.5f - inset;
     float blur = (float) (terms.blur() * terms.radius() / listedChord);
@@ -203,7 +211,7 @@ private static final int MAX_FILLING_STEPS = 20;
 
   private void list(double[] site, double chord, IntList near) {
     double maxReach = MAX_REACH_RADII * supply.terms().radius();
-    anchor = site;
+    withdraw(); anchor = site;
     listedChord = chord;
     supply.cells.near(site, chord, maxReach, near);
     cells = near.toArray();
@@ -212,7 +220,7 @@ private static final int MAX_FILLING_STEPS = 20;
     zs = new float[cells.length];
     rims = new float[cells.length];
     masses = new float[cells.length];
-    shares = new float[cells.length];
+    shares = new float[cells.length]; given = new float[cells.length];
     double scale = 1 / chord;
     for (int i = 0; i < cells.length; i++) {
       xs[i] = (float) ((supply.cells.centre(cells[i], 0) - site[0]) * scale);

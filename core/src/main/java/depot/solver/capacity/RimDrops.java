@@ -1,5 +1,8 @@
 package depot.solver.capacity;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+
 import depot.search.cells.CellBalls;
 import depot.search.cells.Clamp;
 import depot.spatial.KdTree;
@@ -33,8 +36,11 @@ final class RimDrops {
   /// @param otherChord to the other of those
   @SuppressWarnings("ArrayRecordComponent")
   record Pull(double[] drop, double otherChord, double radius, double stiffness) {
-    double cost(double[] site) {
-      double chord = Math.sqrt(Vectors.squaredChord(drop, 0, site, 0, 3));
+    double costWithout() { return costAt(otherChord); }
+
+ double cost(double[] site) { return costAt(Math.sqrt(Vectors.squaredChord(drop, 0, site, 0, 3))); }
+
+ private double costAt(double chord) {
       double excess = (chord < otherChord ? chord : otherChord) / radius - 1;
       return excess > 0 ? stiffness * excess * excess : 0;
     }
@@ -42,7 +48,7 @@ final class RimDrops {
 
   private final CapacityProblem problem;
   private final Map<Points, Drop> byPlace = new LinkedHashMap<>();
-  private List<Drop> drops = List.of();
+  private List<Drop> drops = List.of();  private @Nullable Pull costliest;
 
   private static final class Drop {
     final double[] vector;
@@ -61,7 +67,12 @@ final class RimDrops {
     this.problem = problem;
   }
 
-  /// @param radius a chord
+  long depotsWithExcess(double excess, double radius) { return drops.stream().filter(drop -> drop.firstChord > (1 + excess) * radius).mapToInt(drop -> drop.first).distinct().count(); }
+
+ /// The drop that costs most, as a new depot would see it.
+ Optional<Pull> costliest() { return Optional.ofNullable(costliest); }
+
+ /// @param radius a chord
   void audit(Points depots, double radius) {
     byPlace.values().removeIf(drop -> drop.firstChord < (1 - FORGOTTEN_SHARE) * radius);
     var found = problem.auditor().audit(depots, problem.space().toDistance((1 - AUDITED_SHARE) * radius));
@@ -88,7 +99,7 @@ final class RimDrops {
       drop.secondChord = chord(drop, depots, drop.second);
     });
     loop.countWork(300L * drops.size());
-    double earnings = 0;
+    double earnings = 0;  costliest = null;
     for (Drop drop : drops) {
       double excess = drop.firstChord / radius - 1;
       drop.boost = Clamp.between(1, drop.boost * (1 + Clamp.between(-FADE_PER_ROUND, MAX_GROWTH_PER_ROUND * (excess / tolerated - 1), MAX_GROWTH_PER_ROUND)), MAX_BOOST);
@@ -96,9 +107,7 @@ final class RimDrops {
         double stiffness = drop.boost * EARNINGS_PER_DROP / tolerated;
         earnings += Clamp.between(0, stiffness * excess, SupplyAnnealer.MAX_EARNINGS);
         depots.get(drop.first).pulls.add(new Pull(drop.vector, drop.secondChord, radius, stiffness));
-        if (drop.second >= 0 && excess > 0) {
-          depots.get(drop.second).pulls.add(new Pull(drop.vector, drop.firstChord, radius, stiffness));
-        }
+        var pull = new Pull(drop.vector, drop.firstChord, radius, stiffness); if (drop.second >= 0 && excess > 0) { depots.get(drop.second).pulls.add(pull); }  costliest = costliest == null || pull.costWithout() > costliest.costWithout() ? pull : costliest;
       }
     }
     return earnings;

@@ -39,6 +39,9 @@ final class SoftDepot {
 
   
 
+/// What it saves of the cost of the rim's drops.
+ double premium;
+
 /// As a mass.
   private double capacity;
 
@@ -54,7 +57,7 @@ final class SoftDepot {
 
   /// What its shares saved when it chose them.
   double worth() {
-    return values[0];
+    return values[0] + premium;
   }
 
   /// What they were worth at the cells' prices then.
@@ -62,13 +65,9 @@ final class SoftDepot {
     return values[1];
   }
 
-  /// Gives the cells its shares, or with −1 takes them back.
-  void supply(int sign) {
-    demand.supply(sign);
-    
-  }
+  
 
-  /// Chooses its shares, while it supplies nothing.
+  /// Chooses its shares.
   SoftDepot fill(Tools tools) {
     Arrays.fill(values, 0);
     demand.fill(site, capacity, tools.scratch, values);
@@ -78,8 +77,8 @@ final class SoftDepot {
 
   /// Chooses its shares again, where it stands.
   void refill(Tools tools) {
-    supply(-1);
-    fill(tools).supply(1);
+    
+    fill(tools).demand.supply();
   }
 
   /// Moves by Metropolis steps at its present price, against the cells on its rim that need it.
@@ -91,7 +90,7 @@ final class SoftDepot {
     if (!places.isAnywhere()) {
       step = Math.max(step, Math.min(radius, chord(start, places.nearestOther(start, start))));
     }
-    supply(-1);
+    
     demand.gatherRim(site, RANGE_STEPS * step, (float) (NEGLIGIBLE * temperature), tools.scratch);
     
     double cost = cost(site, capacity, tools);
@@ -110,7 +109,7 @@ final class SoftDepot {
       }
     }
     stepRadii = Math.clamp(stepRadii * (1 + (double) accepted / PROPOSALS - TARGET_ACCEPTANCE), MIN_STEP_SHARE * maxStepRadii, maxStepRadii); pulls.clear();
-    fill(tools).supply(1);
+    fill(tools).demand.supply();
   }
 
   private double cost(double[] at, double capacityThere, Tools tools) {

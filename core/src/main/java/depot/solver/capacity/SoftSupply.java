@@ -28,8 +28,11 @@ final class SoftSupply {
   /// A boost grows at its full rate while this share of a cell is unsupplied.
   private static final float SHORTFALL_FOR_FULL_GROWTH = (float) Tune.of("sfg", 0.1);
 
-  private static final float BOOST_FADE = (float) Tune.of("bf", 0.003);
-  private static final float MAX_BOOST = 1e4f;
+  
+  /// A shortage of capacity is spread thinly over a whole town, so it counts this much more.
+ private static final float URGENCY_OF_MASS = (float) Tune.of("urg", 3);
+
+private static final float MAX_BOOST = 1e4f;
 
   /// The settings of one round.
   ///
@@ -37,7 +40,8 @@ final class SoftSupply {
   /// @param blur widens every rim, as a share of the radius
   /// @param maxPrice no mass costs more, since it would be left out instead
   /// @param growth the most that a boost grows by, as a share of itself
-  record Terms(double radius, float blur, float cellStiffness, float massStiffness, float maxPrice, float growth) {}
+/// @param fade what it falls by
+  record Terms(double radius, float blur, float cellStiffness, float massStiffness, float maxPrice, float growth, float fade) {}
 
   final CellBalls cells;
   final float[] masses;
@@ -51,7 +55,7 @@ final class SoftSupply {
   /// How many cells each stands for. An island of few cells needs its depot as much as any place.
  private final float[] importances;
 
-private Terms terms = new Terms(1, 1, 1, 0, 0, 0);
+private Terms terms = new Terms(1, 1, 1, 0, 0, 0, 0);
 
   /// @param unit the weight of a mass of 1, in thousandths
   SoftSupply(CellBalls cells, double unit) {
@@ -90,8 +94,8 @@ private Terms terms = new Terms(1, 1, 1, 0, 0, 0);
       float limit = MAX_MULTIPLIER * forMass / usual;
       float moved = multipliers[cell] + MULTIPLIER_GAIN * (needs[cell] - multipliers[cell]);
       float shortfall = stiffnesses[cell] * needs[cell] < next.maxPrice * masses[cell] ? (moved - limit) / MULTIPLIER_GAIN : 0;
-      float growth = next.growth * Math.max(0, Math.min(shortfall / SHORTFALL_FOR_FULL_GROWTH, 1));
-      boosts[cell] = Math.max(1, Math.min(boosts[cell] * (1 + growth - BOOST_FADE), MAX_BOOST));
+      float growth = next.growth * Math.max(0, Math.min(shortfall * (1 + URGENCY_OF_MASS * forMass / usual) / SHORTFALL_FOR_FULL_GROWTH, 1));
+      boosts[cell] = Math.max(1, Math.min(boosts[cell] * (1 + growth - next.fade), MAX_BOOST));
       stiffnesses[cell] = boosts[cell] * usual;
       multipliers[cell] = Math.max(0, Math.min(moved, Math.min(limit, next.maxPrice * masses[cell] / stiffnesses[cell])));
       needs[cell] = 1 + multipliers[cell];
@@ -108,7 +112,13 @@ private Terms terms = new Terms(1, 1, 1, 0, 0, 0);
     return Clamp.between(0, stiffnesses[cell] * needs[cell], terms.maxPrice * masses[cell]);
   }
 
-  /// The mass that is unsupplied because it costs too little.
+  /// Whether a cell that is not meant to be left out has next to no supply.
+ boolean hasHole() { return IntStream.range(0, needs.length).anyMatch(cell -> needs[cell] - multipliers[cell] > 0.999 && stiffnesses[cell] * needs[cell] < terms.maxPrice * masses[cell]); }
+
+ /// The mass that is unsupplied, beyond a share of each cell.
+ double massLacking(double excused) { return IntStream.range(0, needs.length).mapToDouble(cell -> masses[cell] * Math.max(0, needs[cell] - multipliers[cell] - excused)).sum(); }
+
+ /// The mass that is unsupplied because it costs too little.
   double massLeftOut() {
     double sum = 0;
     for (int cell = 0; cell < needs.length; cell++) {

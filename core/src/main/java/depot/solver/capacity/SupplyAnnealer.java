@@ -1,5 +1,9 @@
 package depot.solver.capacity;
 
+import java.util.Collections;
+
+import java.util.concurrent.CancellationException;
+
 import java.util.function.BiConsumer;
 import depot.spatial.CellBoxes;
 import java.util.HashMap;
@@ -37,7 +41,7 @@ final class SupplyAnnealer {
   private static final Schedule TEMPERATURE = new Schedule("T", 0.01, 0.002, 0.00005);
   private static final Schedule BLUR = new Schedule("B", 0.1, 0.03, 0.002);
   private static final Schedule CELL_STIFFNESS = new Schedule("A", 2, 5, 5);
- private static final Schedule BOOST_GROWTH = new Schedule("E", 0.02, 0.06, 0.2);
+ private static final Schedule BOOST_GROWTH = new Schedule("E", 0.015, 0.03, 0.1);
  private static final Schedule TOLERATED_EXCESS = new Schedule("X", 0.1, 0.06, 0.002);
  private static final Schedule MAX_STEP_RADII = new Schedule("S", 0.1, 0.05, 0.01);
 private static final Schedule MASS_STIFFNESS = new Schedule("M", 4, 20, 100);
@@ -52,7 +56,20 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 4, 20, 100);
   private static final double CAPACITY_MARGIN = Tune.of("margin", 0.004);
 
   /// A site that earns more steers the radius no harder.
- static final double MAX_EARNINGS = Tune.of("maxe", 4);
+ static final double MAX_EARNINGS = Tune.of("maxe", 15);
+ private static final double USUAL_COOLING_ROUNDS = Tune.of("ucr", 400); private static final double MIN_PACE = Tune.of("minpace", 0.5); private static final double MAX_PACE = 3; private static final double PACE_GAIN = 0.1; private static final double BOOST_FADE = Tune.of("bf", 0.003);
+
+ /// A greater lack of mass, or excess of a drop, is no longer noise.
+ private static final double MAX_LACK_PER_ROOT_OF_SITES = Tune.of("msh", 0.01);
+
+ private static final int MIN_SITES_PER_RUN = 50; private static final int ROUNDS_PER_SORT = 10; private static final int RUNS_PER_THREAD = 4; private static final double LACK_PER_SPARE = 0.05; private static final double MAX_EXCESS = 0.04;
+
+ /// Of what may be left out.
+ private static final double LEFT_OUT_SHARE = Tune.of("los", 0.9);
+
+
+ private static final int MAX_CLOSING_ROUNDS = 300;
+ private static final double CLOSING_GROWTH = Tune.of("cgr", 1.001);
  private static final double PRICE_GAIN = 0.1;
   private static final double MAX_PRICE = 1e30;
   private static final double COUNT_GAIN = Tune.of("cg", 0.07);
@@ -75,7 +92,12 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 4, 20, 100);
 
  private final List<SoftDepot.Tools> tools = new ArrayList<>();
  private SoftSupply demand; private final RimDrops rimDrops; private boolean settled; 
-  private double radius; private double balancedFor;
+  private double radius; private int unsortedRounds; private double lastProgress; private boolean relocates = true;
+
+ /// How much faster than usual the run advances. Its feedback must keep up.
+ private double pace = MAX_PACE;
+
+ private double balancedFor;
   private double maxPrice;
 
   /// @param start at least one site
@@ -106,27 +128,30 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 4, 20, 100);
     return radius;
   }
 
-  /// Splits the cells whose size costs most.
-  CellBalls refine(double growth) {
+  CellBalls cells() { return demand.cells; }
+
+/// Splits the cells whose size costs most.
+  void refine(double growth, ParallelLoop loop) { var onRim = new boolean[demand.cells.size()]; forEach(all(), (depot, own) -> depot.demand.markRim(depot.site, own.scratch(), onRim), loop);
     CellBalls cells = demand.cells;
     var parts = new CellBalls(problem.refiner().split(
         cells.boxes(),
-        cell -> StrictMath.pow(Math.min(demand.price(cell), (watchesOutermost ? Tune.of("rcap", 2) : MAX_PRICE) * demand.masses[cell]) * cells.reach(cell), Tune.of("rp", 0.5)),
+        cell -> !onRim[cell] ? 0 : StrictMath.pow(Math.min(demand.price(cell), (watchesOutermost ? Tune.of("rcap", 2) : MAX_PRICE) * demand.masses[cell]) * cells.reach(cell), Tune.of("rp", 0.5)),
         (int) Math.min(problem.maxCells() / 2.0, growth * cells.size() + 1)));
     demand = new SoftSupply(parts, unit).continuing(demand);
     all().forEach(depot -> depot.demand = new Catchment(demand));
     settled = false;
-    return parts;
+    
   }
 
   void auditRims() { if (watchesOutermost) { rimDrops.audit(problem.fixed().concat(sites()), radius); } }
 
   /// @param progress from 0 to 1 while it cools, and then to 2 while it freezes
-  void round(double progress, ParallelLoop loop) {
+  void round(double progress, ParallelLoop loop) { if (problem.cancelled().getAsBoolean()) { throw new CancellationException(); }
+ pace += (Math.clamp((progress - lastProgress) * USUAL_COOLING_ROUNDS, MIN_PACE, MAX_PACE) - pace) * PACE_GAIN; lastProgress = progress;
     if (progress < 1 && Math.abs(radius - balancedFor) > balancedFor / 4) { demand.balance(radius * Tune.of("bal", 0.7), loop); balancedFor = radius; }
-    demand.reset(new SoftSupply.Terms(radius, (float) BLUR.at(progress), (float) CELL_STIFFNESS.at(progress), (float) MASS_STIFFNESS.at(progress), (float) maxPrice, (float) BOOST_GROWTH.at(progress)));
-    List<SoftDepot> all = all();
-    all.forEach(depot -> depot.supply(1));
+    demand.reset(new SoftSupply.Terms(radius, (float) BLUR.at(progress), (float) CELL_STIFFNESS.at(progress), (float) MASS_STIFFNESS.at(progress), (float) maxPrice, (float) (pace * BOOST_GROWTH.at(progress)), (float) (pace * BOOST_FADE)));
+    if (relocates && ++unsortedRounds == ROUNDS_PER_SORT) { unsortedRounds = 0; List<SoftDepot> sorted = IntStream.of(ZOrder.of(sites())).mapToObj(sites::get).toList(); Collections.copy(sites, sorted); } List<SoftDepot> all = all();
+    all.forEach(depot -> depot.demand.supplyAgain());
     for (int pass = 0; pass < SETTLING_PASSES && !settled; pass++) {
       forEach(all, SoftDepot::refill, loop);
     }
@@ -138,25 +163,43 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 4, 20, 100);
     fixed.forEach(depot -> depot.pulls.clear());
     forEach(sites, (depot, tools) -> depot.walk(radius, maxStep, problem.places(), this::capacityAt, temperature, tools), loop);
     double mean = (fromDrops + sites.stream().mapToDouble(depot -> Math.min(MAX_EARNINGS, depot.earnings())).sum()) / sites.size();
-    if (progress < Tune.of("stop", 1.4)) { relocate(RELOCATION_BIAS.at(progress), loop); }
-    radius *= 1 + STEERING_GAIN.at(progress) * (1 + MAX_STEERING_BOOST / sites.size()) * Math.clamp(StrictMath.log(mean), -2, 2);
+    if (relocates) { relocate(RELOCATION_BIAS.at(progress), loop); }
+    radius *= 1 + pace * STEERING_GAIN.at(progress) * (1 + MAX_STEERING_BOOST / sites.size()) * Math.clamp(StrictMath.log(mean), -2, 2);
     steerPrice();
     loop.countWork(all.stream().mapToLong(depot -> OPERATIONS_PER_SITE + (long) OPERATIONS_PER_CELL_NEAR * depot.demand.size()).sum());
     if (++rounds % 50 == 0) Tune.log("anneal %d p %.2f R %.0f earn %.2f cells %d near %d moved %d n %d maxp %.2f", rounds, progress, radius, mean, demand.cells.size(), all.stream().mapToInt(it -> it.demand.size()).sum(), moves, sites.size(), demand.lack());
   }
   int rounds, moves; // Tune.
 
-  /// Opens or closes a few sites, so that the radius drifts towards a chord.
+  /// Whether there are gaps that small moves may not close.
+ ///
+/// @param spareSites that can each close one
+ boolean hasGaps(int spareSites) {
+ double lacking = demand.massLacking(CAPACITY_MARGIN) - problem.allowance().uncovered() / unit;
+ Tune.log("gaps %s %.3f %.3f", demand.hasHole(), lacking, 0.0 + rimDrops.depotsWithExcess(0.04, radius));
+ return rimDrops.depotsWithExcess(MAX_EXCESS + 2 * TOLERATED_EXCESS.at(lastProgress), radius) > spareSites || (spareSites == 0 && problem.allowance().uncovered() == 0 && demand.hasHole()) || lacking > LACK_PER_SPARE * spareSites + MAX_LACK_PER_ROOT_OF_SITES * Math.sqrt(sites.size()); }
+
+ /// Relocates sites, at a growing radius, until there are no such gaps. Later rounds relocate none.
+ void closeGaps(double progress, ParallelLoop loop) {
+ relocates = true;
+ double least = radius;
+ for (int round = 0; round < MAX_CLOSING_ROUNDS && hasGaps(0); round++) {
+   least *= CLOSING_GROWTH; radius = Math.max(radius, least); round(progress, loop);
+   Tune.log("close");
+ }
+ relocates = false; }
+
+ /// Opens or closes a few sites, so that the radius drifts towards a chord.
   void steerCount(double chord, ParallelLoop loop) {
     double change = Math.clamp(COUNT_GAIN * (radius / chord - 1), -MAX_COUNT_CHANGE, MAX_COUNT_CHANGE);
     int count = Math.clamp((long) (sites.size() * (1 + change) + loop.random().nextDouble()), 1, Question.MAX_SITES);
     if (count > sites.size()) {
       List<SoftDepot> opened = bestHoles(loop).stream().limit(count - sites.size()).toList();
-      opened.forEach(depot -> depot.supply(1));
+      opened.forEach(depot -> depot.demand.supply());
       sites.addAll(opened);
     } else if (count < sites.size()) {
       List<SoftDepot> closed = cheapestFirst().subList(0, sites.size() - count);
-      closed.forEach(depot -> depot.supply(-1));
+      closed.forEach(depot -> depot.demand.withdraw());
       sites.removeAll(new HashSet<>(closed));
     }
   }
@@ -169,7 +212,9 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 4, 20, 100);
     while (tools.size() < loop.threads()) {
       tools.add(new SoftDepot.Tools(loop.random().split()));
     }
-    loop.forEach(depots.size(), tools.iterator()::next, (own, depot) -> task.accept(depots.get(depot), own));
+    // Neighbours go to one thread, since two that move at once mislead each other.
+ int runs = Math.min(Math.ceilDiv(depots.size(), MIN_SITES_PER_RUN), RUNS_PER_THREAD * loop.threads());
+ loop.forEach(runs, tools.iterator()::next, (own, run) -> depots.subList(run * depots.size() / runs, (run + 1) * depots.size() / runs).forEach(depot -> task.accept(depot, own)));
   }
 
   private double capacityAt(double[] site) {
@@ -184,7 +229,7 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 4, 20, 100);
   private void steerPrice() {
     Allowance allowance = problem.allowance();
     if (allowance.uncovered() > 0) {
-      double leftOut = unit * demand.massLeftOut();
+      double leftOut = unit * demand.massLeftOut() / LEFT_OUT_SHARE;
       double excess = Math.clamp((leftOut - allowance.uncovered()) / allowance.stake(), -1, 1);
       maxPrice = Math.clamp(maxPrice * (1 + PRICE_GAIN * excess), 1 / MAX_PRICE, MAX_PRICE);
     }
@@ -194,9 +239,8 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 4, 20, 100);
   private List<SoftDepot> bestHoles(ParallelLoop loop) {
     int count = 1 + sites.size() / SITES_PER_HOLE_TRIED;
     List<SoftDepot> holes =
-        demand.draw(count, loop.random())
-            .map(middle -> depotAt(problem.places().nearest(middle))).toList();
-    forEach(holes, SoftDepot::fill, loop);
+        Stream.concat(demand.draw(count, loop.random()), rimDrops.costliest().map(RimDrops.Pull::drop).stream()).map(middle -> depotAt(problem.places().nearest(middle))).toList();
+    rimDrops.costliest().ifPresent(pull -> holes.getLast().premium = pull.costWithout()); forEach(holes, SoftDepot::fill, loop);
     return holes.stream().sorted(Comparator.comparingDouble(SoftDepot::worth).reversed()).toList();
   }
 
@@ -211,10 +255,10 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 4, 20, 100);
     SoftDepot.Tools own = tools.getFirst();
     for (int i = 0; i < Math.min(holes.size(), cheapest.size()) && bias * holes.get(i).worth() > cheapest.get(i).worth(); i++) {
       SoftDepot old = cheapest.get(i);
-      old.supply(-1);
+      old.demand.withdraw();
       SoftDepot kept = bias * holes.get(i).fill(own).worth() > old.fill(own).worth()  ? holes.get(i) : old;
-       sites.set(sites.indexOf(old), kept);
-      kept.supply(1);
+       kept.premium = 0; sites.set(sites.indexOf(old), kept);
+      kept.demand.supply();
       moves += kept == old ? 0 : 1; // Tune.
     }
   }
