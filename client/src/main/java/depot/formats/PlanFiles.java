@@ -1,5 +1,8 @@
 package depot.formats;
 
+import depot.plan.Capacity;
+import depot.plan.Question;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -51,14 +54,26 @@ public static final String DISCS = "discs.csv";
   private static final Pattern START_OF_GEOJSON =
       Pattern.compile("(?s).*\"properties\":\\{\"id\":[^\n]*\"unit\":\"m\"");
 
-  private PlanFiles() {}
+  private static final String LAST_COLUMNS_OF_DISCS = ",size,hole,weight";
+
+private PlanFiles() {}
 
   public static boolean holdsPlan(Path directory) {
     return Files.isRegularFile(directory.resolve(PLAN))
         && Files.isRegularFile(directory.resolve(CERTIFICATE));
   }
 
-  /// Whether a file belongs to the plan beside it. Not every plan has all the [#NAMES], and a
+  /// The files with the [#NAMES] in a directory, but for an `assignment.csv` that no plan wrote. Users
+ /// give that name to the output of `depot assign`.
+ public static List<Path> reservedIn(Path directory) { return NAMES.stream().map(directory::resolve).filter(file -> !file.endsWith(ASSIGNMENT) || isAssignmentOfPlan(file)).toList(); }
+
+ /// Refuses to replace a user's own `assignment.csv` with that of a question's plan.
+ public static void requireRoomFor(Question question, Path directory) { Path file = directory.resolve(ASSIGNMENT);
+ if (question.rules().find(Capacity.class).isPresent() && Files.exists(file) && !isAssignmentOfPlan(file)) { throw new BadInputException(file.toString(), "it is not part of a plan, and a plan with a capacity would replace it; rename it"); } }
+
+ private static boolean isAssignmentOfPlan(Path file) { try { return Files.isRegularFile(file) && hasHeader(file, AssignmentCsv.LAST_COLUMNS); } catch (IOException e) { throw BadInputException.unreadable(file.toString(), e); } }
+
+ /// Whether a file belongs to the plan beside it. Not every plan has all the [#NAMES], and a
   /// user's own file may have one of the others.
   public static boolean isOfPlan(Path file) throws IOException {
     String name = String.valueOf(file.getFileName());
@@ -69,7 +84,7 @@ public static final String DISCS = "discs.csv";
       return jsonOrNothing(file).has("countColumn");
     } else if (!Files.isRegularFile(plan)) {
       return false;
-    }
+    } else if (name.equals(ASSIGNMENT)) { return isAssignmentOfPlan(file); }
     if (!OPTIONAL_NAMES.contains(name)) {
       return NAMES.contains(name);
     }
@@ -80,8 +95,8 @@ public static final String DISCS = "discs.csv";
     }
     return switch (name) {
       // A node serves the header of this file even for a plan without discs.
-      case DISCS -> json.at("/certificate/discs").asInt(0) > 0 || hasHeaderOfDiscs(file);
-      case ASSIGNMENT -> json.path("question").has(CapacityFormat.CAPACITY);
+      case DISCS -> json.at("/certificate/discs").asInt(0) > 0 || hasHeader(file, LAST_COLUMNS_OF_DISCS);
+      
 case KERNELS -> json.at("/certificate/kernels").asBoolean(false);
       case CANDIDATES ->
           json.at("/question/sites").asString("").equals(StreamingQuestionParser.CANDIDATES);
@@ -96,8 +111,8 @@ case KERNELS -> json.at("/certificate/kernels").asBoolean(false);
   public static boolean resemblesTableOfPlan(String name, String start) {
     return switch (name) {
       case CANDIDATES, CERTIFICATE -> true;
-      case DISCS -> hasHeaderOfDiscs(start.lines());
-      case ASSIGNMENT -> start.lines().limit(1).anyMatch(header -> header.endsWith(AssignmentCsv.LAST_COLUMNS));
+      case DISCS -> hasHeader(start.lines(), LAST_COLUMNS_OF_DISCS);
+      case ASSIGNMENT -> hasHeader(start.lines(), AssignmentCsv.LAST_COLUMNS);
 case SITES -> START_OF_SITES.matcher(start).lookingAt();
       case GEOJSON -> beginsLikeGeoJsonOfSites(start);
       default -> false;
@@ -109,14 +124,14 @@ case SITES -> START_OF_SITES.matcher(start).lookingAt();
     return START_OF_GEOJSON.matcher(start).lookingAt();
   }
 
-  private static boolean hasHeaderOfDiscs(Path file) throws IOException {
+  private static boolean hasHeader(Path file, String lastColumns) throws IOException {
     try (Stream<String> lines = Files.lines(file, ISO_8859_1)) {
-      return hasHeaderOfDiscs(lines);
+      return hasHeader(lines, lastColumns);
     }
   }
 
-  private static boolean hasHeaderOfDiscs(Stream<String> lines) {
-    return lines.limit(1).anyMatch(header -> header.endsWith(",size,hole,weight"));
+  private static boolean hasHeader(Stream<String> lines, String lastColumns) {
+    return lines.limit(1).anyMatch(header -> header.endsWith(lastColumns));
   }
 
   private static JsonNode jsonOrNothing(Path file) throws IOException {
@@ -136,7 +151,7 @@ case SITES -> START_OF_SITES.matcher(start).lookingAt();
   /// @param companions more files, by name, that come and go with the plan
   public static void write(Plan plan, Map<String, byte[]> companions, Path directory)
       throws IOException {
-    SequencedMap<String, byte[]> files = siteFiles(plan);
+    requireRoomFor(plan.question(), directory); SequencedMap<String, byte[]> files = siteFiles(plan);
     files.putAll(companions);
     files.putAll(CertificateCsv.files(plan.certificate())); AssignmentCsv.write(plan).ifPresent(csv -> files.put(ASSIGNMENT, csv));
     if (plan.question().siting() instanceof Siting.Among among) {

@@ -1,5 +1,7 @@
 package depot.formats;
 
+import depot.plan.Capacity;
+
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.plan.Question;
@@ -27,7 +29,10 @@ public final class PlanSize {
   /// The quotes, colon and comma around a name and its value.
   private static final int MEMBER_BYTES = 6;
 
-  private PlanSize() {}
+  /// The most that an assignment and a certificate with prices take, beyond the room that is left anyway.
+ private static final long CAPACITY_BYTES = 34 << 20;
+
+private PlanSize() {}
 
   /// Why a cluster refuses the question, if its plan would be too large.
   public static Optional<String> objection(Question question) {
@@ -63,7 +68,7 @@ public final class PlanSize {
     long[] candidateRows = rowBytes(question.columns().candidates());
     Arrays.sort(candidateRows);
     long bytes = candidates == null ? 0 : (long) Double.BYTES * candidates.coordinates().length;
-    for (Question one : question.forEachK()) {
+    bytes += question.rules().find(Capacity.class).map(rule -> CAPACITY_BYTES + COORDINATE_BYTES * (rule.fixed().size() + rule.candidates().size())).orElse(0L); for (Question one : question.forEachK()) {
       int wanted = one.kind() == Question.Kind.FEWEST ? Question.MAX_SITES : one.k();
       int sites = candidates == null ? wanted : Math.min(wanted, candidates.size());
       int longestFrom = Math.max(0, candidateRows.length - sites);

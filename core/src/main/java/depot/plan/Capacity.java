@@ -93,7 +93,8 @@ public record Capacity(Unit unit, long amount, List<Long> fixed, List<Long> cand
         ofCandidates.isEmpty() ? candidates : own("candidate site", ofCandidates));
   }
 
-  Capacity withColumns(SiteColumns.Given given) {
+  /// The same with the capacities in the sites' [column][#COLUMN], where they have one.
+ public Capacity withColumns(SiteColumns.Given given) {
     return withOwn(column(given.fixed()), column(given.candidates()));
   }
 

@@ -34,7 +34,7 @@ final class CapacityRadiusStrategy implements PlanStrategy {
   private static final int FIRST_SITE_ROUNDS = CapacitySearch.MIN_ROUNDS;
   private static final int FIRST_BOUND_ROUNDS = 60;
   private static final int QUICK_BOUND_ROUNDS = 8;
-  private static final double BOUND_THREAD_SHARE = 0.5;
+  private static final int LAST_RESORT_BOUND_ROUNDS = 200; private static final double BOUND_THREAD_SHARE = 0.5;
 
   /// With more sites, each search has time for one run only.
   private static final int MAX_SITES_FOR_SEVERAL_RUNS = 100;
@@ -265,11 +265,9 @@ final class CapacityRadiusStrategy implements PlanStrategy {
     untimed.runAbortably(loop -> {
       BoxBoundSearch search = on.boundSearch(k, radius(), weights -> offer(weights, on), loop);
       search.proveOutOfReach(loop);
-      search.raiseRadius(radius() / 2, this::radius, QUICK_BOUND_ROUNDS, untimed, loop);
-    });
-    if (bound.radius() < radius() / 2) {
-      packTowns(on);
-    }
+      search.raiseRadius(GREEDY_SHARE * radius(), this::radius, QUICK_BOUND_ROUNDS, untimed, loop);
+ if (bound.radius() < radius() / 2) { packTowns(on); }
+ search.raiseRadius(radius() / 2, this::radius, LAST_RESORT_BOUND_ROUNDS, untimed.until(() -> beatsK(bound, on) || on.cut().isCancelled()), loop); });
     if (!beatsK(bound, on)) {
       throw new UnanswerableException(
           "no lower bound could be proved, since %s depots at the drops' own places hold almost exactly their weight; change k or the capacity a little".formatted(k));

@@ -32,13 +32,13 @@ class CapacityBruteForceTest {
   @Test
   void theBoundNeverPassesTheOptimumAndTheAssignmentIsTheBestForItsSites() {
     double[] excess = IntStream.range(0, CASES).parallel().mapToDouble(seed -> new Case(seed).checkRadius()).sorted().toArray();
-    assertThat(excess[CASES * 8 / 10]).isLessThan(1.02);
+    assertThat(excess[CASES * 9 / 10]).isLessThan(1.02);
   }
 
   @Test
   void theFewestSitesAreBracketed() {
     long optimal = IntStream.range(0, CASES / 2).parallel().filter(seed -> new Case(-1 - seed).checkSites()).count();
-    assertThat(optimal).isGreaterThan(CASES / 2 * 8 / 10);
+    assertThat(optimal).isGreaterThan(CASES / 2 * 9 / 10);
   }
 
   /// A depot, by the set of places in its reach.
@@ -123,8 +123,7 @@ class CapacityBruteForceTest {
         assertThatThrownBy(() -> solve(Question.sites(k))).hasMessageContaining("raise the capacity");
         return 1;
       }
-      Plan plan;
-      try { plan = solve(Question.sites(k)); } catch (RuntimeException e) { throw new AssertionError("seed " + seed, e); }
+      Plan plan = solve(Question.sites(k));
       assertThat(optimum).as("seed %s", seed).isBetween(plan.lowerBound(), plan.radius());
       assertThat(plan.radius() > 0 && serves(plan, plan.radius() * (1 - 1e-5))).as("seed %s", seed).isFalse();
       Tune.log("CASE %d %s %.3f %.3f", seed, siting.getClass().getSimpleName(), plan.radius() / optimum, optimum / plan.lowerBound());

@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Test;
 
 class PartialCoverTest {
   private static final Space PLANE = Space.EUCLIDEAN_2;
-  private static final Points SQUARE =
+  static final Points SQUARE =
       new Points(PLANE, new SplittableRandom(1).doubles(4_000).toArray());
 
   @Test
@@ -294,13 +294,13 @@ class PartialCoverTest {
     return plan.details(PartialCover.Outcome.class).orElseThrow().beyond();
   }
 
-  private static Plan solve(Question question, Points drops) {
+  static Plan solve(Question question, Points drops) {
     Plan plan = KCenter.of(drops).reproducible(1).solve(question);
     assertThat(KCenter.verify(plan, drops)).isEmpty();
     return plan;
   }
 
-  private static Plan ask(
+  static Plan ask(
       DropSource drops, Question question, WorkClock clock, @Nullable Plan earlier) {
     return Plans.issued(
         new Planner(drops, PlanPublisher.ALONE, InstantSource.system(), 1)
@@ -312,7 +312,7 @@ class PartialCoverTest {
   }
 
   /// Has some drops beside the square's, for the first few pins.
-  private static final class Removal implements DropSource {
+  static final class Removal implements DropSource {
     private final List<DropSource> versions;
     private int pinsLeft;
 

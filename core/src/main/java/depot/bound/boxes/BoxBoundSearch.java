@@ -127,16 +127,18 @@ public final class BoxBoundSearch {
       if (chord > 0) {
         double radius = space.toDistance(chord);
         CellBoxes far = cells.boxes().filter(cell -> chords[cell] > touchingChord(radius));
-        // No ball touches them, so any weights will do.
-        double[] weights =
-            Arrays.stream(far.weights()).mapToDouble(it -> 2.0 * Question.MAX_SITES * it).toArray();
-        PricedDemand none = pricing == null ? null : new PricedDemand(new CellBoxes.Builder(space).build(), new double[0], pricing.capacities.greatest(), 0);
- found.accept(BoxWeights.of(far, weights, radius, allowance.uncovered(), none));
+found.accept(untouched(far, radius));
       }
     }
   }
 
-  /// Proves some radius above 0 for k sites, if the k heaviest cells are not enough. Each cell
+  /// No ball touches the boxes, so any weights or prices will do.
+ private BoxWeights untouched(CellBoxes far, double radius) { double perWeight = 2.0 * Question.MAX_SITES;
+ if (pricing == null) { return BoxWeights.of(far, Arrays.stream(far.weights()).mapToDouble(it -> perWeight * it).toArray(), radius, allowance.uncovered(), null); }
+ long capacity = pricing.capacities.greatest(); var prices = new double[far.size()]; Arrays.fill(prices, perWeight * capacity);
+ return BoxWeights.of(far.filter(_ -> false), new double[0], radius, allowance.uncovered(), new PricedDemand(far, prices, capacity, 0)); }
+
+ /// Proves some radius above 0 for k sites, if the k heaviest cells are not enough. Each cell
   /// weighs as its drops do, up to the weight of the next heaviest.
   public void proveAnyRadius(double radius, ParallelLoop loop) {
     double[] toFixed = cells.chordsTo(problem.fixed(), loop);

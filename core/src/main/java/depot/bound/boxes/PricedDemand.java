@@ -14,7 +14,7 @@ import depot.geometry.Weights;
 /// @param fixedEarnings the price of the dearest weight that the fixed depots can serve
 @SuppressWarnings("ArrayRecordComponent")
 public record PricedDemand(CellBoxes boxes, double[] prices, long capacity, double fixedEarnings) {
-  /// With the steps of [CellPrices], a price up to this has so few digits that it sorts exactly.
+  /// With the steps of [CellPrices], a price up to this has so few digits that it sorts exactly. Higher prices must all be equal.
   static final double MAX_PRICE = 4_096;
 
   double total() {
@@ -36,7 +36,7 @@ public record PricedDemand(CellBoxes boxes, double[] prices, long capacity, doub
   static int[] dearestFirst(IntStream boxes, double[] prices) {
     var order = new IntList();
     boxes.filter(box -> prices[box] > 0).forEach(order::add);
-    order.sortBy(box -> MAX_PRICE - prices[box]);
+    order.sortBy(box -> Math.max(0, MAX_PRICE - prices[box]));
     return order.toArray();
   }
 

@@ -134,7 +134,7 @@ public final class CapacitySearch {
   /// @param first if not, it begins by closing the gaps that the last freezing left
  private static void freeze(SupplyAnnealer annealer, boolean first, int rounds, Scheduler scheduler, ParallelLoop loop) {
  for (int step = first ? 0 : STEPS_WITH_RELOCATION; step < FREEZING_STEPS; step++) {
- if (first && step % STEPS_PER_REFINEMENT == 1) { annealer.refine(CELL_GROWTH_PER_REFINEMENT); }
+ if (first && step % STEPS_PER_REFINEMENT == 1) { annealer.refine(CELL_GROWTH_PER_REFINEMENT, loop); }
  if (step == STEPS_WITH_RELOCATION) { annealer.closeGaps(1 + (double) step / FREEZING_STEPS, loop); }
  annealer.auditRims(); int done = step;
  stage((1 - COOLING_SHARE) / FREEZING_STEPS, rounds, scheduler.share(1.0 / (FREEZING_STEPS - step)), progress -> annealer.round(1 + (done + progress) / FREEZING_STEPS, loop)); } }

@@ -32,6 +32,9 @@ final class SoftSupply {
   /// A shortage of capacity is spread thinly over a whole town, so it counts this much more.
  private static final float URGENCY_OF_MASS = (float) Tune.of("urg", 3);
 
+/// A boost stops growing at the greatest price, so a cell that is left out stays around that.
+ private static final float NEAR_MAX_PRICE = 0.8f;
+
 private static final float MAX_BOOST = 1e4f;
 
   /// The settings of one round.
@@ -122,7 +125,7 @@ private Terms terms = new Terms(1, 1, 1, 0, 0, 0, 0);
   double massLeftOut() {
     double sum = 0;
     for (int cell = 0; cell < needs.length; cell++) {
-      sum += masses[cell] * Clamp.between(0, needs[cell] - terms.maxPrice * masses[cell] / stiffnesses[cell], 1);
+      if (stiffnesses[cell] * needs[cell] >= NEAR_MAX_PRICE * terms.maxPrice * masses[cell]) { sum += masses[cell] * Math.max(0, needs[cell] - multipliers[cell]); }
     }
     return sum;
   }

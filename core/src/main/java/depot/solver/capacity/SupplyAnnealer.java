@@ -65,7 +65,7 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 4, 20, 100);
  private static final int MIN_SITES_PER_RUN = 50; private static final int ROUNDS_PER_SORT = 10; private static final int RUNS_PER_THREAD = 4; private static final double LACK_PER_SPARE = 0.05; private static final double MAX_EXCESS = 0.04;
 
  /// Of what may be left out.
- private static final double LEFT_OUT_SHARE = Tune.of("los", 0.9);
+ private static final double LEFT_OUT_SHARE = Tune.of("los", 0.95);
 
 
  private static final int MAX_CLOSING_ROUNDS = 300;

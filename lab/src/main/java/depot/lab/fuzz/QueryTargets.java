@@ -1,5 +1,9 @@
 package depot.lab.fuzz;
 
+import depot.query.PivotCellsQuery;
+import depot.audit.TripAudit;
+import depot.query.TripQuery;
+
 import depot.audit.AuditRequest;
 import depot.audit.BandAudit;
 import depot.coreset.HullExtractor;
@@ -105,7 +109,7 @@ public final class QueryTargets {
       Points boxes = Points.of(space, -80, -80, -0.5, -0.5, 0, 0, 80, 80);
       queries.add(new SplitBoxesQuery(boxes, new byte[] {0, 14}));
       queries.add(new ShrinkBoxesQuery(boxes, new long[] {1, 2_000}));
-      queries.add(new BandQuery(new BandAudit(FuzzSeeds.drops(space, 3), 0, 0.5)));
+      queries.add(new PivotCellsQuery(boxes)); queries.add(new TripQuery(new TripAudit(FuzzSeeds.drops(space, 3), boxes, new int[] {0, 1, 3}, new int[] {2, 0, 1}))); queries.add(new BandQuery(new BandAudit(FuzzSeeds.drops(space, 3), 0, 0.5)));
     }
     return queries;
   }

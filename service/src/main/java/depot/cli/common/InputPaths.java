@@ -99,7 +99,7 @@ public final class InputPaths {
   private static Stream<Path> withContents(Path input) {
     var paths = new ArrayList<>(List.of(input));
     if (Files.isDirectory(input)) {
-      PlanFiles.NAMES.forEach(name -> paths.add(input.resolve(name)));
+      paths.addAll(PlanFiles.reservedIn(input));
       try {
         DropDirectory.files(input).forEach(file -> paths.add(file.path()));
       } catch (BadInputException | IOException _) {

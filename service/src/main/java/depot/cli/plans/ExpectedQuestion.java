@@ -1,5 +1,12 @@
 package depot.cli.plans;
 
+import depot.plan.Capacity;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import depot.plan.SiteColumns;
+
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.RuleJson;
@@ -38,17 +45,15 @@ final class ExpectedQuestion {
 
   private Scope ownScope = Scope.EVERYTHING;
   private @Nullable Siting ownSiting;
-  private @Nullable Points ownFixed;
+  private @Nullable Points ownFixed; private SiteColumns.Given ownColumns = SiteColumns.Given.NONE;
 
   /// Call it first.
   void readFiles(FileOptions reading) {
     ownScope = service.scope().scope(reading.polygons());
-    ownSiting =
-        sites == null
-            ? null
-            : QuestionFiles.siting(sites, QuestionFiles.candidates(sites, reading));
-    ownFixed =
-        fixed == null ? null : QuestionFiles.sites(fixed, Question.MAX_SITES, reading).points();
+    Optional<QuestionFiles.SiteTable> candidates = Optional.ofNullable(sites).flatMap(it -> QuestionFiles.candidates(it, reading));
+ Optional<QuestionFiles.SiteTable> depots = Optional.ofNullable(fixed).map(it -> QuestionFiles.sites(it, Question.MAX_SITES, reading));
+ ownSiting = sites == null ? null : QuestionFiles.siting(sites, candidates); ownFixed = depots.map(QuestionFiles.SiteTable::points).orElse(null);
+ ownColumns = new SiteColumns.Given(PlanCommand.columnsOf(depots), PlanCommand.columnsOf(candidates), SiteColumns.NONE);
   }
 
   /// How a plan's question differs from the options that were given. Order and repeats are ignored.
@@ -66,7 +71,7 @@ final class ExpectedQuestion {
     if (ownFixed != null) {
       compare("fixed depots", "--fixed", asked.fixedIn(ownFixed.space()), ownFixed, faults);
     }
-    Scope own = ownScope;
+    asked.rules().find(Capacity.class).ifPresent(stated -> compareCapacities(stated, asked, faults)); Scope own = ownScope;
     if (!own.window().equals(DateWindow.ALL_TIME) && !mayHaveBecome(own.window(), plan)) {
       faults.add("the plan's window is %s, not %s".formatted(asked.scope().window(), own.window()));
     }
@@ -82,7 +87,19 @@ final class ExpectedQuestion {
     return faults;
   }
 
-  /// The plan with any road map that was given. Call it once there are no differences.
+  private void compareCapacities(Capacity stated, Question asked, List<String> faults) {
+ Capacity own = Capacity.parse(stated.text()).withColumns(ownColumns);
+ if (ownFixed != null) { compare("capacities", "--fixed", withCapacities(asked.fixedIn(ownFixed.space()), stated.fixed()), withCapacities(ownFixed, own.fixed()), faults); }
+ if (ownSiting instanceof Siting.Among among && asked.siting() instanceof Siting.Among theirs) { compare("capacities", "--sites", withCapacities(theirs.candidates(), stated.candidates()), withCapacities(among.candidates(), own.candidates()), faults); } }
+
+ /// Each place, with the own capacities of all the depots there.
+ private static List<Map.Entry<Points, List<Long>>> withCapacities(Points places, List<Long> capacities) {
+ var byPlace = new HashMap<Points, List<Long>>();
+ for (int site = 0; site < places.size(); site++) { byPlace.computeIfAbsent(places.select(site), _ -> new ArrayList<>()).add(site < capacities.size() ? capacities.get(site) : 0); }
+ byPlace.values().forEach(Collections::sort);
+ return List.copyOf(byPlace.entrySet()); }
+
+ /// The plan with any road map that was given. Call it once there are no differences.
   Plan withRoads(Plan plan) {
     return service.roads().attachTo(plan);
   }

@@ -1,5 +1,7 @@
 package depot.cli.plans;
 
+import depot.formats.PlanFiles;
+
 import static depot.formats.BadInputException.quote;
 
 import depot.cli.common.ClusterOptions;
@@ -188,7 +190,7 @@ public final class PlanCommand implements Callable<Integer> {
     Question question = service.applyTo(general, reading.polygons());
     List<Path> directories =
         PlanOutput.directories(out, question.forEachK().stream().map(Question::k).toList());
-    PlanOutput.requireWritable(spec, out, directories);
+    PlanOutput.requireWritable(spec, out, directories); PlanFiles.requireRoomFor(question, out);
     try (Terminal terminal = Terminal.of(spec);
         PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
       int exitCode = PlanOutput.deliver(source.answer(question, service::requireIn), out, terminal);
@@ -218,7 +220,7 @@ public final class PlanCommand implements Callable<Integer> {
     return QuestionFiles.sites(file, Question.MAX_SITES, reading);
   }
 
-  private static SiteColumns columnsOf(Optional<SiteTable> table) {
+  static SiteColumns columnsOf(Optional<SiteTable> table) {
     return table.map(SiteTable::columns).orElse(SiteColumns.NONE);
   }
 }

@@ -124,7 +124,7 @@ public final class PlanOutput {
     var changed = new ArrayList<>(List.of(out));
     for (Path directory : directories) {
       changed.add(directory);
-      PlanFiles.NAMES.forEach(name -> changed.add(directory.resolve(name)));
+      changed.addAll(PlanFiles.reservedIn(directory));
     }
     if (directories.size() > 1) {
       changed.addAll(List.of(out.resolve(PlanFiles.CURVE), out.resolve(PlanFiles.CURVE_PLOT)));

@@ -1,5 +1,9 @@
 package depot.cluster.purge;
 
+import depot.plan.Assignment;
+import depot.plan.PlanBuilder;
+import depot.plan.PricedBoxes;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cut.Cut;
@@ -198,7 +202,16 @@ class PlanInspectorTest {
     assertThat(isWithdrawn(plan, FAR.concat(NEIGHBOUR))).isFalse();
   }
 
-  @Test
+  @Test void aPricedBoxOrOneOfTheAssignmentShowsTheDropsOnItsSides() {
+ Points none = Points.of(Space.GEO); long[] weight = {2_000};
+ var prices = new RowBoxes(none, new long[0], new PricedBoxes(HOME, NEIGHBOUR, weight, new double[] {1}));
+ Plan plain = plan(IN_TOWN, NEIGHBOUR, 2);
+
+ for (PlanBuilder plan : List.of(plain.toBuilder().certificate(Certificate.ofBoxes(none, new long[0], 1, prices)), plain.toBuilder().addDetails(List.of(new Assignment(HOME, NEIGHBOUR, new int[1], weight))))) {
+ assertThat(isWithdrawn(plan.build(), FAR.concat(NEIGHBOUR))).isTrue();
+ assertThat(isWithdrawn(plan.build(), FAR.concat(NEIGHBOUR).concat(HOME))).isFalse(); } }
+
+ @Test
   void aBoxOfTheCertificateShowsTheDropsOnItsSides() {
     var box =
         Certificate.ofBoxes(HOME, new long[] {1}, 1, new RowBoxes(NEIGHBOUR, new long[] {2_000}));

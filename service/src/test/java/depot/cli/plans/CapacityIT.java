@@ -1,0 +1,117 @@
+package depot.cli.plans;
+
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import depot.plan.PartialCover;
+import java.nio.file.Path;
+import depot.plan.Plan;
+import depot.formats.PlanFiles;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import depot.cluster.TestCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static depot.cli.CommandRun.depot;
+
+class CapacityIT {
+  private static final String KG = "--weight-column=kg";
+  private static final String AROUND_HOME =
+      "{\"type\": \"Polygon\", \"coordinates\": [[[-99, 41], [-98, 41], [-98, 42], [-99, 42], [-99, 41]]]}";
+
+  @TempDir private Path directory;
+
+  @Test
+  void everyGoalIsAnsweredVerifiedAndPurgedOnACluster() throws IOException {
+    Path out = directory.resolve("plan");
+    Path depots = write("depots.csv", "lat,lon,capacity\n40.5,-100.5,500\n40.5,-99.5,\n");
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 3, 2)) {
+      String url = "--url=" + cluster.url();
+      depot("ingest", drops(), KG, "--date-column=day", url).exits(0);
+
+      assertThat(depot("plan", "-k=5", "--capacity=10/day", "--cover=99%", "--since=2025-12-01", "--until=2025-12-31", "--seconds=0.5", "--out", out, url).exits(0).out())
+          .contains("310 (10/day) for each depot", "unserved");
+      depot("verify", out, "--capacity=10/day", "--cover=99%", url).exits(0);
+      depot("verify", out, "--capacity=9/day", "--cover=99%", url).exits(1);
+      depot("plan", "--radius=60km", "--capacity=300", "--fixed", depots, "--seconds=0", "--out", out, url).exits(0);
+      depot("verify", out, url).exits(0);
+      depot("score", depots, "--capacity=100", "--out", out, url).exits(1);
+      depot("score", depots, "--capacity=2x", "--out", out, url).exits(0);
+      depot("verify", out, url).exits(0);
+      Plan score = PlanFiles.read(out);
+      assertThat(score.weight(0)).contains(BigDecimal.valueOf(500));
+
+      var node = cluster.nodes().getFirst();
+      String assignment = "/v1/plans/%s/assignment.csv".formatted(score.id());
+      assertThat(cluster.send(node, "POST", "/v1/plans", "{\"k\": 2, \"capacity\": 5}").statusCode()).isEqualTo(422);
+      assertThat(cluster.send(node, "GET", assignment, "").body()).contains("41.125");
+      depot("erase", "--within", write("area.json", AROUND_HOME), url).exits(0);
+      depot("admin", "purge", url).exits(0);
+      assertThat(cluster.send(node, "GET", assignment, "").statusCode()).isEqualTo(410);
+    }
+  }
+
+  @Test
+  void assignedRowsGiveEachSiteExactlyItsWeight() throws IOException {
+    Path out = directory.resolve("plan");
+    Path rows = directory.resolve("rows.csv");
+    depot("plan", drops(), KG, "-k=7", "--capacity=1.01x", "--leave-out=20", "--seconds=0", "--out", out).exits(0);
+    depot("assign", out, drops(), "--out", rows).exits(0);
+
+    Plan plan = PlanFiles.read(out);
+    List<String> lines = Files.readAllLines(rows);
+    assertThat(lines.getFirst()).isEqualTo("lat,lon,kg,day,site,distance,leftOut,siteWeight");
+    var bySite = new HashMap<String, BigDecimal>();
+    for (String line : lines.subList(1, lines.size())) {
+      String[] fields = line.split(",", -1);
+      bySite.merge(fields[4], new BigDecimal(fields[7]), BigDecimal::add);
+      assertThat(fields[5].isEmpty() ? 0 : Double.parseDouble(fields[5])).isLessThanOrEqualTo(plan.radius());
+    }
+    for (int site = 0; site < plan.sites().size(); site++) {
+      assertThat(bySite.get(Long.toString(plan.labels().get(site).id()))).isEqualByComparingTo(plan.weight(site).orElseThrow());
+    }
+    assertThat(bySite.get("")).isEqualByComparingTo(plan.details(PartialCover.Outcome.class).orElseThrow().beyond().weight());
+  }
+
+  @Test
+  void aUsersOwnAssignmentFileIsNeverLost() throws IOException {
+    Path out = Files.createDirectory(directory.resolve("plan"));
+    Path own = write("plan/assignment.csv", "mine");
+
+    depot("plan", drops(), "-k=2", "--seconds=0", "--out", out).exits(0);
+    depot("plan", drops(), "-k=2", "--seconds=0", "--out", out).exits(0);
+    depot("assign", out, drops(), "--out", own).exits(0);
+    String assigned = Files.readString(own);
+    depot("plan", drops(), "-k=2", "--capacity=2x", "--seconds=0", "--out", out).complains("assignment.csv");
+
+    assertThat(own).hasContent(assigned);
+  }
+
+  @Test
+  void verifyHoldsTheCapacitiesAgainstTheUsersOwnFile() throws IOException {
+    Path out = directory.resolve("plan");
+    Path depots = write("depots.csv", "lat,lon,capacity\n40.5,-100.5,600\n40.5,-99.5,700\n");
+    depot("score", depots, drops(), "--capacity=column", "--out", out).exits(0);
+
+    write("depots.csv", "lat,lon,capacity\n40.5,-99.5,700\n40.5,-100.5,600\n");
+    depot("verify", out, drops(), "--capacity=column", "--fixed", depots).exits(0);
+    write("depots.csv", "lat,lon,capacity\n40.5,-100.5,700\n40.5,-99.5,600\n");
+    depot("verify", out, drops(), "--capacity=column", "--fixed", depots).exits(1);
+  }
+
+  private Path drops() throws IOException {
+    var rows = new StringBuilder("lat,lon,kg,day\n41.125,-98.875,1.25,2025-12-24\n");
+    var random = new SplittableRandom(1);
+    for (int drop = 0; drop < 1_000; drop++) {
+      rows.append("%s,%s,%s,2025-%s-15\n".formatted(random.nextDouble(40, 41), random.nextDouble(-101, -99), 1 + drop % 3, 11 + drop % 2));
+    }
+    return write("0.csv", rows.toString());
+  }
+
+  private Path write(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text);
+  }
+}
