@@ -1,18 +1,17 @@
 package depot.formats;
 
-import java.math.BigDecimal;
+import depot.geometry.Space;
+import depot.geometry.Weights;
 import depot.plan.Capacity;
-import tools.jackson.databind.JsonNode;
+import depot.plan.ServiceRule;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.DecimalNode;
 import tools.jackson.databind.node.NullNode;
 import tools.jackson.databind.node.ObjectNode;
-import java.util.Optional;
-import depot.plan.ServiceRule;
-import depot.geometry.Space;
-import java.util.function.Supplier;
-import depot.geometry.Weights;
-
-import tools.jackson.databind.node.DecimalNode;
 
 /// `capacity` is a weight, or a text such as `"2x"` or `"300/day"`. `fixedCapacities` and
 /// `candidateCapacities` have the depots' own, with null for none; they are filled from the column
@@ -36,17 +35,24 @@ final class CapacityFormat implements RuleFormat<Capacity> {
 
   @Override
   public Capacity read(JsonValue question, Supplier<Space> space) {
-    return Capacity.parse(text(question.get(CAPACITY))).withOwn(texts(question, FIXED), texts(question, CANDIDATES));
+    return Capacity.parse(text(question.get(CAPACITY)))
+        .withOwn(texts(question, FIXED), texts(question, CANDIDATES));
   }
 
   @Override
   public void write(Capacity rule, ObjectNode question) {
-    question.set(CAPACITY, rule.unit() == Capacity.Unit.WEIGHT ? node(rule.amount()) : JsonValue.JSON.valueToTree(rule.text()));
+    question.set(
+        CAPACITY,
+        rule.unit() == Capacity.Unit.WEIGHT
+            ? node(rule.amount())
+            : JsonValue.JSON.valueToTree(rule.text()));
     if (!rule.fixed().isEmpty()) {
       question.putArray(FIXED).addAll(rule.fixed().stream().map(CapacityFormat::node).toList());
     }
     if (!rule.candidates().isEmpty()) {
-      question.putArray(CANDIDATES).addAll(rule.candidates().stream().map(CapacityFormat::node).toList());
+      question
+          .putArray(CANDIDATES)
+          .addAll(rule.candidates().stream().map(CapacityFormat::node).toList());
     }
   }
 
@@ -69,17 +75,28 @@ final class CapacityFormat implements RuleFormat<Capacity> {
 
   @Override
   public ServiceRule.Details readDetails(String name, JsonValue document) {
-    return new Capacity.Outcome(document.get(GUARANTEED).flag(), thousandths(document, CAPACITY), thousandths(document, MEAN_OF));
+    return new Capacity.Outcome(
+        document.get(GUARANTEED).flag(),
+        thousandths(document, CAPACITY),
+        thousandths(document, MEAN_OF));
   }
 
   private static long thousandths(JsonValue document, String field) {
     return document.has(field)
-        ? PlanDocument.thousandths(field, Optional.of(document.get(field).require(it -> it.isNumber() && it.asDouble() > 0, "a weight").decimalValue()))
+        ? PlanDocument.thousandths(
+            field,
+            Optional.of(
+                document
+                    .get(field)
+                    .require(it -> it.isNumber() && it.asDouble() > 0, "a weight")
+                    .decimalValue()))
         : 0;
   }
 
   private static List<String> texts(JsonValue question, String field) {
-    return question.has(field) ? question.get(field).list().stream().map(it -> it.node().isNull() ? "" : text(it)).toList() : List.of();
+    return question.has(field)
+        ? question.get(field).list().stream().map(it -> it.node().isNull() ? "" : text(it)).toList()
+        : List.of();
   }
 
   private static String text(JsonValue amount) {
@@ -87,12 +104,18 @@ final class CapacityFormat implements RuleFormat<Capacity> {
       return amount.node().asString();
     }
     double number = amount.number();
-    return Double.isFinite(number) ? BigDecimal.valueOf(number).toPlainString() : Double.toString(number);
+    return Double.isFinite(number)
+        ? BigDecimal.valueOf(number).toPlainString()
+        : Double.toString(number);
   }
 
   /// A number, unless a reader that takes those for doubles would lose digits.
   private static JsonNode node(long thousandths) {
     BigDecimal weight = Weights.decimal(thousandths);
-    return thousandths == 0 ? NullNode.getInstance() : weight.precision() <= 15 ? DecimalNode.valueOf(weight) : JsonValue.JSON.valueToTree(weight.toString());
+    return thousandths == 0
+        ? NullNode.getInstance()
+        : weight.precision() <= 15
+            ? DecimalNode.valueOf(weight)
+            : JsonValue.JSON.valueToTree(weight.toString());
   }
 }

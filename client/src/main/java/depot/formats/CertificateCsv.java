@@ -1,33 +1,26 @@
 package depot.formats;
 
-import java.util.stream.IntStream;
-import depot.plan.PricedBoxes;
-
 import static depot.formats.BadInputException.quote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.geometry.Points;
-import depot.geometry.Space;
 import depot.geometry.Weights;
 import depot.plan.Certificate;
+import depot.plan.PricedBoxes;
 import depot.plan.RowBoxes;
 import depot.plan.SolidDiscs;
-import java.math.BigDecimal;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.regex.Pattern;
-import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /// The files of a certificate. `certificate.csv` has the coordinate columns and `weight`.
 /// `discs.csv`, if there are solid discs, has the coordinate columns, `size`, `hole` and `weight`.
 /// If the rows are boxes, `certificate.csv` also has their greatest corners, such as `latMax` and
-/// `lonMax`, and `demand`. Priced boxes follow the rows, with a `weight` of 0 and a `price`. The bound itself is in `plan.json`.
+/// `lonMax`, and `demand`. Priced boxes follow the rows, with a `weight` of 0 and a `price`. The
+/// bound itself is in `plan.json`.
 public final class CertificateCsv {
   private CertificateCsv() {}
 
@@ -47,7 +40,7 @@ public final class CertificateCsv {
   public static byte[] write(Certificate certificate) {
     RowBoxes boxes = certificate.boxes();
     if (boxes != null) {
-return writeBoxes(certificate, boxes);
+      return writeBoxes(certificate, boxes);
     }
     return DropCsv.write(
         certificate.rows(),
@@ -70,37 +63,71 @@ return writeBoxes(certificate, boxes);
 
   /// @param files gives the content of a file, by its name
   static Certificate read(CertificateHeader header, Function<String, byte[]> files) {
-var csv = new PlanTable(PlanFiles.CERTIFICATE, files, header.space());
- boolean hasBoxes = csv.has(header.space().axisNames().getFirst() + "Max");
- boolean hasPrices = hasBoxes && csv.has("price");
- LongStream.Builder column = LongStream.builder();
- Points all = csv.read("weight", text -> column.add(hasPrices && text.strip().equals("0") ? 0 : weight(text)));
- long[] weights = column.build().toArray();
- int[] rows = IntStream.range(0, weights.length).filter(row -> weights[row] > 0).toArray();
- return new Certificate(all.select(rows), select(weights, rows), header.lowerBound(),
-   header.discs() == 0 ? SolidDiscs.none(header.space()) : readDiscs(header, files), header.centres(), hasBoxes ? readBoxes(csv, all, rows) : null);
- }
+    var csv = new PlanTable(PlanFiles.CERTIFICATE, files, header.space());
+    boolean hasBoxes = csv.has(header.space().axisNames().getFirst() + "Max");
+    boolean hasPrices = hasBoxes && csv.has("price");
+    LongStream.Builder column = LongStream.builder();
+    Points all =
+        csv.read(
+            "weight", text -> column.add(hasPrices && text.strip().equals("0") ? 0 : weight(text)));
+    long[] weights = column.build().toArray();
+    int[] rows = IntStream.range(0, weights.length).filter(row -> weights[row] > 0).toArray();
+    return new Certificate(
+        all.select(rows),
+        select(weights, rows),
+        header.lowerBound(),
+        header.discs() == 0 ? SolidDiscs.none(header.space()) : readDiscs(header, files),
+        header.centres(),
+        hasBoxes ? readBoxes(csv, all, rows) : null);
+  }
 
- /// @param rows those of the file that have a weight
- private static RowBoxes readBoxes(PlanTable csv, Points lows, int[] rows) {
- Points highs = csv.highs(); long[] demands = csv.thousandths("demand");
- double[] prices = csv.has("price") ? csv.magnitudes("price") : new double[demands.length];
- int[] priced = IntStream.range(0, prices.length).filter(row -> prices[row] > 0).toArray();
- if (rows.length + priced.length != prices.length || IntStream.of(rows).anyMatch(row -> prices[row] > 0)) {
-   throw new BadInputException(PlanFiles.CERTIFICATE, "each row needs either a weight or a price, and 0 for the other"); }
- return new RowBoxes(highs.select(rows), select(demands, rows),
-   new PricedBoxes(lows.select(priced), highs.select(priced), select(demands, priced), IntStream.of(priced).mapToDouble(row -> prices[row]).toArray()));
- }
+  /// @param rows those of the file that have a weight
+  private static RowBoxes readBoxes(PlanTable csv, Points lows, int[] rows) {
+    Points highs = csv.highs();
+    long[] demands = csv.thousandths("demand");
+    double[] prices = csv.has("price") ? csv.magnitudes("price") : new double[demands.length];
+    int[] priced = IntStream.range(0, prices.length).filter(row -> prices[row] > 0).toArray();
+    if (rows.length + priced.length != prices.length
+        || IntStream.of(rows).anyMatch(row -> prices[row] > 0)) {
+      throw new BadInputException(
+          PlanFiles.CERTIFICATE, "each row needs either a weight or a price, and 0 for the other");
+    }
+    return new RowBoxes(
+        highs.select(rows),
+        select(demands, rows),
+        new PricedBoxes(
+            lows.select(priced),
+            highs.select(priced),
+            select(demands, priced),
+            IntStream.of(priced).mapToDouble(row -> prices[row]).toArray()));
+  }
 
- private static long[] select(long[] values, int[] rows) { return IntStream.of(rows).mapToLong(row -> values[row]).toArray(); }
+  private static long[] select(long[] values, int[] rows) {
+    return IntStream.of(rows).mapToLong(row -> values[row]).toArray();
+  }
 
- private static byte[] writeBoxes(Certificate certificate, RowBoxes boxes) {
- PricedBoxes priced = boxes.priced(); Points highs = boxes.highs().concat(priced.highs()); List<String> axes = highs.space().axisNames(); int rows = certificate.weights().length;
- return DropCsv.write(certificate.rows().concat(priced.lows()), ",weight,%sMax,%sMax,demand%s".formatted(axes.get(0), axes.get(1), priced.size() > 0 ? ",price" : ""),
-  (row, index) -> { row.append(',').append(index < rows ? certificate.weights()[index] : 0);
-   PlanTable.appendCorner(row, highs, index).append(',').append(Weights.decimal(index < rows ? boxes.demands()[index] : priced.demands()[index - rows]));
-   if (priced.size() > 0) { row.append(',').append(index < rows ? "0" : Double.toString(priced.prices()[index - rows])); } });
- }
+  private static byte[] writeBoxes(Certificate certificate, RowBoxes boxes) {
+    PricedBoxes priced = boxes.priced();
+    Points highs = boxes.highs().concat(priced.highs());
+    List<String> axes = highs.space().axisNames();
+    int rows = certificate.weights().length;
+    return DropCsv.write(
+        certificate.rows().concat(priced.lows()),
+        ",weight,%sMax,%sMax,demand%s"
+            .formatted(axes.get(0), axes.get(1), priced.size() > 0 ? ",price" : ""),
+        (row, index) -> {
+          row.append(',').append(index < rows ? certificate.weights()[index] : 0);
+          PlanTable.appendCorner(row, highs, index)
+              .append(',')
+              .append(
+                  Weights.decimal(
+                      index < rows ? boxes.demands()[index] : priced.demands()[index - rows]));
+          if (priced.size() > 0) {
+            row.append(',')
+                .append(index < rows ? "0" : Double.toString(priced.prices()[index - rows]));
+          }
+        });
+  }
 
   private static SolidDiscs readDiscs(CertificateHeader header, Function<String, byte[]> files) {
     var csv = new PlanTable(PlanFiles.DISCS, files, header.space());

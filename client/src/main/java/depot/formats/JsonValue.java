@@ -1,7 +1,5 @@
 package depot.formats;
 
-import java.util.Set;
-
 import static depot.formats.BadInputException.quote;
 
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
@@ -12,6 +10,7 @@ import java.time.format.DateTimeParseException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -97,7 +96,8 @@ public record JsonValue(
   }
 
   /// The same, but the numbers in fields of some names keep all their digits.
-  static JsonValue parseKeepingDigits(byte[] json, Set<String> fields) { return parse(() -> {
+  static JsonValue parseKeepingDigits(byte[] json, Set<String> fields) {
+    return parse(() -> {
       try (JsonParser parser =
           new JsonParserDelegate(JSON.createParser(json)) {
             @Override

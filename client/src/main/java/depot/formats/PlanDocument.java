@@ -1,12 +1,11 @@
 package depot.formats;
 
-import depot.plan.Capacity;
-
 import static depot.formats.BadInputException.quote;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Weights;
+import depot.plan.Capacity;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Demand;
@@ -441,13 +440,15 @@ record PlanDocument(
           plan.weight().orElse(Weights.decimal(total)),
           "the sites' total of ");
     }
-}
+  }
 
-private void compareDerivedFields(Plan plan) {
+  private void compareDerivedFields(Plan plan) {
     requireEqual("k", k, plan.k(), "the question's ");
     requireEqual("drops", drops, plan.coverage().drops(), "the partitions' total of ");
-// Under a capacity, it depends on details that are read later.
-if (plan.question().rules().find(Capacity.class).isEmpty()) { compareWeight(plan); }
+    // Under a capacity, it depends on details that are read later.
+    if (plan.question().rules().find(Capacity.class).isEmpty()) {
+      compareWeight(plan);
+    }
     if (complete != plan.complete()) {
       String expected = "%s when %s partitions are missing".formatted(!complete, missing.size());
       throw mustBe("complete", expected, complete);

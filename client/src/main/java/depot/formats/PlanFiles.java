@@ -1,14 +1,13 @@
 package depot.formats;
 
-import depot.plan.Capacity;
-import depot.plan.Question;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import depot.geometry.Space;
+import depot.plan.Capacity;
 import depot.plan.Plan;
+import depot.plan.Question;
 import depot.plan.Siting;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -31,7 +30,7 @@ public final class PlanFiles {
   public static final String PLAN = "plan.json";
   public static final String CERTIFICATE = "certificate.csv";
   public static final String ASSIGNMENT = "assignment.csv";
-public static final String DISCS = "discs.csv";
+  public static final String DISCS = "discs.csv";
   public static final String KERNELS = "kernels.txt";
   public static final String CANDIDATES = "candidate-sites.csv";
   public static final String SITES = "sites.csv";
@@ -43,9 +42,11 @@ public static final String DISCS = "discs.csv";
 
   /// Every file that writing a plan may replace or delete. `plan.json` is the first.
   public static final List<String> NAMES =
-      List.of(PLAN, CERTIFICATE, DISCS, KERNELS, CANDIDATES, SITES, GEOJSON, MAP, COLUMNS, ASSIGNMENT);
+      List.of(
+          PLAN, CERTIFICATE, DISCS, KERNELS, CANDIDATES, SITES, GEOJSON, MAP, COLUMNS, ASSIGNMENT);
 
-  private static final List<String> OPTIONAL_NAMES = List.of(GEOJSON, CANDIDATES, DISCS, KERNELS, ASSIGNMENT);
+  private static final List<String> OPTIONAL_NAMES =
+      List.of(GEOJSON, CANDIDATES, DISCS, KERNELS, ASSIGNMENT);
 
   /// A plan of one round counts no drops for its sites.
   private static final Pattern START_OF_SITES =
@@ -56,24 +57,43 @@ public static final String DISCS = "discs.csv";
 
   private static final String LAST_COLUMNS_OF_DISCS = ",size,hole,weight";
 
-private PlanFiles() {}
+  private PlanFiles() {}
 
   public static boolean holdsPlan(Path directory) {
     return Files.isRegularFile(directory.resolve(PLAN))
         && Files.isRegularFile(directory.resolve(CERTIFICATE));
   }
 
-  /// The files with the [#NAMES] in a directory, but for an `assignment.csv` that no plan wrote. Users
- /// give that name to the output of `depot assign`.
- public static List<Path> reservedIn(Path directory) { return NAMES.stream().map(directory::resolve).filter(file -> !file.endsWith(ASSIGNMENT) || isAssignmentOfPlan(file)).toList(); }
+  /// The files with the [#NAMES] in a directory, but for an `assignment.csv` that no plan wrote.
+  /// Users give that name to the output of `depot assign`.
+  public static List<Path> reservedIn(Path directory) {
+    return NAMES.stream()
+        .map(directory::resolve)
+        .filter(file -> !file.endsWith(ASSIGNMENT) || isAssignmentOfPlan(file))
+        .toList();
+  }
 
- /// Refuses to replace a user's own `assignment.csv` with that of a question's plan.
- public static void requireRoomFor(Question question, Path directory) { Path file = directory.resolve(ASSIGNMENT);
- if (question.rules().find(Capacity.class).isPresent() && Files.exists(file) && !isAssignmentOfPlan(file)) { throw new BadInputException(file.toString(), "it is not part of a plan, and a plan with a capacity would replace it; rename it"); } }
+  /// Refuses to replace a user's own `assignment.csv` with that of a question's plan.
+  public static void requireRoomFor(Question question, Path directory) {
+    Path file = directory.resolve(ASSIGNMENT);
+    if (question.rules().find(Capacity.class).isPresent()
+        && Files.exists(file)
+        && !isAssignmentOfPlan(file)) {
+      throw new BadInputException(
+          file.toString(),
+          "it is not part of a plan, and a plan with a capacity would replace it; rename it");
+    }
+  }
 
- private static boolean isAssignmentOfPlan(Path file) { try { return Files.isRegularFile(file) && hasHeader(file, AssignmentCsv.LAST_COLUMNS); } catch (IOException e) { throw BadInputException.unreadable(file.toString(), e); } }
+  private static boolean isAssignmentOfPlan(Path file) {
+    try {
+      return Files.isRegularFile(file) && hasHeader(file, AssignmentCsv.LAST_COLUMNS);
+    } catch (IOException e) {
+      throw BadInputException.unreadable(file.toString(), e);
+    }
+  }
 
- /// Whether a file belongs to the plan beside it. Not every plan has all the [#NAMES], and a
+  /// Whether a file belongs to the plan beside it. Not every plan has all the [#NAMES], and a
   /// user's own file may have one of the others.
   public static boolean isOfPlan(Path file) throws IOException {
     String name = String.valueOf(file.getFileName());
@@ -84,7 +104,9 @@ private PlanFiles() {}
       return jsonOrNothing(file).has("countColumn");
     } else if (!Files.isRegularFile(plan)) {
       return false;
-    } else if (name.equals(ASSIGNMENT)) { return isAssignmentOfPlan(file); }
+    } else if (name.equals(ASSIGNMENT)) {
+      return isAssignmentOfPlan(file);
+    }
     if (!OPTIONAL_NAMES.contains(name)) {
       return NAMES.contains(name);
     }
@@ -95,9 +117,10 @@ private PlanFiles() {}
     }
     return switch (name) {
       // A node serves the header of this file even for a plan without discs.
-      case DISCS -> json.at("/certificate/discs").asInt(0) > 0 || hasHeader(file, LAST_COLUMNS_OF_DISCS);
-      
-case KERNELS -> json.at("/certificate/kernels").asBoolean(false);
+      case DISCS ->
+          json.at("/certificate/discs").asInt(0) > 0 || hasHeader(file, LAST_COLUMNS_OF_DISCS);
+
+      case KERNELS -> json.at("/certificate/kernels").asBoolean(false);
       case CANDIDATES ->
           json.at("/question/sites").asString("").equals(StreamingQuestionParser.CANDIDATES);
       default -> json.path("space").asString("").equals(Space.GEO.toString());
@@ -113,7 +136,7 @@ case KERNELS -> json.at("/certificate/kernels").asBoolean(false);
       case CANDIDATES, CERTIFICATE -> true;
       case DISCS -> hasHeader(start.lines(), LAST_COLUMNS_OF_DISCS);
       case ASSIGNMENT -> hasHeader(start.lines(), AssignmentCsv.LAST_COLUMNS);
-case SITES -> START_OF_SITES.matcher(start).lookingAt();
+      case SITES -> START_OF_SITES.matcher(start).lookingAt();
       case GEOJSON -> beginsLikeGeoJsonOfSites(start);
       default -> false;
     };
@@ -151,9 +174,11 @@ case SITES -> START_OF_SITES.matcher(start).lookingAt();
   /// @param companions more files, by name, that come and go with the plan
   public static void write(Plan plan, Map<String, byte[]> companions, Path directory)
       throws IOException {
-    requireRoomFor(plan.question(), directory); SequencedMap<String, byte[]> files = siteFiles(plan);
+    requireRoomFor(plan.question(), directory);
+    SequencedMap<String, byte[]> files = siteFiles(plan);
     files.putAll(companions);
-    files.putAll(CertificateCsv.files(plan.certificate())); AssignmentCsv.write(plan).ifPresent(csv -> files.put(ASSIGNMENT, csv));
+    files.putAll(CertificateCsv.files(plan.certificate()));
+    AssignmentCsv.write(plan).ifPresent(csv -> files.put(ASSIGNMENT, csv));
     if (plan.question().siting() instanceof Siting.Among among) {
       files.put(CANDIDATES, DropCsv.write(among.candidates()));
     }

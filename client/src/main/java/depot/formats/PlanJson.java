@@ -1,12 +1,10 @@
 package depot.formats;
 
-import depot.plan.Capacity;
-import java.util.Set;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import depot.geometry.Points;
+import depot.plan.Capacity;
 import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.SuspectSite;
@@ -15,6 +13,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
@@ -64,14 +63,26 @@ public final class PlanJson {
   ///   Those of its smaller plans are named as `1000/certificate.csv` is
   /// @throws BadInputException if a document is malformed, or contradicts itself
   public static Plan read(byte[] planJson, Function<String, byte[]> files) {
-    Plan plan = read( planJson, header ->
-            CertificateCsv.read(
-                header,
-                name ->
-                    files.apply(header.smallerK() == 0 ? name : header.smallerK() + "/" + name)),
-        _ -> DropCsv.read(PlanFiles.CANDIDATES, files.apply(PlanFiles.CANDIDATES)));
- if (plan.question().rules().find(Capacity.class).isEmpty()) { return plan; }
- try { return plan.toBuilder().addDetails(List.of(AssignmentCsv.read(plan, files))).build(); } catch (BadInputException e) { throw e; } catch (IllegalArgumentException | ArithmeticException e) { throw new BadInputException(PlanFiles.ASSIGNMENT, String.valueOf(e.getMessage())); }
+    Plan plan =
+        read(
+            planJson,
+            header ->
+                CertificateCsv.read(
+                    header,
+                    name ->
+                        files.apply(
+                            header.smallerK() == 0 ? name : header.smallerK() + "/" + name)),
+            _ -> DropCsv.read(PlanFiles.CANDIDATES, files.apply(PlanFiles.CANDIDATES)));
+    if (plan.question().rules().find(Capacity.class).isEmpty()) {
+      return plan;
+    }
+    try {
+      return plan.toBuilder().addDetails(List.of(AssignmentCsv.read(plan, files))).build();
+    } catch (BadInputException e) {
+      throw e;
+    } catch (IllegalArgumentException | ArithmeticException e) {
+      throw new BadInputException(PlanFiles.ASSIGNMENT, String.valueOf(e.getMessage()));
+    }
   }
 
   /// Reads a plan whose certificate and candidates are kept in some other form.
@@ -84,7 +95,10 @@ public final class PlanJson {
       UnaryOperator<Points> candidates) {
     try {
       JsonValue document = treeOf(planJson);
-      PlanDocument fields = document.bind(PlanDocument.class); Plan plan = RuleJson.withDetails(fields.toPlan(certificate, candidates), document); fields.compareWeight(plan); return plan;
+      PlanDocument fields = document.bind(PlanDocument.class);
+      Plan plan = RuleJson.withDetails(fields.toPlan(certificate, candidates), document);
+      fields.compareWeight(plan);
+      return plan;
     } catch (BadInputException e) {
       throw e;
     } catch (IllegalArgumentException | ArithmeticException e) {
@@ -140,7 +154,8 @@ public final class PlanJson {
 
   /// A large weight has more digits than a double.
   private static JsonValue treeOf(byte[] planJson) {
-    return JsonValue.parseKeepingDigits(planJson, Set.of("weight", CapacityFormat.CAPACITY, CapacityFormat.MEAN_OF));
+    return JsonValue.parseKeepingDigits(
+        planJson, Set.of("weight", CapacityFormat.CAPACITY, CapacityFormat.MEAN_OF));
   }
 
   private static String layOut(JsonNode value) {

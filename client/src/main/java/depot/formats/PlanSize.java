@@ -1,9 +1,8 @@
 package depot.formats;
 
-import depot.plan.Capacity;
-
 import depot.geometry.Points;
 import depot.geometry.Polygon;
+import depot.plan.Capacity;
 import depot.plan.Question;
 import depot.plan.SiteCodes;
 import depot.plan.SiteColumns;
@@ -29,10 +28,11 @@ public final class PlanSize {
   /// The quotes, colon and comma around a name and its value.
   private static final int MEMBER_BYTES = 6;
 
-  /// The most that an assignment and a certificate with prices take, beyond the room that is left anyway.
- private static final long CAPACITY_BYTES = 34 << 20;
+  /// The most that an assignment and a certificate with prices take, beyond the room that is left
+  /// anyway.
+  private static final long CAPACITY_BYTES = 34 << 20;
 
-private PlanSize() {}
+  private PlanSize() {}
 
   /// Why a cluster refuses the question, if its plan would be too large.
   public static Optional<String> objection(Question question) {
@@ -68,7 +68,15 @@ private PlanSize() {}
     long[] candidateRows = rowBytes(question.columns().candidates());
     Arrays.sort(candidateRows);
     long bytes = candidates == null ? 0 : (long) Double.BYTES * candidates.coordinates().length;
-    bytes += question.rules().find(Capacity.class).map(rule -> CAPACITY_BYTES + COORDINATE_BYTES * (rule.fixed().size() + rule.candidates().size())).orElse(0L); for (Question one : question.forEachK()) {
+    bytes +=
+        question
+            .rules()
+            .find(Capacity.class)
+            .map(rule ->
+                CAPACITY_BYTES
+                    + COORDINATE_BYTES * (rule.fixed().size() + rule.candidates().size()))
+            .orElse(0L);
+    for (Question one : question.forEachK()) {
       int wanted = one.kind() == Question.Kind.FEWEST ? Question.MAX_SITES : one.k();
       int sites = candidates == null ? wanted : Math.min(wanted, candidates.size());
       int longestFrom = Math.max(0, candidateRows.length - sites);

@@ -1,18 +1,18 @@
 package depot.formats;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.math.BigDecimal;
-import java.util.function.Consumer;
-import java.util.stream.DoubleStream;
-import java.util.function.Function;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.regex.Pattern;
+import static depot.formats.BadInputException.quote;
+
 import depot.geometry.Points;
 import depot.geometry.Space;
-
-import static depot.formats.BadInputException.quote;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
+import java.util.stream.LongStream;
 
 /// One of a plan's CSV files, read a column at a time.
 record PlanTable(Space space, ColumnHeader header, CsvBlock block) {
@@ -20,12 +20,19 @@ record PlanTable(Space space, ColumnHeader header, CsvBlock block) {
 
   PlanTable(String name, Function<String, byte[]> files, Space space) {
     CsvBlock whole = CsvBlock.whole(files.apply(name));
-    this(space, ColumnHeader.parse(name, whole.bytes(), ColumnMapping.DEFAULT).requireSpace(space, "the plan"), whole);
+    this(
+        space,
+        ColumnHeader.parse(name, whole.bytes(), ColumnMapping.DEFAULT)
+            .requireSpace(space, "the plan"),
+        whole);
   }
 
   /// Adds the two fields of a box's greatest corner to a row.
   static StringBuilder appendCorner(StringBuilder row, Points highs, int box) {
-    return row.append(',').append(highs.coordinate(box, 0)).append(',').append(highs.coordinate(box, 1));
+    return row.append(',')
+        .append(highs.coordinate(box, 0))
+        .append(',')
+        .append(highs.coordinate(box, 1));
   }
 
   boolean has(String columnName) {
@@ -37,7 +44,8 @@ record PlanTable(Space space, ColumnHeader header, CsvBlock block) {
     if (!has(columnName)) {
       throw new BadInputException(header.source(), 1, "there is no column '" + columnName + "'");
     }
-    return CsvRowParser.parse(header, block, RowRules.OWN_FILES, header.names().indexOf(columnName), values);
+    return CsvRowParser.parse(
+        header, block, RowRules.OWN_FILES, header.names().indexOf(columnName), values);
   }
 
   /// The greatest corners of its boxes, from columns such as `latMax` and `lonMax`.
@@ -55,12 +63,16 @@ record PlanTable(Space space, ColumnHeader header, CsvBlock block) {
 
   long[] thousandths(String columnName) {
     LongStream.Builder weights = LongStream.builder();
-    read(columnName, text -> {
-      if (!WEIGHT.matcher(text.strip()).matches()) {
-        throw new NumberFormatException("%s %s is not a weight with at most three decimals".formatted(columnName, quote(text)));
-      }
-      weights.add(new BigDecimal(text.strip()).movePointRight(3).longValueExact());
-    });
+    read(
+        columnName,
+        text -> {
+          if (!WEIGHT.matcher(text.strip()).matches()) {
+            throw new NumberFormatException(
+                "%s %s is not a weight with at most three decimals"
+                    .formatted(columnName, quote(text)));
+          }
+          weights.add(new BigDecimal(text.strip()).movePointRight(3).longValueExact());
+        });
     return weights.build().toArray();
   }
 
@@ -79,7 +91,8 @@ record PlanTable(Space space, ColumnHeader header, CsvBlock block) {
       value = Double.NaN;
     }
     if (!(value >= 0) || Double.isInfinite(value)) {
-      throw new NumberFormatException("%s %s is not a finite number of at least 0".formatted(name, quote(text)));
+      throw new NumberFormatException(
+          "%s %s is not a finite number of at least 0".formatted(name, quote(text)));
     }
     return value;
   }

@@ -27,9 +27,15 @@ interface RuleFormat<R extends ServiceRule> {
   /// components are the format.
   Optional<Class<? extends ServiceRule.Details>> detailsType();
 
- /// @param name the rule's
- default void writeDetails(String name, ServiceRule.Details details, ObjectNode document) { document.set(name, JsonValue.JSON.valueToTree(details)); }
+  /// @param name the rule's
+  default void writeDetails(String name, ServiceRule.Details details, ObjectNode document) {
+    document.set(name, JsonValue.JSON.valueToTree(details));
+  }
 
- /// Reads what [#writeDetails] wrote.
- default ServiceRule.Details readDetails(String name, JsonValue document) { JsonValue stated = document.get(name); stated.require(node -> node.isObject(), "an object"); return stated.bind(detailsType().orElseThrow()); }
+  /// Reads what [#writeDetails] wrote.
+  default ServiceRule.Details readDetails(String name, JsonValue document) {
+    JsonValue stated = document.get(name);
+    stated.require(node -> node.isObject(), "an object");
+    return stated.bind(detailsType().orElseThrow());
+  }
 }

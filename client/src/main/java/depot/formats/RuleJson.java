@@ -17,7 +17,11 @@ import tools.jackson.databind.node.ObjectNode;
 /// details are fields of the [PlanDocument].
 public final class RuleJson {
   private static final List<RuleFormat<?>> FORMATS =
-      List.of(new ShorterTripsFormat(), new PartialCoverFormat(), new CapacityFormat(), new ByRoadFormat());
+      List.of(
+          new ShorterTripsFormat(),
+          new PartialCoverFormat(),
+          new CapacityFormat(),
+          new ByRoadFormat());
 
   private RuleJson() {}
 

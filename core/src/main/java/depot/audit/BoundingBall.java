@@ -9,14 +9,17 @@ import depot.index.SegmentNode;
 /// @param middle the coordinates of the centre
 /// @param centre its vector
 record BoundingBall(double[] middle, double[] centre, double chord) {
-  static BoundingBall around(SegmentNode node, Space space) { return around(node.box(), space); }
+  static BoundingBall around(SegmentNode node, Space space) {
+    return around(node.box(), space);
+  }
 
- /// @param box the least coordinate on each axis, then the greatest
- static BoundingBall around(double[] box, Space space) {
+  /// @param box the least coordinate on each axis, then the greatest
+  static BoundingBall around(double[] box, Space space) {
     var middle = new double[space.axes()];
     double squares = 0;
     for (int axis = 0; axis < middle.length; axis++) {
-      double high = box[middle.length + axis]; middle[axis] = (box[axis] + high) / 2;
+      double high = box[middle.length + axis];
+      middle[axis] = (box[axis] + high) / 2;
       double half = Math.max(middle[axis] - box[axis], high - middle[axis]);
       double halfLength = half * maxLengthPerUnit(box, axis, space);
       squares += halfLength * halfLength;

@@ -1,27 +1,27 @@
 package depot.audit;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import depot.coreset.BoxTraversal;
-import depot.spatial.CellBoxes;
-import java.util.function.Consumer;
-import depot.search.IntList;
-import java.util.stream.IntStream;
-import java.util.List;
 import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.geometry.Weights;
 import depot.index.Segment;
 import depot.index.SegmentLeaf;
 import depot.index.SegmentNode;
+import depot.search.IntList;
+import depot.spatial.CellBoxes;
 import depot.spatial.Slack;
-import java.util.SortedMap;
-import depot.geometry.Space;
-import java.util.TreeMap;
 import depot.spatial.Vectors;
-import depot.geometry.Weights;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/// Counts the drops in each of some boxes, and finds for each site the farthest and the nearest drop
-/// of the boxes that list it. Each side of a box must touch a drop of the cut, so that the boxes
-/// alone show how far and how near those are at least, and most subtrees stay unopened.
+/// Counts the drops in each of some boxes, and finds for each site the farthest and the nearest
+/// drop of the boxes that list it. Each side of a box must touch a drop of the cut, so that the
+/// boxes alone show how far and how near those are at least, and most subtrees stay unopened.
 public final class TripAudit {
   /// @param boxes those that hold drops, ascending
   /// @param drops how many each holds
@@ -41,7 +41,8 @@ public final class TripAudit {
         both[size] = Math.min(mine, theirs);
         counts[size] = (mine <= theirs ? drops[a++] : 0) + (theirs <= mine ? other.drops[b++] : 0);
       }
-      return new Result(Arrays.copyOf(both, size), Arrays.copyOf(counts, size), trips.merge(other.trips));
+      return new Result(
+          Arrays.copyOf(both, size), Arrays.copyOf(counts, size), trips.merge(other.trips));
     }
   }
 
@@ -65,9 +66,11 @@ public final class TripAudit {
   /// @param rowSites the site of each row
   public TripAudit(Points sites, Points corners, int[] boxStarts, int[] rowSites) {
     int boxes = boxStarts.length - 1;
-    if (sites.space().axes() != 2 || corners.size() != 2 * boxes
+    if (sites.space().axes() != 2
+        || corners.size() != 2 * boxes
         || !CellBoxes.areInOrder(corners.coordinates())
-        || boxStarts[0] != 0 || boxStarts[boxes] != rowSites.length
+        || boxStarts[0] != 0
+        || boxStarts[boxes] != rowSites.length
         || IntStream.range(0, boxes).anyMatch(box -> boxStarts[box] >= boxStarts[box + 1])
         || Arrays.stream(rowSites).anyMatch(site -> site < 0 || site >= sites.size())) {
       throw new IllegalArgumentException(
@@ -102,7 +105,9 @@ public final class TripAudit {
   }
 
   public Result run(int partition, List<Segment> segments) {
-    return segments.stream().map(segment -> new Walk(segment).result(partition)).reduce(Result.NONE, Result::merge);
+    return segments.stream()
+        .map(segment -> new Walk(segment).result(partition))
+        .reduce(Result.NONE, Result::merge);
   }
 
   private void findExtremeRows() {
@@ -110,7 +115,9 @@ public final class TripAudit {
     var greatest = new double[rowSites.length];
     for (int box = 0; box + 1 < boxStarts.length; box++) {
       int at = CellBoxes.STRIDE * box;
-      BoundingBall ball = BoundingBall.around(Arrays.copyOfRange(corners.coordinates(), at, at + CellBoxes.STRIDE), space);
+      BoundingBall ball =
+          BoundingBall.around(
+              Arrays.copyOfRange(corners.coordinates(), at, at + CellBoxes.STRIDE), space);
       for (int row = boxStarts[box]; row < boxStarts[box + 1]; row++) {
         int site = rowSites[row];
         least[row] = leastChord(site, ball);
@@ -120,7 +127,9 @@ public final class TripAudit {
       }
     }
     for (int row = 0; row < rowSites.length; row++) {
-      extreme.set(row, greatest[row] >= farAtLeast[rowSites[row]] || least[row] <= nearAtMost[rowSites[row]]);
+      extreme.set(
+          row,
+          greatest[row] >= farAtLeast[rowSites[row]] || least[row] <= nearAtMost[rowSites[row]]);
     }
   }
 
@@ -158,7 +167,9 @@ public final class TripAudit {
         double chord = chord(site, vector);
         if (Slack.widen(space, chord, Slack.CHORD_SUM) >= farChord
             || chord <= Slack.widen(space, nearChord, Slack.CHORD_SUM)) {
-          double distance = space.distance(leaf.coordinates(), 2 * place, sites.coordinates(), sites.offset(site));
+          double distance =
+              space.distance(
+                  leaf.coordinates(), 2 * place, sites.coordinates(), sites.offset(site));
           if (distance > farthest) {
             farthest = distance;
             farthestDrop = Arrays.copyOfRange(leaf.coordinates(), 2 * place, 2 * place + 2);
@@ -190,9 +201,19 @@ public final class TripAudit {
       List<AuditResult.Finding> trips =
           bySite.values().stream()
               .filter(it -> it.farthest >= 0)
-              .map(it -> new AuditResult.Finding(it.site, 0, it.farthest, it.farthestDrop, partition, 1, Weights.UNIT, it.nearest))
+              .map(it ->
+                  new AuditResult.Finding(
+                      it.site,
+                      0,
+                      it.farthest,
+                      it.farthestDrop,
+                      partition,
+                      1,
+                      Weights.UNIT,
+                      it.nearest))
               .toList();
-      return new Result(found.toArray(), Arrays.copyOf(drops, found.size()), new AuditResult(trips));
+      return new Result(
+          found.toArray(), Arrays.copyOf(drops, found.size()), new AuditResult(trips));
     }
 
     @Override
@@ -236,7 +257,9 @@ public final class TripAudit {
         return;
       }
       SegmentNode[] children = {reader.left(node), reader.right(node)};
-      BoundingBall[] balls = {BoundingBall.around(children[0], space), BoundingBall.around(children[1], space)};
+      BoundingBall[] balls = {
+        BoundingBall.around(children[0], space), BoundingBall.around(children[1], space)
+      };
       int first = extremes.promise(balls[0]) >= extremes.promise(balls[1]) ? 0 : 1;
       search(children[first], balls[first], extremes);
       search(children[1 - first], balls[1 - first], extremes);

@@ -26,12 +26,15 @@ public final class BoxSplitter extends BoxTraversal {
   }
 
   public static CellBoxes merge(CellBoxes left, CellBoxes right, IntUnaryOperator levels) {
- return merge(left, right, (from, cell) -> levels.applyAsInt(from.parents()[cell])); }
+    return merge(left, right, (from, cell) -> levels.applyAsInt(from.parents()[cell]));
+  }
 
- /// Gives the level of the grid's cell that one of some boxes stands for.
- interface CellLevels { int of(CellBoxes boxes, int box); }
+  /// Gives the level of the grid's cell that one of some boxes stands for.
+  interface CellLevels {
+    int of(CellBoxes boxes, int box);
+  }
 
- static CellBoxes merge(CellBoxes left, CellBoxes right, CellLevels levels) {
+  static CellBoxes merge(CellBoxes left, CellBoxes right, CellLevels levels) {
     if (left.size() == 0 || right.size() == 0) {
       return left.size() == 0 ? right : left;
     }

@@ -39,7 +39,10 @@ public abstract class BoxTraversal {
     }
     int to =
         Math.min(
-            inheritedTo, 1 + CellBoxes.firstEndingAtOrAfter(boxes, node.box(), CellBoxes.HIGH, from, inheritedTo));
+            inheritedTo,
+            1
+                + CellBoxes.firstEndingAtOrAfter(
+                    boxes, node.box(), CellBoxes.HIGH, from, inheritedTo));
     if (CellBoxes.holds(boxes, from, node.box(), 0)
         && CellBoxes.holds(boxes, from, node.box(), CellBoxes.HIGH)) {
       subtree(from, node);
@@ -67,5 +70,4 @@ public abstract class BoxTraversal {
       place = Math.max(end, place + 1);
     }
   }
-
 }

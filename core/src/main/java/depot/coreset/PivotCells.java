@@ -1,12 +1,12 @@
 package depot.coreset;
 
-import depot.spatial.CellBoxes;
-import depot.spatial.NestedGrid;
 import depot.geometry.Points;
 import depot.index.Segment;
 import depot.index.SegmentLeaf;
 import depot.index.SegmentNode;
 import depot.index.SegmentReader;
+import depot.spatial.CellBoxes;
+import depot.spatial.NestedGrid;
 
 /// Gathers drops into the largest cells of the [NestedGrid] that hold at most one of some pivots,
 /// which are in Z-order. Weights add and boxes unite, so merging loses nothing.
@@ -45,7 +45,8 @@ public final class PivotCells {
       return;
     }
     int level = levelAt(node.box(), 0);
-    if (reader.hasTightBox(node) && NestedGrid.splitLevel(node.box(), 0, node.box(), CellBoxes.HIGH, 2) > level) {
+    if (reader.hasTightBox(node)
+        && NestedGrid.splitLevel(node.box(), 0, node.box(), CellBoxes.HIGH, 2) > level) {
       cells.unite(node.box(), 0, CellBoxes.HIGH, node.weight(), 0, level);
     } else if (node.isLeaf()) {
       addPlaces(reader.places(node));

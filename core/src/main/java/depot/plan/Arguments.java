@@ -25,7 +25,9 @@ final class Arguments {
   }
 
   /// A user's text for a message: quoted, short, and on one line.
-  static String shown(String text) { return "'%.40s'".formatted(text).replaceAll("\\p{Cc}", "?"); }
+  static String shown(String text) {
+    return "'%.40s'".formatted(text).replaceAll("\\p{Cc}", "?");
+  }
 
   static void refuse(boolean impossible, String reason) {
     if (impossible) {

@@ -1,13 +1,13 @@
 package depot.plan;
 
-import java.util.ArrayList;
+import depot.geometry.Space;
+import depot.geometry.Weights;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
-import depot.geometry.Space;
 import java.util.stream.Stream;
-import depot.geometry.Weights;
 
 /// Limits the weight that one depot serves. The plan then has an [Assignment], and its radius is
 /// the longest trip which that allows. Several depots may stand at one place, and a place's weight
@@ -50,8 +50,10 @@ public record Capacity(Unit unit, long amount, List<Long> fixed, List<Long> cand
   /// What a plan says under this rule, beside its [Assignment].
   ///
   /// @param factorGuaranteed whether a factor was promised beforehand
-  /// @param perDepot the capacity of a depot that has none of its own, in thousandths; 0 for [Unit#NONE]
-  /// @param meanOf for [Unit#TIMES_MEAN], the weight whose mean was taken, in thousandths; otherwise 0
+  /// @param perDepot the capacity of a depot that has none of its own, in thousandths; 0 for
+  ///   [Unit#NONE]
+  /// @param meanOf for [Unit#TIMES_MEAN], the weight whose mean was taken, in thousandths;
+  ///   otherwise 0
   public record Outcome(boolean factorGuaranteed, long perDepot, long meanOf)
       implements ServiceRule.Details {}
 
@@ -61,9 +63,12 @@ public record Capacity(Unit unit, long amount, List<Long> fixed, List<Long> cand
     candidates = List.copyOf(candidates);
     Arguments.require(
         unit == Unit.NONE ? amount == 0 : amount > 0 && amount <= Weights.MAX_TOTAL,
-        "capacity", Weights.decimal(amount), FORMS);
+        "capacity",
+        Weights.decimal(amount),
+        FORMS);
     Arguments.refuse(
-        Stream.concat(fixed.stream(), candidates.stream()).anyMatch(own -> own < 0 || own > Weights.MAX_TOTAL),
+        Stream.concat(fixed.stream(), candidates.stream())
+            .anyMatch(own -> own < 0 || own > Weights.MAX_TOTAL),
         "a depot's own capacity must be a positive weight");
   }
 
@@ -74,7 +79,10 @@ public record Capacity(Unit unit, long amount, List<Long> fixed, List<Long> cand
       return new Capacity(Unit.NONE, 0, List.of(), List.of());
     }
     Unit unit =
-        Stream.of(Unit.TIMES_MEAN, Unit.PER_DAY).filter(it -> plain.endsWith(it.suffix)).findAny().orElse(Unit.WEIGHT);
+        Stream.of(Unit.TIMES_MEAN, Unit.PER_DAY)
+            .filter(it -> plain.endsWith(it.suffix))
+            .findAny()
+            .orElse(Unit.WEIGHT);
     long amount = thousandths(plain.substring(0, plain.length() - unit.suffix.length()));
     Arguments.require(amount > 0, "capacity", Arguments.shown(text), FORMS);
     return new Capacity(unit, amount, List.of(), List.of());
@@ -88,13 +96,14 @@ public record Capacity(Unit unit, long amount, List<Long> fixed, List<Long> cand
   /// The same with the depots' own capacities, as texts. An empty one stands for none.
   public Capacity withOwn(List<String> ofFixed, List<String> ofCandidates) {
     return new Capacity(
-        unit, amount,
+        unit,
+        amount,
         ofFixed.isEmpty() ? fixed : own("fixed depot", ofFixed),
         ofCandidates.isEmpty() ? candidates : own("candidate site", ofCandidates));
   }
 
   /// The same with the capacities in the sites' [column][#COLUMN], where they have one.
- public Capacity withColumns(SiteColumns.Given given) {
+  public Capacity withColumns(SiteColumns.Given given) {
     return withOwn(column(given.fixed()), column(given.candidates()));
   }
 
@@ -121,20 +130,25 @@ public record Capacity(Unit unit, long amount, List<Long> fixed, List<Long> cand
   @Override
   public void requireBuiltFor(Question question) {
     Arguments.refuse(question.oneRound(), "capacity cannot be combined with one round");
-    Arguments.refuse(question.maxMoved() < Question.MAX_SITES, "capacity cannot be combined with maxMoved");
-    Arguments.refuse(!question.smallerKs().isEmpty(), "capacity cannot be combined with several values of k");
+    Arguments.refuse(
+        question.maxMoved() < Question.MAX_SITES, "capacity cannot be combined with maxMoved");
+    Arguments.refuse(
+        !question.smallerKs().isEmpty(), "capacity cannot be combined with several values of k");
     Arguments.refuse(
         unit == Unit.TIMES_MEAN && question.kind() == Question.Kind.FEWEST,
-        "a capacity of %s cannot be combined with a radius, since the mean depends on the number of depots; give a weight".formatted(text()));
+        "a capacity of %s cannot be combined with a radius, since the mean depends on the number of depots; give a weight"
+            .formatted(text()));
   }
 
   /// Checks what depends on options that may be set after the rule.
   void requireComplete(Question question, Space space) {
     Arguments.refuse(
-        space.axes() > 2, "capacity is for the plane and the sphere, and cannot be combined with " + space);
+        space.axes() > 2,
+        "capacity is for the plane and the sphere, and cannot be combined with " + space);
     DateWindow window = question.scope().window();
     Arguments.refuse(
-        unit == Unit.PER_DAY && (window.until() == null || (window.since() == null && window.last() == null)),
+        unit == Unit.PER_DAY
+            && (window.until() == null || (window.since() == null && window.last() == null)),
         "a capacity of %s needs a window with both ends; give since and until".formatted(text()));
     int depots = question.fixedIn(space).size();
     Arguments.refuse(
@@ -142,7 +156,9 @@ public record Capacity(Unit unit, long amount, List<Long> fixed, List<Long> cand
         "there are %s capacities for %s fixed depots".formatted(fixed.size(), depots));
     Arguments.refuse(
         unit == Unit.NONE
-            && (fixed.size() < depots || fixed.contains(0L) || candidates.contains(0L)
+            && (fixed.size() < depots
+                || fixed.contains(0L)
+                || candidates.contains(0L)
                 || (candidates.isEmpty() && question.kind() != Question.Kind.SCORE)),
         "with a capacity of 'column', new sites need candidates, and every candidate and fixed depot needs a value in the column 'capacity'; or give a weight for those that have none");
   }
@@ -154,9 +170,14 @@ public record Capacity(Unit unit, long amount, List<Long> fixed, List<Long> cand
   }
 
   private static List<String> column(SiteColumns table) {
-    List<String> names = table.valuesByName().keySet().stream().filter(name -> name.strip().equalsIgnoreCase(COLUMN)).toList();
+    List<String> names =
+        table.valuesByName().keySet().stream()
+            .filter(name -> name.strip().equalsIgnoreCase(COLUMN))
+            .toList();
     Arguments.refuse(names.size() > 1, "the sites have several columns named 'capacity'; keep one");
-    return names.isEmpty() ? List.of() : table.valuesByName().getOrDefault(names.getFirst(), List.of());
+    return names.isEmpty()
+        ? List.of()
+        : table.valuesByName().getOrDefault(names.getFirst(), List.of());
   }
 
   private static List<Long> own(String kind, List<String> texts) {

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 /// @param lowerBound the radius that no k sites can beat; 0 claims nothing
 /// @param discs more rows, which stand for areas that drops fill
 /// @param centres the centres for which the limit on a ball's weight holds
-/// @param boxes null unless the question has a [PartialCover] or a [Capacity]. A ball then holds every row whose
-///   box it touches, and the total is less what the boxes that may be left out weigh
+/// @param boxes null unless the question has a [PartialCover] or a [Capacity]. A ball then holds
+///   every row whose box it touches, and the total is less what the boxes that may be left out
+///   weigh
 @SuppressWarnings("exports") // Users need not have the nullness annotations.
 public record Certificate(
     Points rows,

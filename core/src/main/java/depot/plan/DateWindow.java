@@ -104,7 +104,8 @@ public record DateWindow(
   /// Reads a length such as `12mo` or `90d`.
   public static Period parseLength(String text) {
     Matcher length = LENGTH.matcher(text);
-    Arguments.require(length.matches(), "last", Arguments.shown(text), "months or days, such as 12mo or 90d");
+    Arguments.require(
+        length.matches(), "last", Arguments.shown(text), "months or days, such as 12mo or 90d");
     int count = Integer.parseInt(length.group(1));
     return length.group(2).equals("d") ? Period.ofDays(count) : Period.ofMonths(count);
   }
@@ -115,8 +116,6 @@ public record DateWindow(
         ? length.toTotalMonths() + "mo"
         : length.get(ChronoUnit.DAYS) + "d";
   }
-
-  
 
   /// Sets the first day.
   public DateWindow withSince(LocalDate day) {

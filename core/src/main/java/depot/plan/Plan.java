@@ -81,7 +81,8 @@ public record Plan(
     }
   }
 
-  /// What the final pass over all the drops found. Under a [Capacity], a site's drops are those of the [Assignment], and not those nearest to it.
+  /// What the final pass over all the drops found. Under a [Capacity], a site's drops are those of
+  /// the [Assignment], and not those nearest to it.
   ///
   /// @param farthestDrop the coordinates of the drop that is farthest from its nearest site
   /// @param farthestPartition the partition that holds it
@@ -142,9 +143,11 @@ public record Plan(
     }
 
     /// Whether a site has drops, or under a [Capacity] a part of one.
- public boolean serves(int site) { return drops[site] > 0 || (thousandths != null && thousandths[site] > 0); }
+    public boolean serves(int site) {
+      return drops[site] > 0 || (thousandths != null && thousandths[site] > 0);
+    }
 
- private static long[] atUnitWeight(long[] drops) {
+    private static long[] atUnitWeight(long[] drops) {
       return Arrays.stream(drops).map(count -> count * Weights.UNIT).toArray();
     }
   }
@@ -322,9 +325,13 @@ public record Plan(
   /// a one-round plan.
   public Optional<BigDecimal> weight() {
     // Only under a capacity do the drops that a cover leaves out belong to no site.
- PartialCover.Beyond unserved = details(Capacity.Outcome.class).flatMap(_ -> details(PartialCover.Outcome.class)).map(PartialCover.Outcome::beyond).orElse(null);
- long rest = unserved == null ? 0 : unserved.weight().scaleByPowerOfTen(3).longValueExact();
- return weights().map(all -> Weights.decimal(Arrays.stream(all).sum() + rest));
+    PartialCover.Beyond unserved =
+        details(Capacity.Outcome.class)
+            .flatMap(_ -> details(PartialCover.Outcome.class))
+            .map(PartialCover.Outcome::beyond)
+            .orElse(null);
+    long rest = unserved == null ? 0 : unserved.weight().scaleByPowerOfTen(3).longValueExact();
+    return weights().map(all -> Weights.decimal(Arrays.stream(all).sum() + rest));
   }
 
   /// The same for the drops of one site.

@@ -1,9 +1,9 @@
 package depot.plan;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /// The part of a [Certificate] that puts a price on the drops' weight. Under a [Capacity], a depot
 /// earns the price of only as much weight as it can serve.
@@ -22,10 +22,12 @@ public record PricedBoxes(Points lows, Points highs, long[] demands, double[] pr
     lows.requireValid("the corners of a certificate's boxes");
     highs.requireValid("the corners of a certificate's boxes");
     if (lows.space() != highs.space()
-        || IntStream.of(lows.size(), highs.size(), prices.length).anyMatch(it -> it != demands.length)
+        || IntStream.of(lows.size(), highs.size(), prices.length)
+            .anyMatch(it -> it != demands.length)
         || Arrays.stream(demands).anyMatch(demand -> demand <= 0)
         || !Arrays.stream(prices).allMatch(price -> price >= 1 / MAX_PRICE && price <= MAX_PRICE)) {
-      throw new IllegalArgumentException("each priced box of a certificate needs a positive demand and price");
+      throw new IllegalArgumentException(
+          "each priced box of a certificate needs a positive demand and price");
     }
   }
 

@@ -90,7 +90,11 @@ public record Question(
       Effort effort,
       Naming naming) {
     this.goal = goal;
-    this.rules = rules.find(Capacity.class).map(rule -> rules.with(rule.withColumns(naming.columns()))).orElse(rules);
+    this.rules =
+        rules
+            .find(Capacity.class)
+            .map(rule -> rules.with(rule.withColumns(naming.columns())))
+            .orElse(rules);
     this.scope = scope;
     this.constraints = constraints;
     this.start = start;
@@ -201,7 +205,9 @@ public record Question(
   }
 
   /// Limits the weight that one depot serves: `5000`, `2x` the mean, or `300/day`. See [Capacity].
-  public Question withCapacity(String capacity) { return withRules(rules.with(Capacity.parse(capacity))); }
+  public Question withCapacity(String capacity) {
+    return withRules(rules.with(Capacity.parse(capacity)));
+  }
 
   /// Measures by drive time, as in `withRoads(ByRoad.on(map))`. A radius is then in seconds.
   public Question withRoads(ByRoad roads) {
@@ -408,7 +414,7 @@ public record Question(
         space != Space.GEO && rules.find(ByRoad.class).isPresent(),
         "roads need drops with a latitude and a longitude, and cannot be combined with " + space);
     rules.find(Capacity.class).ifPresent(capacity -> capacity.requireComplete(this, space));
-scope.requireAmong(partitions);
+    scope.requireAmong(partitions);
     scope.requireIn(space);
   }
 

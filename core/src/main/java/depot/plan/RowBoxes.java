@@ -12,12 +12,16 @@ import java.util.Arrays;
 /// @param priced more boxes, which are no rows. They may share drops with those
 public record RowBoxes(Points highs, long[] demands, PricedBoxes priced) {
   /// With no priced boxes.
-  public RowBoxes(Points highs, long[] demands) { this(highs, demands, PricedBoxes.none(highs.space())); }
+  public RowBoxes(Points highs, long[] demands) {
+    this(highs, demands, PricedBoxes.none(highs.space()));
+  }
 
   /// Checks that each box has a positive demand.
   public RowBoxes {
     highs.requireValid("the corners of a certificate's boxes");
-    if (demands.length != highs.size() || priced.lows().space() != highs.space() || Arrays.stream(demands).anyMatch(it -> it <= 0)) {
+    if (demands.length != highs.size()
+        || priced.lows().space() != highs.space()
+        || Arrays.stream(demands).anyMatch(it -> it <= 0)) {
       throw new IllegalArgumentException("each box of a certificate needs a positive demand");
     }
   }

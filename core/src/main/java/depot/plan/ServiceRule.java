@@ -5,9 +5,15 @@ package depot.plan;
 ///
 /// A rule is a record of its settings. It computes nothing: the planner and the verifier each have
 /// code of their own for it, and share none.
-public sealed interface ServiceRule permits ByRoad, Capacity, NearestSite, PartialCover, ShorterTrips {
+public sealed interface ServiceRule
+    permits ByRoad, Capacity, NearestSite, PartialCover, ShorterTrips {
   /// What the final pass over the drops found for one rule. A [Plan] has at most one of each type.
-  sealed interface Details permits Assignment, ByRoad.MapUse, Capacity.Outcome, Plan.SiteStatistics, PartialCover.Outcome {}
+  sealed interface Details
+      permits Assignment,
+          ByRoad.MapUse,
+          Capacity.Outcome,
+          Plan.SiteStatistics,
+          PartialCover.Outcome {}
 
   /// Its name in messages, in camel case. A plan's document has its details under this name.
   String name();

@@ -1,29 +1,35 @@
 package depot.planner;
 
+import depot.cut.Cut;
+import depot.geometry.Points;
 import depot.solver.capacity.BottleneckAssignment;
 import depot.solver.capacity.CellAssignment;
-import depot.cut.Cut;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.Optional;
-import depot.geometry.Points;
 
 /// An assignment of all that must be served of one cut.
 record AssignedCut(CapacityCells on, CellAssignment assigned) {
   Points newSites() {
-    return assigned.sites().select(IntStream.range(on.context().fixed().size(), assigned.sites().size()).toArray());
+    return assigned
+        .sites()
+        .select(IntStream.range(on.context().fixed().size(), assigned.sites().size()).toArray());
   }
 
   /// The same for a later cut that has all these drops. It keeps as much as still fits.
   ///
   /// @param completion assigns the rest, or is empty if it cannot
-  Optional<AssignedCut> movedTo(Cut later, Function<BottleneckAssignment, Optional<CellAssignment>> completion) {
+  Optional<AssignedCut> movedTo(
+      Cut later, Function<BottleneckAssignment, Optional<CellAssignment>> completion) {
     if (on.cut().coverage().entries().equals(later.coverage().entries())) {
       return Optional.of(new AssignedCut(on.withCut(later), assigned));
     }
     CapacityCells next = on.following(assigned, later);
-    return on.context().untimedScheduler().compute(loop -> {
-          BottleneckAssignment flow = next.assignment(next.cells(), newSites(), assigned.chord(), loop);
+    return on.context()
+        .untimedScheduler()
+        .compute(loop -> {
+          BottleneckAssignment flow =
+              next.assignment(next.cells(), newSites(), assigned.chord(), loop);
           flow.inherit(assigned);
           return completion.apply(flow);
         })

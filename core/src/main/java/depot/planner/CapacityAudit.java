@@ -1,23 +1,23 @@
 package depot.planner;
 
-import java.util.Arrays;
-import depot.plan.Assignment;
 import depot.audit.AuditResult;
-import java.math.BigInteger;
-import depot.solver.capacity.CellAssignment;
-import depot.search.cells.CellBalls;
-import depot.spatial.CellBoxes;
-import depot.plan.Certificate;
+import depot.audit.TripAudit;
 import depot.cut.Cut;
-import java.util.List;
+import depot.geometry.Points;
+import depot.geometry.Weights;
+import depot.plan.Assignment;
+import depot.plan.Certificate;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
-import depot.geometry.Points;
-import depot.spatial.Rounding;
-import depot.search.cells.SiteCapacities;
-import depot.audit.TripAudit;
 import depot.query.TripQuery;
-import depot.geometry.Weights;
+import depot.search.cells.CellBalls;
+import depot.search.cells.SiteCapacities;
+import depot.solver.capacity.CellAssignment;
+import depot.spatial.CellBoxes;
+import depot.spatial.Rounding;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
 
 /// Turns an assignment of a cut's cells into the figures that a plan publishes, and checks on that
 /// cut that it has every drop and that no depot is over its capacity.
@@ -37,7 +37,8 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
       long before = 0;
       for (int row = starts[box]; row < starts[box + 1]; row++) {
         long after = before + assignment.weights()[row];
-        drops[assignment.sites()[row]] += dropsIn(after, all, trips.drops()[box]) - dropsIn(before, all, trips.drops()[box]);
+        drops[assignment.sites()[row]] +=
+            dropsIn(after, all, trips.drops()[box]) - dropsIn(before, all, trips.drops()[box]);
         weights[assignment.sites()[row]] += assignment.weights()[row];
         before = after;
       }
@@ -46,39 +47,66 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
     requireWithinCapacities(weights);
     long unserved = cells.totalWeight() - Arrays.stream(weights).sum();
     long unservedDrops = cut.inArea().drops() - Arrays.stream(drops).sum();
-    require(unserved <= on.allowance().uncovered() && (unserved > 0) == (unservedDrops > 0), "drops have no depot");
+    require(
+        unserved <= on.allowance().uncovered() && (unserved > 0) == (unservedDrops > 0),
+        "drops have no depot");
     Plan.SiteStatistics statistics = statistics(trips.trips(), drops, weights);
     var evaluation =
-        new SiteEvaluation(cut.coverage(), cut.inArea(), assigned.sites(), Rounding.radiusUp(trips.trips().radius()),
-            Certificate.none(cells.space()), List.of(statistics, assignment, on.limits().outcome()), 0, List.of());
+        new SiteEvaluation(
+            cut.coverage(),
+            cut.inArea(),
+            assigned.sites(),
+            Rounding.radiusUp(trips.trips().radius()),
+            Certificate.none(cells.space()),
+            List.of(statistics, assignment, on.limits().outcome()),
+            0,
+            List.of());
     return on.context().question().rules().find(PartialCover.class).isEmpty()
         ? evaluation
-        : evaluation.withDetails(new PartialCover.Outcome(false, new PartialCover.Beyond(unservedDrops, Weights.decimal(unserved), List.of())));
+        : evaluation.withDetails(
+            new PartialCover.Outcome(
+                false,
+                new PartialCover.Beyond(unservedDrops, Weights.decimal(unserved), List.of())));
   }
 
   private Assignment published() {
     int[] cells = assigned.rows().stream().mapToInt(CellAssignment.Row::cell).toArray();
     return new Assignment(
-        assigned.cells().lows().select(cells), assigned.cells().highs().select(cells),
+        assigned.cells().lows().select(cells),
+        assigned.cells().highs().select(cells),
         assigned.rows().stream().mapToInt(CellAssignment.Row::site).toArray(),
         assigned.rows().stream().mapToLong(CellAssignment.Row::weight).toArray());
   }
 
   private TripAudit tripAudit(Assignment assignment) {
-    
+
     CellBoxes boxes = CellBoxes.between(assignment.boxLows(), assignment.boxHighs());
-    return new TripAudit(assigned.sites(), new Points(boxes.space(), boxes.corners()), assignment.boxStarts(), assignment.sites());
+    return new TripAudit(
+        assigned.sites(),
+        new Points(boxes.space(), boxes.corners()),
+        assignment.boxStarts(),
+        assignment.sites());
   }
 
   /// A box's drops go to its sites in proportion to their weights.
   private static long dropsIn(long part, long whole, long drops) {
-    return part == 0 ? 0 : part == whole ? drops : BigInteger.valueOf(drops).multiply(BigInteger.valueOf(part)).divide(BigInteger.valueOf(whole)).longValue();
+    return part == 0
+        ? 0
+        : part == whole
+            ? drops
+            : BigInteger.valueOf(drops)
+                .multiply(BigInteger.valueOf(part))
+                .divide(BigInteger.valueOf(whole))
+                .longValue();
   }
 
   private void requireWithinCapacities(long[] weights) {
     SiteCapacities capacities = on.limits().capacities();
     for (int site = 0; site < weights.length; site++) {
-      long capacity = site < capacities.fixed().length ? capacities.fixed()[site] : capacities.at(CellBalls.vectorOf(assigned.sites(), site), on.places());
+      long capacity =
+          site < capacities.fixed().length
+              ? capacities.fixed()[site]
+              : capacities.at(CellBalls.vectorOf(assigned.sites(), site), on.places());
       require(weights[site] <= capacity, "a depot is over its capacity");
     }
   }
@@ -90,9 +118,12 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
       radii[finding.site()] = Rounding.radiusUp(finding.distance());
       nearest[finding.site()] = finding.nearest();
     }
-    require(trips.findings().size() == Arrays.stream(weights).filter(weight -> weight > 0).count(), "a site's trips were not measured");
+    require(
+        trips.findings().size() == Arrays.stream(weights).filter(weight -> weight > 0).count(),
+        "a site's trips were not measured");
     AuditResult.Finding farthest = trips.farthest().orElseThrow();
-    return new Plan.SiteStatistics(farthest.drop(), farthest.partition(), drops, radii, nearest, null, weights);
+    return new Plan.SiteStatistics(
+        farthest.drop(), farthest.partition(), drops, radii, nearest, null, weights);
   }
 
   private static void require(boolean holds, String otherwise) {

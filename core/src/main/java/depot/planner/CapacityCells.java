@@ -1,75 +1,101 @@
 package depot.planner;
 
-import java.util.SplittableRandom;
-import depot.solver.capacity.SwapSearch;
-
+import depot.bound.boxes.BoxBoundSearch;
+import depot.bound.boxes.BoxWeights;
+import depot.cut.BoxFetcher;
+import depot.cut.Cut;
+import depot.geometry.Points;
+import depot.plan.PartialCover;
+import depot.plan.Question;
+import depot.plan.Siting;
+import depot.query.PivotCellsQuery;
+import depot.search.IntList;
+import depot.search.Problem;
 import depot.search.cells.Allowance;
 import depot.search.cells.AllowedPlaces;
-import java.util.Arrays;
+import depot.search.cells.CellBalls;
+import depot.search.cells.CellRefiner;
+import depot.search.cells.SiteCapacities;
+import depot.search.schedule.ParallelLoop;
 import depot.solver.capacity.BottleneckAssignment;
-import depot.bound.boxes.BoxBoundSearch;
-import depot.cut.BoxFetcher;
-import depot.bound.boxes.BoxWeights;
-import depot.plan.Capacity;
 import depot.solver.capacity.CapacityProblem;
 import depot.solver.capacity.CapacitySearch;
 import depot.solver.capacity.CellAssignment;
-import depot.search.cells.CellBalls;
-import depot.search.cells.CellRefiner;
+import depot.solver.capacity.SwapSearch;
+import depot.solver.partial.PartialCoverSearch;
+import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import depot.cut.Cut;
-import depot.search.IntList;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import depot.search.schedule.ParallelLoop;
-import depot.plan.PartialCover;
-import depot.solver.partial.PartialCoverSearch;
-import depot.query.PivotCellsQuery;
-import depot.geometry.Points;
-import depot.search.Problem;
-import depot.plan.Question;
-import depot.search.cells.SiteCapacities;
-import depot.plan.Siting;
-import depot.search.cells.Tune;
 
 /// The counted cells of one cut under a [Capacity], and the searches that work on them.
-record CapacityCells(StrategyContext context, Cut cut, CellBalls cells, Allowance allowance, CapacityLimits limits, AllowedPlaces places) {
-  private static final int EVEN_CELLS_PER_SITE = (int) Tune.of("even", 20);
-  private static final int CELLS_PER_SITE = (int) Tune.of("cells", 30);
-  private static final int ROWS_PER_SITE = (int) Tune.of("rows", 50);
-  private static final int PRICED_CELLS_PER_SITE = (int) Tune.of("priced", 20);
+record CapacityCells(
+    StrategyContext context,
+    Cut cut,
+    CellBalls cells,
+    Allowance allowance,
+    CapacityLimits limits,
+    AllowedPlaces places) {
+  private static final int EVEN_CELLS_PER_SITE = 20;
+  private static final int CELLS_PER_SITE = 30;
+  private static final int ROWS_PER_SITE = 50;
+  private static final int PRICED_CELLS_PER_SITE = 20;
   private static final int MIN_CELLS = 2_048;
 
   /// An assignment of so many cells, and a certificate of as many rows and a quarter as many
   /// prices, fit in one message beside the most candidates.
   private static final int MAX_CELLS = 400_000;
 
-  /// Only cells with this share of a capacity within the radius get a price. Rows serve the others better.
-  private static final double MIN_CAPACITIES_IN_REACH = Tune.of("mincap", 0.3);
+  /// A priced cell with over this share of a capacity is split no more finely for it.
+  private static final double MAX_PRICED_SHARE = 0.01;
 
-  /// Drops that arrive during the search raise what a share leaves out. The bound allows for this much more.
+  /// Only cells with this share of a capacity within the radius get a price. Rows serve the others
+  /// better.
+  private static final double MIN_CAPACITIES_IN_REACH = 0.3;
+
+  /// Drops that arrive during the search raise what a share leaves out. The bound allows for this
+  /// much more.
   private static final double ARRIVALS_SHARE = 0.005;
 
   /// A few cells with all the drops.
   ///
   /// @param earlier the limits of an earlier cut, if there was one
-  static CapacityCells coarsest(StrategyContext context, Cut cut, @Nullable CapacityLimits earlier) {
-    return of(context, cut, new CellRefiner(new BoxFetcher(cut)).coarsest(context.space()), earlier, null);
+  static CapacityCells coarsest(
+      StrategyContext context, Cut cut, @Nullable CapacityLimits earlier) {
+    return of(
+        context,
+        cut,
+        new CellRefiner(new BoxFetcher(cut)).coarsest(context.space()),
+        earlier,
+        null);
   }
 
   /// A later cut's drops, in the cells of an assignment on this one.
   CapacityCells following(CellAssignment assigned, Cut later) {
-    return of(context, later, new CellBalls(later.ask(new PivotCellsQuery(assigned.cells().lows()))), limits, places);
+    return of(
+        context,
+        later,
+        new CellBalls(later.ask(new PivotCellsQuery(assigned.cells().lows()))),
+        limits,
+        places);
   }
 
   /// A multiple of the mean keeps its figure, as long as that stands and holds the drops.
-  private static CapacityCells of(StrategyContext context, Cut cut, CellBalls cells, @Nullable CapacityLimits earlier, @Nullable AllowedPlaces known) {
+  private static CapacityCells of(
+      StrategyContext context,
+      Cut cut,
+      CellBalls cells,
+      @Nullable CapacityLimits earlier,
+      @Nullable AllowedPlaces known) {
     Question question = context.question();
     long total = cells.boxes().totalWeight();
     Allowance allowance = new CoverAudit(cover(question), context.fixed()).allowance(total);
     int newSites = question.kind() == Question.Kind.FEWEST ? Question.MAX_SITES : question.k();
     CapacityLimits limits =
-        earlier != null && earlier.standFor(total, cut.inArea().drops()) && earlier.sitesToHold(allowance.needed()) <= newSites
+        earlier != null
+                && earlier.standFor(total, cut.inArea().drops())
+                && earlier.sitesToHold(allowance.needed()) <= newSites
             ? earlier
             : CapacityLimits.of(question, context.space(), total, cut.inArea().drops());
     limits.requireRoom(allowance.needed(), newSites);
@@ -86,34 +112,45 @@ record CapacityCells(StrategyContext context, Cut cut, CellBalls cells, Allowanc
 
   CapacityCells forSites(int newSites) {
     int sites = newSites + context.fixed().size();
-    CellBalls even = refiner().evenly(cells, allowance.stake(), sites, budget(sites, EVEN_CELLS_PER_SITE));
+    CellBalls even =
+        refiner().evenly(cells, allowance.stake(), sites, budget(sites, EVEN_CELLS_PER_SITE));
     int all = budget(sites, EVEN_CELLS_PER_SITE) * CELLS_PER_SITE / EVEN_CELLS_PER_SITE;
-    return of(context, cut, refiner().bySpread(even, (double) limits.capacities().greatest(), all), limits, places);
+    return of(
+        context,
+        cut,
+        refiner().bySpread(even, (double) limits.capacities().greatest(), all),
+        limits,
+        places);
   }
 
   CapacityCells forChord(double chord) {
- CellBalls small = refiner().toReach(cells, chord / 3, allowance.stake(), MAX_CELLS / 4);
- return of(context, cut, small, limits, places); }
+    CellBalls small = refiner().toReach(cells, chord / 3, allowance.stake(), MAX_CELLS / 4);
+    return of(context, cut, small, limits, places);
+  }
 
- /// @param same has the same drops, and its own time
- CapacityCells withCut(Cut same) { return new CapacityCells(context, same, cells, allowance, limits, places); }
+  /// @param same has the same drops, and its own time
+  CapacityCells withCut(Cut same) {
+    return new CapacityCells(context, same, cells, allowance, limits, places);
+  }
 
   CapacitySearch siteSearch() {
     return new CapacitySearch(problem(), cells);
   }
 
-  SwapSearch swapSearch(SplittableRandom random) { return new SwapSearch(problem(), cells, random); }
-
-/// For sites that ignore the capacities.
-  PartialCoverSearch coverSearch() {
-    return new PartialCoverSearch(Problem.of(context.question(), context.space(), 1), allowance, refiner(), cells);
+  SwapSearch swapSearch(SplittableRandom random) {
+    return new SwapSearch(problem(), cells, random);
   }
 
-  BottleneckAssignment assignment(CellBalls finer, Points newSites, double chord, ParallelLoop loop) {
+  /// For sites that ignore the capacities.
+  PartialCoverSearch coverSearch() {
+    return new PartialCoverSearch(
+        Problem.of(context.question(), context.space(), 1), allowance, refiner(), cells);
+  }
+
+  BottleneckAssignment assignment(
+      CellBalls finer, Points newSites, double chord, ParallelLoop loop) {
     return new BottleneckAssignment(problem(), finer, newSites, chord, loop);
   }
-
-  
 
   /// What a later cut is unlikely to leave out more than.
   private long uncoveredLater() {
@@ -129,27 +166,50 @@ record CapacityCells(StrategyContext context, Cut cut, CellBalls cells, Allowanc
             new Allowance(uncoveredLater(), allowance.total()),
             refiner(),
             refiner().evenly(cells, allowance.stake(), sites, budget(sites, ROWS_PER_SITE)),
-            MAX_CELLS, found)
+            MAX_CELLS,
+            found)
         .withPrices(limits.capacities(), pricedCells(sites, context.space().toChord(radius), loop));
   }
 
   private CellBalls pricedCells(int sites, double chord, ParallelLoop loop) {
     SiteCapacities capacities = limits.capacities();
-    double enough = MIN_CAPACITIES_IN_REACH * Arrays.stream(capacities.fixed()).reduce(capacities.least(), Math::min);
+    double enough =
+        MIN_CAPACITIES_IN_REACH
+            * Arrays.stream(capacities.fixed()).reduce(capacities.least(), Math::min);
     var dense = new boolean[cells.size()];
-    loop.forEach(cells.size(), IntList::new, (near, cell) -> {
-      cells.near(cells.centre(cell), chord, 0, near);
-      dense[cell] = cells.size() < MIN_CELLS / 2 || IntStream.of(near.toArray()).mapToLong(cells::weight).sum() >= enough;
-    });
-    return refiner().bySpread(new CellBalls(cells.boxes().filter(cell -> dense[cell])), capacities.greatest() * Tune.of("pw", 0.01), budget(sites, PRICED_CELLS_PER_SITE));
+    loop.forEach(
+        cells.size(),
+        IntList::new,
+        (near, cell) -> {
+          cells.near(cells.centre(cell), chord, 0, near);
+          dense[cell] =
+              cells.size() < MIN_CELLS / 2
+                  || IntStream.of(near.toArray()).mapToLong(cells::weight).sum() >= enough;
+        });
+    return refiner()
+        .bySpread(
+            new CellBalls(cells.boxes().filter(cell -> dense[cell])),
+            capacities.greatest() * MAX_PRICED_SHARE,
+            budget(sites, PRICED_CELLS_PER_SITE));
   }
 
   private static int budget(int sites, int cellsPerSite) {
-    return Math.clamp((long) sites * cellsPerSite, MIN_CELLS, Math.max(MAX_CELLS / 4, Math.min(2 * sites, MAX_CELLS / 2)));
+    return Math.clamp(
+        (long) sites * cellsPerSite,
+        MIN_CELLS,
+        Math.max(MAX_CELLS / 4, Math.min(2 * sites, MAX_CELLS / 2)));
   }
 
   private CapacityProblem problem() {
-    return new CapacityProblem(context.fixed(), places, limits.capacities(), allowance,  cut, refiner(), MAX_CELLS, cut::isCancelled);
+    return new CapacityProblem(
+        context.fixed(),
+        places,
+        limits.capacities(),
+        allowance,
+        cut,
+        refiner(),
+        MAX_CELLS,
+        cut::isCancelled);
   }
 
   private CellRefiner refiner() {

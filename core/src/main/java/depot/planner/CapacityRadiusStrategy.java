@@ -1,57 +1,54 @@
 package depot.planner;
 
-import depot.solver.capacity.SwapSearch;
-
 import depot.bound.boxes.BoxBound;
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
-import depot.solver.capacity.CapacitySearch;
-import depot.solver.capacity.CellAssignment;
-import depot.search.cells.CellBalls;
-import depot.plan.Certificate;
+import depot.bound.boxes.TownPacking;
 import depot.cut.Cut;
-import depot.search.schedule.GrowingRuns;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import depot.search.schedule.ParallelLoop;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
-import depot.geometry.Points;
 import depot.plan.Question;
-import depot.spatial.Rounding;
-import depot.search.schedule.Scheduler;
-import depot.spatial.Slack;
 import depot.search.Solution;
-import depot.geometry.Space;
+import depot.search.cells.CellBalls;
+import depot.search.schedule.GrowingRuns;
+import depot.search.schedule.ParallelLoop;
+import depot.search.schedule.Scheduler;
+import depot.solver.capacity.CapacitySearch;
+import depot.solver.capacity.CellAssignment;
+import depot.solver.capacity.SwapSearch;
+import depot.spatial.Rounding;
+import depot.spatial.Slack;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
-import depot.bound.boxes.TownPacking;
-import depot.search.cells.Tune;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// Finds the smallest radius at which k sites serve enough within their capacities.
 final class CapacityRadiusStrategy implements PlanStrategy {
   private static final int FIRST_SITE_ROUNDS = CapacitySearch.MIN_ROUNDS;
   private static final int FIRST_BOUND_ROUNDS = 60;
   private static final int QUICK_BOUND_ROUNDS = 8;
-  private static final int LAST_RESORT_BOUND_ROUNDS = 200; private static final double BOUND_THREAD_SHARE = 0.5;
+  private static final int LAST_RESORT_BOUND_ROUNDS = 200;
+  private static final double BOUND_THREAD_SHARE = 0.5;
 
   /// With more sites, each search has time for one run only.
   private static final int MAX_SITES_FOR_SEVERAL_RUNS = 100;
 
   /// With few sites, the best of several runs beats a longer one.
- private static final int MAX_ROUNDS_FOR_FEW_SITES = 1_500;
+  private static final int MAX_ROUNDS_FOR_FEW_SITES = 1_500;
 
-/// Before each run, swaps get so many moves for each of its rounds, and at most this share of the time left.
- private static final int MOVES_PER_ROUND = 5;
+  /// Before each run, swaps get so many moves for each of its rounds, and at most this share of the
+  /// time left.
+  private static final int MOVES_PER_ROUND = 5;
 
- private static final double SWAPPING_SHARE = 0.4;
+  private static final double SWAPPING_SHARE = 0.4;
 
- /// Annealing leaves the rest of its time to the exact assignment.
-  private static final double ANNEALING_SHARE = Tune.of("ann", 0.8);
-
-  /// With many sites, the assignment begins at this share of its estimate.
-  private static final double TRUSTED_SHARE = Tune.of("trust", 1);
+  /// Annealing leaves the rest of its time to the exact assignment.
+  private static final double ANNEALING_SHARE = 0.8;
 
   /// A first guess at the radius, as a share of that of a greedy cover.
   private static final double GREEDY_SHARE = 0.8;
@@ -81,8 +78,8 @@ final class CapacityRadiusStrategy implements PlanStrategy {
   private volatile @Nullable AssignedCut best;
   private volatile BoxBound bound;
 
-/// The cells that the bound is about.
- private @Nullable CapacityCells provedOn;
+  /// The cells that the bound is about.
+  private @Nullable CapacityCells provedOn;
 
   /// About the radius that a search will reach, as a chord.
   private double guess;
@@ -118,7 +115,9 @@ final class CapacityRadiusStrategy implements PlanStrategy {
   @Override
   public SiteEvaluation evaluate(Cut cut) {
     AssignedCut searched = best;
-    if (searched == null || !cut.descendsFrom(searched.on().cut().coverage()) || !carryOver(searched, cut)) {
+    if (searched == null
+        || !cut.descendsFrom(searched.on().cut().coverage())
+        || !carryOver(searched, cut)) {
       CapacityCells on = cellsOf(cut);
       boolean hasTime = context.question().seconds() > 0 && repairs++ < MAX_REPAIRS;
       improve(on, startOn(on), hasTime ? REPAIR_SECONDS : 0);
@@ -134,7 +133,9 @@ final class CapacityRadiusStrategy implements PlanStrategy {
 
   @Override
   public boolean meetsGuarantees(Plan plan) {
-    return plan.newSites().size() <= k && plan.lowerBound() <= plan.radius() && Double.isFinite(plan.factor());
+    return plan.newSites().size() <= k
+        && plan.lowerBound() <= plan.radius()
+        && Double.isFinite(plan.factor());
   }
 
   /// Fits the best assignment to a cut that has all of its drops. Says whether that will do.
@@ -144,63 +145,84 @@ final class CapacityRadiusStrategy implements PlanStrategy {
       return false;
     }
     best = moved;
-    return repairs >= MAX_REPAIRS || moved.assigned().chord() <= GROWTH_TO_REPAIR * searched.assigned().chord();
+    return repairs >= MAX_REPAIRS
+        || moved.assigned().chord() <= GROWTH_TO_REPAIR * searched.assigned().chord();
   }
 
   private CapacityCells cellsOf(Cut cut) {
-    return CapacityCells.coarsest(context, cut, provedOn == null ? null : provedOn.limits()).forSites(k);
+    return CapacityCells.coarsest(context, cut, provedOn == null ? null : provedOn.limits())
+        .forSites(k);
   }
-
-  
 
   /// Keeps the bound only if it holds for a cut, and returns the sites from which to search there.
   private Points startOn(CapacityCells on) {
     Points given = startingSites(on.cut());
-    if (provedOn != null && !(on.limits().equals(provedOn.limits()) && on.cut().descendsFrom(provedOn.cut().coverage()) && beatsK(bound, on))) {
+    if (provedOn != null
+        && !(on.limits().equals(provedOn.limits())
+            && on.cut().descendsFrom(provedOn.cut().coverage())
+            && beatsK(bound, on))) {
       bound = BoxWeights.none(context.space());
     }
     boolean first = provedOn == null;
     provedOn = on;
-    return context.untimedScheduler().compute(loop -> {
-      warm = given.size() > 0.9 * k && given.size() < 1.1 * k;
-      int covering = Math.clamp((long) (k - STACKED_SHARE * on.limits().sitesToHold(on.allowance().needed())), Math.clamp(given.size(), 1, k), k);
-      Solution cover = on.coverSearch().resized(given, covering, loop);
-      guess = context.space().toChord(cover.radius()) * GREEDY_SHARE;
-      Points start = on.siteSearch().filledUp(cover.sites(), k - k / CapacitySearch.SITES_PER_SPARE, loop.random());
-      Optional<CellAssignment> assigned = withRadiusZero(on, loop);
-      if (assigned.isEmpty() && (warm || guess == 0 || k <= MAX_SITES_FOR_SEVERAL_RUNS)) {
-        assigned = Optional.of(assign(on, on.cells(), warm ? cover.sites() : start, 0, loop));
-        guess = assigned.orElseThrow().chord() * (warm ? 1 : GREEDY_SHARE);
-      }
-      best = assigned.map(it -> new AssignedCut(on, it)).orElse(null);
-      unchanged = first && warm && cover.sites().equals(given);
-      return start;
-    });
+    return context
+        .untimedScheduler()
+        .compute(loop -> {
+          warm = given.size() > 0.9 * k && given.size() < 1.1 * k;
+          int covering =
+              Math.clamp(
+                  (long) (k - STACKED_SHARE * on.limits().sitesToHold(on.allowance().needed())),
+                  Math.clamp(given.size(), 1, k),
+                  k);
+          Solution cover = on.coverSearch().resized(given, covering, loop);
+          guess = context.space().toChord(cover.radius()) * GREEDY_SHARE;
+          Points start =
+              on.siteSearch()
+                  .filledUp(cover.sites(), k - k / CapacitySearch.SITES_PER_SPARE, loop.random());
+          Optional<CellAssignment> assigned = withRadiusZero(on, loop);
+          if (assigned.isEmpty() && (warm || guess == 0 || k <= MAX_SITES_FOR_SEVERAL_RUNS)) {
+            assigned = Optional.of(assign(on, on.cells(), warm ? cover.sites() : start, 0, loop));
+            guess = assigned.orElseThrow().chord() * (warm ? 1 : GREEDY_SHARE);
+          }
+          best = assigned.map(it -> new AssignedCut(on, it)).orElse(null);
+          unchanged = first && warm && cover.sites().equals(given);
+          return start;
+        });
   }
 
   private Optional<CellAssignment> withRadiusZero(CapacityCells on, ParallelLoop loop) {
     CellBalls cells = on.cells();
-    long atPlaces = IntStream.range(0, cells.size()).filter(cell -> cells.reach(cell) == 0).mapToLong(cells::weight).sum();
-    return atPlaces < on.allowance().needed() ? Optional.empty() : on.assignment(cells, Points.of(context.space()), 0, loop).byOpening(k);
+    long atPlaces =
+        IntStream.range(0, cells.size())
+            .filter(cell -> cells.reach(cell) == 0)
+            .mapToLong(cells::weight)
+            .sum();
+    return atPlaces < on.allowance().needed()
+        ? Optional.empty()
+        : on.assignment(cells, Points.of(context.space()), 0, loop).byOpening(k);
   }
 
   private Points startingSites(Cut cut) {
     AssignedCut own = best;
-    return own == null ? CoverCells.givenSites(context, cut) : CoverCells.surviving(own.newSites(), own.on().cut().coverage(), cut);
+    return own == null
+        ? CoverCells.givenSites(context, cut)
+        : CoverCells.surviving(own.newSites(), own.on().cut().coverage(), cut);
   }
 
   /// Ends with an assignment, however little time there is.
   private void improve(CapacityCells on, Points start, double seconds) {
     double target = Math.max(OPTIMAL_FACTOR, context.question().factor() * (1 - Slack.CHECKABLE));
-    Scheduler scheduler = context.scheduler(seconds).until(() -> radius() <= target * bound.radius());
+    Scheduler scheduler =
+        context.scheduler(seconds).until(() -> radius() <= target * bound.radius());
     boolean timed = !scheduler.isOver();
     if (timed) {
-      scheduler.runSideBySide(BOUND_THREAD_SHARE, sites -> shrinkRadius(on, start, sites), proof -> raiseBound(on, proof));
+      scheduler.runSideBySide(
+          BOUND_THREAD_SHARE,
+          sites -> shrinkRadius(on, start, sites),
+          proof -> raiseBound(on, proof));
     }
     if (best == null || (!timed && !warm)) {
-      anneal(on, on.siteSearch(), start, (int) Tune.of("rounds", 200), context.untimedScheduler());
- if (Tune.of("only", 0) > 0) { Tune.log("DONE %.0f cover %.0f", radius(), on.cut().tally(best.assigned().sites()).radius()); System.exit(0); } // Tune.
-
+      anneal(on, on.siteSearch(), start, FIRST_SITE_ROUNDS, context.untimedScheduler());
     }
     if (radius() > 0) {
       requireBound(on);
@@ -211,34 +233,75 @@ final class CapacityRadiusStrategy implements PlanStrategy {
     CapacitySearch search = on.siteSearch();
     var random = new SplittableRandom(context.planner().seed());
     GrowingRuns.run(
-        k > MAX_SITES_FOR_SEVERAL_RUNS && context.question().factor() == 1 ? GrowingRuns.UNLIMITED : FIRST_SITE_ROUNDS,
+        k > MAX_SITES_FOR_SEVERAL_RUNS && context.question().factor() == 1
+            ? GrowingRuns.UNLIMITED
+            : FIRST_SITE_ROUNDS,
         scheduler.share(ANNEALING_SHARE * ANNEALING_SHARE),
         rounds -> {
           AssignedCut last = best;
-          Points from = last == null ? start : search.filledUp(warm ? last.newSites() : CapacitySearch.withoutAFew(last.newSites(), random), start.size(), random);
-          swap(on, search, random, MOVES_PER_ROUND * (long) rounds, scheduler.share(SWAPPING_SHARE)); anneal(on, search, from, k > MAX_SITES_FOR_SEVERAL_RUNS ? rounds : Math.min(rounds, MAX_ROUNDS_FOR_FEW_SITES), scheduler.share(ANNEALING_SHARE));
+          Points from =
+              last == null
+                  ? start
+                  : search.filledUp(
+                      warm ? last.newSites() : CapacitySearch.withoutAFew(last.newSites(), random),
+                      start.size(),
+                      random);
+          swap(
+              on, search, random, MOVES_PER_ROUND * (long) rounds, scheduler.share(SWAPPING_SHARE));
+          anneal(
+              on,
+              search,
+              from,
+              k > MAX_SITES_FOR_SEVERAL_RUNS ? rounds : Math.min(rounds, MAX_ROUNDS_FOR_FEW_SITES),
+              scheduler.share(ANNEALING_SHARE));
         });
   }
 
-  private void swap(CapacityCells on, CapacitySearch search, SplittableRandom random, long moves, Scheduler scheduler) {
- SwapSearch swaps = on.swapSearch(random);
- scheduler.runAbortably(loop -> { for (double before = Double.POSITIVE_INFINITY; radius() > 0 && radius() < before; ) { before = radius(); AssignedCut last = Objects.requireNonNull(best);
- swaps.within((unchanged ? WARM_GAIN : 1) * last.assigned().chord() / OPTIMAL_FACTOR, search.filledUp(last.newSites(), k, random), moves, scheduler, loop)
- .ifPresent(sites -> offer(new AssignedCut(on, assign(on, on.cells(), sites, 0, loop)))); } }); }
+  private void swap(
+      CapacityCells on,
+      CapacitySearch search,
+      SplittableRandom random,
+      long moves,
+      Scheduler scheduler) {
+    SwapSearch swaps = on.swapSearch(random);
+    scheduler.runAbortably(loop -> {
+      for (double before = Double.POSITIVE_INFINITY; radius() > 0 && radius() < before; ) {
+        before = radius();
+        AssignedCut last = Objects.requireNonNull(best);
+        swaps
+            .within(
+                (unchanged ? WARM_GAIN : 1) * last.assigned().chord() / OPTIMAL_FACTOR,
+                search.filledUp(last.newSites(), k, random),
+                moves,
+                scheduler,
+                loop)
+            .ifPresent(sites -> offer(new AssignedCut(on, assign(on, on.cells(), sites, 0, loop))));
+      }
+    });
+  }
 
- private void anneal(CapacityCells on, CapacitySearch search, Points start, int rounds, Scheduler scheduler) {
+  private void anneal(
+      CapacityCells on, CapacitySearch search, Points start, int rounds, Scheduler scheduler) {
     if (radius() == 0) {
       return;
     }
-    CapacitySearch.Result found = search.anneal(start, Math.min(guess, context.space().toChord(radius())), warm, rounds, scheduler);
-    double least = k > MAX_SITES_FOR_SEVERAL_RUNS ? TRUSTED_SHARE * found.chord() : 0;
-    offer(new AssignedCut(on, scheduler.compute(loop -> assign(on, found.cells(), found.sites(), least, loop))));
+    CapacitySearch.Result found =
+        search.anneal(
+            start, Math.min(guess, context.space().toChord(radius())), warm, rounds, scheduler);
+    double least = k > MAX_SITES_FOR_SEVERAL_RUNS ? found.chord() : 0;
+    offer(
+        new AssignedCut(
+            on, scheduler.compute(loop -> assign(on, found.cells(), found.sites(), least, loop))));
   }
 
   /// Where drops may yet arrive, it leaves them a quarter of the spare sites.
-  private CellAssignment assign(CapacityCells on, CellBalls cells, Points sites, double chord, ParallelLoop loop) {
-    int kept = on.cut().drops().acceptsWrites() ? Math.ceilDiv(k / CapacitySearch.SITES_PER_SPARE, 4) : 0;
-    return on.assignment(cells, on.siteSearch().withRoom(sites, k), chord, loop).byLengthening(k - kept).orElseThrow();
+  private CellAssignment assign(
+      CapacityCells on, CellBalls cells, Points sites, double chord, ParallelLoop loop) {
+    int kept =
+        on.cut().drops().acceptsWrites() ? Math.ceilDiv(k / CapacitySearch.SITES_PER_SPARE, 4) : 0;
+    return on.assignment(cells, on.siteSearch().withRoom(sites, k), chord, loop)
+        .byLengthening(k - kept)
+        .orElseThrow();
   }
 
   private void raiseBound(CapacityCells on, Scheduler scheduler) {
@@ -246,12 +309,19 @@ final class CapacityRadiusStrategy implements PlanStrategy {
       if (k <= MAX_SITES_FOR_SEVERAL_RUNS) {
         packTowns(on);
       }
-      BoxBoundSearch search = on.boundSearch(k, likelyRadius(), weights -> offer(weights, on), loop);
+      BoxBoundSearch search =
+          on.boundSearch(k, likelyRadius(), weights -> offer(weights, on), loop);
       search.proveOutOfReach(loop);
       GrowingRuns.run(
           k > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_BOUND_ROUNDS,
           scheduler,
-          rounds -> search.raiseRadius(Math.max(bound.radius(), GREEDY_SHARE * likelyRadius()), this::radius, rounds, scheduler.share(1), loop));
+          rounds ->
+              search.raiseRadius(
+                  Math.max(bound.radius(), GREEDY_SHARE * likelyRadius()),
+                  this::radius,
+                  rounds,
+                  scheduler.share(1),
+                  loop));
     });
   }
 
@@ -266,16 +336,31 @@ final class CapacityRadiusStrategy implements PlanStrategy {
       BoxBoundSearch search = on.boundSearch(k, radius(), weights -> offer(weights, on), loop);
       search.proveOutOfReach(loop);
       search.raiseRadius(GREEDY_SHARE * radius(), this::radius, QUICK_BOUND_ROUNDS, untimed, loop);
- if (bound.radius() < radius() / 2) { packTowns(on); }
- search.raiseRadius(radius() / 2, this::radius, LAST_RESORT_BOUND_ROUNDS, untimed.until(() -> beatsK(bound, on) || on.cut().isCancelled()), loop); });
+      if (bound.radius() < radius() / 2) {
+        packTowns(on);
+      }
+      search.raiseRadius(
+          radius() / 2,
+          this::radius,
+          LAST_RESORT_BOUND_ROUNDS,
+          untimed.until(() -> beatsK(bound, on) || on.cut().isCancelled()),
+          loop);
+    });
     if (!beatsK(bound, on)) {
       throw new UnanswerableException(
-          "no lower bound could be proved, since %s depots at the drops' own places hold almost exactly their weight; change k or the capacity a little".formatted(k));
+          "no lower bound could be proved, since %s depots at the drops' own places hold almost exactly their weight; change k or the capacity a little"
+              .formatted(k));
     }
   }
 
   private void packTowns(CapacityCells on) {
-    TownPacking.forK(on.cells(), context.fixed(), on.limits().capacities(), on.allowance().uncovered(), k, radius())
+    TownPacking.forK(
+            on.cells(),
+            context.fixed(),
+            on.limits().capacities(),
+            on.allowance().uncovered(),
+            k,
+            radius())
         .ifPresent(packing -> offer(packing, on));
   }
 
@@ -286,7 +371,9 @@ final class CapacityRadiusStrategy implements PlanStrategy {
   /// No less than that of the best assignment.
   private double radius() {
     AssignedCut found = best;
-    return found == null ? Double.POSITIVE_INFINITY : context.space().toDistance(found.assigned().chord());
+    return found == null
+        ? Double.POSITIVE_INFINITY
+        : context.space().toDistance(found.assigned().chord());
   }
 
   private double likelyRadius() {
@@ -299,7 +386,15 @@ final class CapacityRadiusStrategy implements PlanStrategy {
     if (radius < (unchanged ? WARM_GAIN : 1) * radius()) {
       best = found;
       unchanged = false;
-      context.handover().offer(new SearchDraft(found.on().cut().coverage(), found.newSites(), radius, Points.of(space), Certificate.none(space)));
+      context
+          .handover()
+          .offer(
+              new SearchDraft(
+                  found.on().cut().coverage(),
+                  found.newSites(),
+                  radius,
+                  Points.of(space),
+                  Certificate.none(space)));
       report();
     }
   }
@@ -313,7 +408,13 @@ final class CapacityRadiusStrategy implements PlanStrategy {
 
   private synchronized void report() {
     if (best != null) {
-      context.progress().accept(new PlanProgress(context.deadline().secondsElapsed(), Rounding.radiusUp(radius()), bound.radius()));
+      context
+          .progress()
+          .accept(
+              new PlanProgress(
+                  context.deadline().secondsElapsed(),
+                  Rounding.radiusUp(radius()),
+                  bound.radius()));
     }
   }
 }

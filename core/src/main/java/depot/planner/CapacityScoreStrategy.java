@@ -1,8 +1,8 @@
 package depot.planner;
 
 import depot.cut.Cut;
-import org.jspecify.annotations.Nullable;
 import depot.geometry.Points;
+import org.jspecify.annotations.Nullable;
 
 /// Assigns the drops to given depots within their capacities, with about the shortest radius.
 final class CapacityScoreStrategy implements PlanStrategy {
@@ -19,8 +19,15 @@ final class CapacityScoreStrategy implements PlanStrategy {
       last = last.movedTo(cut, flow -> flow.byLengthening(0)).orElseThrow();
     } else {
       CapacityCells on = CapacityCells.coarsest(context, cut, null).forSites(0);
-      last = new AssignedCut(on,
-          context.untimedScheduler().compute(loop -> on.assignment(on.cells(), Points.of(context.space()), 0, loop).byLengthening(0)).orElseThrow());
+      last =
+          new AssignedCut(
+              on,
+              context
+                  .untimedScheduler()
+                  .compute(loop ->
+                      on.assignment(on.cells(), Points.of(context.space()), 0, loop)
+                          .byLengthening(0))
+                  .orElseThrow());
     }
     return new CapacityAudit(last.on(), last.assigned()).run();
   }

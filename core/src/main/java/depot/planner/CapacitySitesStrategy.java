@@ -3,27 +3,27 @@ package depot.planner;
 import depot.bound.boxes.BoxBound;
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
-import depot.solver.capacity.CapacitySearch;
-import depot.cut.Cut;
-import depot.search.schedule.GrowingRuns;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import depot.plan.PlanProgress;
-import depot.geometry.Points;
-import depot.plan.Question;
-import depot.search.schedule.Scheduler;
-import depot.spatial.Slack;
-import depot.geometry.Space;
-import java.util.SplittableRandom;
 import depot.bound.boxes.TownPacking;
-import depot.search.cells.Tune;
+import depot.cut.Cut;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.PlanProgress;
+import depot.plan.Question;
+import depot.search.schedule.GrowingRuns;
+import depot.search.schedule.Scheduler;
+import depot.solver.capacity.CapacitySearch;
+import depot.spatial.Slack;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /// Finds the fewest new sites that serve enough within a radius and their capacities, and proves a
 /// lower bound on their number.
 final class CapacitySitesStrategy implements PlanStrategy {
   private static final int FIRST_SITE_ROUNDS = CapacitySearch.MIN_ROUNDS;
   private static final int FIRST_BOUND_ROUNDS = 60;
-  private static final int QUICK_BOUND_ROUNDS = 8; private static final int MOVES_PER_ROUND = 5;
+  private static final int QUICK_BOUND_ROUNDS = 8;
+  private static final int MOVES_PER_ROUND = 5;
 
   /// With more sites, a run finds its own count.
   private static final int MAX_SITES_FOR_FIXED_COUNTS = 30;
@@ -38,7 +38,7 @@ final class CapacitySitesStrategy implements PlanStrategy {
   private static final double ANNEALING_SHARE = 0.8;
 
   /// Annealing aims at this share of the radius, since it counts cells on a rim in part.
-  private static final double AIM = Tune.of("aim", 0.985);
+  private static final double AIM = 0.985;
 
   /// Of the question's seconds, for the final cut and publishing.
   private static final double FINAL_SHARE = 0.08;
@@ -62,9 +62,12 @@ final class CapacitySitesStrategy implements PlanStrategy {
   public void search(Cut cut, double pinSeconds) {
     CapacityCells on = startOn(cut);
     context.timer().charge("solve");
-    double reserve = Math.min(pinSeconds, 0.1) + FINAL_SHARE * Math.min(context.question().seconds(), Question.DEFAULT_SECONDS);
+    double reserve =
+        Math.min(pinSeconds, 0.1)
+            + FINAL_SHARE * Math.min(context.question().seconds(), Question.DEFAULT_SECONDS);
     try {
-      context.scheduler(context.deadline().secondsLeft() - reserve)
+      context
+          .scheduler(context.deadline().secondsLeft() - reserve)
           .until(() -> sites().size() <= leastSites)
           .runSideBySide(0.5, sites -> reduceSites(on, sites), proof -> raiseBound(on, proof));
       requireBound(on);
@@ -79,20 +82,36 @@ final class CapacitySitesStrategy implements PlanStrategy {
     if (searched == null || !cut.descendsFrom(searched.on().cut().coverage())) {
       requireBound(startOn(cut));
     }
-    AssignedCut found = Objects.requireNonNull(best).movedTo(cut, flow -> flow.byOpening(Question.MAX_SITES)).orElseThrow(this::unreachable);
+    AssignedCut found =
+        Objects.requireNonNull(best)
+            .movedTo(cut, flow -> flow.byOpening(Question.MAX_SITES))
+            .orElseThrow(this::unreachable);
     best = found;
     SiteEvaluation evaluation = new CapacityAudit(found.on(), found.assigned()).run();
     int least = sitesProved(bound, found.on());
-    return least == 0 ? evaluation : evaluation.withCertificate(bound.certificate().withBound(0)).withLeastSites(least);
+    return least == 0
+        ? evaluation
+        : evaluation.withCertificate(bound.certificate().withBound(0)).withLeastSites(least);
   }
 
   /// Completes whatever sites there are on a cut, greedily, and returns cells for about that many.
   private CapacityCells startOn(Cut cut) {
     AssignedCut earlier = best;
-    Points kept = earlier == null ? Points.of(context.space()) : CoverCells.surviving(earlier.newSites(), earlier.on().cut().coverage(), cut);
+    Points kept =
+        earlier == null
+            ? Points.of(context.space())
+            : CoverCells.surviving(earlier.newSites(), earlier.on().cut().coverage(), cut);
     CapacityCells coarse = CapacityCells.coarsest(context, cut, null).forChord(chord);
-    var found = new AssignedCut(coarse,
-        context.untimedScheduler().compute(loop -> coarse.assignment(coarse.cells(), kept, chord, loop).byOpening(Question.MAX_SITES)).orElseThrow(this::unreachable));
+    var found =
+        new AssignedCut(
+            coarse,
+            context
+                .untimedScheduler()
+                .compute(loop ->
+                    coarse
+                        .assignment(coarse.cells(), kept, chord, loop)
+                        .byOpening(Question.MAX_SITES))
+                .orElseThrow(this::unreachable));
     if (earlier == null || !cut.descendsFrom(earlier.on().cut().coverage())) {
       bound = BoxWeights.none(context.space());
     }
@@ -103,7 +122,8 @@ final class CapacitySitesStrategy implements PlanStrategy {
 
   private UnanswerableException unreachable() {
     return new UnanswerableException(
-        "no choice of up to %s allowed sites was found that serves enough within the radius and the capacities; raise one of those".formatted(Question.MAX_SITES));
+        "no choice of up to %s allowed sites was found that serves enough within the radius and the capacities; raise one of those"
+            .formatted(Question.MAX_SITES));
   }
 
   private void reduceSites(CapacityCells on, Scheduler scheduler) {
@@ -118,9 +138,27 @@ final class CapacitySitesStrategy implements PlanStrategy {
           int fewer = sites().size() - 1;
           CapacitySearch.Result found =
               fewer > MAX_SITES_FOR_FIXED_COUNTS
-                  ? search.annealForRadius(CapacitySearch.someOf(sites(), Math.min(fewer, likely), random), AIM * chord, rounds, run)
-                  : search.anneal(CapacitySearch.someOf(sites(), fewer, random), chord, false, rounds, run);
-          run.compute(loop -> on.assignment(found.cells(), on.swapSearch(random).within(chord, found.sites(), MOVES_PER_ROUND * (long) rounds, scheduler, loop).orElse(found.sites()), chord, loop).byOpening(fewer))
+                  ? search.annealForRadius(
+                      CapacitySearch.someOf(sites(), Math.min(fewer, likely), random),
+                      AIM * chord,
+                      rounds,
+                      run)
+                  : search.anneal(
+                      CapacitySearch.someOf(sites(), fewer, random), chord, false, rounds, run);
+          run.compute(loop ->
+                  on.assignment(
+                          found.cells(),
+                          on.swapSearch(random)
+                              .within(
+                                  chord,
+                                  found.sites(),
+                                  MOVES_PER_ROUND * (long) rounds,
+                                  scheduler,
+                                  loop)
+                              .orElse(found.sites()),
+                          chord,
+                          loop)
+                      .byOpening(fewer))
               .ifPresent(assigned -> {
                 best = new AssignedCut(on, assigned);
                 report();
@@ -131,7 +169,8 @@ final class CapacitySitesStrategy implements PlanStrategy {
   private void raiseBound(CapacityCells on, Scheduler scheduler) {
     scheduler.runAbortably(loop -> {
       packTowns(on);
-      BoxBoundSearch search = on.boundSearch(likelySites(), radius, weights -> offer(weights, on), loop);
+      BoxBoundSearch search =
+          on.boundSearch(likelySites(), radius, weights -> offer(weights, on), loop);
       GrowingRuns.run(
           sites().size() > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_BOUND_ROUNDS,
           scheduler,
@@ -144,12 +183,20 @@ final class CapacitySitesStrategy implements PlanStrategy {
       packTowns(on);
       Scheduler untimed = context.untimedScheduler();
       untimed.runAbortably(loop ->
-          on.boundSearch(likelySites(), radius, weights -> offer(weights, on), loop).raiseSites(openRadius(), QUICK_BOUND_ROUNDS, untimed, loop));
+          on.boundSearch(likelySites(), radius, weights -> offer(weights, on), loop)
+              .raiseSites(openRadius(), QUICK_BOUND_ROUNDS, untimed, loop));
     }
   }
 
   private void packTowns(CapacityCells on) {
-    offer(TownPacking.forRadius(on.cells(), context.fixed(), on.limits().capacities(), on.allowance().uncovered(), openRadius()), on);
+    offer(
+        TownPacking.forRadius(
+            on.cells(),
+            context.fixed(),
+            on.limits().capacities(),
+            on.allowance().uncovered(),
+            openRadius()),
+        on);
   }
 
   /// An open ball of this radius holds the closed one that was asked for.
@@ -179,6 +226,10 @@ final class CapacitySitesStrategy implements PlanStrategy {
   }
 
   private synchronized void report() {
-    context.progress().accept(new PlanProgress(context.deadline().secondsElapsed(), radius, 0, sites().size(), leastSites));
+    context
+        .progress()
+        .accept(
+            new PlanProgress(
+                context.deadline().secondsElapsed(), radius, 0, sites().size(), leastSites));
   }
 }

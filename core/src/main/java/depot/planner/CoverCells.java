@@ -1,8 +1,5 @@
 package depot.planner;
 
-import java.util.Objects;
-import depot.plan.Plan;
-
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
 import depot.cut.BoxFetcher;
@@ -12,6 +9,7 @@ import depot.cut.VacatedSites;
 import depot.geometry.Points;
 import depot.plan.Coverage;
 import depot.plan.PartialCover;
+import depot.plan.Plan;
 import depot.search.Problem;
 import depot.search.Solution;
 import depot.search.cells.Allowance;
@@ -20,6 +18,7 @@ import depot.search.cells.CellRefiner;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.partial.PartialCoverSearch;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -114,7 +113,7 @@ record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance a
   }
 
   /// The sites from which a question starts: those of a lost planner, an earlier plan or its own.
- static Points givenSites(StrategyContext context, Cut cut) {
+  static Points givenSites(StrategyContext context, Cut cut) {
     SearchDraft inherited = context.handover().inherited().orElse(null);
     if (inherited != null) {
       return surviving(inherited.sites(), inherited.cut(), cut);
@@ -129,7 +128,7 @@ record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance a
     return without(earlier.sites(), gone);
   }
 
-private static Points without(Points sites, BitSet gone) {
+  private static Points without(Points sites, BitSet gone) {
     return sites.select(IntStream.range(0, sites.size()).filter(site -> !gone.get(site)).toArray());
   }
 

@@ -1,11 +1,8 @@
 package depot.planner;
 
-import depot.plan.PartialCover;
-
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
 import depot.cut.Cut;
-import depot.cut.VacatedSites;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
@@ -21,8 +18,6 @@ import depot.solver.partial.PartialCoverSearch;
 import depot.spatial.Rounding;
 import depot.spatial.Slack;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
@@ -186,7 +181,8 @@ final class CoverRadiusStrategy implements PlanStrategy {
     if (cells != null) {
       return CoverCells.surviving(best.sites(), cells.cut().coverage(), cut);
     }
-return CoverCells.givenSites(context, cut);}
+    return CoverCells.givenSites(context, cut);
+  }
 
   private void shrinkRadius(CoverCells on, Scheduler scheduler) {
     PartialCoverSearch search = on.siteSearch();

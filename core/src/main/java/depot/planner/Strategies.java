@@ -1,9 +1,8 @@
 package depot.planner;
 
-import depot.plan.Capacity;
-
 import depot.geometry.Points;
 import depot.plan.ByRoad;
+import depot.plan.Capacity;
 import depot.plan.Certificate;
 import depot.plan.Goal;
 import depot.plan.NearestSite;
@@ -34,9 +33,9 @@ final class Strategies {
           switch (rule) {
             case ByRoad roads -> new RoadStrategy(context, roads);
             case Capacity _ -> capacitated(context);
-case NearestSite _ -> strategy;
-// The strategies for a capacity read the cover themselves.
-case PartialCover _ when question.rules().find(Capacity.class).isPresent() -> strategy;
+            case NearestSite _ -> strategy;
+            // The strategies for a capacity read the cover themselves.
+            case PartialCover _ when question.rules().find(Capacity.class).isPresent() -> strategy;
             case PartialCover cover -> covering(context, new CoverAudit(cover, context.fixed()));
             // Every search for k sites ends by shortening trips, and reads its share there.
             case ShorterTrips _ -> strategy;
@@ -45,10 +44,15 @@ case PartialCover _ when question.rules().find(Capacity.class).isPresent() -> st
     return strategy;
   }
 
-  private static PlanStrategy capacitated(StrategyContext context) { return switch (context.question().goal()) {
-case Goal.MinRadius _ -> new CapacityRadiusStrategy(context); case Goal.MinSites _ -> new CapacitySitesStrategy(context); case Goal.Score _ -> new CapacityScoreStrategy(context); }; }
+  private static PlanStrategy capacitated(StrategyContext context) {
+    return switch (context.question().goal()) {
+      case Goal.MinRadius _ -> new CapacityRadiusStrategy(context);
+      case Goal.MinSites _ -> new CapacitySitesStrategy(context);
+      case Goal.Score _ -> new CapacityScoreStrategy(context);
+    };
+  }
 
-private static PlanStrategy covering(StrategyContext context, CoverAudit audit) {
+  private static PlanStrategy covering(StrategyContext context, CoverAudit audit) {
     return switch (context.question().goal()) {
       case Goal.MinRadius _ -> new CoverRadiusStrategy(context, audit);
       case Goal.MinSites _ -> new CoverSitesStrategy(context, audit);

@@ -1,12 +1,12 @@
 package depot.query;
 
-import java.nio.ByteBuffer;
-import depot.spatial.CellBoxes;
-import depot.spatial.NestedGrid;
 import depot.coreset.PivotCells;
 import depot.geometry.Points;
-import depot.index.Segment;
 import depot.geometry.Space;
+import depot.index.Segment;
+import depot.spatial.CellBoxes;
+import depot.spatial.NestedGrid;
+import java.nio.ByteBuffer;
 
 /// Asks for all the drops, as the largest cells of the [NestedGrid] that hold at most one of some
 /// pivots. With a pivot from each of an earlier cut's cells, that gives those cells again, and new
@@ -17,7 +17,9 @@ public record PivotCellsQuery(Points pivots) implements BoxQuery {
   public PivotCellsQuery {
     QueryFields.require(
         pivots.space().axes() == 2 && NestedGrid.ascend(pivots.coordinates(), pivots.size(), 2),
-        "%s pivots of %s that are out of order", pivots.size(), pivots.space());
+        "%s pivots of %s that are out of order",
+        pivots.size(),
+        pivots.space());
   }
 
   @Override

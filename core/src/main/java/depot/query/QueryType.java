@@ -35,8 +35,8 @@ public enum QueryType {
   MONTHS(23, FormatLevel.RELEASE_0_2, (_, space) -> new MonthsQuery(space)),
   DAYS(24, FormatLevel.RELEASE_0_2, DayFilter::decode),
   PIVOT_CELLS(30, FormatLevel.RELEASE_0_2, PivotCellsQuery::decode),
- TRIPS(31, FormatLevel.RELEASE_0_2, TripQuery::decode),
- STOP_DEMAND(25, FormatLevel.RELEASE_0_2, StopDemandQuery::decode);
+  TRIPS(31, FormatLevel.RELEASE_0_2, TripQuery::decode),
+  STOP_DEMAND(25, FormatLevel.RELEASE_0_2, StopDemandQuery::decode);
 
   /// The types of [FilteredQuery], from the innermost to the outermost.
   static final List<QueryType> FILTERS = List.of(AREA, DAYS);

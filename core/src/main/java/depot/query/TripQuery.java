@@ -1,11 +1,11 @@
 package depot.query;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.util.List;
+import depot.audit.TripAudit;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.audit.TripAudit;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 
 /// Asks for a [TripAudit].
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
@@ -29,7 +29,8 @@ public record TripQuery(TripAudit audit) implements PartitionQuery<TripAudit.Res
 
   @Override
   public long maxResultBytes() {
-    return 2L * COUNT_BYTES * audit.boxStarts().length + (long) PerSiteQuery.FINDING_BYTES * audit.sites().size();
+    return 2L * COUNT_BYTES * audit.boxStarts().length
+        + (long) PerSiteQuery.FINDING_BYTES * audit.sites().size();
   }
 
   @Override
@@ -42,7 +43,8 @@ public record TripQuery(TripAudit audit) implements PartitionQuery<TripAudit.Res
   public byte[] encode() {
     Points points = audit.corners().concat(audit.sites());
     int numbers = 2 + audit.boxStarts().length + audit.rowSites().length;
-    ByteBuffer bytes = type().header(points.space(), Integer.BYTES * numbers + QueryFields.size(points));
+    ByteBuffer bytes =
+        type().header(points.space(), Integer.BYTES * numbers + QueryFields.size(points));
     for (int[] list : List.of(audit.boxStarts(), audit.rowSites())) {
       bytes.putInt(list.length);
       Arrays.stream(list).forEachOrdered(bytes::putInt);
@@ -54,16 +56,23 @@ public record TripQuery(TripAudit audit) implements PartitionQuery<TripAudit.Res
     int[] boxStarts = numbers(bytes);
     int[] rowSites = numbers(bytes);
     long cornerBytes = (boxStarts.length - 1L) * BoxQuery.BOX_BYTES;
-    QueryFields.require(cornerBytes >= 0 && cornerBytes <= bytes.remaining(), "%s boxes in %s bytes", boxStarts.length - 1, bytes.remaining());
+    QueryFields.require(
+        cornerBytes >= 0 && cornerBytes <= bytes.remaining(),
+        "%s boxes in %s bytes",
+        boxStarts.length - 1,
+        bytes.remaining());
     Points corners = QueryFields.points(bytes, space, (int) cornerBytes);
-    return new TripQuery(new TripAudit(QueryFields.points(bytes, space, bytes.remaining()), corners, boxStarts, rowSites));
+    return new TripQuery(
+        new TripAudit(
+            QueryFields.points(bytes, space, bytes.remaining()), corners, boxStarts, rowSites));
   }
 
   /// `count:4 (box:4)* (drops:8)*`, and then the trips as [AuditResultCodec] has them
   @Override
   public byte[] encodeResult(TripAudit.Result result) {
     byte[] trips = AuditResultCodec.encode(result.trips(), audit.sites().space());
-    ByteBuffer bytes = QueryFields.allocate(Integer.BYTES + COUNT_BYTES * result.boxes().length + trips.length);
+    ByteBuffer bytes =
+        QueryFields.allocate(Integer.BYTES + COUNT_BYTES * result.boxes().length + trips.length);
     bytes.putInt(result.boxes().length);
     Arrays.stream(result.boxes()).forEachOrdered(bytes::putInt);
     Arrays.stream(result.drops()).forEachOrdered(bytes::putLong);
@@ -80,7 +89,9 @@ public record TripQuery(TripAudit audit) implements PartitionQuery<TripAudit.Res
     var drops = new long[boxes.length];
     for (int i = 0; i < boxes.length; i++) {
       drops[i] = bytes.getLong();
-      if (drops[i] <= 0 || boxes[i] <= (i == 0 ? -1 : boxes[i - 1]) || boxes[i] >= audit.boxStarts().length - 1) {
+      if (drops[i] <= 0
+          || boxes[i] <= (i == 0 ? -1 : boxes[i - 1])
+          || boxes[i] >= audit.boxStarts().length - 1) {
         throw new IllegalArgumentException("%s drops in box %s".formatted(drops[i], boxes[i]));
       }
     }
@@ -89,7 +100,11 @@ public record TripQuery(TripAudit audit) implements PartitionQuery<TripAudit.Res
 
   private static int[] numbers(ByteBuffer bytes) {
     int count = bytes.getInt();
-    QueryFields.require(count >= 0 && count <= bytes.remaining() / Integer.BYTES, "%s numbers in %s bytes", count, bytes.remaining());
+    QueryFields.require(
+        count >= 0 && count <= bytes.remaining() / Integer.BYTES,
+        "%s numbers in %s bytes",
+        count,
+        bytes.remaining());
     var numbers = new int[count];
     Arrays.setAll(numbers, _ -> bytes.getInt());
     return numbers;

@@ -58,11 +58,11 @@ public record CellBoxes(Space space, double[] corners, long[] weights, int[] par
   }
 
   /// The first of the boxes `[from, to)` that does not end before a point in Z-order, or `to`.
-  public static int firstEndingAtOrAfter(double[] boxes, double[] point, int offset, int from, int to) {
+  public static int firstEndingAtOrAfter(
+      double[] boxes, double[] point, int offset, int from, int to) {
     while (from < to) {
       int middle = (from + to) >>> 1;
-      if (NestedGrid.compare(boxes, STRIDE * middle + HIGH, point, offset, 2)
-          < 0) {
+      if (NestedGrid.compare(boxes, STRIDE * middle + HIGH, point, offset, 2) < 0) {
         from = middle + 1;
       } else {
         to = middle;
@@ -71,7 +71,7 @@ public record CellBoxes(Space space, double[] corners, long[] weights, int[] par
     return from;
   }
 
-public int size() {
+  public int size() {
     return weights.length;
   }
 
@@ -96,9 +96,15 @@ public int size() {
   }
 
   /// The same boxes, claiming no more than a weight each.
- public CellBoxes weighingAtMost(long limit) { return new CellBoxes(space, corners, Arrays.stream(weights).map(weight -> Math.min(weight, limit)).toArray(), parents); }
+  public CellBoxes weighingAtMost(long limit) {
+    return new CellBoxes(
+        space,
+        corners,
+        Arrays.stream(weights).map(weight -> Math.min(weight, limit)).toArray(),
+        parents);
+  }
 
- /// Collects boxes in Z-order.
+  /// Collects boxes in Z-order.
   public static final class Builder {
     private final Space space;
     private double[] corners = new double[16 * STRIDE];

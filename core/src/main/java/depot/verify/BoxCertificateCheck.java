@@ -1,25 +1,24 @@
 package depot.verify;
 
-import java.util.ArrayList;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
-import depot.plan.PricedBoxes;
-
 import depot.geometry.Points;
 import depot.geometry.Weights;
 import depot.plan.Certificate;
 import depot.plan.Plan;
+import depot.plan.PricedBoxes;
 import depot.plan.RowBoxes;
 import depot.plan.Siting;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// Decides whether a certificate of boxes proves its claim, where drops of weight z may be left
 /// out.
@@ -33,34 +32,41 @@ import java.util.stream.IntStream;
 /// for the remainder. Its weight counts once for each, and pieces are what is left out. The balls
 /// must also earn the [prices][BoxPrices].
 final class BoxCertificateCheck {
- /// Some equal pieces of one box.
- private record Pieces(long count, long demand, long weight) {}
+  /// Some equal pieces of one box.
+  private record Pieces(long count, long demand, long weight) {}
 
   private final Plan plan;
   private final Certificate claim;
   private final int k;
   private final RowBoxes boxes;
-  private final BoxDemands demands; private final BoxDemands pricedDemands; private final @Nullable ReferenceCapacities capacities;
+  private final BoxDemands demands;
+  private final BoxDemands pricedDemands;
+  private final @Nullable ReferenceCapacities capacities;
 
-  BoxCertificateCheck(Plan plan, @Nullable ReferenceCapacities capacities) { this.capacities = capacities;
+  BoxCertificateCheck(Plan plan, @Nullable ReferenceCapacities capacities) {
+    this.capacities = capacities;
     this.plan = plan;
     this.claim = Verifier.claimOf(plan);
     this.k = Verifier.sitesRuledOut(plan);
     Points none = Points.of(plan.space());
     this.boxes = Objects.requireNonNullElse(claim.boxes(), new RowBoxes(none, new long[0]));
-    this.demands = new BoxDemands(claim.boxes() == null ? none : claim.rows(), boxes.highs()); this.pricedDemands = new BoxDemands(boxes.priced().lows(), boxes.priced().highs());
+    this.demands = new BoxDemands(claim.boxes() == null ? none : claim.rows(), boxes.highs());
+    this.pricedDemands = new BoxDemands(boxes.priced().lows(), boxes.priced().highs());
   }
 
   void accept(RuleCheck.DropsInScope drops) {
-    demands.add(drops.places(), drops.weights()); pricedDemands.add(drops.places(), drops.weights());
+    demands.add(drops.places(), drops.weights());
+    pricedDemands.add(drops.places(), drops.weights());
   }
 
   void writeShare(DataOutput out) throws IOException {
-    demands.writeShare(out); pricedDemands.writeShare(out);
+    demands.writeShare(out);
+    pricedDemands.writeShare(out);
   }
 
   void readShare(DataInput in) throws IOException {
-    demands.readShare(in); pricedDemands.readShare(in);
+    demands.readShare(in);
+    pricedDemands.readShare(in);
   }
 
   /// @param allowed z, in thousandths
@@ -80,55 +86,121 @@ final class BoxCertificateCheck {
       return Optional.of(
           "a cover or a capacity needs a certificate of boxes alone, in the plan's space, for centres anywhere");
     }
-PricedBoxes priced = boxes.priced();
- if (capacities == null && priced.size() > 0) { return Optional.of("it has prices, but the question has no capacity"); }
- Optional<String> lacking = lackingDemand(rows, boxes.demands(), demands).or(() -> lackingDemand(priced.lows(), priced.demands(), pricedDemands));
- if (lacking.isPresent() || claim.lowerBound() == 0) { return lacking; }
- try { return heavyBall(allowed); } catch (ArithmeticException _) { return Optional.of("the certificate's weights add up to more than " + Long.MAX_VALUE); }
- }
+    PricedBoxes priced = boxes.priced();
+    if (capacities == null && priced.size() > 0) {
+      return Optional.of("it has prices, but the question has no capacity");
+    }
+    Optional<String> lacking =
+        lackingDemand(rows, boxes.demands(), demands)
+            .or(() -> lackingDemand(priced.lows(), priced.demands(), pricedDemands));
+    if (lacking.isPresent() || claim.lowerBound() == 0) {
+      return lacking;
+    }
+    try {
+      return heavyBall(allowed);
+    } catch (ArithmeticException _) {
+      return Optional.of("the certificate's weights add up to more than " + Long.MAX_VALUE);
+    }
+  }
 
- private static Optional<String> lackingDemand(Points lows, long[] stated, BoxDemands found) {
- return IntStream.range(0, stated.length).filter(box -> found.seen(box) < stated[box]).mapToObj(box -> "the drops in the box of %s weigh %s, not %s".formatted(CertificateCheck.nameRow(lows, box), Weights.decimal(found.seen(box)), Weights.decimal(stated[box]))).findFirst(); }
+  private static Optional<String> lackingDemand(Points lows, long[] stated, BoxDemands found) {
+    return IntStream.range(0, stated.length)
+        .filter(box -> found.seen(box) < stated[box])
+        .mapToObj(box ->
+            "the drops in the box of %s weigh %s, not %s"
+                .formatted(
+                    CertificateCheck.nameRow(lows, box),
+                    Weights.decimal(found.seen(box)),
+                    Weights.decimal(stated[box])))
+        .findFirst();
+  }
 
- private Optional<String> heavyBall(long allowed) {
- Points fixed = plan.question().fixedIn(plan.space());
- var balls = new TouchedBoxes(claim.rows(), boxes.highs(), claim.weights(), claim.lowerBound());
- BoxPrices prices = capacities == null || boxes.priced().size() == 0 ? null : new BoxPrices(boxes.priced(), capacities, claim.lowerBound());
- List<Pieces> pieces = pieces(balls, fixed);
- long total = pieces.stream().mapToLong(it -> Math.multiplyExact(it.count, it.weight)).reduce(0, Math::addExact);
- // Boxes with no pieces count in a ball too.
- var _ = Arrays.stream(claim.weights()).reduce(0, Math::addExact);
- long kept = Math.addExact(total - mostLeftOut(pieces, allowed), prices == null ? 0 : prices.owed(fixed, allowed));
- if (kept <= 0) { return Optional.of("all the certificate's boxes may be left out"); }
- Optional<String> served = capacities != null ? Optional.empty() : balls.heavyCentreAmong(fixed, 0, null).map("the fixed depot at %s is nearer than that to a box"::formatted);
- if (served.isPresent() || k <= 0) { return served; }
- long limit = (kept - 1) / k;
- return (plan.question().siting() instanceof Siting.Among among ? balls.heavyCentreAmong(among.candidates(), limit, prices) : balls.heavyCentreAnywhere(limit, prices))
-   .map(centre -> "a ball of that radius at %s touches boxes that weigh at least %s / %s".formatted(centre, kept, k));
- }
+  private Optional<String> heavyBall(long allowed) {
+    Points fixed = plan.question().fixedIn(plan.space());
+    var balls = new TouchedBoxes(claim.rows(), boxes.highs(), claim.weights(), claim.lowerBound());
+    BoxPrices prices =
+        capacities == null || boxes.priced().size() == 0
+            ? null
+            : new BoxPrices(boxes.priced(), capacities, claim.lowerBound());
+    List<Pieces> pieces = pieces(balls, fixed);
+    long total =
+        pieces.stream()
+            .mapToLong(it -> Math.multiplyExact(it.count, it.weight))
+            .reduce(0, Math::addExact);
+    // Boxes with no pieces count in a ball too.
+    var _ = Arrays.stream(claim.weights()).reduce(0, Math::addExact);
+    long kept =
+        Math.addExact(
+            total - mostLeftOut(pieces, allowed), prices == null ? 0 : prices.owed(fixed, allowed));
+    if (kept <= 0) {
+      return Optional.of("all the certificate's boxes may be left out");
+    }
+    Optional<String> served =
+        capacities != null
+            ? Optional.empty()
+            : balls
+                .heavyCentreAmong(fixed, 0, null)
+                .map("the fixed depot at %s is nearer than that to a box"::formatted);
+    if (served.isPresent() || k <= 0) {
+      return served;
+    }
+    long limit = (kept - 1) / k;
+    return (plan.question().siting() instanceof Siting.Among among
+            ? balls.heavyCentreAmong(among.candidates(), limit, prices)
+            : balls.heavyCentreAnywhere(limit, prices))
+        .map(centre ->
+            "a ball of that radius at %s touches boxes that weigh at least %s / %s"
+                .formatted(centre, kept, k));
+  }
 
- /// What the new sites must serve of each box, after the fixed depots that touch it are full.
- private List<Pieces> pieces(TouchedBoxes balls, Points fixed) {
- long full = capacities == null ? Long.MAX_VALUE : capacities.greatest();
- IntFunction<int[]> touching = balls.touching(fixed);
- var pieces = new ArrayList<Pieces>();
- for (int row = 0; row < boxes.demands().length; row++) {
-   long demand = boxes.demands()[row];
-   if (capacities != null) { for (int depot : touching.apply(row)) { demand = Math.max(0, demand - capacities.ofSite(depot)); } }
-   if (demand >= full) { pieces.add(new Pieces(demand / full, full, claim.weights()[row])); }
-   if (demand % full > 0) { pieces.add(new Pieces(1, demand % full, claim.weights()[row])); }
- }
- return pieces; }
+  /// What the new sites must serve of each box, after the fixed depots that touch it are full.
+  private List<Pieces> pieces(TouchedBoxes balls, Points fixed) {
+    long full = capacities == null ? Long.MAX_VALUE : capacities.greatest();
+    IntFunction<int[]> touching = balls.touching(fixed);
+    var pieces = new ArrayList<Pieces>();
+    for (int row = 0; row < boxes.demands().length; row++) {
+      long demand = boxes.demands()[row];
+      if (capacities != null) {
+        for (int depot : touching.apply(row)) {
+          demand = Math.max(0, demand - capacities.ofSite(depot));
+        }
+      }
+      if (demand >= full) {
+        pieces.add(new Pieces(demand / full, full, claim.weights()[row]));
+      }
+      if (demand % full > 0) {
+        pieces.add(new Pieces(1, demand % full, claim.weights()[row]));
+      }
+    }
+    return pieces;
+  }
 
- /// No less than the weight of any pieces whose demands add up to at most z. Such a sum is a
- /// multiple of the demands' greatest common divisor.
- private static long mostLeftOut(List<Pieces> pieces, long allowed) {
- List<Pieces> dearestFirst = pieces.stream().filter(it -> it.demand <= allowed).sorted((a, b) -> product(b.weight, a.demand).compareTo(product(a.weight, b.demand))).toList();
- long divisor = dearestFirst.stream().map(it -> BigInteger.valueOf(it.demand)).reduce(BigInteger::gcd).orElse(BigInteger.ONE).longValue();
- long room = allowed - allowed % divisor; long lost = 0;
- for (Pieces some : dearestFirst) { if (some.count * some.demand > room) { return lost + product(some.weight, room).divide(BigInteger.valueOf(some.demand)).longValue(); }
- room -= some.count * some.demand; lost += some.count * some.weight; }
- return lost; }
+  /// No less than the weight of any pieces whose demands add up to at most z. Such a sum is a
+  /// multiple of the demands' greatest common divisor.
+  private static long mostLeftOut(List<Pieces> pieces, long allowed) {
+    List<Pieces> dearestFirst =
+        pieces.stream()
+            .filter(it -> it.demand <= allowed)
+            .sorted((a, b) -> product(b.weight, a.demand).compareTo(product(a.weight, b.demand)))
+            .toList();
+    long divisor =
+        dearestFirst.stream()
+            .map(it -> BigInteger.valueOf(it.demand))
+            .reduce(BigInteger::gcd)
+            .orElse(BigInteger.ONE)
+            .longValue();
+    long room = allowed - allowed % divisor;
+    long lost = 0;
+    for (Pieces some : dearestFirst) {
+      if (some.count * some.demand > room) {
+        return lost
+            + product(some.weight, room).divide(BigInteger.valueOf(some.demand)).longValue();
+      }
+      room -= some.count * some.demand;
+      lost += some.count * some.weight;
+    }
+    return lost;
+  }
 
   private static BigInteger product(long a, long b) {
     return BigInteger.valueOf(a).multiply(BigInteger.valueOf(b));

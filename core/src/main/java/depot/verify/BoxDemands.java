@@ -37,14 +37,23 @@ final class BoxDemands {
   }
 
   /// The same boxes, with nothing added.
- BoxDemands(BoxDemands other) { lows = other.lows; highs = other.highs; root = other.root; seen = new AtomicLongArray(lows.size()); }
+  BoxDemands(BoxDemands other) {
+    lows = other.lows;
+    highs = other.highs;
+    root = other.root;
+    seen = new AtomicLongArray(lows.size());
+  }
 
- /// The box that a place counts for, or −1.
- int boxOf(Points places, int place) { return find(root, places.coordinate(place, 0), places.coordinate(place, 1)); }
+  /// The box that a place counts for, or −1.
+  int boxOf(Points places, int place) {
+    return find(root, places.coordinate(place, 0), places.coordinate(place, 1));
+  }
 
- void add(int box, long weight) { seen.addAndGet(box, weight); }
+  void add(int box, long weight) {
+    seen.addAndGet(box, weight);
+  }
 
- void add(Points places, long[] weights) {
+  void add(Points places, long[] weights) {
     for (int place = 0; place < places.size(); place++) {
       int box = boxOf(places, place);
       if (box >= 0) {

@@ -1,19 +1,19 @@
 package depot.verify;
 
+import depot.geometry.Points;
+import depot.geometry.Weights;
+import depot.plan.PricedBoxes;
+import depot.plan.Question;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import depot.geometry.Points;
-import depot.plan.PricedBoxes;
-import depot.plan.Question;
-import depot.geometry.Weights;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
-/// What depots can earn from a certificate's [PricedBoxes]: the price of the dearest weight, up to a
-/// capacity, among the boxes that a ball touches. Rounding only ever favours the depots.
+/// What depots can earn from a certificate's [PricedBoxes]: the price of the dearest weight, up to
+/// a capacity, among the boxes that a ball touches. Rounding only ever favours the depots.
 final class BoxPrices {
   /// Some weight at one price.
   ///
@@ -34,7 +34,8 @@ final class BoxPrices {
     boxes = new TouchedBoxes(priced.lows(), priced.highs(), priced.demands(), radius);
     dearestFirst =
         IntStream.range(0, priced.size())
-            .mapToObj(box -> new Lot(box, priced.demands()[box], priced.prices()[box] / Weights.UNIT))
+            .mapToObj(
+                box -> new Lot(box, priced.demands()[box], priced.prices()[box] / Weights.UNIT))
             .sorted(Comparator.comparingDouble(Lot::price).reversed())
             .toList();
     error = Math.ulp(1.0) * (priced.size() + Question.MAX_SITES);
@@ -55,7 +56,8 @@ final class BoxPrices {
     for (Map.Entry<Integer, List<Lot>> depot : byDepot.entrySet()) {
       excused += earnings(depot.getValue(), capacities.ofSite(depot.getKey()));
     }
-    return (long) Math.floor(earnings(dearestFirst, Long.MAX_VALUE) * (1 - error) - excused * (1 + error));
+    return (long)
+        Math.floor(earnings(dearestFirst, Long.MAX_VALUE) * (1 - error) - excused * (1 + error));
   }
 
   Offer everywhere() {
@@ -79,10 +81,14 @@ final class BoxPrices {
 
     /// The same for some candidates.
     long mostAt(Points centres) {
-      return IntStream.range(0, centres.size()).mapToLong(at -> roundedUp(capacities.ofNewSite(centres.select(at)))).max().orElse(0);
+      return IntStream.range(0, centres.size())
+          .mapToLong(at -> roundedUp(capacities.ofNewSite(centres.select(at))))
+          .max()
+          .orElse(0);
     }
 
-    /// For the centres within a chord of a vector. What is cheaper than a full depot of sure weight is dropped.
+    /// For the centres within a chord of a vector. What is cheaper than a full depot of sure weight
+    /// is dropped.
     Offer near(double[] centre, double spread) {
       if (lots.isEmpty()) {
         return this;

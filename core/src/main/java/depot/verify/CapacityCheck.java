@@ -1,23 +1,22 @@
 package depot.verify;
 
-import java.io.DataInput;
-import java.io.DataOutput;
-
-import java.util.Arrays;
+import depot.geometry.Points;
+import depot.geometry.Weights;
 import depot.plan.Assignment;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import depot.plan.Capacity;
-import java.util.concurrent.atomic.DoubleAccumulator;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.Optional;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
-import depot.geometry.Points;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.atomic.DoubleAccumulator;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import depot.geometry.Weights;
 
 /// Checks a plan under a [Capacity], and under any [PartialCover] beside it: that its assignment
 /// serves enough, that no depot is over, its radius and its sites' figures, and its certificate.
@@ -51,11 +50,13 @@ final class CapacityCheck implements RuleCheck {
             .filter(it -> Arrays.stream(it.sites()).allMatch(site -> site < plan.sites().size()))
             .orElseGet(() -> new Assignment(none, none, new int[0], new long[0]));
     boxStarts = assignment.boxStarts();
-    
+
     weights = new BoxDemands(assignment.boxLows(), assignment.boxHighs());
     counts = new BoxDemands(weights);
     Plan.SiteStatistics statistics = plan.statistics();
-    farthestDrop = new ClaimedDrops(statistics == null ? none : Points.of(plan.space(), statistics.farthestDrop()));
+    farthestDrop =
+        new ClaimedDrops(
+            statistics == null ? none : Points.of(plan.space(), statistics.farthestDrop()));
     longest = new DoubleAccumulator[plan.sites().size()];
     shortest = new DoubleAccumulator[longest.length];
     Arrays.setAll(longest, _ -> new DoubleAccumulator(Math::max, 0));
@@ -131,7 +132,8 @@ final class CapacityCheck implements RuleCheck {
     capacities.report(totalDrops.sum(), totalWeight.sum(), errors);
     Optional<PartialCover> cover = plan.question().rules().find(PartialCover.class);
     long allowed = cover.map(rule -> PartialCoverCheck.allowed(rule, totalWeight.sum())).orElse(0L);
-    errors.require(assignment.sites().length > 0, "the plan has no assignment of drops to its sites");
+    errors.require(
+        assignment.sites().length > 0, "the plan has no assignment of drops to its sites");
     var served = new long[longest.length];
     var servedDrops = new long[longest.length];
     divideBoxes(served, servedDrops, errors);
@@ -139,36 +141,50 @@ final class CapacityCheck implements RuleCheck {
     errors.require(
         unserved <= allowed,
         "the assignment gives no depot to drops that weigh %s, but only %s may have none",
-        Weights.decimal(unserved), Weights.decimal(allowed));
+        Weights.decimal(unserved),
+        Weights.decimal(allowed));
     for (int site = 0; site < served.length; site++) {
       errors.require(
           served[site] <= capacities.ofSite(site),
           "site %s serves %s, which is over its capacity of %s",
-          site, Weights.decimal(served[site]), Weights.decimal(capacities.ofSite(site)));
+          site,
+          Weights.decimal(served[site]),
+          Weights.decimal(capacities.ofSite(site)));
     }
     errors.require(
         isRoundedUp(plan.radius(), radius()),
-        "the radius is %s, but the longest trip that the assignment allows is %s", plan.radius(), radius());
+        "the radius is %s, but the longest trip that the assignment allows is %s",
+        plan.radius(),
+        radius());
     checkStatistics(served, servedDrops, errors);
     if (cover.isPresent()) {
-      checkUnserved(totalDrops.sum() - Arrays.stream(servedDrops).sum(), Weights.decimal(unserved), errors);
+      checkUnserved(
+          totalDrops.sum() - Arrays.stream(servedDrops).sum(), Weights.decimal(unserved), errors);
     }
     certificate.report(allowed, errors);
   }
 
-  /// The first so many rows of a box get the same share of its drops as of its weight, rounded down.
+  /// The first so many rows of a box get the same share of its drops as of its weight, rounded
+  /// down.
   private void divideBoxes(long[] served, long[] servedDrops, VerificationErrors errors) {
     for (int box = 0; box + 1 < boxStarts.length; box++) {
       long given = 0;
       long dropsGiven = 0;
       for (int row = boxStarts[box]; row < boxStarts[box + 1]; row++) {
         if (assignment.weights()[row] > weights.seen(box) - given) {
-          errors.require(false, "the assignment gives out more than the %s that the drops in its box at %s weigh",
-              Weights.decimal(weights.seen(box)), Verifier.text(assignment.lows(), row));
+          errors.require(
+              false,
+              "the assignment gives out more than the %s that the drops in its box at %s weigh",
+              Weights.decimal(weights.seen(box)),
+              Verifier.text(assignment.lows(), row));
           break;
         }
         given += assignment.weights()[row];
-        long drops = BigInteger.valueOf(given).multiply(BigInteger.valueOf(counts.seen(box))).divide(BigInteger.valueOf(weights.seen(box))).longValue();
+        long drops =
+            BigInteger.valueOf(given)
+                .multiply(BigInteger.valueOf(counts.seen(box)))
+                .divide(BigInteger.valueOf(weights.seen(box)))
+                .longValue();
         served[assignment.sites()[row]] += assignment.weights()[row];
         servedDrops[assignment.sites()[row]] += drops - dropsGiven;
         dropsGiven = drops;
@@ -178,35 +194,55 @@ final class CapacityCheck implements RuleCheck {
 
   private void checkStatistics(long[] served, long[] servedDrops, VerificationErrors errors) {
     Plan.SiteStatistics stated = plan.statistics();
-    if (stated == null || stated.nearest() == null
-        || IntStream.of(stated.drops().length, stated.radii().length, stated.nearest().length, stated.weightsInThousandths().length)
+    if (stated == null
+        || stated.nearest() == null
+        || IntStream.of(
+                stated.drops().length,
+                stated.radii().length,
+                stated.nearest().length,
+                stated.weightsInThousandths().length)
             .anyMatch(length -> length != served.length)) {
-      errors.require(false, "the plan does not have figures for each of its %s sites", served.length);
+      errors.require(
+          false, "the plan does not have figures for each of its %s sites", served.length);
       return;
     }
-    errors.require(stated.distances() == null, "the plan gives distances, which an assignment of boxes does not determine");
+    errors.require(
+        stated.distances() == null,
+        "the plan gives distances, which an assignment of boxes does not determine");
     long[] statedWeights = stated.weightsInThousandths();
     for (int site = 0; site < served.length; site++) {
       errors.require(
           stated.drops()[site] == servedDrops[site] && statedWeights[site] == served[site],
           "site %s is assigned %s drops of weight %s, not %s of weight %s",
-          site, servedDrops[site], Weights.decimal(served[site]), stated.drops()[site], Weights.decimal(statedWeights[site]));
+          site,
+          servedDrops[site],
+          Weights.decimal(served[site]),
+          stated.drops()[site],
+          Weights.decimal(statedWeights[site]));
       double nearest = served[site] == 0 ? 0 : shortest[site].get();
       errors.require(
           isRoundedUp(stated.radii()[site], longest[site].get())
-              && Math.abs(stated.nearest()[site] - nearest) <= NEAREST_TOLERANCE_RADII * longest[site].get(),
+              && Math.abs(stated.nearest()[site] - nearest)
+                  <= NEAREST_TOLERANCE_RADII * longest[site].get(),
           "the drops of site %s are from %s to %s away, not from %s to %s",
-          site, nearest, longest[site].get(), stated.nearest()[site], stated.radii()[site]);
+          site,
+          nearest,
+          longest[site].get(),
+          stated.nearest()[site],
+          stated.radii()[site]);
     }
     Points drop = Points.of(plan.space(), stated.farthestDrop());
     int box = weights.boxOf(drop, 0);
     var geometry = new ReferenceGeometry(plan.space());
     errors.require(
-        farthestDrop.unmatched().findAny().isEmpty() && box >= 0
+        farthestDrop.unmatched().findAny().isEmpty()
+            && box >= 0
             && Arrays.stream(assignment.sites(), boxStarts[box], boxStarts[box + 1])
-                .anyMatch(site -> isRoundedUp(plan.radius(), geometry.distance(drop, 0, plan.sites(), site))),
+                .anyMatch(site ->
+                    isRoundedUp(plan.radius(), geometry.distance(drop, 0, plan.sites(), site))),
         "the farthest drop %s is not a covered drop of partition %s with the longest trip",
-        Verifier.text(drop, 0), stated.farthestPartition());
+        Verifier.text(drop, 0),
+        stated.farthestPartition());
   }
 
   private void checkUnserved(long drops, BigDecimal weight, VerificationErrors errors) {
@@ -214,12 +250,16 @@ final class CapacityCheck implements RuleCheck {
         plan.details(PartialCover.Outcome.class)
             .filter(stated -> !stated.factorGuaranteed())
             .map(PartialCover.Outcome::beyond)
-            .filter(it -> it.drops() == drops && it.weight().compareTo(weight) == 0 && it.sites().isEmpty())
+            .filter(it ->
+                it.drops() == drops && it.weight().compareTo(weight) == 0 && it.sites().isEmpty())
             .isPresent(),
-        "the plan's cover does not say just that %s drops of weight %s have no depot", drops, weight);
+        "the plan's cover does not say just that %s drops of weight %s have no depot",
+        drops,
+        weight);
   }
 
   private static boolean isRoundedUp(double stated, double measured) {
-    return VerificationErrors.isAtLeast(stated, measured) && VerificationErrors.isAtMostRoundedUp(stated, measured);
+    return VerificationErrors.isAtLeast(stated, measured)
+        && VerificationErrors.isAtMostRoundedUp(stated, measured);
   }
 }

@@ -101,7 +101,7 @@ final class PartialCoverCheck implements RuleCheck {
 
   @Override
   public synchronized void report(VerificationErrors errors) {
-long allowed = allowed(rule, total.sum());
+    long allowed = allowed(rule, total.sum());
     var groups = new HashMap<List<Integer>, NearestSiteCounts.Group>();
     beyond.addTo(groups);
     long surelyBeyond =
@@ -130,9 +130,16 @@ long allowed = allowed(rule, total.sum());
   }
 
   /// The weight that may be left out of a total.
- static long allowed(PartialCover rule, long total) { return total + rule.leaveOut() - BigDecimal.valueOf(rule.share()).multiply(new BigDecimal(total)).setScale(0, RoundingMode.CEILING).longValueExact(); }
+  static long allowed(PartialCover rule, long total) {
+    return total
+        + rule.leaveOut()
+        - BigDecimal.valueOf(rule.share())
+            .multiply(new BigDecimal(total))
+            .setScale(0, RoundingMode.CEILING)
+            .longValueExact();
+  }
 
- private void checkOutcome(
+  private void checkOutcome(
       PartialCover.Outcome stated,
       Map<List<Integer>, NearestSiteCounts.Group> groups,
       VerificationErrors errors) {

@@ -1,8 +1,7 @@
 package depot.verify;
 
-import depot.plan.Capacity;
-
 import depot.geometry.Points;
+import depot.plan.Capacity;
 import depot.plan.Certificate;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
@@ -67,7 +66,8 @@ record QuestionConformanceCheck(Plan plan) {
 
   private void checkFactor(VerificationErrors errors) {
     Question question = plan.question();
-    if (question.rules().find(PartialCover.class).isPresent() || question.rules().find(Capacity.class).isPresent()) {
+    if (question.rules().find(PartialCover.class).isPresent()
+        || question.rules().find(Capacity.class).isPresent()) {
       errors.require(
           plan.radius() == 0 || plan.lowerBound() > 0,
           "the radius %s has no lower bound",
@@ -123,7 +123,10 @@ record QuestionConformanceCheck(Plan plan) {
         asked);
     Certificate stated = plan.certificate();
     errors.require(
-        plan.leastSites() == 0 || !stated.rows().isEmpty() || !stated.discs().isEmpty() || (stated.boxes() != null && stated.boxes().priced().size() > 0),
+        plan.leastSites() == 0
+            || !stated.rows().isEmpty()
+            || !stated.discs().isEmpty()
+            || (stated.boxes() != null && stated.boxes().priced().size() > 0),
         "the certificate has no rows to prove that %s sites are needed",
         plan.leastSites());
   }

@@ -1,18 +1,19 @@
 package depot.verify;
 
-import java.math.BigInteger;
+import depot.geometry.Points;
+import depot.geometry.Weights;
 import depot.plan.Capacity;
 import depot.plan.DateWindow;
+import depot.plan.Plan;
+import depot.plan.Siting;
+import java.math.BigInteger;
+import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.List;
-import java.time.LocalDate;
 import java.util.Map;
-import depot.plan.Plan;
-import depot.geometry.Points;
-import depot.plan.Siting;
-import depot.geometry.Weights;
 
-/// Each depot's capacity in thousandths, from a plan's question and the figure that the plan states.
+/// Each depot's capacity in thousandths, from a plan's question and the figure that the plan
+/// states.
 final class ReferenceCapacities {
   /// Of the final cut's weight, at least one part in so many was there on the first.
   private static final int MAX_GROWTH = 2;
@@ -31,14 +32,18 @@ final class ReferenceCapacities {
     days = rule.unit() == Capacity.Unit.PER_DAY ? countDays(plan.question().scope().window()) : 1;
     if (plan.question().siting() instanceof Siting.Among among && !rule.candidates().isEmpty()) {
       for (int candidate = 0; candidate < among.candidates().size(); candidate++) {
-        byCandidate.merge(among.candidates().select(candidate), own(rule.candidates(), candidate), Math::max);
+        byCandidate.merge(
+            among.candidates().select(candidate), own(rule.candidates(), candidate), Math::max);
       }
     }
-    greatest = Math.max(1, byCandidate.values().stream().max(Long::compare).orElse(stated.perDepot()));
+    greatest =
+        Math.max(1, byCandidate.values().stream().max(Long::compare).orElse(stated.perDepot()));
   }
 
   long ofSite(int site) {
-    return site < plan.fixedSites() ? own(rule.fixed(), site) : ofNewSite(plan.sites().select(site));
+    return site < plan.fixedSites()
+        ? own(rule.fixed(), site)
+        : ofNewSite(plan.sites().select(site));
   }
 
   long ofNewSite(Points place) {
@@ -52,44 +57,62 @@ final class ReferenceCapacities {
 
   /// Checks the stated figure against the question and the drops in scope.
   void report(long drops, long weight, VerificationErrors errors) {
-    int candidates = plan.question().siting() instanceof Siting.Among among ? among.candidates().size() : 0;
+    int candidates =
+        plan.question().siting() instanceof Siting.Among among ? among.candidates().size() : 0;
     errors.require(
-        List.of(0, plan.fixedSites()).contains(rule.fixed().size()) && List.of(0, candidates).contains(rule.candidates().size()),
+        List.of(0, plan.fixedSites()).contains(rule.fixed().size())
+            && List.of(0, candidates).contains(rule.candidates().size()),
         "the question does not have one capacity for each fixed depot or candidate");
-    errors.require(!stated.factorGuaranteed(), "the plan says that a factor was guaranteed, but none is under a capacity");
+    errors.require(
+        !stated.factorGuaranteed(),
+        "the plan says that a factor was guaranteed, but none is under a capacity");
     boolean ofMean = rule.unit() == Capacity.Unit.TIMES_MEAN;
     errors.require(
-        ofMean ? stated.meanOf() <= weight && stated.meanOf() >= weight / MAX_GROWTH : stated.meanOf() == 0,
+        ofMean
+            ? stated.meanOf() <= weight && stated.meanOf() >= weight / MAX_GROWTH
+            : stated.meanOf() == 0,
         "the capacity cannot be from the mean of a weight of %s, when the drops weigh %s",
-        Weights.decimal(stated.meanOf()), Weights.decimal(weight));
+        Weights.decimal(stated.meanOf()),
+        Weights.decimal(weight));
     errors.require(
         ofMean
             ? isRoundedMultiple(weight == drops * Weights.UNIT ? Weights.UNIT : 1)
             : stated.perDepot() == forAllDays(rule.amount()),
-        "a capacity of %s does not come to %s", rule.text(), Weights.decimal(stated.perDepot()));
+        "a capacity of %s does not come to %s",
+        rule.text(),
+        Weights.decimal(stated.perDepot()));
   }
 
   /// Whether the figure is the least multiple of a step that reaches the multiple of the mean.
   private boolean isRoundedMultiple(long step) {
-    BigInteger wanted = BigInteger.valueOf(rule.amount()).multiply(BigInteger.valueOf(stated.meanOf()));
-    BigInteger depots = BigInteger.valueOf(Weights.UNIT * (plan.question().k() + plan.fixedSites()));
+    BigInteger wanted =
+        BigInteger.valueOf(rule.amount()).multiply(BigInteger.valueOf(stated.meanOf()));
+    BigInteger depots =
+        BigInteger.valueOf(Weights.UNIT * (plan.question().k() + plan.fixedSites()));
     return stated.perDepot() % step == 0
         && depots.multiply(BigInteger.valueOf(stated.perDepot())).compareTo(wanted) >= 0
         && depots.multiply(BigInteger.valueOf(stated.perDepot() - step)).compareTo(wanted) < 0;
   }
 
   private long own(List<Long> listed, int depot) {
-    return depot < listed.size() && listed.get(depot) > 0 ? forAllDays(listed.get(depot)) : stated.perDepot();
+    return depot < listed.size() && listed.get(depot) > 0
+        ? forAllDays(listed.get(depot))
+        : stated.perDepot();
   }
 
   private long forAllDays(long amount) {
-    return BigInteger.valueOf(amount).multiply(BigInteger.valueOf(days)).min(BigInteger.valueOf(Long.MAX_VALUE)).longValue();
+    return BigInteger.valueOf(amount)
+        .multiply(BigInteger.valueOf(days))
+        .min(BigInteger.valueOf(Long.MAX_VALUE))
+        .longValue();
   }
 
   private static long countDays(DateWindow window) {
     LocalDate last = window.until();
     long count = 0;
-    for (LocalDate day = window.since(); day != null && last != null && !day.isAfter(last); day = day.plusDays(1)) {
+    for (LocalDate day = window.since();
+        day != null && last != null && !day.isAfter(last);
+        day = day.plusDays(1)) {
       count += window.months().isEmpty() || window.months().contains(day.getMonthValue()) ? 1 : 0;
     }
     return count;

@@ -1,9 +1,8 @@
 package depot.verify;
 
-import depot.plan.Capacity;
-
 import depot.geometry.Points;
 import depot.plan.ByRoad;
+import depot.plan.Capacity;
 import depot.plan.NearestSite;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
@@ -46,10 +45,11 @@ interface RuleCheck {
     return switch (rule) {
       case ByRoad roads -> new RoadCheck(roads, plan);
       case Capacity capacity -> new CapacityCheck(capacity, plan);
-case NearestSite _ -> new NearestSiteCheck(plan);
+      case NearestSite _ -> new NearestSiteCheck(plan);
       // The check of a capacity includes the cover.
-case PartialCover _ when plan.question().rules().find(Capacity.class).isPresent() -> new NoClaim();
-case PartialCover cover -> new PartialCoverCheck(cover, plan);
+      case PartialCover _ when plan.question().rules().find(Capacity.class).isPresent() ->
+          new NoClaim();
+      case PartialCover cover -> new PartialCoverCheck(cover, plan);
       case ShorterTrips _ -> new NoClaim();
     };
   }

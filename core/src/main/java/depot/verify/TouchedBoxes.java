@@ -1,12 +1,11 @@
 package depot.verify;
 
-import java.util.function.IntFunction;
-
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +78,14 @@ final class TouchedBoxes {
   Optional<String> heavyCentreAnywhere(long limit, @Nullable BoxPrices prices) {
     // On the plane, a centre comes nearer to every box by moving to the rectangle around them.
     Points extent =
-        geometry.space() == Space.GEO ? Points.of(Space.GEO, -90, -180, 90, 180) : prices == null ? corners : corners.concat(prices.boxes.corners);
-    return search(Region.around(extent, null), IntStream.range(0, weights.length).toArray(), prices == null ? null : prices.everywhere(), limit);
+        geometry.space() == Space.GEO
+            ? Points.of(Space.GEO, -90, -180, 90, 180)
+            : prices == null ? corners : corners.concat(prices.boxes.corners);
+    return search(
+        Region.around(extent, null),
+        IntStream.range(0, weights.length).toArray(),
+        prices == null ? null : prices.everywhere(),
+        limit);
   }
 
   /// The same among some centres.
@@ -88,16 +93,25 @@ final class TouchedBoxes {
     return centres.isEmpty()
         ? Optional.empty()
         : search(
-            Region.around(centres, centres), IntStream.range(0, weights.length).toArray(), prices == null ? null : prices.everywhere(), limit);
+            Region.around(centres, centres),
+            IntStream.range(0, weights.length).toArray(),
+            prices == null ? null : prices.everywhere(),
+            limit);
   }
 
   /// For each box, those of some centres whose balls may touch it. For one thread.
- IntFunction<int[]> touching(Points centres) { VantagePointTree.Search search = new VantagePointTree(geometry.vectors(centres), 0).new Search(middles); return box -> search.within(box, ranges[box]); }
+  IntFunction<int[]> touching(Points centres) {
+    VantagePointTree.Search search =
+        new VantagePointTree(geometry.vectors(centres), 0).new Search(middles);
+    return box -> search.within(box, ranges[box]);
+  }
 
- /// By how much the ball around a vector misses a box; negative if it touches it.
- double gap(int box, double[] centre) { return Math.sqrt(ReferenceGeometry.squaredChord(centre, 0, middles, box)) - ranges[box]; }
+  /// By how much the ball around a vector misses a box; negative if it touches it.
+  double gap(int box, double[] centre) {
+    return Math.sqrt(ReferenceGeometry.squaredChord(centre, 0, middles, box)) - ranges[box];
+  }
 
- /// A rectangle of coordinates.
+  /// A rectangle of coordinates.
   ///
   /// @param listed the centres in it that count; null if all do
   @SuppressWarnings("ArrayRecordComponent")
@@ -141,8 +155,9 @@ final class TouchedBoxes {
   ///
   /// @param undecided the boxes that some balls of the parent region touch, and others may not
   /// @param wider what a depot in the parent region may earn, if there are prices
-/// @param spare what those may weigh, with its earnings
-  private Optional<String> search(Region region, int[] undecided, BoxPrices.@Nullable Offer wider, long spare) {
+  /// @param spare what those may weigh, with its earnings
+  private Optional<String> search(
+      Region region, int[] undecided, BoxPrices.@Nullable Offer wider, long spare) {
     double[] middle = {region.middle(0), region.middle(1)};
     double[] centre = geometry.vectors(new Points(geometry.space(), middle));
     double first = region.halfWidth(0);
@@ -172,9 +187,13 @@ final class TouchedBoxes {
       }
     }
     long room = spare - surely - possibly;
- BoxPrices.Offer offer = wider == null || wider.most() <= room ? wider : wider.near(centre, spread);
- long earned = offer == null ? 0 : region.listed != null && spread == 0 ? offer.mostAt(region.listed) : offer.most();
- if (earned <= room) {
+    BoxPrices.Offer offer =
+        wider == null || wider.most() <= room ? wider : wider.near(centre, spread);
+    long earned =
+        offer == null
+            ? 0
+            : region.listed != null && spread == 0 ? offer.mostAt(region.listed) : offer.most();
+    if (earned <= room) {
       return Optional.empty();
     }
     int axis = first > second ? 0 : 1;

@@ -39,8 +39,7 @@ import org.junit.jupiter.api.Test;
 
 class PartialCoverTest {
   private static final Space PLANE = Space.EUCLIDEAN_2;
-  static final Points SQUARE =
-      new Points(PLANE, new SplittableRandom(1).doubles(4_000).toArray());
+  static final Points SQUARE = new Points(PLANE, new SplittableRandom(1).doubles(4_000).toArray());
 
   @Test
   void badGeocodesNoLongerSetTheRadius() {
@@ -300,8 +299,7 @@ class PartialCoverTest {
     return plan;
   }
 
-  static Plan ask(
-      DropSource drops, Question question, WorkClock clock, @Nullable Plan earlier) {
+  static Plan ask(DropSource drops, Question question, WorkClock clock, @Nullable Plan earlier) {
     return Plans.issued(
         new Planner(drops, PlanPublisher.ALONE, InstantSource.system(), 1)
             .answer(

@@ -1,11 +1,10 @@
 package depot.query;
 
-import depot.audit.TripAudit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.audit.BandAudit;
+import depot.audit.TripAudit;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -42,27 +41,45 @@ class BoxQueriesTest {
         "00000000" + "0100000000000000" + "e803000000000000" + "0000000000000040".repeat(2));
   }
 
-  @Test void theBytesForAnAssignmentDoNotChange() {
- assertBytes(new PivotCellsQuery(BOX), "011e01" + BOX_BYTES, DROP_BYTES);
- assertBytes(new TripQuery(new TripAudit(Points.of(PLANE, 1, 0), BOX, new int[] {0, 1}, new int[1])),
- "011f01" + "020000000000000001000000" + "0100000000000000" + BOX_BYTES + "000000000000f03f" + "0".repeat(16),
- "0100000000000000" + "0100000000000000" + "0".repeat(26) + "0000000000000040" + "0100000000000000" + "0000000000000040" + "000000000000f03f0000000000000040"); }
+  @Test
+  void theBytesForAnAssignmentDoNotChange() {
+    assertBytes(new PivotCellsQuery(BOX), "011e01" + BOX_BYTES, DROP_BYTES);
+    assertBytes(
+        new TripQuery(new TripAudit(Points.of(PLANE, 1, 0), BOX, new int[] {0, 1}, new int[1])),
+        "011f01"
+            + "020000000000000001000000"
+            + "0100000000000000"
+            + BOX_BYTES
+            + "000000000000f03f"
+            + "0".repeat(16),
+        "0100000000000000"
+            + "0100000000000000"
+            + "0".repeat(26)
+            + "0000000000000040"
+            + "0100000000000000"
+            + "0000000000000040"
+            + "000000000000f03f0000000000000040");
+  }
 
- @Test void pivotsKeepEarlierCellsApartAndLoseNoLaterDrop() {
- Points drops = new Points(PLANE, new SplittableRandom(1).doubles(20_000, -1, 4).toArray());
- Points early = drops.select(IntStream.range(0, 300).toArray());
- Points late = drops.select(IntStream.range(300, drops.size()).toArray());
- CellBoxes before = new SplitBoxesQuery(BOX, new byte[] {7}).answer(snapshot(early));
- var query = new PivotCellsQuery(before.lows());
+  @Test
+  void pivotsKeepEarlierCellsApartAndLoseNoLaterDrop() {
+    Points drops = new Points(PLANE, new SplittableRandom(1).doubles(20_000, -1, 4).toArray());
+    Points early = drops.select(IntStream.range(0, 300).toArray());
+    Points late = drops.select(IntStream.range(300, drops.size()).toArray());
+    CellBoxes before = new SplitBoxesQuery(BOX, new byte[] {7}).answer(snapshot(early));
+    var query = new PivotCellsQuery(before.lows());
 
- CellBoxes all = query.answer(snapshot(drops));
+    CellBoxes all = query.answer(snapshot(drops));
 
- assertThat(all).usingRecursiveComparison().isEqualTo(query.combine(query.answer(snapshot(late)), query.answer(snapshot(early))));
- assertThat(CellBoxes.areInOrder(all.corners())).isTrue();
- assertThat(all.totalWeight()).isEqualTo(Weights.UNIT * drops.size());
- assertThat(all.size()).isBetween(before.size(), 2 * before.size()); }
+    assertThat(all)
+        .usingRecursiveComparison()
+        .isEqualTo(query.combine(query.answer(snapshot(late)), query.answer(snapshot(early))));
+    assertThat(CellBoxes.areInOrder(all.corners())).isTrue();
+    assertThat(all.totalWeight()).isEqualTo(Weights.UNIT * drops.size());
+    assertThat(all.size()).isBetween(before.size(), 2 * before.size());
+  }
 
- @Test
+  @Test
   void cellsAreTheSameHoweverTheDropsAreDividedOrHidden() {
     Points drops = new Points(PLANE, new SplittableRandom(1).doubles(20_000, -1, 4).toArray());
     var area = new Area(PLANE, List.of(Polygon.rectangle(0.3, 0.4, 2.7, 3.5)), List.of());

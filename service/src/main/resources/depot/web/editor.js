@@ -32,9 +32,11 @@ function depotOf(space, {id, name, columns, at}) {
 }
 
 /** The drops that a plan was about. */
-function scopeOf({only, question}) {
+function scopeOf({only, question, capacity: figure}) {
   const {within, exclude, since, until, months, undated, allowPartial, cover, leaveOut} = question ?? {};
-  return {only, within, exclude, since, until, months, undated, allowPartial, cover, leaveOut};
+  // A multiple of the mean would change with the number of depots.
+  const capacity = String(question?.capacity).endsWith('x') ? figure : question?.capacity;
+  return {only, within, exclude, since, until, months, undated, allowPartial, cover, leaveOut, capacity};
 }
 
 /** GeoJSON, which puts the longitude first. */

@@ -48,7 +48,7 @@ function spread(plan) {
 function rulesOf(plan) {
   const given = plan.sites.filter((site) => isGiven(plan, site)).length;
   const siting = {drops: ' with new depots only at drops', candidates: ' with new depots only at the candidate sites'}[plan.question?.sites] ?? '';
-  return (given ? ` that keeps the ${counted(given, 'given depot')}` : '') + siting;
+  return (given ? ` that keeps the ${counted(given, 'given depot')}` : '') + siting + (plan.question?.capacity ? ' within the capacities' : '');
 }
 
 function headline(plan) {
@@ -67,8 +67,9 @@ function headline(plan) {
 
 function notes(plan) {
   const lines = [`Covers ${counted(plan.partitions.length, 'partition')}, as of ${new Date(plan.issuedAt).toLocaleString('en-US', {dateStyle: 'medium', timeStyle: 'long'})}.`];
-  if (plan.cover?.beyond.drops && plan.weight) lines.push(`The drops beyond the radius weigh ${count(plan.cover.beyond.weight)} of ${count(plan.weight)}.`);
-  if (plan.cover && plan.factor) lines.push('The factor is proved, but none was guaranteed beforehand.');
+  if (plan.cover?.beyond.drops && plan.weight) lines.push(`The drops ${plan.question?.capacity ? 'without a depot' : 'beyond the radius'} weigh ${count(plan.cover.beyond.weight)} of ${count(plan.weight)}.`);
+  if (plan.question?.capacity) lines.push(`No depot serves more than ${plan.question.fixedCapacities || plan.question.candidateCapacities ? 'its capacity' : count(plan.capacity)}, so a drop may not go to its nearest. See assignment.csv.`);
+  if ((plan.cover || plan.question?.capacity) && plan.factor) lines.push('The factor is proved, but none was guaranteed beforehand.');
   if (plan.roads) lines.push(`Drive times ${plan.roads.direction} the depots are exact for the map: one way, without traffic or turn bans.`);
   if (plan.roads?.credit) lines.push(`Roads ${plan.roads.credit}.`);
   if (!plan.exact) lines.push('Made in one round: the radius is only an upper bound.');

@@ -1,8 +1,5 @@
 package depot.bound.boxes;
 
-import java.util.stream.DoubleStream;
-import org.jspecify.annotations.Nullable;
-
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Sphere;
@@ -17,7 +14,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ForkJoinTask;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// Lowers the weights of rows until those that any one ball touches add up to at most 1. That is
 /// both the proof of a certificate and the separation oracle of its programme.
@@ -35,31 +34,35 @@ final class BallSweep {
 
   /// A ball that was too heavy.
   ///
-/// @param candidate at which it is centred, or −1
-@SuppressWarnings("ArrayRecordComponent") record Violation(double[] centre, int[] rows, int candidate) {}
+  /// @param candidate at which it is centred, or −1
+  @SuppressWarnings("ArrayRecordComponent")
+  record Violation(double[] centre, int[] rows, int candidate) {}
 
   private final CellBalls rows;
   private final Space space;
   private final double[] weights;
   private final @Nullable CellPrices prices;
-private final double chord;
+  private final double chord;
   private final double resolution;
   private final double reportedLoad;
   private final ParallelLoop loop;
 
   /// @param prices null unless depots have capacities. What a ball earns leaves less for its rows
-/// @param resolution a rectangle within this chord of its middle is not halved
+  /// @param resolution a rectangle within this chord of its middle is not halved
   /// @param reportedLoad lighter balls are mended, but not returned
   BallSweep(
       CellBalls rows,
-      double[] weights, @Nullable CellPrices prices, double chord,
+      double[] weights,
+      @Nullable CellPrices prices,
+      double chord,
       double resolution,
       double reportedLoad,
       ParallelLoop loop) {
     this.rows = rows;
     this.space = rows.boxes().space();
     this.weights = weights;
-    this.prices = prices; this.chord = chord;
+    this.prices = prices;
+    this.chord = chord;
     this.resolution = resolution;
     this.reportedLoad = reportedLoad;
     this.loop = loop;
@@ -81,13 +84,20 @@ private final double chord;
   /// For balls centred anywhere. On the plane, a centre only comes nearer to every row by moving to
   /// the box around them.
   List<Violation> anywhere() {
-    double[] corners = space == Space.GEO ? CellBoxes.everywhere(space).corners() : DoubleStream.concat(DoubleStream.of(rows.boxes().corners()), prices == null ? DoubleStream.empty() : DoubleStream.of(prices.corners())).toArray();
- BoundingBox box = BoundingBox.around(corners, 2, 0, corners.length / 2);
+    double[] corners =
+        space == Space.GEO
+            ? CellBoxes.everywhere(space).corners()
+            : DoubleStream.concat(
+                    DoubleStream.of(rows.boxes().corners()),
+                    prices == null ? DoubleStream.empty() : DoubleStream.of(prices.corners()))
+                .toArray();
+    BoundingBox box = BoundingBox.around(corners, 2, 0, corners.length / 2);
     var search = new Search();
     search.undecided = IntStream.range(0, rows.size()).filter(row -> weights[row] > 0).toArray();
     if (search.undecided.length > 0) {
       search.run(
-          new Rectangle(span(box.low()[0], box.high()[0]), span(box.low()[1], box.high()[1])), prices == null ? null : prices.everywhere());
+          new Rectangle(span(box.low()[0], box.high()[0]), span(box.low()[1], box.high()[1])),
+          prices == null ? null : prices.everywhere());
     }
     return search.found;
   }
@@ -163,10 +173,18 @@ private final double chord;
 
     void mendAt(double[] centre, int candidate) {
       rows.near(centre, chord, Double.POSITIVE_INFINITY, near);
-      mend(new Violation(centre, near.toArray(), candidate), prices == null ? 0 : prices.earningsAt(candidate, centre));
+      mend(
+          new Violation(centre, near.toArray(), candidate),
+          prices == null ? 0 : prices.earningsAt(candidate, centre));
     }
 
-    private void visit(Rectangle region, CellPrices.@Nullable Reach wider, int from, int to, int insideCount, double insideWeight) {
+    private void visit(
+        Rectangle region,
+        CellPrices.@Nullable Reach wider,
+        int from,
+        int to,
+        int insideCount,
+        double insideWeight) {
       if (2 * to - from >= undecided.length) {
         undecided = Arrays.copyOf(undecided, 2 * (2 * to - from) + 1);
       }
@@ -194,9 +212,15 @@ private final double chord;
       }
       double weight = insideWeight + sum(sure, insideCount, count);
       double most = weight + sum(stack, to, end);
- CellPrices.Reach priced = wider == null || most + wider.earnings <= LIMIT ? wider : wider.narrowed(region.x, region.y, region.z, region.spread);
- double earnings = priced == null ? 0 : priced.earnings;
- if (most + earnings <= LIMIT) { return; } if ((end == to && (priced == null || priced.isDecided)) || !region.canBeHalved()) {
+      CellPrices.Reach priced =
+          wider == null || most + wider.earnings <= LIMIT
+              ? wider
+              : wider.narrowed(region.x, region.y, region.z, region.spread);
+      double earnings = priced == null ? 0 : priced.earnings;
+      if (most + earnings <= LIMIT) {
+        return;
+      }
+      if ((end == to && (priced == null || priced.isDecided)) || !region.canBeHalved()) {
         int[] touched = Arrays.copyOf(sure, count + end - to);
         System.arraycopy(stack, to, touched, count, end - to);
         mend(new Violation(new double[] {region.x, region.y, region.z}, touched, -1), earnings);
@@ -205,11 +229,18 @@ private final double chord;
       } else {
         int before = mended;
         visit(region.half(false), priced, to, end, count, weight);
-        visit(region.half(true), priced, to, end, count, mended == before ? weight : sum(inside, 0, count));
+        visit(
+            region.half(true),
+            priced,
+            to,
+            end,
+            count,
+            mended == before ? weight : sum(inside, 0, count));
       }
     }
 
-    private void fork(Rectangle region, CellPrices.@Nullable Reach priced, int from, int to, int insideCount) {
+    private void fork(
+        Rectangle region, CellPrices.@Nullable Reach priced, int from, int to, int insideCount) {
       Search lower = copy(from, to, insideCount);
       Search upper = copy(from, to, insideCount);
       ForkJoinTask.invokeAll(
@@ -227,7 +258,8 @@ private final double chord;
       return copy;
     }
 
-    private void mend(Violation ball, double earnings) { int[] touched = ball.rows;
+    private void mend(Violation ball, double earnings) {
+      int[] touched = ball.rows;
       double load = sum(touched, 0, touched.length);
       mended++;
       tests += touched.length;
@@ -241,7 +273,8 @@ private final double chord;
           old = (double) WEIGHT.getVolatile(weights, row);
         } while (!WEIGHT.compareAndSet(weights, row, old, old * factor));
       }
-      if (load + earnings > reportedLoad) { found.add(ball);
+      if (load + earnings > reportedLoad) {
+        found.add(ball);
       }
     }
 

@@ -1,9 +1,5 @@
 package depot.bound.boxes;
 
-import org.jspecify.annotations.Nullable;
-import depot.search.cells.SiteCapacities;
-import depot.search.cells.Tune;
-
 import depot.geometry.Space;
 import depot.plan.Question;
 import depot.plan.Siting;
@@ -12,6 +8,7 @@ import depot.search.Problem;
 import depot.search.cells.Allowance;
 import depot.search.cells.CellBalls;
 import depot.search.cells.CellRefiner;
+import depot.search.cells.SiteCapacities;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.Scheduler;
 import depot.spatial.CellBoxes;
@@ -24,6 +21,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// Searches for [BoxWeights] that prove a great radius for k sites, or many sites for a radius.
 ///
@@ -88,10 +86,10 @@ public final class BoxBoundSearch {
   private final CellBalls cells;
   private final int maxRows;
   private final Consumer<BoxWeights> found;
- private @Nullable Pricing pricing;
+  private @Nullable Pricing pricing;
 
- /// @param cells those that may get a price
- private record Pricing(SiteCapacities capacities, CellBalls cells) {}
+  /// @param cells those that may get a price
+  private record Pricing(SiteCapacities capacities, CellBalls cells) {}
 
   /// @param problem where the number of sites is sought, its k is a guess at that
   /// @param found gets every result, good or not
@@ -112,11 +110,14 @@ public final class BoxBoundSearch {
   }
 
   /// Makes it a search for depots that have capacities.
- ///
- /// @param priced the cells that may get a price
- public BoxBoundSearch withPrices(SiteCapacities capacities, CellBalls priced) { pricing = new Pricing(capacities, priced); return this; }
+  ///
+  /// @param priced the cells that may get a price
+  public BoxBoundSearch withPrices(SiteCapacities capacities, CellBalls priced) {
+    pricing = new Pricing(capacities, priced);
+    return this;
+  }
 
- /// Among candidates, proves the radius within which too few drops have any candidate or depot.
+  /// Among candidates, proves the radius within which too few drops have any candidate or depot.
   public void proveOutOfReach(ParallelLoop loop) {
     if (problem.siting() instanceof Siting.Among among) {
       double[] chords = cells.chordsTo(problem.withFixed(among.candidates()), loop);
@@ -127,18 +128,34 @@ public final class BoxBoundSearch {
       if (chord > 0) {
         double radius = space.toDistance(chord);
         CellBoxes far = cells.boxes().filter(cell -> chords[cell] > touchingChord(radius));
-found.accept(untouched(far, radius));
+        found.accept(untouched(far, radius));
       }
     }
   }
 
   /// No ball touches the boxes, so any weights or prices will do.
- private BoxWeights untouched(CellBoxes far, double radius) { double perWeight = 2.0 * Question.MAX_SITES;
- if (pricing == null) { return BoxWeights.of(far, Arrays.stream(far.weights()).mapToDouble(it -> perWeight * it).toArray(), radius, allowance.uncovered(), null); }
- long capacity = pricing.capacities.greatest(); var prices = new double[far.size()]; Arrays.fill(prices, perWeight * capacity);
- return BoxWeights.of(far.filter(_ -> false), new double[0], radius, allowance.uncovered(), new PricedDemand(far, prices, capacity, 0)); }
+  private BoxWeights untouched(CellBoxes far, double radius) {
+    double perWeight = 2.0 * Question.MAX_SITES;
+    if (pricing == null) {
+      return BoxWeights.of(
+          far,
+          Arrays.stream(far.weights()).mapToDouble(it -> perWeight * it).toArray(),
+          radius,
+          allowance.uncovered(),
+          null);
+    }
+    long capacity = pricing.capacities.greatest();
+    var prices = new double[far.size()];
+    Arrays.fill(prices, perWeight * capacity);
+    return BoxWeights.of(
+        far.filter(_ -> false),
+        new double[0],
+        radius,
+        allowance.uncovered(),
+        new PricedDemand(far, prices, capacity, 0));
+  }
 
- /// Proves some radius above 0 for k sites, if the k heaviest cells are not enough. Each cell
+  /// Proves some radius above 0 for k sites, if the k heaviest cells are not enough. Each cell
   /// weighs as its drops do, up to the weight of the next heaviest.
   public void proveAnyRadius(double radius, ParallelLoop loop) {
     double[] toFixed = cells.chordsTo(problem.fixed(), loop);
@@ -176,7 +193,8 @@ found.accept(untouched(far, radius));
   public void proveAgainForK(BoxWeights earlier, ParallelLoop loop) {
     var rows = new CellBalls(refiner.source().recount(earlier.boxes()));
     double sites =
-        BoxWeights.of(rows.boxes(), scaled(earlier, rows, 1), 0, allowance.uncovered(), null).sites();
+        BoxWeights.of(rows.boxes(), scaled(earlier, rows, 1), 0, allowance.uncovered(), null)
+            .sites();
     for (double share : RADII_TO_PROVE_AGAIN) {
       double scale = problem.k() / sites * (1 + Slack.CHECKABLE + (1 - share) / 2);
       if (sites == 0
@@ -226,14 +244,19 @@ found.accept(untouched(far, radius));
             * (LEFT_OUT_WEIGHT_PER_SITE / (allowance.uncovered() + 1)
                 + NEEDED_WEIGHT_PER_SITE / allowance.needed());
     double[] even = evenWeights(radius, price, loop);
-    PriceProgramme prices = pricing == null ? null : new PriceProgramme(pricing.cells, pricing.capacities, problem, allowance.uncovered());
-var programme =
+    PriceProgramme prices =
+        pricing == null
+            ? null
+            : new PriceProgramme(pricing.cells, pricing.capacities, problem, allowance.uncovered());
+    var programme =
         new BoxProgramme(
             rowsFor(parents, even, price),
             even,
             allowance.uncovered(),
             price,
-            !(problem.siting() instanceof Siting.Among), prices, loop);
+            !(problem.siting() instanceof Siting.Among),
+            prices,
+            loop);
     double[] toFixed = programme.rows().chordsTo(problem.fixed(), loop);
     double lastResolution = hasFewCells() ? LAST_RESOLUTION_FOR_FEW_CELLS : LAST_RESOLUTION;
     int refinements = 0;
@@ -263,16 +286,17 @@ var programme =
           round == 0 ? 1 : STEPS_PER_SWEEP, step, nearFixed(programme.rows(), toFixed, radius));
       double[] weights = programme.weights().clone();
       CellPrices frozen = prices == null ? null : prices.frozen(touchingChord(radius), loop);
-programme.add(
+      programme.add(
           sweep(
               programme.rows(),
-              weights, frozen,
+              weights,
+              frozen,
               radius,
               resolution,
               1 + REPORTED_EXCESS_PER_STEP * step,
               loop));
-      BoxWeights proved = report(programme.rows(), weights, radius, frozen == null ? null : frozen.demand());
- if (frozen != null) Tune.log("bound %d p %.2f L %.0f sites %.1f priced %.1f rowsum %.1f rows %d pcells %d/%d pool %s", round, progress, radius, proved.sites(), proved.priced().total(), Arrays.stream(programme.weights()).sum(), weights.length, proved.priced().prices().length, pricing.cells.size(), programme.stats());
+      BoxWeights proved =
+          report(programme.rows(), weights, radius, frozen == null ? null : frozen.demand());
       radius = nextRadius.applyAsDouble(proved);
     }
   }
@@ -303,15 +327,20 @@ programme.add(
   }
 
   private CellBalls rowsFor(CellBalls parents, double[] weights, double price) {
-    long maxDemand = pricing == null || allowance.uncovered() == 0 ? Long.MAX_VALUE : pricing.capacities.greatest();
-return new CellBalls(
-        refiner.shrink(
-            parents,
-            cell ->
-                Math.clamp(
-                    (long) (DEMAND_HEADROOM * weights[cell] / price),
-                    1,
-                    Math.min(maxDemand, allowance.uncovered() + 1))).weighingAtMost(maxDemand));
+    long maxDemand =
+        pricing == null || allowance.uncovered() == 0
+            ? Long.MAX_VALUE
+            : pricing.capacities.greatest();
+    return new CellBalls(
+        refiner
+            .shrink(
+                parents,
+                cell ->
+                    Math.clamp(
+                        (long) (DEMAND_HEADROOM * weights[cell] / price),
+                        1,
+                        Math.min(maxDemand, allowance.uncovered() + 1)))
+            .weighingAtMost(maxDemand));
   }
 
   /// Forgets the cells of negligible rows, splits those of heavy ones, and returns the new cells.
@@ -367,14 +396,20 @@ return new CellBalls(
     return report(rows, weights, radius, null);
   }
 
-  private BoxWeights report(CellBalls rows, double[] weights, double radius, @Nullable PricedDemand priced) { BoxWeights proved = BoxWeights.of(rows.boxes(), weights, radius, allowance.uncovered(), priced);
+  private BoxWeights report(
+      CellBalls rows, double[] weights, double radius, @Nullable PricedDemand priced) {
+    BoxWeights proved = BoxWeights.of(rows.boxes(), weights, radius, allowance.uncovered(), priced);
     found.accept(proved);
     return proved;
   }
 
   private List<BallSweep.Violation> sweep(
       CellBalls rows,
-      double[] weights, @Nullable CellPrices prices, double radius, double resolution, double reportedLoad,
+      double[] weights,
+      @Nullable CellPrices prices,
+      double radius,
+      double resolution,
+      double reportedLoad,
       ParallelLoop loop) {
     double chord = touchingChord(radius);
     var sweep = new BallSweep(rows, weights, prices, chord, resolution * chord, reportedLoad, loop);
@@ -383,10 +418,12 @@ return new CellBalls(
         : sweep.anywhere();
   }
 
-  private double touchingChord(double radius) { return touchingChord(space, radius); }
+  private double touchingChord(double radius) {
+    return touchingChord(space, radius);
+  }
 
- /// The chord of a radius, with room for a checker whose arithmetic differs.
- static double touchingChord(Space space, double radius) {
+  /// The chord of a radius, with room for a checker whose arithmetic differs.
+  static double touchingChord(Space space, double radius) {
     return space.toChord(radius) * (1 + Slack.CHECKABLE) + 20 * space.embeddingError();
   }
 

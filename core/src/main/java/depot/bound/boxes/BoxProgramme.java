@@ -1,7 +1,5 @@
 package depot.bound.boxes;
 
-import org.jspecify.annotations.Nullable;
-
 import depot.search.IntList;
 import depot.search.cells.CellBalls;
 import depot.search.schedule.ParallelLoop;
@@ -10,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /// The linear programme of a certificate of boxes: maximise Σy − λz, where no ball touches rows
 /// whose weights y add up to over 1, and a row that could be left out weighs at most λ times its
@@ -30,8 +29,8 @@ final class BoxProgramme {
 
   private static final int ROWS_PER_TASK = 2_048;
 
-/// The logarithm of the most that a row grows by in one step. A float must hold that.
-private static final double MAX_CUT = 30;
+  /// The logarithm of the most that a row grows by in one step. A float must hold that.
+  private static final double MAX_CUT = 30;
 
   private static final class Ball {
     final double[] centre;
@@ -42,8 +41,8 @@ private static final double MAX_CUT = 30;
 
     double load = 1;
 
-/// Null unless depots have capacities.
-PriceProgramme.@Nullable Shares shares;
+    /// Null unless depots have capacities.
+    PriceProgramme.@Nullable Shares shares;
 
     Ball(double[] centre, int[] rows) {
       this.centre = centre;
@@ -54,7 +53,7 @@ PriceProgramme.@Nullable Shares shares;
   private final long allowed;
   private final double maxWeight;
   private final @Nullable PriceProgramme prices;
-private final ParallelLoop loop;
+  private final ParallelLoop loop;
   private final List<Ball> pool = new ArrayList<>();
   private long uncovered;
   private CellBalls rows;
@@ -68,7 +67,7 @@ private final ParallelLoop loop;
 
   private double price;
   private double step = 1;
-private double chord;
+  private double chord;
 
   /// @param price λ, for each thousandth of demand
   /// @param allTouched whether some ball touches each row
@@ -77,7 +76,10 @@ private double chord;
       double[] weights,
       long uncovered,
       double price,
-      boolean allTouched, @Nullable PriceProgramme prices, ParallelLoop loop) { this.prices = prices;
+      boolean allTouched,
+      @Nullable PriceProgramme prices,
+      ParallelLoop loop) {
+    this.prices = prices;
     this.rows = rows;
     this.weights = weights;
     this.allowed = uncovered;
@@ -102,15 +104,22 @@ private double chord;
     return Math.clamp(1 - StrictMath.log(shrinkage[row]) / step, 0, 1);
   }
 
-  String stats() { return pool.size() + " " + entries(); } // Tune.
-double price() {
+  double price() {
     return price;
   }
 
   void add(List<BallSweep.Violation> violations) {
     pool.removeIf(ball -> ball.scale >= 1 && ball.load < MIN_LOAD_IN_POOL);
-    int first = pool.size(); violations.forEach(found -> pool.add(new Ball(found.centre(), found.rows())));
- if (prices != null) { loop.forEach(violations.size(), i -> pool.get(first + i).shares = prices.sharesOf(violations.get(i).centre(), chord, violations.get(i).candidate())); }
+    int first = pool.size();
+    violations.forEach(found -> pool.add(new Ball(found.centre(), found.rows())));
+    if (prices != null) {
+      loop.forEach(
+          violations.size(),
+          i ->
+              pool.get(first + i).shares =
+                  prices.sharesOf(
+                      violations.get(i).centre(), chord, violations.get(i).candidate()));
+    }
   }
 
   /// Keeps the balls' centres and multipliers. Call [#resizeBalls] next.
@@ -120,13 +129,21 @@ double price() {
     weights = theirWeights;
   }
 
-  void resizeBalls(double chord) { this.chord = chord; if (prices != null) { prices.resize(chord, loop); }
+  void resizeBalls(double chord) {
+    this.chord = chord;
+    if (prices != null) {
+      prices.resize(chord, loop);
+    }
     loop.forEach(
         pool.size(),
         IntList::new,
         (near, ball) -> {
           rows.near(pool.get(ball).centre, chord, Double.POSITIVE_INFINITY, near);
-          pool.get(ball).rows = near.toArray(); PriceProgramme.Shares shares = pool.get(ball).shares; if (shares != null) { shares.resize(pool.get(ball).centre, chord); }
+          pool.get(ball).rows = near.toArray();
+          PriceProgramme.Shares shares = pool.get(ball).shares;
+          if (shares != null) {
+            shares.resize(pool.get(ball).centre, chord);
+          }
         });
     loop.countWork(10 * entries());
   }
@@ -136,15 +153,27 @@ double price() {
     double power = stepSize / step;
     step = stepSize;
     var growth = new double[rows.size()];
-    Arrays.fill(growth, StrictMath.exp(step)); if (prices != null) { prices.begin(step);
- // A row that takes several depots counts for each.
- forEachRow(row -> { if (rows.weight(row) > prices.capacity()) { growth[row] = StrictMath.exp(Math.min(MAX_CUT, step * Math.ceilDiv(rows.weight(row), prices.capacity()))); } }); }
+    Arrays.fill(growth, StrictMath.exp(step));
+    if (prices != null) {
+      prices.begin(step);
+      // A row that takes several depots counts for each.
+      forEachRow(row -> {
+        if (rows.weight(row) > prices.capacity()) {
+          growth[row] =
+              StrictMath.exp(
+                  Math.min(MAX_CUT, step * Math.ceilDiv(rows.weight(row), prices.capacity())));
+        }
+      });
+    }
     loop.forEach(
         pool.size(),
         index -> {
           Ball ball = pool.get(index);
           if (ball.scale < 1) {
-            ball.scale = StrictMath.pow(ball.scale, power); if (ball.shares != null) { ball.shares.cut(-StrictMath.log(ball.scale)); }
+            ball.scale = StrictMath.pow(ball.scale, power);
+            if (ball.shares != null) {
+              ball.shares.cut(-StrictMath.log(ball.scale));
+            }
             for (int row : ball.rows) {
               growth[row] *= ball.scale;
             }
@@ -159,7 +188,10 @@ double price() {
         state[2 * row + 1] = excluded.test(row) ? 0 : (float) cap(row);
       });
       loop.forEach(pool.size(), ball -> project(pool.get(ball)));
-      movePrice(); if (prices != null) { prices.endStep(loop); }
+      movePrice();
+      if (prices != null) {
+        prices.endStep(loop);
+      }
       forEachRow(row -> {
         growth[row] = state[2 * row] / weights[row];
         weights[row] = excluded.test(row) ? 0 : Math.min(state[2 * row], cap(row));
@@ -169,7 +201,9 @@ double price() {
   }
 
   private long entries() {
-    return pool.stream().mapToLong(ball -> ball.rows.length + (ball.shares == null ? 0L : 3L * ball.shares.size())).sum();
+    return pool.stream()
+        .mapToLong(ball -> ball.rows.length + (ball.shares == null ? 0L : 3L * ball.shares.size()))
+        .sum();
   }
 
   private void forEachRow(IntConsumer task) {
@@ -194,8 +228,11 @@ double price() {
       load += Math.min(all[2 * row], all[2 * row + 1]);
     }
     ball.load = load;
-    double scale = load <= ball.scale ? 1 : ball.scale / load; if (ball.shares != null && ball.shares.size() > 0) {
- scale = StrictMath.exp(-ball.shares.project(-StrictMath.log(ball.scale), load)); ball.load = ball.shares.lastLoad; }
+    double scale = load <= ball.scale ? 1 : ball.scale / load;
+    if (ball.shares != null && ball.shares.size() > 0) {
+      scale = StrictMath.exp(-ball.shares.project(-StrictMath.log(ball.scale), load));
+      ball.load = ball.shares.lastLoad;
+    }
     if (scale != ball.scale) {
       float factor = (float) (scale / ball.scale);
       ball.scale = scale;

@@ -1,20 +1,21 @@
 package depot.bound.boxes;
 
-import java.util.Arrays;
-import depot.search.cells.CellBalls;
-import depot.spatial.CellBoxes;
-import depot.search.cells.Clamp;
-import depot.search.IntList;
-import java.util.stream.IntStream;
-import java.util.List;
-import depot.search.schedule.ParallelLoop;
 import depot.geometry.Points;
-import depot.search.Problem;
-import depot.search.cells.SiteCapacities;
 import depot.plan.Siting;
+import depot.search.IntList;
+import depot.search.Problem;
+import depot.search.cells.CellBalls;
+import depot.search.cells.Clamp;
+import depot.search.cells.SiteCapacities;
+import depot.search.schedule.ParallelLoop;
+import depot.spatial.CellBoxes;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /// Prices of cells that stay fixed during a [BallSweep]. A ball's *earnings* are the price of the
-/// dearest weight that one depot can serve, among the cells that it touches. No ball of a new site earns over 1.
+/// dearest weight that one depot can serve, among the cells that it touches. No ball of a new site
+/// earns over 1.
 final class CellPrices {
   /// Prices are rounded to so many steps, so that a region's cells of one price can be added up.
   private static final int STEPS_PER_UNIT = 128;
@@ -91,18 +92,35 @@ final class CellPrices {
   private final double chord;
   private final double fixedEarnings;
 
-  /// @param wanted of the greatest capacity's weight. Above 1 only if the candidates' capacities differ
-  CellPrices(CellBalls cells, double[] wanted, SiteCapacities capacities, Problem problem, double chord, ParallelLoop loop) {
+  /// @param wanted of the greatest capacity's weight. Above 1 only if the candidates' capacities
+  ///   differ
+  CellPrices(
+      CellBalls cells,
+      double[] wanted,
+      SiteCapacities capacities,
+      Problem problem,
+      double chord,
+      ParallelLoop loop) {
     this.cells = cells;
     this.capacities = capacities;
     this.chord = chord;
-    prices = Arrays.stream(wanted).map(price -> price > 0 ? Math.rint(price * STEPS_PER_UNIT) / STEPS_PER_UNIT : 0).toArray();
-    if (problem.siting() instanceof Siting.Among among && Arrays.stream(prices).anyMatch(price -> price > 1)) {
+    prices =
+        Arrays.stream(wanted)
+            .map(price -> price > 0 ? Math.rint(price * STEPS_PER_UNIT) / STEPS_PER_UNIT : 0)
+            .toArray();
+    if (problem.siting() instanceof Siting.Among among
+        && Arrays.stream(prices).anyMatch(price -> price > 1)) {
       lowerFor(among.candidates(), loop);
     }
     fixedEarnings =
-        loop.map(problem.fixed().size(), depot -> earnings(CellBalls.vectorOf(problem.fixed(), depot), capacities.fixed()[depot]))
-            .stream().mapToDouble(earned -> earned).sum();
+        loop
+            .map(
+                problem.fixed().size(),
+                depot ->
+                    earnings(CellBalls.vectorOf(problem.fixed(), depot), capacities.fixed()[depot]))
+            .stream()
+            .mapToDouble(earned -> earned)
+            .sum();
   }
 
   /// For centres anywhere.
@@ -110,34 +128,51 @@ final class CellPrices {
     var all = new IntList();
     IntStream.range(0, prices.length).forEach(all::add);
     int[] entries = dearestFirst(all);
-    return new Reach(entries, IntStream.of(entries).mapToDouble(cell -> mass(cells.weight(cell))).toArray(), entries.length, entries.length == 0);
+    return new Reach(
+        entries,
+        IntStream.of(entries).mapToDouble(cell -> mass(cells.weight(cell))).toArray(),
+        entries.length,
+        entries.length == 0);
   }
 
-  double[] corners() { return cells.boxes().corners(); }
+  double[] corners() {
+    return cells.boxes().corners();
+  }
 
-double earningsAt(int candidate, double[] centre) {
+  double earningsAt(int candidate, double[] centre) {
     return earnings(centre, capacities.candidates()[candidate]);
   }
 
   PricedDemand demand() {
     CellBoxes priced = cells.boxes().filter(cell -> prices[cell] > 0);
-    return new PricedDemand(priced, IntStream.of(priced.parents()).mapToDouble(cell -> prices[cell]).toArray(), capacities.greatest(), fixedEarnings);
+    return new PricedDemand(
+        priced,
+        IntStream.of(priced.parents()).mapToDouble(cell -> prices[cell]).toArray(),
+        capacities.greatest(),
+        fixedEarnings);
   }
 
   private void lowerFor(Points candidates, ParallelLoop loop) {
-    List<Double> earned = loop.map(candidates.size(), at -> earningsAt(at, CellBalls.vectorOf(candidates, at)));
+    List<Double> earned =
+        loop.map(candidates.size(), at -> earningsAt(at, CellBalls.vectorOf(candidates, at)));
     double[] before = prices.clone();
     for (int candidate = 0; candidate < candidates.size(); candidate++) {
       if (earned.get(candidate) > 1) {
         for (int cell : touched(CellBalls.vectorOf(candidates, candidate)).toArray()) {
-          prices[cell] = Math.min(prices[cell], Math.floor(before[cell] / earned.get(candidate) * STEPS_PER_UNIT) / STEPS_PER_UNIT);
+          prices[cell] =
+              Math.min(
+                  prices[cell],
+                  Math.floor(before[cell] / earned.get(candidate) * STEPS_PER_UNIT)
+                      / STEPS_PER_UNIT);
         }
       }
     }
   }
 
   private double earnings(double[] centre, long capacity) {
-    return PricedDemand.dearest(dearestFirst(touched(centre)), cells.boxes().weights(), prices, capacity) / capacities.greatest();
+    return PricedDemand.dearest(
+            dearestFirst(touched(centre)), cells.boxes().weights(), prices, capacity)
+        / capacities.greatest();
   }
 
   private IntList touched(double[] centre) {

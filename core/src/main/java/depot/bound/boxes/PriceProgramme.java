@@ -1,16 +1,15 @@
 package depot.bound.boxes;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import depot.search.IntList;
+import depot.search.Problem;
 import depot.search.cells.CellBalls;
 import depot.search.cells.Clamp;
-import depot.search.IntList;
-import java.util.stream.IntStream;
-import java.util.List;
-import depot.search.schedule.ParallelLoop;
-import depot.search.Problem;
 import depot.search.cells.SiteCapacities;
-import depot.search.cells.Tune;
+import depot.search.schedule.ParallelLoop;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /// The prices in a [BoxProgramme], where depots have capacities. Each cell's weight adds its price
 /// to the total, and a ball also holds the dearest weight in its reach that one depot can serve.
@@ -20,10 +19,10 @@ import depot.search.cells.Tune;
 /// towards the dearest.
 final class PriceProgramme {
   /// A price that is higher by this share of the step takes a cell's whole share.
-  private static final double SHARE_INERTIA = Tune.of("inertia", 0.5);
+  private static final double SHARE_INERTIA = 0.5;
 
   /// Many balls share a city, so each corrects less of its excess than it could.
-  private static final double MIN_SLOPE = Tune.of("minslope", 0.2);
+  private static final double MIN_SLOPE = 0.2;
 
   private static final int MAX_FILLING_STEPS = 12;
   private static final double FILLING_TOLERANCE = 2e-3;
@@ -72,7 +71,8 @@ final class PriceProgramme {
       }
     }
 
-    /// One Newton step for the cut at which the ball holds 1. Applies it in place of the old cut, and returns it.
+    /// One Newton step for the cut at which the ball holds 1. Applies it in place of the old cut,
+    /// and returns it.
     ///
     /// @param rowLoad the weight of the rows that the ball touches, under the old cut
     double project(double cut, double rowLoad) {
@@ -86,7 +86,8 @@ final class PriceProgramme {
       }
       lastLoad = load;
       double change = (load - 1) / Math.max(MIN_SLOPE, slope);
- double next = Math.max(0, cut + (rowLoad > 1 ? Math.max(change, StrictMath.log(rowLoad)) : change));
+      double next =
+          Math.max(0, cut + (rowLoad > 1 ? Math.max(change, StrictMath.log(rowLoad)) : change));
       cut(next - cut);
       return next;
     }
@@ -107,18 +108,25 @@ final class PriceProgramme {
           taken += share * masses[near[i]];
           slope += share == wanted ? masses[near[i]] * rate : 0;
         }
-        if (Math.abs(taken - capacity) <= FILLING_TOLERANCE * capacity || (taken < capacity && level == 0) || trial == MAX_FILLING_STEPS) {
+        if (Math.abs(taken - capacity) <= FILLING_TOLERANCE * capacity
+            || (taken < capacity && level == 0)
+            || trial == MAX_FILLING_STEPS) {
           break;
         }
         low = taken > capacity ? level : low;
         high = taken > capacity ? high : level;
         double stride = Math.scalb(inertia, 2 * trial);
-        double next = Math.max(0, level + Clamp.between(-stride, (taken - capacity) / slope, stride));
-        level = next <= low || next >= high ? (Math.max(0, low) + Math.min(high, level + stride)) / 2 : next;
+        double next =
+            Math.max(0, level + Clamp.between(-stride, (taken - capacity) / slope, stride));
+        level =
+            next <= low || next >= high
+                ? (Math.max(0, low) + Math.min(high, level + stride)) / 2
+                : next;
       }
       double scale = taken > capacity ? capacity / taken : 1;
       for (int i = 0; i < near.length; i++) {
-        float share = (float) (scale * Clamp.between(0, shares[i] + (unbounded[near[i]] - level) * rate, 1));
+        float share =
+            (float) (scale * Clamp.between(0, shares[i] + (unbounded[near[i]] - level) * rate, 1));
         if (share != shares[i]) {
           unbounded[near[i]] -= (float) (cut * (share - shares[i]));
           shares[i] = share;
@@ -137,7 +145,8 @@ final class PriceProgramme {
   /// Each price after the present step, before it is brought into its range.
   private final float[] unbounded;
 
-  /// Those of the fixed depots, and then those that are left out. Each counts against the total in full.
+  /// Those of the fixed depots, and then those that are left out. Each counts against the total in
+  /// full.
   private final List<Shares> given = new ArrayList<>();
 
   private double step = 1;
@@ -162,11 +171,14 @@ final class PriceProgramme {
 
   /// @param candidate at which the ball is centred, or −1
   Shares sharesOf(double[] centre, double chord, int candidate) {
-    return new Shares(touched(centre, chord), candidate < 0 ? 1 : mass(capacities.candidates()[candidate]));
+    return new Shares(
+        touched(centre, chord), candidate < 0 ? 1 : mass(capacities.candidates()[candidate]));
   }
 
   void resize(double chord, ParallelLoop loop) {
-    loop.forEach(problem.fixed().size(), depot -> given.get(depot).resize(CellBalls.vectorOf(problem.fixed(), depot), chord));
+    loop.forEach(
+        problem.fixed().size(),
+        depot -> given.get(depot).resize(CellBalls.vectorOf(problem.fixed(), depot), chord));
   }
 
   /// Begins steps of a size. Each ball must then make its cut again.
@@ -202,5 +214,4 @@ final class PriceProgramme {
     cells.near(centre, chord, Double.POSITIVE_INFINITY, near);
     return near.toArray();
   }
-
 }

@@ -1,11 +1,11 @@
 package depot.bound.boxes;
 
-import java.util.Arrays;
-import depot.spatial.CellBoxes;
-import depot.search.IntList;
-import java.util.stream.IntStream;
-import depot.plan.PricedBoxes;
 import depot.geometry.Weights;
+import depot.plan.PricedBoxes;
+import depot.search.IntList;
+import depot.spatial.CellBoxes;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /// The part of some [BoxWeights] that counts against the depots' capacities.
 ///
@@ -14,21 +14,35 @@ import depot.geometry.Weights;
 /// @param fixedEarnings the price of the dearest weight that the fixed depots can serve
 @SuppressWarnings("ArrayRecordComponent")
 public record PricedDemand(CellBoxes boxes, double[] prices, long capacity, double fixedEarnings) {
-  /// With the steps of [CellPrices], a price up to this has so few digits that it sorts exactly. Higher prices must all be equal.
+  /// With the steps of [CellPrices], a price up to this has so few digits that it sorts exactly.
+  /// Higher prices must all be equal.
   static final double MAX_PRICE = 4_096;
 
   double total() {
-    return IntStream.range(0, prices.length).mapToDouble(box -> prices[box] * boxes.weights()[box]).sum() / capacity;
+    return IntStream.range(0, prices.length)
+            .mapToDouble(box -> prices[box] * boxes.weights()[box])
+            .sum()
+        / capacity;
   }
 
   /// What the new sites must earn if the dearest drops are left out. It may be negative.
   double forNewSites(long uncovered) {
-    return total() - fixedEarnings - dearest(dearestFirst(IntStream.range(0, prices.length), prices), boxes.weights(), prices, uncovered) / capacity;
+    return total()
+        - fixedEarnings
+        - dearest(
+                dearestFirst(IntStream.range(0, prices.length), prices),
+                boxes.weights(),
+                prices,
+                uncovered)
+            / capacity;
   }
 
   /// @param scale the certificate's weight that stands for 1
   PricedBoxes published(double scale) {
-    return new PricedBoxes(boxes.lows(), boxes.highs(), boxes.weights(),
+    return new PricedBoxes(
+        boxes.lows(),
+        boxes.highs(),
+        boxes.weights(),
         Arrays.stream(prices).map(price -> price * scale * Weights.UNIT / capacity).toArray());
   }
 

@@ -1,20 +1,20 @@
 package depot.bound.boxes;
 
+import depot.geometry.Points;
+import depot.plan.Certificate;
+import depot.plan.RowBoxes;
+import depot.search.IntList;
+import depot.search.cells.CellBalls;
+import depot.search.cells.SiteCapacities;
+import depot.spatial.CellBoxes;
+import depot.spatial.NestedGrid;
+import depot.spatial.Slack;
 import java.util.Arrays;
 import java.util.BitSet;
-import depot.search.cells.CellBalls;
-import depot.spatial.CellBoxes;
-import depot.plan.Certificate;
 import java.util.Comparator;
-import depot.search.IntList;
-import java.util.stream.IntStream;
 import java.util.List;
-import depot.spatial.NestedGrid;
 import java.util.Optional;
-import depot.geometry.Points;
-import depot.plan.RowBoxes;
-import depot.search.cells.SiteCapacities;
-import depot.spatial.Slack;
+import java.util.stream.IntStream;
 
 /// Boxes of which no ball touches two, so that each needs whole depots of its own. A linear
 /// programme misses that: two distant towns that each fill 1.1 depots need four, and not three.
@@ -23,7 +23,8 @@ import depot.spatial.Slack;
 /// @param capacity the greatest of a new site
 /// @param radius of the balls, as a distance
 @SuppressWarnings("ArrayRecordComponent")
-public record TownPacking(CellBoxes boxes, long[] unserved, long capacity, double radius) implements BoxBound {
+public record TownPacking(CellBoxes boxes, long[] unserved, long capacity, double radius)
+    implements BoxBound {
   private static final int MAX_HALVINGS = 12;
   private static final double PRECISION = 1.005;
 
@@ -31,19 +32,33 @@ public record TownPacking(CellBoxes boxes, long[] unserved, long capacity, doubl
   private static final List<Double> TOWN_SIZES_RADII = List.of(0.0, 0.3, 2.0);
 
   /// The packing that needs the most sites within a radius, of a few greedy ones.
-  public static TownPacking forRadius(CellBalls cells, Points fixed, SiteCapacities capacities, long uncovered, double radius) {
+  public static TownPacking forRadius(
+      CellBalls cells, Points fixed, SiteCapacities capacities, long uncovered, double radius) {
     return TOWN_SIZES_RADII.stream()
-        .map(size -> greedy(size == 0 ? cells : towns(cells.boxes(), size * radius), fixed, capacities, radius))
+        .map(size ->
+            greedy(
+                size == 0 ? cells : towns(cells.boxes(), size * radius), fixed, capacities, radius))
         .max(Comparator.comparingDouble(packing -> packing.sitesAllowing(uncovered)))
         .orElseThrow();
   }
 
   /// By bisection, a packing that needs over k sites, for a great radius below a ceiling.
-  public static Optional<TownPacking> forK(CellBalls cells, Points fixed, SiteCapacities capacities, long uncovered, int k, double ceiling) {
+  public static Optional<TownPacking> forK(
+      CellBalls cells,
+      Points fixed,
+      SiteCapacities capacities,
+      long uncovered,
+      int k,
+      double ceiling) {
     TownPacking proved = null;
     double failed = ceiling;
-    for (int trial = 1; proved == null ? trial <= MAX_HALVINGS : failed > PRECISION * proved.radius; trial++) {
-      double tried = proved == null ? Math.scalb(ceiling, -trial * trial) : Math.sqrt(proved.radius) * Math.sqrt(failed);
+    for (int trial = 1;
+        proved == null ? trial <= MAX_HALVINGS : failed > PRECISION * proved.radius;
+        trial++) {
+      double tried =
+          proved == null
+              ? Math.scalb(ceiling, -trial * trial)
+              : Math.sqrt(proved.radius) * Math.sqrt(failed);
       TownPacking packing = forRadius(cells, fixed, capacities, uncovered, tried);
       if (packing.sitesAllowing(uncovered) > k) {
         proved = packing;
@@ -59,7 +74,8 @@ public record TownPacking(CellBoxes boxes, long[] unserved, long capacity, doubl
   public double sitesAllowing(long uncovered) {
     long sites = Arrays.stream(unserved).map(weight -> Math.ceilDiv(weight, capacity)).sum();
     long room = uncovered;
-    for (long remainder : Arrays.stream(unserved).map(weight -> (weight - 1) % capacity + 1).sorted().toArray()) {
+    for (long remainder :
+        Arrays.stream(unserved).map(weight -> (weight - 1) % capacity + 1).sorted().toArray()) {
       if (remainder > room) {
         return (double) sites;
       }
@@ -73,7 +89,8 @@ public record TownPacking(CellBoxes boxes, long[] unserved, long capacity, doubl
   public Certificate certificate() {
     var weights = new long[boxes.size()];
     Arrays.fill(weights, 1);
-    return Certificate.ofBoxes(boxes.lows(), weights, radius, new RowBoxes(boxes.highs(), boxes.weights()));
+    return Certificate.ofBoxes(
+        boxes.lows(), weights, radius, new RowBoxes(boxes.highs(), boxes.weights()));
   }
 
   private static CellBalls towns(CellBoxes cells, double diagonal) {
@@ -87,7 +104,8 @@ public record TownPacking(CellBoxes boxes, long[] unserved, long capacity, doubl
   }
 
   /// Takes the heaviest first.
-  private static TownPacking greedy(CellBalls towns, Points fixed, SiteCapacities capacities, double radius) {
+  private static TownPacking greedy(
+      CellBalls towns, Points fixed, SiteCapacities capacities, double radius) {
     double chord = BoxBoundSearch.touchingChord(fixed.space(), radius);
     long[] unserved = towns.boxes().weights().clone();
     var near = new IntList();
@@ -106,10 +124,18 @@ public record TownPacking(CellBoxes boxes, long[] unserved, long capacity, doubl
       int town = lightestFirst.get(rank);
       if (!tooNear.get(town)) {
         taken.set(town);
-        towns.near(towns.centre(town), (2 * chord + towns.reach(town)) * (1 + Slack.CHECKABLE), Double.POSITIVE_INFINITY, near);
+        towns.near(
+            towns.centre(town),
+            (2 * chord + towns.reach(town)) * (1 + Slack.CHECKABLE),
+            Double.POSITIVE_INFINITY,
+            near);
         IntStream.of(near.toArray()).forEach(tooNear::set);
       }
     }
-    return new TownPacking(towns.boxes().filter(taken::get), taken.stream().mapToLong(town -> unserved[town]).toArray(), capacities.greatest(), radius);
+    return new TownPacking(
+        towns.boxes().filter(taken::get),
+        taken.stream().mapToLong(town -> unserved[town]).toArray(),
+        capacities.greatest(),
+        radius);
   }
 }

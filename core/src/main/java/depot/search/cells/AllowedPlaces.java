@@ -1,16 +1,14 @@
 package depot.search.cells;
 
-import depot.search.IntList;
-
-import java.util.function.IntPredicate;
-
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Sphere;
 import depot.plan.Siting;
+import depot.search.IntList;
 import depot.spatial.KdTree;
 import depot.spatial.Vectors;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -37,9 +35,12 @@ public final class AllowedPlaces {
   }
 
   /// Those at some positions in the list.
- public AllowedPlaces only(IntPredicate kept) { return new AllowedPlaces(places.select(IntStream.range(0, places.size()).filter(kept).toArray())); }
+  public AllowedPlaces only(IntPredicate kept) {
+    return new AllowedPlaces(
+        places.select(IntStream.range(0, places.size()).filter(kept).toArray()));
+  }
 
- public boolean isAnywhere() {
+  public boolean isAnywhere() {
     return places.isEmpty();
   }
 
@@ -49,12 +50,18 @@ public final class AllowedPlaces {
   }
 
   /// The position in the list of the place nearest to a vector.
-  public int indexOf(double[] vector) { return tree.nearest(vector, 0); }
+  public int indexOf(double[] vector) {
+    return tree.nearest(vector, 0);
+  }
 
   /// A listed vector within a chord of one, at random; or else the nearest.
- public double[] anyWithin(double[] vector, double chord, SplittableRandom random) { var near = new IntList(); tree.within(vector, 0, chord, near::add); return near.size() == 0 ? nearest(vector) : vector(near.get(random.nextInt(near.size()))); }
+  public double[] anyWithin(double[] vector, double chord, SplittableRandom random) {
+    var near = new IntList();
+    tree.within(vector, 0, chord, near::add);
+    return near.size() == 0 ? nearest(vector) : vector(near.get(random.nextInt(near.size())));
+  }
 
- /// The listed vector nearest to a wanted one, other than a site's own if there is another.
+  /// The listed vector nearest to a wanted one, other than a site's own if there is another.
   public double[] nearestOther(double[] wanted, double[] own) {
     int place = tree.nearestExcept(wanted, 0, tree.nearest(own, 0));
     return place < 0 ? own : vector(place);

@@ -103,9 +103,11 @@ public final class CellBalls {
     return Arrays.copyOfRange(balls, 4 * cell, 4 * cell + 3);
   }
 
-  public double centre(int cell, int component) { return balls[4 * cell + component]; }
+  public double centre(int cell, int component) {
+    return balls[4 * cell + component];
+  }
 
-public double squaredChord(int cell, double x, double y, double z) {
+  public double squaredChord(int cell, double x, double y, double z) {
     double dx = balls[4 * cell] - x;
     double dy = balls[4 * cell + 1] - y;
     double dz = balls[4 * cell + 2] - z;

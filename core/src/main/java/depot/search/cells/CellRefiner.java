@@ -65,7 +65,12 @@ public record CellRefiner(BoxSource source) {
   ///
   /// @param maxWeight a greater weight counts as this
   public CellBalls bySpread(CellBalls start, double maxWeight, int budget) {
-    return repeatedly(start, (cells, cell) -> StrictMath.pow(Math.min((double) cells.weight(cell), maxWeight) * cells.reach(cell), 2.0 / 3), budget);
+    return repeatedly(
+        start,
+        (cells, cell) ->
+            StrictMath.pow(
+                Math.min((double) cells.weight(cell), maxWeight) * cells.reach(cell), 2.0 / 3),
+        budget);
   }
 
   /// Splits the heavy cells that the edge of some sites' cover crosses.

@@ -1,7 +1,6 @@
 package depot.search.schedule;
 
 import java.util.function.DoubleConsumer;
-
 import java.util.function.IntConsumer;
 
 /// Repeats a search that cools over a given number of rounds, each run longer than the last. Short
@@ -22,9 +21,13 @@ public final class GrowingRuns {
   private GrowingRuns() {}
 
   /// One run: some rounds, or fewer if the time ends first. Each is told the progress, from 0 to 1.
- public static void repeat(double rounds, Scheduler scheduler, DoubleConsumer round) { for (int done = 0; done < rounds && !scheduler.isOver(); done++) { round.accept(Math.max(done / rounds, scheduler.progress())); } }
+  public static void repeat(double rounds, Scheduler scheduler, DoubleConsumer round) {
+    for (int done = 0; done < rounds && !scheduler.isOver(); done++) {
+      round.accept(Math.max(done / rounds, scheduler.progress()));
+    }
+  }
 
- public static void run(int firstRounds, Scheduler scheduler, IntConsumer run) {
+  public static void run(int firstRounds, Scheduler scheduler, IntConsumer run) {
     for (int rounds = firstRounds; !scheduler.isOver(); ) {
       double before = scheduler.progress();
       run.accept(rounds);

@@ -1,22 +1,20 @@
 package depot.solver.capacity;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.CancellationException;
-import depot.search.cells.CellBalls;
-import depot.spatial.CellBoxes;
-import java.util.HashSet;
-import depot.search.IntList;
-import java.util.stream.IntStream;
-import java.util.List;
-import depot.spatial.NestedGrid;
-import java.util.Optional;
-import depot.search.schedule.ParallelLoop;
 import depot.geometry.Points;
-import depot.search.cells.Tune;
-
+import depot.search.IntList;
+import depot.search.cells.CellBalls;
+import depot.search.schedule.ParallelLoop;
 import depot.solver.capacity.CellFlow.Cell;
 import depot.solver.capacity.CellFlow.Station;
+import depot.spatial.CellBoxes;
+import depot.spatial.NestedGrid;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.stream.IntStream;
 
 /// Assigns counted cells to depots, within their capacities and a chord that only grows.
 ///
@@ -25,10 +23,10 @@ import depot.solver.capacity.CellFlow.Station;
 /// lengthen the chord. So a cell has arcs only to the depots that it needs, the nearest first.
 public final class BottleneckAssignment {
   /// The chord ends within this share of the least, until the work grows large.
-  private static final double FIRST_TOLERANCE = Tune.of("tol", 0.001);
+  private static final double FIRST_TOLERANCE = 0.001;
 
   /// The tolerance doubles after so many visits to cells.
-  private static final double VISITS_PER_DOUBLING = Tune.of("vpd", 6e6);
+  private static final double VISITS_PER_DOUBLING = 6e6;
 
   private static final double MAX_TOLERANCE = 0.25;
   private static final int VISITS_PER_QUERY = 40_000;
@@ -39,10 +37,11 @@ public final class BottleneckAssignment {
   private static final double SPLIT_WEIGHT_PER_UNSERVED = 3;
 
   /// @param weight how much more is unserved than may be
- /// @param cells of the start, whose service that depends on
- @SuppressWarnings("ArrayRecordComponent") record Shortage(long weight, int[] cells) {}
+  /// @param cells of the start, whose service that depends on
+  @SuppressWarnings("ArrayRecordComponent")
+  record Shortage(long weight, int[] cells) {}
 
- private final CapacityProblem problem;
+  private final CapacityProblem problem;
   private final ParallelLoop loop;
   private final CellFlow flow = new CellFlow();
   private final Depots depots;
@@ -54,7 +53,8 @@ public final class BottleneckAssignment {
   private long visits;
 
   /// @param chord the least that is tried
-  public BottleneckAssignment(CapacityProblem problem, CellBalls start, Points newSites, double chord, ParallelLoop loop) {
+  public BottleneckAssignment(
+      CapacityProblem problem, CellBalls start, Points newSites, double chord, ParallelLoop loop) {
     this.problem = problem;
     this.loop = loop;
     this.chord = chord;
@@ -64,7 +64,10 @@ public final class BottleneckAssignment {
 
   /// Begins with as much as still fits of an assignment of another cut to the same sites.
   public void inherit(CellAssignment earlier) {
-    List<Station> stations = IntStream.range(0, earlier.sites().size()).mapToObj(site -> depots.stationAt(earlier.sites().select(site))).toList();
+    List<Station> stations =
+        IntStream.range(0, earlier.sites().size())
+            .mapToObj(site -> depots.stationAt(earlier.sites().select(site)))
+            .toList();
     int next = 0;
     for (CellAssignment.Row row : earlier.rows()) {
       while (next + 1 < cells.size() && endsBefore(cells.get(next), earlier.cells(), row.cell())) {
@@ -88,20 +91,30 @@ public final class BottleneckAssignment {
   }
 
   /// With the sites, cells and chord of the start.
- Shortage shortage() { int[] blocked = saturate().cells.stream().mapToInt(cell -> cell.index).toArray(); return new Shortage(flow.unserved() - problem.allowance().uncovered(), blocked); }
+  Shortage shortage() {
+    int[] blocked = saturate().cells.stream().mapToInt(cell -> cell.index).toArray();
+    return new Shortage(flow.unserved() - problem.allowance().uncovered(), blocked);
+  }
 
- /// Serves as much as the present sites, cells and chord allow.
- private Blockage saturate() { Blockage blockage; do { blockage = new Blockage(flow, flow.maximise(this::count), depots.stations(), loop); } while (blockage.connectWithin(chord, loop.random())); return blockage; }
+  /// Serves as much as the present sites, cells and chord allow.
+  private Blockage saturate() {
+    Blockage blockage;
+    do {
+      blockage = new Blockage(flow, flow.maximise(this::count), depots.stations(), loop);
+    } while (blockage.connectWithin(chord, loop.random()));
+    return blockage;
+  }
 
- private Optional<CellAssignment> solve(int maxSites, boolean mayLengthen) {
+  private Optional<CellAssignment> solve(int maxSites, boolean mayLengthen) {
     while (true) {
       Blockage blockage = saturate();
       long shortfall = flow.unserved() - problem.allowance().uncovered();
-      Tune.log("flow chord %.1f short %.4f blocked %d cells %d visits %d sites %d", chord, shortfall / (double) problem.capacities().greatest(), blockage.cells.size(), cells.size(), visits, depots.newSites());
       if (shortfall <= 0) {
         return Optional.of(depots.assignment(cells, chord));
       }
-      if (!(mayLengthen ? lengthen(blockage, shortfall, maxSites) : open(blockage, shortfall, maxSites))) {
+      if (!(mayLengthen
+          ? lengthen(blockage, shortfall, maxSites)
+          : open(blockage, shortfall, maxSites))) {
         return Optional.empty();
       }
     }
@@ -110,9 +123,13 @@ public final class BottleneckAssignment {
   private boolean lengthen(Blockage blockage, long shortfall, int maxSites) {
     double enough = blockage.chordFor(shortfall, 1);
     int spare = problem.allowance().uncovered() == 0 ? maxSites - depots.newSites() : 0;
- double needed = Math.min(blockage.chordFor(shortfall, -1), spare > 0 ? blockage.chordForAllBut(spare) : enough);
- double wanted = Math.min(enough, needed * (1 + tolerance()));
-    if (wanted <= chord * (1 + tolerance() / 2) && enough > wanted && splitOnRims(blockage, shortfall)) {
+    double needed =
+        Math.min(
+            blockage.chordFor(shortfall, -1), spare > 0 ? blockage.chordForAllBut(spare) : enough);
+    double wanted = Math.min(enough, needed * (1 + tolerance()));
+    if (wanted <= chord * (1 + tolerance() / 2)
+        && enough > wanted
+        && splitOnRims(blockage, shortfall)) {
       return true;
     }
     if (depots.newSites() < maxSites) {
@@ -122,7 +139,10 @@ public final class BottleneckAssignment {
       }
     }
     double least = visits > VISITS_PER_DOUBLING ? chord * (1 + tolerance() / 2) : chord;
-    chord = Math.max(least, wanted > chord ? wanted : spare > 0 && needed > 0 ? chord * (1 + tolerance()) : enough);
+    chord =
+        Math.max(
+            least,
+            wanted > chord ? wanted : spare > 0 && needed > 0 ? chord * (1 + tolerance()) : enough);
     return Double.isFinite(chord);
   }
 
@@ -135,12 +155,15 @@ public final class BottleneckAssignment {
   }
 
   private double tolerance() {
-    return Math.min(MAX_TOLERANCE, FIRST_TOLERANCE * StrictMath.pow(2, visits / VISITS_PER_DOUBLING));
+    return Math.min(
+        MAX_TOLERANCE, FIRST_TOLERANCE * StrictMath.pow(2, visits / VISITS_PER_DOUBLING));
   }
 
   private void count(long cellsVisited) {
-    if (problem.cancelled().getAsBoolean()) { throw new CancellationException(); }
-visits += cellsVisited;
+    if (problem.cancelled().getAsBoolean()) {
+      throw new CancellationException();
+    }
+    visits += cellsVisited;
     loop.countWork(OPERATIONS_PER_VISIT * cellsVisited);
   }
 
@@ -148,17 +171,23 @@ visits += cellsVisited;
   private boolean splitOnRims(Blockage blockage, long shortfall) {
     double minReach = tolerance() * chord / 4;
     var gains = new double[blockage.cells.size()];
-    Arrays.setAll(gains, i -> {
-      Cell cell = blockage.cells.get(i);
-      double depth = chord + cell.reach() - blockage.chordToExit(i);
-      return cell.reach() > minReach && depth > 0 ? cell.weight() * Math.pow(depth / (2 * cell.reach()), 2) : 0;
-    });
+    Arrays.setAll(
+        gains,
+        i -> {
+          Cell cell = blockage.cells.get(i);
+          double depth = chord + cell.reach() - blockage.chordToExit(i);
+          return cell.reach() > minReach && depth > 0
+              ? cell.weight() * Math.pow(depth / (2 * cell.reach()), 2)
+              : 0;
+        });
     var chosen = new ArrayList<Cell>();
     for (Blockage.Cluster cluster : blockage.clusters()) {
       IntList members = cluster.members();
       members.sortBy(i -> gains[i]);
       double wanted = SPLIT_WEIGHT_PER_UNSERVED * Math.min(shortfall, cluster.unserved());
-      for (int rank = members.size() - 1; rank >= 0 && wanted > 0 && gains[members.get(rank)] > 0; rank--) {
+      for (int rank = members.size() - 1;
+          rank >= 0 && wanted > 0 && gains[members.get(rank)] > 0;
+          rank--) {
         chosen.add(blockage.cells.get(members.get(rank)));
         wanted -= gains[members.get(rank)];
       }
@@ -173,9 +202,11 @@ visits += cellsVisited;
     if (chosen.isEmpty()) {
       return false;
     }
-    int[] positions = IntStream.range(0, cells.size()).filter(at -> chosen.contains(cells.get(at))).toArray();
+    int[] positions =
+        IntStream.range(0, cells.size()).filter(at -> chosen.contains(cells.get(at))).toArray();
     var boxes = new CellBoxes.Builder(problem.space());
-    IntStream.of(positions).forEach(at -> boxes.add(cells.get(at).source.boxes(), cells.get(at).index, at));
+    IntStream.of(positions)
+        .forEach(at -> boxes.add(cells.get(at).source.boxes(), cells.get(at).index, at));
     var halvings = new byte[positions.length];
     Arrays.fill(halvings, HALVINGS);
     var parts = new CellBalls(problem.refiner().source().split(boxes.build(), halvings));
@@ -210,6 +241,12 @@ visits += cellsVisited;
   }
 
   private static boolean endsBefore(Cell cell, CellBoxes others, int other) {
-    return NestedGrid.compare(cell.source.boxes().corners(), CellBoxes.STRIDE * cell.index + CellBoxes.HIGH, others.corners(), CellBoxes.STRIDE * other, 2) < 0;
+    return NestedGrid.compare(
+            cell.source.boxes().corners(),
+            CellBoxes.STRIDE * cell.index + CellBoxes.HIGH,
+            others.corners(),
+            CellBoxes.STRIDE * other,
+            2)
+        < 0;
   }
 }

@@ -1,21 +1,27 @@
 package depot.solver.capacity;
 
+import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.search.Auditor;
-
 import depot.search.cells.Allowance;
 import depot.search.cells.AllowedPlaces;
-import java.util.function.BooleanSupplier;
 import depot.search.cells.CellRefiner;
-import depot.geometry.Points;
 import depot.search.cells.SiteCapacities;
-import depot.geometry.Space;
+import java.util.function.BooleanSupplier;
 
 /// Serving counted cells from depots of limited capacity, on one cut.
 ///
 /// @param places where a new site may stand
 /// @param maxCells the most cells into which the drops may be split
 public record CapacityProblem(
-    Points fixed, AllowedPlaces places, SiteCapacities capacities, Allowance allowance,  Auditor auditor, CellRefiner refiner, int maxCells, BooleanSupplier cancelled) {
+    Points fixed,
+    AllowedPlaces places,
+    SiteCapacities capacities,
+    Allowance allowance,
+    Auditor auditor,
+    CellRefiner refiner,
+    int maxCells,
+    BooleanSupplier cancelled) {
   Space space() {
     return fixed.space();
   }

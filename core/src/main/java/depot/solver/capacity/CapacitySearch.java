@@ -1,52 +1,48 @@
 package depot.solver.capacity;
 
-import java.util.function.DoubleConsumer;
-
-import java.util.concurrent.atomic.AtomicInteger;
-
+import depot.geometry.Points;
 import depot.search.cells.AllowedPlaces;
+import depot.search.cells.CellBalls;
+import depot.search.cells.SiteCapacities;
+import depot.search.schedule.ParallelLoop;
+import depot.search.schedule.Scheduler;
+import depot.spatial.KdTree;
+import depot.spatial.Vectors;
 import java.util.ArrayList;
 import java.util.Arrays;
-import depot.search.cells.CellBalls;
 import java.util.Comparator;
-import java.util.function.Consumer;
-import depot.search.schedule.GrowingRuns;
-import java.util.stream.IntStream;
-import depot.spatial.KdTree;
 import java.util.List;
-import depot.search.schedule.ParallelLoop;
-import depot.geometry.Points;
-import depot.search.schedule.Scheduler;
-import depot.search.cells.SiteCapacities;
 import java.util.SplittableRandom;
-import depot.search.cells.Tune;
-import depot.spatial.Vectors;
+import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
+import java.util.stream.IntStream;
 
 /// Finds sites that can serve counted cells within their capacities. It counts a cell on a rim in
 /// part, so only a [BottleneckAssignment] tells the radius of what it returns.
 public final class CapacitySearch {
   /// The share of a run that cools; the rest freezes.
-  private static final double COOLING_SHARE = Tune.of("cool", 0.55);
+  private static final double COOLING_SHARE = 0.55;
 
   /// Sites that are good already begin this far into the cooling.
   private static final double WARM_PROGRESS = 0.8;
 
-/// A shorter run leaves towns without depots, and is worse than none.
- public static final int MIN_ROUNDS = 200;
+  /// A shorter run leaves towns without depots, and is worse than none.
+  public static final int MIN_ROUNDS = 200;
 
- /// One in so many sites should be kept for the gaps that annealing leaves.
- public static final int SITES_PER_SPARE = (int) Tune.of("spare", 150);
+  /// One in so many sites should be kept for the gaps that annealing leaves.
+  public static final int SITES_PER_SPARE = 150;
 
-/// Each step of freezing begins with an audit.
- private static final int FREEZING_STEPS = (int) Tune.of("audits", 16);
+  /// Each step of freezing begins with an audit.
+  private static final int FREEZING_STEPS = 16;
 
- private static final int STEPS_WITH_RELOCATION = (int) Tune.of("stop", 4);
- private static final int MAX_RETRIES = 3; private static final int STEPS_PER_REFINEMENT = FREEZING_STEPS / 4;
-  private static final double CELL_GROWTH_PER_REFINEMENT = Tune.of("grow", 1.15);
+  private static final int STEPS_WITH_RELOCATION = 4;
+  private static final int MAX_RETRIES = 3;
+  private static final int STEPS_PER_REFINEMENT = FREEZING_STEPS / 4;
+  private static final double CELL_GROWTH_PER_REFINEMENT = 1.15;
 
   private static final int MAX_SITES_SCATTERED = 3;
 
-/// @param cells finer where that matters for these sites
+  /// @param cells finer where that matters for these sites
   /// @param chord an estimate of their radius
   public record Result(Points sites, CellBalls cells, double chord) {}
 
@@ -65,9 +61,13 @@ public final class CapacitySearch {
   public Points filledUp(Points sites, int count, SplittableRandom random) {
     Points all = problem.fixed().concat(sites);
     var tree = new KdTree(Vectors.of(all));
-    int[] nearest = IntStream.range(0, cells.size()).map(cell -> 1 + tree.nearest(cells.centre(cell), 0)).toArray();
+    int[] nearest =
+        IntStream.range(0, cells.size())
+            .map(cell -> 1 + tree.nearest(cells.centre(cell), 0))
+            .toArray();
     var demands = new double[1 + all.size()];
-    IntStream.range(0, cells.size()).forEach(cell -> demands[nearest[cell]] += (double) cells.weight(cell));
+    IntStream.range(0, cells.size())
+        .forEach(cell -> demands[nearest[cell]] += (double) cells.weight(cell));
     var sums = new double[cells.size()];
     for (int cell = 0; cell < sums.length; cell++) {
       double over = Math.max(0.01, 1 - problem.capacities().greatest() / demands[nearest[cell]]);
@@ -76,7 +76,8 @@ public final class CapacitySearch {
     var filled = new Points.Builder(problem.space()).addAll(sites);
     int missing = count - sites.size();
     for (int site = 0; site < missing; site++) {
-      int found = Arrays.binarySearch(sums, (site + random.nextDouble()) / missing * sums[sums.length - 1]);
+      int found =
+          Arrays.binarySearch(sums, (site + random.nextDouble()) / missing * sums[sums.length - 1]);
       problem.places().addNearest(cells, found < 0 ? -found - 1 : found, filled);
     }
     return filled.build();
@@ -88,13 +89,21 @@ public final class CapacitySearch {
     SiteCapacities capacities = problem.capacities();
     var smallestFirst = new ArrayList<>(List.of(AllowedPlaces.vectorsOf(sites)));
     smallestFirst.sort(Comparator.comparingLong(problem::capacityAt));
-    long lacking = smallestFirst.stream().mapToLong(problem::capacityAt)
-        .reduce(capacities.beyondFixed(problem.allowance().needed()), (left, own) -> Math.max(0, left - own));
+    long lacking =
+        smallestFirst.stream()
+            .mapToLong(problem::capacityAt)
+            .reduce(
+                capacities.beyondFixed(problem.allowance().needed()),
+                (left, own) -> Math.max(0, left - own));
     if (lacking == 0) {
       return sites;
     }
-    AllowedPlaces greatest = capacities.candidates().length == 0 ? problem.places()
-        : problem.places().only(candidate -> capacities.candidates()[candidate] == capacities.greatest());
+    AllowedPlaces greatest =
+        capacities.candidates().length == 0
+            ? problem.places()
+            : problem
+                .places()
+                .only(candidate -> capacities.candidates()[candidate] == capacities.greatest());
     for (int replaced = 0; lacking > 0; lacking -= capacities.greatest()) {
       if (smallestFirst.size() < count) {
         smallestFirst.add(greatest.nearest(cells.centre(smallestFirst.size() % cells.size())));
@@ -109,7 +118,9 @@ public final class CapacitySearch {
 
   /// So many of some sites, at random.
   public static Points someOf(Points sites, int count, SplittableRandom random) {
-    return count <= 0 ? Points.of(sites.space()) : sites.select(random.ints(0, sites.size()).distinct().limit(count).toArray());
+    return count <= 0
+        ? Points.of(sites.space())
+        : sites.select(random.ints(0, sites.size()).distinct().limit(count).toArray());
   }
 
   /// With few sites, cooling alone seldom changes how many serve each town.
@@ -117,12 +128,18 @@ public final class CapacitySearch {
     return someOf(sites, sites.size() - random.nextInt(MAX_SITES_SCATTERED + 1), random);
   }
 
-  /// One run of annealing. It ends after some rounds or with its time, but has at least [#MIN_ROUNDS].
+  /// One run of annealing. It ends after some rounds or with its time, but has at least
+  /// [#MIN_ROUNDS].
   ///
   /// @param chord a guess at the radius, above 0
   /// @param warm whether the sites are good already
   public Result anneal(Points start, double chord, boolean warm, int rounds, Scheduler scheduler) {
-    return run(new SupplyAnnealer(problem, cells, start, chord), warm ? WARM_PROGRESS : 0, rounds, scheduler, _ -> {});
+    return run(
+        new SupplyAnnealer(problem, cells, start, chord),
+        warm ? WARM_PROGRESS : 0,
+        rounds,
+        scheduler,
+        _ -> {});
   }
 
   /// The same, but the number of sites changes, so that the radius ends near the chord.
@@ -132,26 +149,61 @@ public final class CapacitySearch {
   }
 
   /// @param first if not, it begins by closing the gaps that the last freezing left
- private static void freeze(SupplyAnnealer annealer, boolean first, int rounds, Scheduler scheduler, ParallelLoop loop) {
- for (int step = first ? 0 : STEPS_WITH_RELOCATION; step < FREEZING_STEPS; step++) {
- if (first && step % STEPS_PER_REFINEMENT == 1) { annealer.refine(CELL_GROWTH_PER_REFINEMENT, loop); }
- if (step == STEPS_WITH_RELOCATION) { annealer.closeGaps(1 + (double) step / FREEZING_STEPS, loop); }
- annealer.auditRims(); int done = step;
- stage((1 - COOLING_SHARE) / FREEZING_STEPS, rounds, scheduler.share(1.0 / (FREEZING_STEPS - step)), progress -> annealer.round(1 + (done + progress) / FREEZING_STEPS, loop)); } }
+  private static void freeze(
+      SupplyAnnealer annealer, boolean first, int rounds, Scheduler scheduler, ParallelLoop loop) {
+    for (int step = first ? 0 : STEPS_WITH_RELOCATION; step < FREEZING_STEPS; step++) {
+      if (first && step % STEPS_PER_REFINEMENT == 1) {
+        annealer.refine(CELL_GROWTH_PER_REFINEMENT, loop);
+      }
+      if (step == STEPS_WITH_RELOCATION) {
+        annealer.closeGaps(1 + (double) step / FREEZING_STEPS, loop);
+      }
+      annealer.auditRims();
+      int done = step;
+      stage(
+          (1 - COOLING_SHARE) / FREEZING_STEPS,
+          rounds,
+          scheduler.share(1.0 / (FREEZING_STEPS - step)),
+          progress -> annealer.round(1 + (done + progress) / FREEZING_STEPS, loop));
+    }
+  }
 
- /// A share of a run's rounds. It has its share of the fewest even if the time is over.
- private static void stage(double share, int rounds, Scheduler scheduler, DoubleConsumer round) {
- for (int done = 0; done < share * MIN_ROUNDS || (done < share * rounds && !scheduler.isOver()); done++) {
- round.accept(Math.min(done / (share * MIN_ROUNDS), Math.max(done / (share * rounds), scheduler.progress()))); } }
+  /// A share of a run's rounds. It has its share of the fewest even if the time is over.
+  private static void stage(double share, int rounds, Scheduler scheduler, DoubleConsumer round) {
+    for (int done = 0;
+        done < share * MIN_ROUNDS || (done < share * rounds && !scheduler.isOver());
+        done++) {
+      round.accept(
+          Math.min(
+              done / (share * MIN_ROUNDS),
+              Math.max(done / (share * rounds), scheduler.progress())));
+    }
+  }
 
- private Result run(SupplyAnnealer annealer, double from, int rounds, Scheduler scheduler, Consumer<ParallelLoop> afterRound) {
+  private Result run(
+      SupplyAnnealer annealer,
+      double from,
+      int rounds,
+      Scheduler scheduler,
+      Consumer<ParallelLoop> afterRound) {
     runs++;
     return scheduler.compute(loop -> {
       var _ = loop.random().longs(runs).sum();
-      stage(COOLING_SHARE, rounds, scheduler.share(COOLING_SHARE), progress -> { annealer.round(from + (1 - from) * progress, loop); afterRound.accept(loop); });
-freeze(annealer, true, rounds, scheduler, loop);
- for (int retry = 0; retry < MAX_RETRIES && annealer.hasGaps(annealer.sites().size() / SITES_PER_SPARE); retry++) { freeze(annealer, false, MIN_ROUNDS, scheduler, loop); }
- return new Result(annealer.sites(), annealer.cells(), annealer.radius());
+      stage(
+          COOLING_SHARE,
+          rounds,
+          scheduler.share(COOLING_SHARE),
+          progress -> {
+            annealer.round(from + (1 - from) * progress, loop);
+            afterRound.accept(loop);
+          });
+      freeze(annealer, true, rounds, scheduler, loop);
+      for (int retry = 0;
+          retry < MAX_RETRIES && annealer.hasGaps(annealer.sites().size() / SITES_PER_SPARE);
+          retry++) {
+        freeze(annealer, false, MIN_ROUNDS, scheduler, loop);
+      }
+      return new Result(annealer.sites(), annealer.cells(), annealer.radius());
     });
   }
 }

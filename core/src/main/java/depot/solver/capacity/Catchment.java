@@ -1,10 +1,7 @@
 package depot.solver.capacity;
 
-import java.util.stream.IntStream;
-
-import depot.search.cells.Clamp;
 import depot.search.IntList;
-import depot.search.cells.Tune;
+import depot.search.cells.Clamp;
 import depot.spatial.Vectors;
 
 /// The cells of a [SoftSupply] near one depot, and its shares of them. It spreads its capacity by
@@ -14,7 +11,7 @@ import depot.spatial.Vectors;
 /// vectorised. For one thread at a time.
 final class Catchment {
   /// A square's half side, over its half diagonal.
-  private static final float RIM_PER_REACH = (float) Tune.of("rim", 0.7);
+  private static final float RIM_PER_REACH = 0.7f;
 
   /// A wide cell of strays counts as if they were near its middle.
   private static final double MAX_REACH_RADII = 0.3;
@@ -22,8 +19,8 @@ final class Catchment {
   /// Its list of cells reaches this much farther than it must, and so lasts for several rounds.
   private static final double SKIN_RADII = 0.08;
 
-  private static final float MAX_INSET = (float) Tune.of("inset", 0.4);
-private static final int MAX_FILLING_STEPS = 20;
+  private static final float MAX_INSET = 0.4f;
+  private static final int MAX_FILLING_STEPS = 20;
   private static final double FILLING_TOLERANCE = 2e-4;
 
   /// Arrays that one thread uses for one catchment after another.
@@ -48,7 +45,8 @@ private static final int MAX_FILLING_STEPS = 20;
   private static final int GIVE = 2;
   private static final int TERM = 3;
   private static final int DEPTH = 4;
-  private static final int STIFFNESS = 5; private static final int RIM_X = 6;
+  private static final int STIFFNESS = 5;
+  private static final int RIM_X = 6;
   private static final int RIM_Y = 7;
   private static final int RIM_Z = 8;
   private static final int RIM_SLOPE = 9;
@@ -68,12 +66,13 @@ private static final int MAX_FILLING_STEPS = 20;
   private float[] zs = {};
   private float[] rims = {};
   private float[] masses = {};
-  private float[] shares = {}; private float[] given = {};
+  private float[] shares = {};
+  private float[] given = {};
   private double price;
 
-/// Depots that share a town reach the same part of a cell on their rims, so each counts it as
-/// farther by this share of its width.
- private float inset;
+  /// Depots that share a town reach the same part of a cell on their rims, so each counts it as
+  /// farther by this share of its width.
+  private float inset;
 
   Catchment(SoftSupply supply) {
     this.supply = supply;
@@ -88,14 +87,31 @@ private static final int MAX_FILLING_STEPS = 20;
     return Math.max(0, price);
   }
 
-  /// Gives the cells its shares, in place of what it gave them. Other threads never see them without.
- void supply() { for (int i = 0; i < cells.length; i++) { if (given[i] != shares[i]) { supply.needs[cells[i]] += given[i] - shares[i]; given[i] = shares[i]; } } }
+  /// Gives the cells its shares, in place of what it gave them. Other threads never see them
+  /// without.
+  void supply() {
+    for (int i = 0; i < cells.length; i++) {
+      if (given[i] != shares[i]) {
+        supply.needs[cells[i]] += given[i] - shares[i];
+        given[i] = shares[i];
+      }
+    }
+  }
 
- /// Takes back what it gave.
- void withdraw() { for (int i = 0; i < cells.length; i++) { supply.needs[cells[i]] += given[i]; given[i] = 0; } }
+  /// Takes back what it gave.
+  void withdraw() {
+    for (int i = 0; i < cells.length; i++) {
+      supply.needs[cells[i]] += given[i];
+      given[i] = 0;
+    }
+  }
 
- /// After a [SoftSupply#reset].
- void supplyAgain() { for (int i = 0; i < cells.length; i++) { supply.needs[cells[i]] -= given[i]; } }
+  /// After a [SoftSupply#reset].
+  void supplyAgain() {
+    for (int i = 0; i < cells.length; i++) {
+      supply.needs[cells[i]] -= given[i];
+    }
+  }
 
   /// Chooses its shares.
   ///
@@ -105,8 +121,11 @@ private static final int MAX_FILLING_STEPS = 20;
     float[] need = arrays[NEED];
     float[] reached = arrays[REACHED];
     float[] give = arrays[GIVE];
-    float[] term = arrays[TERM]; float[] stiffnesses = arrays[STIFFNESS];
-    double inReach = dot(reached, masses, cells.length); inset = inReach <= capacity ? 0 : MAX_INSET * (float) (1 - capacity / inReach); if (inReach <= capacity) {
+    float[] term = arrays[TERM];
+    float[] stiffnesses = arrays[STIFFNESS];
+    double inReach = dot(reached, masses, cells.length);
+    inset = inReach <= capacity ? 0 : MAX_INSET * (float) (1 - capacity / inReach);
+    if (inReach <= capacity) {
       price = 0;
       System.arraycopy(reached, 0, shares, 0, cells.length);
     } else {
@@ -136,7 +155,8 @@ private static final int MAX_FILLING_STEPS = 20;
     for (int i = 0; i < cells.length; i++) {
       float need = arrays[NEED][i] - paid * arrays[GIVE][i];
       float stiffness = arrays[STIFFNESS][i];
-      if (Math.abs(arrays[DEPTH][i]) < band + rims[i] && stiffness * need * Math.abs(need) > negligible) {
+      if (Math.abs(arrays[DEPTH][i]) < band + rims[i]
+          && stiffness * need * Math.abs(need) > negligible) {
         arrays[RIM_X][rim] = xs[i];
         arrays[RIM_Y][rim] = ys[i];
         arrays[RIM_Z][rim] = zs[i];
@@ -150,16 +170,25 @@ private static final int MAX_FILLING_STEPS = 20;
   }
 
   /// Marks the cells near its rim that it wants to supply.
- void markRim(double[] site, Scratch scratch, boolean[] marks) { float[][] arrays = measure(site, 0, scratch); float blur = (float) (supply.terms().blur() * supply.terms().radius() / listedChord);
- for (int i = 0; i < cells.length; i++) { if (Math.abs(arrays[DEPTH][i]) < 2 * rims[i] + blur && arrays[NEED][i] > price() * arrays[GIVE][i]) { marks[cells[i]] = true; } } }
+  void markRim(double[] site, Scratch scratch, boolean[] marks) {
+    float[][] arrays = measure(site, 0, scratch);
+    float blur = (float) (supply.terms().blur() * supply.terms().radius() / listedChord);
+    for (int i = 0; i < cells.length; i++) {
+      if (Math.abs(arrays[DEPTH][i]) < 2 * rims[i] + blur
+          && arrays[NEED][i] > price() * arrays[GIVE][i]) {
+        marks[cells[i]] = true;
+      }
+    }
+  }
 
- /// What the cells on the rim cost, if it supplies them from a site at its present price.
+  /// What the cells on the rim cost, if it supplies them from a site at its present price.
   double cost(double[] site, Scratch scratch) {
     float[][] arrays = scratch.arrays;
     float[] term = arrays[TERM];
     float[] slope = arrays[RIM_SLOPE];
     float[] need = arrays[RIM_NEED];
-    float[] cap = arrays[RIM_CAP]; float middle = 0.5f - inset;
+    float[] cap = arrays[RIM_CAP];
+    float middle = 0.5f - inset;
     depths(site, arrays[RIM_X], arrays[RIM_Y], arrays[RIM_Z], term, scratch.rim);
     for (int i = 0; i < scratch.rim; i++) {
       float left = need[i] - Math.max(0, Math.min(middle + term[i] * slope[i], 1));
@@ -169,7 +198,8 @@ private static final int MAX_FILLING_STEPS = 20;
     return dot(term, arrays[RIM_STIFFNESS], scratch.rim);
   }
 
-  /// Reads the needs of all the cells that it may reach after a move, and how much of each it reaches now.
+  /// Reads the needs of all the cells that it may reach after a move, and how much of each it
+  /// reaches now.
   private float[][] measure(double[] site, double move, Scratch scratch) {
     SoftSupply.Terms terms = supply.terms();
     double needed = terms.radius() * (1 + terms.blur()) + move;
@@ -180,13 +210,16 @@ private static final int MAX_FILLING_STEPS = 20;
     }
     float[][] arrays = scratch.atLeast(cells.length);
     float[] need = arrays[NEED];
-    float[] depth = arrays[DEPTH]; float[] stiffnesses = arrays[STIFFNESS];
+    float[] depth = arrays[DEPTH];
+    float[] stiffnesses = arrays[STIFFNESS];
     float[] reached = arrays[REACHED];
     float[] give = arrays[GIVE];
     for (int i = 0; i < cells.length; i++) {
-      need[i] = supply.needs[cells[i]] + given[i]; stiffnesses[i] = supply.stiffnesses[cells[i]];
+      need[i] = supply.needs[cells[i]] + given[i];
+      stiffnesses[i] = supply.stiffnesses[cells[i]];
     }
-    depths(site, xs, ys, zs, depth, cells.length); float middle = 0.5f - inset;
+    depths(site, xs, ys, zs, depth, cells.length);
+    float middle = 0.5f - inset;
     float blur = (float) (terms.blur() * terms.radius() / listedChord);
     for (int i = 0; i < cells.length; i++) {
       reached[i] = Math.max(0, Math.min(middle + 0.5f * depth[i] / (rims[i] + blur), 1));
@@ -211,7 +244,8 @@ private static final int MAX_FILLING_STEPS = 20;
 
   private void list(double[] site, double chord, IntList near) {
     double maxReach = MAX_REACH_RADII * supply.terms().radius();
-    withdraw(); anchor = site;
+    withdraw();
+    anchor = site;
     listedChord = chord;
     supply.cells.near(site, chord, maxReach, near);
     cells = near.toArray();
@@ -220,20 +254,25 @@ private static final int MAX_FILLING_STEPS = 20;
     zs = new float[cells.length];
     rims = new float[cells.length];
     masses = new float[cells.length];
-    shares = new float[cells.length]; given = new float[cells.length];
+    shares = new float[cells.length];
+    given = new float[cells.length];
     double scale = 1 / chord;
     for (int i = 0; i < cells.length; i++) {
       xs[i] = (float) ((supply.cells.centre(cells[i], 0) - site[0]) * scale);
       ys[i] = (float) ((supply.cells.centre(cells[i], 1) - site[1]) * scale);
       zs[i] = (float) ((supply.cells.centre(cells[i], 2) - site[2]) * scale);
-      rims[i] = RIM_PER_REACH * (float) (Clamp.between(0, supply.cells.reach(cells[i]), maxReach) * scale);
+      rims[i] =
+          RIM_PER_REACH
+              * (float) (Clamp.between(0, supply.cells.reach(cells[i]), maxReach) * scale);
       masses[i] = supply.masses[cells[i]];
     }
   }
 
   /// Finds the price at which its shares use its capacity, by Newton's method within a bracket. The
-  /// price may be negative: supply that a cell does not need tells other depots that they can leave.
-  private void findPrice(float[] need, float[] reached, float[] give, float[] term, double capacity) {
+  /// price may be negative: supply that a cell does not need tells other depots that they can
+  /// leave.
+  private void findPrice(
+      float[] need, float[] reached, float[] give, float[] term, double capacity) {
     double floor = -supply.terms().massStiffness();
     double low = Double.NEGATIVE_INFINITY;
     double high = Double.POSITIVE_INFINITY;
@@ -241,15 +280,21 @@ private static final int MAX_FILLING_STEPS = 20;
     double load = 0;
     for (int step = 0; step < MAX_FILLING_STEPS; step++, stride *= 3) {
       load = loadAt((float) price, need, reached, give, shares);
-      if (Math.abs(load - capacity) <= FILLING_TOLERANCE * capacity || (load < capacity && price <= floor)) {
+      if (Math.abs(load - capacity) <= FILLING_TOLERANCE * capacity
+          || (load < capacity && price <= floor)) {
         return;
       }
       double nudge = Math.copySign(floor / 512, load - capacity);
-      double slope = Math.max(Double.MIN_NORMAL, (load - loadAt((float) (price + nudge), need, reached, give, term)) / nudge);
+      double slope =
+          Math.max(
+              Double.MIN_NORMAL,
+              (load - loadAt((float) (price + nudge), need, reached, give, term)) / nudge);
       low = load > capacity ? price : low;
       high = load > capacity ? high : price;
-      double next = Math.max(floor, price + Clamp.between(-stride, (load - capacity) / slope, stride));
-      price = (next <= low || next >= high) && Double.isFinite(high - low) ? (low + high) / 2 : next;
+      double next =
+          Math.max(floor, price + Clamp.between(-stride, (load - capacity) / slope, stride));
+      price =
+          (next <= low || next >= high) && Double.isFinite(high - low) ? (low + high) / 2 : next;
     }
     for (int i = 0; i < cells.length && load > capacity; i++) {
       shares[i] *= (float) (capacity / load);

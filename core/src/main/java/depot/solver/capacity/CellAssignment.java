@@ -1,8 +1,8 @@
 package depot.solver.capacity;
 
+import depot.geometry.Points;
 import depot.spatial.CellBoxes;
 import java.util.List;
-import depot.geometry.Points;
 
 /// Parts of some cells' weights, each given to a site that has the whole cell within a chord.
 ///

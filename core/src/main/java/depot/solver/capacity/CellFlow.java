@@ -1,8 +1,8 @@
 package depot.solver.capacity;
 
-import java.util.ArrayList;
-import depot.search.cells.CellBalls;
 import depot.search.IntList;
+import depot.search.cells.CellBalls;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 

@@ -1,21 +1,21 @@
 package depot.solver.capacity;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import depot.search.cells.CellBalls;
-import depot.spatial.CellBoxes;
-import java.util.Collection;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import depot.geometry.Points;
-
+import depot.search.cells.CellBalls;
 import depot.solver.capacity.CellFlow.Arc;
 import depot.solver.capacity.CellFlow.Cell;
 import depot.solver.capacity.CellFlow.Station;
+import depot.spatial.CellBoxes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
-/// The fixed depots and the new sites of a [CellFlow], which knows those at one place as one station.
+/// The fixed depots and the new sites of a [CellFlow], which knows those at one place as one
+/// station.
 final class Depots {
   private final CapacityProblem problem;
   private final Map<Points, Station> stations = new LinkedHashMap<>();
@@ -75,7 +75,8 @@ final class Depots {
         IntStream.range(0, room.length)
             .filter(depot -> depot < problem.fixed().size() || room[depot] < capacities.get(depot))
             .toArray();
-    rows.replaceAll(row -> new CellAssignment.Row(row.cell(), Arrays.binarySearch(kept, row.site()), row.weight()));
+    rows.replaceAll(row ->
+        new CellAssignment.Row(row.cell(), Arrays.binarySearch(kept, row.site()), row.weight()));
     return new CellAssignment(boxes.build(), sites.build().select(kept), chord, rows);
   }
 

@@ -1,15 +1,14 @@
 package depot.solver.capacity;
 
-import depot.search.cells.CellBalls;
-import java.util.Comparator;
-import java.util.stream.IntStream;
-import depot.spatial.KdTree;
-import java.util.List;
 import depot.geometry.Points;
-import java.util.PriorityQueue;
-
+import depot.search.cells.CellBalls;
 import depot.solver.capacity.CellFlow.Cell;
 import depot.solver.capacity.CellFlow.Station;
+import depot.spatial.KdTree;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 
 /// Opens sites for a [Blockage], greedily, at the cells with the most unserved weight.
 final class SiteOpener {
@@ -23,13 +22,17 @@ final class SiteOpener {
   private final double chord;
   private final List<Blockage.Cluster> clusters;
 
-  SiteOpener(CapacityProblem problem, CellFlow flow, Depots depots, Blockage blockage, double chord) {
+  SiteOpener(
+      CapacityProblem problem, CellFlow flow, Depots depots, Blockage blockage, double chord) {
     this.problem = problem;
     this.flow = flow;
     this.depots = depots;
     this.blockage = blockage;
     this.chord = chord;
-    clusters = blockage.clusters().stream().sorted(Comparator.comparingLong(Blockage.Cluster::unserved).reversed()).toList();
+    clusters =
+        blockage.clusters().stream()
+            .sorted(Comparator.comparingLong(Blockage.Cluster::unserved).reversed())
+            .toList();
   }
 
   /// An estimate of the sites that it takes to serve a further weight.
@@ -44,8 +47,8 @@ final class SiteOpener {
     return sites;
   }
 
-  /// Gives no cluster more capacity than it lacks, since the flow may pass the rest on. Says whether
-  /// it opened any.
+  /// Gives no cluster more capacity than it lacks, since the flow may pass the rest on. Says
+  /// whether it opened any.
   boolean open(int maxSites) {
     long[] lacking = clusters.stream().mapToLong(Blockage.Cluster::unserved).toArray();
     var queue = new PriorityQueue<>(Comparator.comparingLong(Choice::unserved).reversed());
@@ -57,7 +60,9 @@ final class SiteOpener {
     List<Cell> unserved = blockage.cells.stream().filter(cell -> cell.left > 0).toList();
     KdTree tree = Blockage.treeOf(unserved.stream().map(Cell::centre));
     int before = depots.newSites();
-    while (!queue.isEmpty() && depots.newSites() < maxSites && flow.unserved() > problem.allowance().uncovered()) {
+    while (!queue.isEmpty()
+        && depots.newSites() < maxSites
+        && flow.unserved() > problem.allowance().uncovered()) {
       Choice choice = queue.remove();
       Cell cell = blockage.cells.get(choice.cell);
       if (lacking[choice.cluster] <= 0) {
@@ -87,7 +92,9 @@ final class SiteOpener {
     return IntStream.range(0, blockage.cells.size())
         .filter(i -> {
           Cell cell = blockage.cells.get(i);
-          double nearest = Math.min(blockage.chordToExit(i), cell.chord(problem.places().nearest(cell.centre())));
+          double nearest =
+              Math.min(
+                  blockage.chordToExit(i), cell.chord(problem.places().nearest(cell.centre())));
           return cell.reach() > 0 && nearest - cell.reach() <= chord;
         })
         .mapToObj(blockage.cells::get)

@@ -1,24 +1,22 @@
 package depot.solver.capacity;
 
-import java.util.ArrayList;
-import java.util.List;
-
 import depot.search.cells.AllowedPlaces;
+import depot.spatial.Vectors;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ToDoubleFunction;
-import depot.search.cells.Tune;
-import depot.spatial.Vectors;
 
-/// A depot of a [SupplyAnnealer]. It supplies cells within its capacity, and keeps near
-/// its [RimDrops]. For one thread at a time.
+/// A depot of a [SupplyAnnealer]. It supplies cells within its capacity, and keeps near its
+/// [RimDrops]. For one thread at a time.
 final class SoftDepot {
-  private static final int PROPOSALS = (int) Tune.of("prop", 10);
+  private static final int PROPOSALS = 10;
   private static final double TARGET_ACCEPTANCE = 0.3;
   private static final double FIRST_STEP_RADII = 0.06;
 
-/// Of the longest step.
- private static final double MIN_STEP_SHARE = Tune.of("mins", 0.1);
+  /// Of the longest step.
+  private static final double MIN_STEP_SHARE = 0.1;
 
   /// A walk ends within this many steps of where it began.
   private static final double RANGE_STEPS = 2;
@@ -37,12 +35,10 @@ final class SoftDepot {
   Catchment demand;
   final List<RimDrops.Pull> pulls = new ArrayList<>();
 
-  
+  /// What it saves of the cost of the rim's drops.
+  double premium;
 
-/// What it saves of the cost of the rim's drops.
- double premium;
-
-/// As a mass.
+  /// As a mass.
   private double capacity;
 
   private final double[] values = new double[2];
@@ -52,7 +48,6 @@ final class SoftDepot {
     this.site = site;
     this.capacity = capacity;
     this.demand = new Catchment(demand);
-    
   }
 
   /// What its shares saved when it chose them.
@@ -65,34 +60,38 @@ final class SoftDepot {
     return values[1];
   }
 
-  
-
   /// Chooses its shares.
   SoftDepot fill(Tools tools) {
     Arrays.fill(values, 0);
     demand.fill(site, capacity, tools.scratch, values);
-    
+
     return this;
   }
 
   /// Chooses its shares again, where it stands.
   void refill(Tools tools) {
-    
+
     fill(tools).demand.supply();
   }
 
   /// Moves by Metropolis steps at its present price, against the cells on its rim that need it.
   ///
   /// @param capacityAt gives the capacity at an allowed place
-  void walk(double radius, double maxStepRadii, AllowedPlaces places, ToDoubleFunction<double[]> capacityAt, double temperature, Tools tools) {
+  void walk(
+      double radius,
+      double maxStepRadii,
+      AllowedPlaces places,
+      ToDoubleFunction<double[]> capacityAt,
+      double temperature,
+      Tools tools) {
     double[] start = site;
     double step = stepRadii * radius;
     if (!places.isAnywhere()) {
       step = Math.max(step, Math.min(radius, chord(start, places.nearestOther(start, start))));
     }
-    
+
     demand.gatherRim(site, RANGE_STEPS * step, (float) (NEGLIGIBLE * temperature), tools.scratch);
-    
+
     double cost = cost(site, capacity, tools);
     int accepted = 0;
     for (int proposal = 0; proposal < PROPOSALS; proposal++) {
@@ -100,7 +99,8 @@ final class SoftDepot {
       if (chord(start, moved) <= RANGE_STEPS * step) {
         double there = capacityAt.applyAsDouble(moved);
         double after = cost(moved, there, tools);
-        if (after < cost || (after > cost && after - cost < temperature * tools.random.nextExponential())) {
+        if (after < cost
+            || (after > cost && after - cost < temperature * tools.random.nextExponential())) {
           site = moved;
           capacity = there;
           cost = after;
@@ -108,12 +108,21 @@ final class SoftDepot {
         }
       }
     }
-    stepRadii = Math.clamp(stepRadii * (1 + (double) accepted / PROPOSALS - TARGET_ACCEPTANCE), MIN_STEP_SHARE * maxStepRadii, maxStepRadii); pulls.clear();
+    stepRadii =
+        Math.clamp(
+            stepRadii * (1 + (double) accepted / PROPOSALS - TARGET_ACCEPTANCE),
+            MIN_STEP_SHARE * maxStepRadii,
+            maxStepRadii);
+    pulls.clear();
     fill(tools).demand.supply();
   }
 
   private double cost(double[] at, double capacityThere, Tools tools) {
-    double sum = demand.cost(at, tools.scratch) - demand.price() * capacityThere; for (RimDrops.Pull pull : pulls) { sum += pull.cost(at); } return sum;
+    double sum = demand.cost(at, tools.scratch) - demand.price() * capacityThere;
+    for (RimDrops.Pull pull : pulls) {
+      sum += pull.cost(at);
+    }
+    return sum;
   }
 
   private static double chord(double[] a, double[] b) {

@@ -1,15 +1,13 @@
 package depot.solver.capacity;
 
 import depot.search.IntList;
-import depot.search.schedule.ParallelLoop;
-
-import java.util.Arrays;
 import depot.search.cells.CellBalls;
 import depot.search.cells.Clamp;
-import java.util.stream.IntStream;
+import depot.search.schedule.ParallelLoop;
+import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import depot.search.cells.Tune;
 
 /// What share of each counted cell the depots supply, and what the rest costs.
 ///
@@ -20,22 +18,21 @@ import depot.search.cells.Tune;
 /// Threads update the needs without locks. A lost update only misleads the search until the next
 /// [#reset].
 final class SoftSupply {
-  private static final float MULTIPLIER_GAIN = (float) Tune.of("up", 0.1);
+  private static final float MULTIPLIER_GAIN = 0.1f;
 
   /// A greater multiplier would reward supplying a cell twice, so its stiffness grows instead.
-  private static final float MAX_MULTIPLIER = (float) Tune.of("mm", 0.1);
+  private static final float MAX_MULTIPLIER = 0.1f;
 
   /// A boost grows at its full rate while this share of a cell is unsupplied.
-  private static final float SHORTFALL_FOR_FULL_GROWTH = (float) Tune.of("sfg", 0.1);
+  private static final float SHORTFALL_FOR_FULL_GROWTH = 0.1f;
 
-  
   /// A shortage of capacity is spread thinly over a whole town, so it counts this much more.
- private static final float URGENCY_OF_MASS = (float) Tune.of("urg", 3);
+  private static final float URGENCY_OF_MASS = 3f;
 
-/// A boost stops growing at the greatest price, so a cell that is left out stays around that.
- private static final float NEAR_MAX_PRICE = 0.8f;
+  /// A boost stops growing at the greatest price, so a cell that is left out stays around that.
+  private static final float NEAR_MAX_PRICE = 0.8f;
 
-private static final float MAX_BOOST = 1e4f;
+  private static final float MAX_BOOST = 1e4f;
 
   /// The settings of one round.
   ///
@@ -43,8 +40,15 @@ private static final float MAX_BOOST = 1e4f;
   /// @param blur widens every rim, as a share of the radius
   /// @param maxPrice no mass costs more, since it would be left out instead
   /// @param growth the most that a boost grows by, as a share of itself
-/// @param fade what it falls by
-  record Terms(double radius, float blur, float cellStiffness, float massStiffness, float maxPrice, float growth, float fade) {}
+  /// @param fade what it falls by
+  record Terms(
+      double radius,
+      float blur,
+      float cellStiffness,
+      float massStiffness,
+      float maxPrice,
+      float growth,
+      float fade) {}
 
   final CellBalls cells;
   final float[] masses;
@@ -56,9 +60,9 @@ private static final float MAX_BOOST = 1e4f;
   private final float[] boosts;
 
   /// How many cells each stands for. An island of few cells needs its depot as much as any place.
- private final float[] importances;
+  private final float[] importances;
 
-private Terms terms = new Terms(1, 1, 1, 0, 0, 0, 0);
+  private Terms terms = new Terms(1, 1, 1, 0, 0, 0, 0);
 
   /// @param unit the weight of a mass of 1, in thousandths
   SoftSupply(CellBalls cells, double unit) {
@@ -68,23 +72,36 @@ private Terms terms = new Terms(1, 1, 1, 0, 0, 0, 0);
     stiffnesses = new float[cells.size()];
     multipliers = new float[cells.size()];
     boosts = new float[cells.size()];
-    Arrays.fill(boosts, 1); importances = boosts.clone();
+    Arrays.fill(boosts, 1);
+    importances = boosts.clone();
     for (int cell = 0; cell < masses.length; cell++) {
       masses[cell] = (float) (cells.weight(cell) / unit);
     }
   }
 
   /// Makes the cells within any chord about equally stiff together.
- void balance(double chord, ParallelLoop loop) { loop.forEach(cells.size(), IntList::new, (near, cell) -> { cells.near(cells.centre(cell), chord, 0, near); importances[cell] = 1f / near.size(); }); loop.countWork(300L * cells.size()); }
+  void balance(double chord, ParallelLoop loop) {
+    loop.forEach(
+        cells.size(),
+        IntList::new,
+        (near, cell) -> {
+          cells.near(cells.centre(cell), chord, 0, near);
+          importances[cell] = 1f / near.size();
+        });
+    loop.countWork(300L * cells.size());
+  }
 
- double lack() { double s = 0; for (int c = 0; c < needs.length; c++) s += masses[c] * Math.max(0, needs[c] - multipliers[c] - 0.004); return s; } // Tune.
- /// Takes over what has been learnt about the parents of its cells.
+  /// Takes over what has been learnt about the parents of its cells.
   SoftSupply continuing(SoftSupply earlier) {
-    int[] parents = cells.boxes().parents(); var counts = new int[earlier.cells.size()]; IntStream.of(parents).forEach(cell -> counts[cell]++);
+    int[] parents = cells.boxes().parents();
+    var counts = new int[earlier.cells.size()];
+    IntStream.of(parents).forEach(cell -> counts[cell]++);
     for (int part = 0; part < parents.length; part++) {
       multipliers[part] = earlier.multipliers[parents[part]];
       needs[part] = multipliers[part];
-      boosts[part] = earlier.boosts[parents[part]]; importances[part] = earlier.importances[parents[part]] / (float) Math.sqrt(counts[parents[part]]);
+      boosts[part] = earlier.boosts[parents[part]];
+      importances[part] =
+          earlier.importances[parents[part]] / (float) Math.sqrt(counts[parents[part]]);
     }
     return this;
   }
@@ -96,11 +113,25 @@ private Terms terms = new Terms(1, 1, 1, 0, 0, 0, 0);
       float usual = next.cellStiffness * importances[cell] + forMass;
       float limit = MAX_MULTIPLIER * forMass / usual;
       float moved = multipliers[cell] + MULTIPLIER_GAIN * (needs[cell] - multipliers[cell]);
-      float shortfall = stiffnesses[cell] * needs[cell] < next.maxPrice * masses[cell] ? (moved - limit) / MULTIPLIER_GAIN : 0;
-      float growth = next.growth * Math.max(0, Math.min(shortfall * (1 + URGENCY_OF_MASS * forMass / usual) / SHORTFALL_FOR_FULL_GROWTH, 1));
+      float shortfall =
+          stiffnesses[cell] * needs[cell] < next.maxPrice * masses[cell]
+              ? (moved - limit) / MULTIPLIER_GAIN
+              : 0;
+      float growth =
+          next.growth
+              * Math.max(
+                  0,
+                  Math.min(
+                      shortfall
+                          * (1 + URGENCY_OF_MASS * forMass / usual)
+                          / SHORTFALL_FOR_FULL_GROWTH,
+                      1));
       boosts[cell] = Math.max(1, Math.min(boosts[cell] * (1 + growth - next.fade), MAX_BOOST));
       stiffnesses[cell] = boosts[cell] * usual;
-      multipliers[cell] = Math.max(0, Math.min(moved, Math.min(limit, next.maxPrice * masses[cell] / stiffnesses[cell])));
+      multipliers[cell] =
+          Math.max(
+              0,
+              Math.min(moved, Math.min(limit, next.maxPrice * masses[cell] / stiffnesses[cell])));
       needs[cell] = 1 + multipliers[cell];
     }
     terms = next;
@@ -116,16 +147,27 @@ private Terms terms = new Terms(1, 1, 1, 0, 0, 0, 0);
   }
 
   /// Whether a cell that is not meant to be left out has next to no supply.
- boolean hasHole() { return IntStream.range(0, needs.length).anyMatch(cell -> needs[cell] - multipliers[cell] > 0.999 && stiffnesses[cell] * needs[cell] < terms.maxPrice * masses[cell]); }
+  boolean hasHole() {
+    return IntStream.range(0, needs.length)
+        .anyMatch(cell ->
+            needs[cell] - multipliers[cell] > 0.999
+                && stiffnesses[cell] * needs[cell] < terms.maxPrice * masses[cell]);
+  }
 
- /// The mass that is unsupplied, beyond a share of each cell.
- double massLacking(double excused) { return IntStream.range(0, needs.length).mapToDouble(cell -> masses[cell] * Math.max(0, needs[cell] - multipliers[cell] - excused)).sum(); }
+  /// The mass that is unsupplied, beyond a share of each cell.
+  double massLacking(double excused) {
+    return IntStream.range(0, needs.length)
+        .mapToDouble(cell -> masses[cell] * Math.max(0, needs[cell] - multipliers[cell] - excused))
+        .sum();
+  }
 
- /// The mass that is unsupplied because it costs too little.
+  /// The mass that is unsupplied because it costs too little.
   double massLeftOut() {
     double sum = 0;
     for (int cell = 0; cell < needs.length; cell++) {
-      if (stiffnesses[cell] * needs[cell] >= NEAR_MAX_PRICE * terms.maxPrice * masses[cell]) { sum += masses[cell] * Math.max(0, needs[cell] - multipliers[cell]); }
+      if (stiffnesses[cell] * needs[cell] >= NEAR_MAX_PRICE * terms.maxPrice * masses[cell]) {
+        sum += masses[cell] * Math.max(0, needs[cell] - multipliers[cell]);
+      }
     }
     return sum;
   }
@@ -138,7 +180,8 @@ private Terms terms = new Terms(1, 1, 1, 0, 0, 0, 0);
       sum += price(cell) * needs[cell];
       sums[cell] = sum;
     }
-    return random.doubles(sums.length == 0 ? 0 : count)
+    return random
+        .doubles(sums.length == 0 ? 0 : count)
         .mapToInt(share -> Arrays.binarySearch(sums, share * sums[sums.length - 1]))
         .mapToObj(found -> cells.centre(found < 0 ? -found - 1 : found));
   }

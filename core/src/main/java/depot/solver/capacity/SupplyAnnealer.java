@@ -1,103 +1,117 @@
 package depot.solver.capacity;
 
-import java.util.Collections;
-
-import java.util.concurrent.CancellationException;
-
-import java.util.function.BiConsumer;
-import depot.spatial.CellBoxes;
-import java.util.HashMap;
-import depot.spatial.NestedGrid;
-
-import depot.search.cells.Allowance;
-import depot.search.cells.AllowedPlaces;
-import java.util.ArrayList;
-import java.util.Arrays;
-import depot.search.cells.CellBalls;
-import java.util.Comparator;
-import java.util.HashSet;
-import depot.search.IntList;
-import java.util.stream.IntStream;
-import java.util.List;
-import depot.search.schedule.ParallelLoop;
 import depot.geometry.Points;
 import depot.plan.Question;
+import depot.search.cells.Allowance;
+import depot.search.cells.AllowedPlaces;
+import depot.search.cells.CellBalls;
 import depot.search.cells.SiteCapacities;
-import java.util.stream.Stream;
-import depot.search.cells.Tune;
+import depot.search.schedule.ParallelLoop;
 import depot.spatial.ZOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/// Anneals sites to lower the cost of a [SoftSupply]. It steers the radius so that a site earns 1 on
-/// average: at a shorter radius the prices rise without end, and at a longer one they vanish.
+/// Anneals sites to lower the cost of a [SoftSupply]. It steers the radius so that a site earns 1
+/// on average: at a shorter radius the prices rise without end, and at a longer one they vanish.
 final class SupplyAnnealer {
   /// A setting's values when cooling begins, when freezing begins, and at the end.
   private record Schedule(double hot, double cold, double frozen) {
-    Schedule(String n, double a, double b, double c) { this(Tune.of(n + 0, a), Tune.of(n + 1, b), Tune.of(n + 2, c)); }
+
     double at(double progress) {
-      return progress < 1 ? hot * StrictMath.pow(cold / hot, progress) : cold * StrictMath.pow(frozen / cold, progress - 1);
+      return progress < 1
+          ? hot * StrictMath.pow(cold / hot, progress)
+          : cold * StrictMath.pow(frozen / cold, progress - 1);
     }
   }
 
-  private static final Schedule TEMPERATURE = new Schedule("T", 0.01, 0.002, 0.00005);
-  private static final Schedule BLUR = new Schedule("B", 0.1, 0.03, 0.002);
-  private static final Schedule CELL_STIFFNESS = new Schedule("A", 2, 5, 5);
- private static final Schedule BOOST_GROWTH = new Schedule("E", 0.015, 0.03, 0.1);
- private static final Schedule TOLERATED_EXCESS = new Schedule("X", 0.1, 0.06, 0.002);
- private static final Schedule MAX_STEP_RADII = new Schedule("S", 0.1, 0.05, 0.01);
-private static final Schedule MASS_STIFFNESS = new Schedule("M", 4, 20, 100);
-  private static final Schedule STEERING_GAIN = new Schedule("G", 0.01, 0.004, 0.0005);
+  private static final Schedule TEMPERATURE = new Schedule(0.01, 0.002, 0.00005);
+  private static final Schedule BLUR = new Schedule(0.1, 0.03, 0.002);
+  private static final Schedule CELL_STIFFNESS = new Schedule(2, 5, 5);
+  private static final Schedule BOOST_GROWTH = new Schedule(0.015, 0.03, 0.1);
+  private static final Schedule TOLERATED_EXCESS = new Schedule(0.1, 0.06, 0.002);
+  private static final Schedule MAX_STEP_RADII = new Schedule(0.1, 0.05, 0.01);
+  private static final Schedule MASS_STIFFNESS = new Schedule(4, 20, 100);
+  private static final Schedule STEERING_GAIN = new Schedule(0.01, 0.004, 0.0005);
 
   /// A site moves to a hole that is worth this much less, since its neighbours will close in.
-  private static final Schedule RELOCATION_BIAS = new Schedule("R", 2.5, 1, 0.7);
-
-  
+  private static final Schedule RELOCATION_BIAS = new Schedule(2.5, 1, 0.7);
 
   /// Depots are filled to this much less than their capacity, if that leaves enough.
-  private static final double CAPACITY_MARGIN = Tune.of("margin", 0.004);
+  private static final double CAPACITY_MARGIN = 0.004;
 
   /// A site that earns more steers the radius no harder.
- static final double MAX_EARNINGS = Tune.of("maxe", 15);
- private static final double USUAL_COOLING_ROUNDS = Tune.of("ucr", 400); private static final double MIN_PACE = Tune.of("minpace", 0.5); private static final double MAX_PACE = 3; private static final double PACE_GAIN = 0.1; private static final double BOOST_FADE = Tune.of("bf", 0.003);
+  static final double MAX_EARNINGS = 15;
 
- /// A greater lack of mass, or excess of a drop, is no longer noise.
- private static final double MAX_LACK_PER_ROOT_OF_SITES = Tune.of("msh", 0.01);
+  private static final double USUAL_COOLING_ROUNDS = 400;
+  private static final double MIN_PACE = 0.5;
+  private static final double MAX_PACE = 3;
+  private static final double PACE_GAIN = 0.1;
+  private static final double BOOST_FADE = 0.003;
 
- private static final int MIN_SITES_PER_RUN = 50; private static final int ROUNDS_PER_SORT = 10; private static final int RUNS_PER_THREAD = 4; private static final double LACK_PER_SPARE = 0.05; private static final double MAX_EXCESS = 0.04;
+  /// A greater lack of mass, or excess of a drop, is no longer noise.
+  private static final double MAX_LACK_PER_ROOT_OF_SITES = 0.01;
 
- /// Of what may be left out.
- private static final double LEFT_OUT_SHARE = Tune.of("los", 0.95);
+  private static final int MIN_SITES_PER_RUN = 50;
+  private static final int ROUNDS_PER_SORT = 10;
+  private static final int RUNS_PER_THREAD = 4;
+  private static final double LACK_PER_SPARE = 0.05;
+  private static final double MAX_EXCESS = 0.04;
 
+  /// Of what may be left out.
+  private static final double LEFT_OUT_SHARE = 0.95;
 
- private static final int MAX_CLOSING_ROUNDS = 300;
- private static final double CLOSING_GROWTH = Tune.of("cgr", 1.001);
- private static final double PRICE_GAIN = 0.1;
+  private static final int MAX_CLOSING_ROUNDS = 300;
+  private static final double CLOSING_GROWTH = 1.001;
+
+  /// What a cell costs beyond this price for its mass is for covering it, which the rim's drops see
+  /// to.
+  private static final double MAX_PRICE_OF_CAPACITY = 2;
+
+  /// The cells within this share of the radius have one [#CELL_STIFFNESS] together.
+  private static final double BALANCED_RADII = 0.7;
+
+  private static final double PRICE_GAIN = 0.1;
   private static final double MAX_PRICE = 1e30;
-  private static final double COUNT_GAIN = Tune.of("cg", 0.07);
+  private static final double COUNT_GAIN = 0.07;
   private static final double MAX_COUNT_CHANGE = 0.03;
-  private static final int SITES_PER_HOLE_TRIED = (int) Tune.of("sph", 16);
+  private static final int SITES_PER_HOLE_TRIED = 16;
   private static final int OPERATIONS_PER_CELL_NEAR = 60;
   private static final int OPERATIONS_PER_SITE = 2_000;
 
-  private static final int SETTLING_PASSES = (int) Tune.of("settle", 10);
- private static final double MAX_STEERING_BOOST = 5;
+  private static final int SETTLING_PASSES = 10;
+  private static final double MAX_STEERING_BOOST = 5;
 
- private final CapacityProblem problem;
+  private final CapacityProblem problem;
   private final double unit;
-  private final double massPerCapacity; 
+  private final double massPerCapacity;
   private final List<SoftDepot> fixed = new ArrayList<>();
   private final List<SoftDepot> sites = new ArrayList<>();
-  
- /// Shares of a cell add up even if they are the same part of it, so cells alone leave small holes. Where those matter, single drops show them.
- private final boolean watchesOutermost;
 
- private final List<SoftDepot.Tools> tools = new ArrayList<>();
- private SoftSupply demand; private final RimDrops rimDrops; private boolean settled; 
-  private double radius; private int unsortedRounds; private double lastProgress; private boolean relocates = true;
+  /// Shares of a cell add up even if they are the same part of it, so cells alone leave small
+  /// holes. Where those matter, single drops show them.
+  private final boolean watchesOutermost;
 
- /// How much faster than usual the run advances. Its feedback must keep up.
- private double pace = MAX_PACE;
+  private final List<SoftDepot.Tools> tools = new ArrayList<>();
+  private SoftSupply demand;
+  private final RimDrops rimDrops;
+  private boolean settled;
+  private double radius;
+  private int unsortedRounds;
+  private double lastProgress;
+  private boolean relocates = true;
 
- private double balancedFor;
+  /// How much faster than usual the run advances. Its feedback must keep up.
+  private double pace = MAX_PACE;
+
+  private double balancedFor;
   private double maxPrice;
 
   /// @param start at least one site
@@ -108,19 +122,35 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 4, 20, 100);
     Allowance allowance = problem.allowance();
     SiteCapacities capacities = problem.capacities();
     unit = (double) Math.min(capacities.greatest(), allowance.total());
-    double room = Arrays.stream(capacities.fixed()).asDoubleStream().sum() + (double) capacities.greatest() * start.size();
-    massPerCapacity = (1 - Math.clamp((1 - allowance.needed() / room) / 4, 0, CAPACITY_MARGIN)) / unit;
-     demand = new SoftSupply(cells, unit); rimDrops = new RimDrops(problem);
- watchesOutermost = allowance.uncovered() == 0 && IntStream.range(0, cells.size()).anyMatch(cell -> cells.reach(cell) > 0);
-    maxPrice = allowance.uncovered() == 0 ? MAX_PRICE : unit * start.size() * (0.2 / allowance.uncovered() + 1.5 / allowance.needed());
+    double room =
+        Arrays.stream(capacities.fixed()).asDoubleStream().sum()
+            + (double) capacities.greatest() * start.size();
+    massPerCapacity =
+        (1 - Math.clamp((1 - allowance.needed() / room) / 4, 0, CAPACITY_MARGIN)) / unit;
+    demand = new SoftSupply(cells, unit);
+    rimDrops = new RimDrops(problem);
+    watchesOutermost =
+        allowance.uncovered() == 0
+            && IntStream.range(0, cells.size()).anyMatch(cell -> cells.reach(cell) > 0);
+    maxPrice =
+        allowance.uncovered() == 0
+            ? MAX_PRICE
+            : unit * start.size() * (0.2 / allowance.uncovered() + 1.5 / allowance.needed());
     for (int depot = 0; depot < problem.fixed().size(); depot++) {
-      fixed.add(new SoftDepot(CellBalls.vectorOf(problem.fixed(), depot), massPerCapacity * capacities.fixed()[depot], demand));
+      fixed.add(
+          new SoftDepot(
+              CellBalls.vectorOf(problem.fixed(), depot),
+              massPerCapacity * capacities.fixed()[depot],
+              demand));
     }
-    Stream.of(AllowedPlaces.vectorsOf(start.select(ZOrder.of(start)))).forEach(site -> sites.add(depotAt(site)));
+    Stream.of(AllowedPlaces.vectorsOf(start.select(ZOrder.of(start))))
+        .forEach(site -> sites.add(depotAt(site)));
   }
 
   Points sites() {
-    return problem.places().locate(sites.stream().map(depot -> depot.site).toArray(double[][]::new));
+    return problem
+        .places()
+        .locate(sites.stream().map(depot -> depot.site).toArray(double[][]::new));
   }
 
   /// As a chord.
@@ -128,29 +158,70 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 4, 20, 100);
     return radius;
   }
 
-  CellBalls cells() { return demand.cells; }
+  CellBalls cells() {
+    return demand.cells;
+  }
 
-/// Splits the cells whose size costs most.
-  void refine(double growth, ParallelLoop loop) { var onRim = new boolean[demand.cells.size()]; forEach(all(), (depot, own) -> depot.demand.markRim(depot.site, own.scratch(), onRim), loop);
+  /// Splits the cells whose size costs most.
+  void refine(double growth, ParallelLoop loop) {
+    var onRim = new boolean[demand.cells.size()];
+    forEach(all(), (depot, own) -> depot.demand.markRim(depot.site, own.scratch(), onRim), loop);
     CellBalls cells = demand.cells;
-    var parts = new CellBalls(problem.refiner().split(
-        cells.boxes(),
-        cell -> !onRim[cell] ? 0 : StrictMath.pow(Math.min(demand.price(cell), (watchesOutermost ? Tune.of("rcap", 2) : MAX_PRICE) * demand.masses[cell]) * cells.reach(cell), Tune.of("rp", 0.5)),
-        (int) Math.min(problem.maxCells() / 2.0, growth * cells.size() + 1)));
+    var parts =
+        new CellBalls(
+            problem
+                .refiner()
+                .split(
+                    cells.boxes(),
+                    cell ->
+                        !onRim[cell]
+                            ? 0
+                            : Math.sqrt(
+                                Math.min(
+                                        demand.price(cell),
+                                        (watchesOutermost ? MAX_PRICE_OF_CAPACITY : MAX_PRICE)
+                                            * demand.masses[cell])
+                                    * cells.reach(cell)),
+                    (int) Math.min(problem.maxCells() / 2.0, growth * cells.size() + 1)));
     demand = new SoftSupply(parts, unit).continuing(demand);
     all().forEach(depot -> depot.demand = new Catchment(demand));
     settled = false;
-    
   }
 
-  void auditRims() { if (watchesOutermost) { rimDrops.audit(problem.fixed().concat(sites()), radius); } }
+  void auditRims() {
+    if (watchesOutermost) {
+      rimDrops.audit(problem.fixed().concat(sites()), radius);
+    }
+  }
 
   /// @param progress from 0 to 1 while it cools, and then to 2 while it freezes
-  void round(double progress, ParallelLoop loop) { if (problem.cancelled().getAsBoolean()) { throw new CancellationException(); }
- pace += (Math.clamp((progress - lastProgress) * USUAL_COOLING_ROUNDS, MIN_PACE, MAX_PACE) - pace) * PACE_GAIN; lastProgress = progress;
-    if (progress < 1 && Math.abs(radius - balancedFor) > balancedFor / 4) { demand.balance(radius * Tune.of("bal", 0.7), loop); balancedFor = radius; }
-    demand.reset(new SoftSupply.Terms(radius, (float) BLUR.at(progress), (float) CELL_STIFFNESS.at(progress), (float) MASS_STIFFNESS.at(progress), (float) maxPrice, (float) (pace * BOOST_GROWTH.at(progress)), (float) (pace * BOOST_FADE)));
-    if (relocates && ++unsortedRounds == ROUNDS_PER_SORT) { unsortedRounds = 0; List<SoftDepot> sorted = IntStream.of(ZOrder.of(sites())).mapToObj(sites::get).toList(); Collections.copy(sites, sorted); } List<SoftDepot> all = all();
+  void round(double progress, ParallelLoop loop) {
+    if (problem.cancelled().getAsBoolean()) {
+      throw new CancellationException();
+    }
+    pace +=
+        (Math.clamp((progress - lastProgress) * USUAL_COOLING_ROUNDS, MIN_PACE, MAX_PACE) - pace)
+            * PACE_GAIN;
+    lastProgress = progress;
+    if (progress < 1 && Math.abs(radius - balancedFor) > balancedFor / 4) {
+      demand.balance(radius * BALANCED_RADII, loop);
+      balancedFor = radius;
+    }
+    demand.reset(
+        new SoftSupply.Terms(
+            radius,
+            (float) BLUR.at(progress),
+            (float) CELL_STIFFNESS.at(progress),
+            (float) MASS_STIFFNESS.at(progress),
+            (float) maxPrice,
+            (float) (pace * BOOST_GROWTH.at(progress)),
+            (float) (pace * BOOST_FADE)));
+    if (relocates && ++unsortedRounds == ROUNDS_PER_SORT) {
+      unsortedRounds = 0;
+      List<SoftDepot> sorted = IntStream.of(ZOrder.of(sites())).mapToObj(sites::get).toList();
+      Collections.copy(sites, sorted);
+    }
+    List<SoftDepot> all = all();
     all.forEach(depot -> depot.demand.supplyAgain());
     for (int pass = 0; pass < SETTLING_PASSES && !settled; pass++) {
       forEach(all, SoftDepot::refill, loop);
@@ -159,40 +230,71 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 4, 20, 100);
     forEach(fixed, SoftDepot::refill, loop);
     double temperature = TEMPERATURE.at(progress);
     double maxStep = MAX_STEP_RADII.at(progress);
-    double fromDrops = rimDrops.pullAt(all, radius, TOLERATED_EXCESS.at(progress), 2 * maxStep, loop);
+    double fromDrops =
+        rimDrops.pullAt(all, radius, TOLERATED_EXCESS.at(progress), 2 * maxStep, loop);
     fixed.forEach(depot -> depot.pulls.clear());
-    forEach(sites, (depot, tools) -> depot.walk(radius, maxStep, problem.places(), this::capacityAt, temperature, tools), loop);
-    double mean = (fromDrops + sites.stream().mapToDouble(depot -> Math.min(MAX_EARNINGS, depot.earnings())).sum()) / sites.size();
-    if (relocates) { relocate(RELOCATION_BIAS.at(progress), loop); }
-    radius *= 1 + pace * STEERING_GAIN.at(progress) * (1 + MAX_STEERING_BOOST / sites.size()) * Math.clamp(StrictMath.log(mean), -2, 2);
+    forEach(
+        sites,
+        (depot, tools) ->
+            depot.walk(radius, maxStep, problem.places(), this::capacityAt, temperature, tools),
+        loop);
+    double mean =
+        (fromDrops
+                + sites.stream()
+                    .mapToDouble(depot -> Math.min(MAX_EARNINGS, depot.earnings()))
+                    .sum())
+            / sites.size();
+    if (relocates) {
+      relocate(RELOCATION_BIAS.at(progress), loop);
+    }
+    radius *=
+        1
+            + pace
+                * STEERING_GAIN.at(progress)
+                * (1 + MAX_STEERING_BOOST / sites.size())
+                * Math.clamp(StrictMath.log(mean), -2, 2);
     steerPrice();
-    loop.countWork(all.stream().mapToLong(depot -> OPERATIONS_PER_SITE + (long) OPERATIONS_PER_CELL_NEAR * depot.demand.size()).sum());
-    if (++rounds % 50 == 0) Tune.log("anneal %d p %.2f R %.0f earn %.2f cells %d near %d moved %d n %d maxp %.2f", rounds, progress, radius, mean, demand.cells.size(), all.stream().mapToInt(it -> it.demand.size()).sum(), moves, sites.size(), demand.lack());
+    loop.countWork(
+        all.stream()
+            .mapToLong(depot ->
+                OPERATIONS_PER_SITE + (long) OPERATIONS_PER_CELL_NEAR * depot.demand.size())
+            .sum());
   }
-  int rounds, moves; // Tune.
 
   /// Whether there are gaps that small moves may not close.
- ///
-/// @param spareSites that can each close one
- boolean hasGaps(int spareSites) {
- double lacking = demand.massLacking(CAPACITY_MARGIN) - problem.allowance().uncovered() / unit;
- Tune.log("gaps %s %.3f %.3f", demand.hasHole(), lacking, 0.0 + rimDrops.depotsWithExcess(0.04, radius));
- return rimDrops.depotsWithExcess(MAX_EXCESS + 2 * TOLERATED_EXCESS.at(lastProgress), radius) > spareSites || (spareSites == 0 && problem.allowance().uncovered() == 0 && demand.hasHole()) || lacking > LACK_PER_SPARE * spareSites + MAX_LACK_PER_ROOT_OF_SITES * Math.sqrt(sites.size()); }
+  ///
+  /// @param spareSites that can each close one
+  boolean hasGaps(int spareSites) {
+    double lacking = demand.massLacking(CAPACITY_MARGIN) - problem.allowance().uncovered() / unit;
+    return rimDrops.depotsWithExcess(MAX_EXCESS + 2 * TOLERATED_EXCESS.at(lastProgress), radius)
+            > spareSites
+        || (spareSites == 0 && problem.allowance().uncovered() == 0 && demand.hasHole())
+        || lacking
+            > LACK_PER_SPARE * spareSites + MAX_LACK_PER_ROOT_OF_SITES * Math.sqrt(sites.size());
+  }
 
- /// Relocates sites, at a growing radius, until there are no such gaps. Later rounds relocate none.
- void closeGaps(double progress, ParallelLoop loop) {
- relocates = true;
- double least = radius;
- for (int round = 0; round < MAX_CLOSING_ROUNDS && hasGaps(0); round++) {
-   least *= CLOSING_GROWTH; radius = Math.max(radius, least); round(progress, loop);
-   Tune.log("close");
- }
- relocates = false; }
+  /// Relocates sites, at a growing radius, until there are no such gaps. Later rounds relocate
+  /// none.
+  void closeGaps(double progress, ParallelLoop loop) {
+    relocates = true;
+    double least = radius;
+    for (int round = 0; round < MAX_CLOSING_ROUNDS && hasGaps(0); round++) {
+      least *= CLOSING_GROWTH;
+      radius = Math.max(radius, least);
+      round(progress, loop);
+    }
+    relocates = false;
+  }
 
- /// Opens or closes a few sites, so that the radius drifts towards a chord.
+  /// Opens or closes a few sites, so that the radius drifts towards a chord.
   void steerCount(double chord, ParallelLoop loop) {
-    double change = Math.clamp(COUNT_GAIN * (radius / chord - 1), -MAX_COUNT_CHANGE, MAX_COUNT_CHANGE);
-    int count = Math.clamp((long) (sites.size() * (1 + change) + loop.random().nextDouble()), 1, Question.MAX_SITES);
+    double change =
+        Math.clamp(COUNT_GAIN * (radius / chord - 1), -MAX_COUNT_CHANGE, MAX_COUNT_CHANGE);
+    int count =
+        Math.clamp(
+            (long) (sites.size() * (1 + change) + loop.random().nextDouble()),
+            1,
+            Question.MAX_SITES);
     if (count > sites.size()) {
       List<SoftDepot> opened = bestHoles(loop).stream().limit(count - sites.size()).toList();
       opened.forEach(depot -> depot.demand.supply());
@@ -208,13 +310,21 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 4, 20, 100);
     return Stream.concat(fixed.stream(), sites.stream()).toList();
   }
 
-  private void forEach(List<SoftDepot> depots, BiConsumer<SoftDepot, SoftDepot.Tools> task, ParallelLoop loop) {
+  private void forEach(
+      List<SoftDepot> depots, BiConsumer<SoftDepot, SoftDepot.Tools> task, ParallelLoop loop) {
     while (tools.size() < loop.threads()) {
       tools.add(new SoftDepot.Tools(loop.random().split()));
     }
     // Neighbours go to one thread, since two that move at once mislead each other.
- int runs = Math.min(Math.ceilDiv(depots.size(), MIN_SITES_PER_RUN), RUNS_PER_THREAD * loop.threads());
- loop.forEach(runs, tools.iterator()::next, (own, run) -> depots.subList(run * depots.size() / runs, (run + 1) * depots.size() / runs).forEach(depot -> task.accept(depot, own)));
+    int runs =
+        Math.min(Math.ceilDiv(depots.size(), MIN_SITES_PER_RUN), RUNS_PER_THREAD * loop.threads());
+    loop.forEach(
+        runs,
+        tools.iterator()::next,
+        (own, run) ->
+            depots
+                .subList(run * depots.size() / runs, (run + 1) * depots.size() / runs)
+                .forEach(depot -> task.accept(depot, own)));
   }
 
   private double capacityAt(double[] site) {
@@ -239,8 +349,13 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 4, 20, 100);
   private List<SoftDepot> bestHoles(ParallelLoop loop) {
     int count = 1 + sites.size() / SITES_PER_HOLE_TRIED;
     List<SoftDepot> holes =
-        Stream.concat(demand.draw(count, loop.random()), rimDrops.costliest().map(RimDrops.Pull::drop).stream()).map(middle -> depotAt(problem.places().nearest(middle))).toList();
-    rimDrops.costliest().ifPresent(pull -> holes.getLast().premium = pull.costWithout()); forEach(holes, SoftDepot::fill, loop);
+        Stream.concat(
+                demand.draw(count, loop.random()),
+                rimDrops.costliest().map(RimDrops.Pull::drop).stream())
+            .map(middle -> depotAt(problem.places().nearest(middle)))
+            .toList();
+    rimDrops.costliest().ifPresent(pull -> holes.getLast().premium = pull.costWithout());
+    forEach(holes, SoftDepot::fill, loop);
     return holes.stream().sorted(Comparator.comparingDouble(SoftDepot::worth).reversed()).toList();
   }
 
@@ -253,13 +368,17 @@ private static final Schedule MASS_STIFFNESS = new Schedule("M", 4, 20, 100);
     List<SoftDepot> cheapest = cheapestFirst();
     List<SoftDepot> holes = bestHoles(loop);
     SoftDepot.Tools own = tools.getFirst();
-    for (int i = 0; i < Math.min(holes.size(), cheapest.size()) && bias * holes.get(i).worth() > cheapest.get(i).worth(); i++) {
+    for (int i = 0;
+        i < Math.min(holes.size(), cheapest.size())
+            && bias * holes.get(i).worth() > cheapest.get(i).worth();
+        i++) {
       SoftDepot old = cheapest.get(i);
       old.demand.withdraw();
-      SoftDepot kept = bias * holes.get(i).fill(own).worth() > old.fill(own).worth()  ? holes.get(i) : old;
-       kept.premium = 0; sites.set(sites.indexOf(old), kept);
+      SoftDepot kept =
+          bias * holes.get(i).fill(own).worth() > old.fill(own).worth() ? holes.get(i) : old;
+      kept.premium = 0;
+      sites.set(sites.indexOf(old), kept);
       kept.demand.supply();
-      moves += kept == old ? 0 : 1; // Tune.
     }
   }
 }

@@ -1,11 +1,10 @@
 package depot.solver.partial;
 
-import depot.search.cells.AllowedPlaces;
-
 import depot.geometry.Points;
 import depot.plan.Question;
 import depot.search.IntList;
 import depot.search.cells.Allowance;
+import depot.search.cells.AllowedPlaces;
 import depot.search.cells.CellBalls;
 import depot.search.schedule.ParallelLoop;
 import depot.spatial.ZOrder;
@@ -249,4 +248,3 @@ final class CoverAnnealer {
     return first * StrictMath.pow(last / first, progress);
   }
 }
-

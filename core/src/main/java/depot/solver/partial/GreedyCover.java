@@ -1,10 +1,9 @@
 package depot.solver.partial;
 
-import depot.search.cells.AllowedPlaces;
-
 import depot.geometry.Points;
 import depot.search.IntList;
 import depot.search.cells.Allowance;
+import depot.search.cells.AllowedPlaces;
 import depot.search.cells.CellBalls;
 import depot.search.schedule.ParallelLoop;
 import depot.spatial.Slack;
@@ -118,4 +117,3 @@ final class GreedyCover {
     return sites.build();
   }
 }
-

@@ -1,15 +1,14 @@
 package depot.solver.partial;
 
-import depot.search.cells.AllowedPlaces;
-import depot.search.schedule.GrowingRuns;
-
 import depot.geometry.Points;
 import depot.search.IntList;
 import depot.search.Problem;
 import depot.search.Solution;
 import depot.search.cells.Allowance;
+import depot.search.cells.AllowedPlaces;
 import depot.search.cells.CellBalls;
 import depot.search.cells.CellRefiner;
+import depot.search.schedule.GrowingRuns;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.Scheduler;
 import depot.spatial.KdTree;
@@ -21,7 +20,6 @@ import java.util.Comparator;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
-import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -154,7 +152,8 @@ public final class PartialCoverSearch {
                 loop);
         best.refineTo(finer, finer.chordsTo(problem.fixed(), loop));
         int done = stage;
-        GrowingRuns.repeat((1 - COOLING_SHARE) * rounds / REFINEMENTS,
+        GrowingRuns.repeat(
+            (1 - COOLING_SHARE) * rounds / REFINEMENTS,
             scheduler.share(1.0 / (REFINEMENTS - stage)),
             progress -> best.freeze((done + progress) / REFINEMENTS, loop));
       }
@@ -190,7 +189,9 @@ public final class PartialCoverSearch {
         (own, loop) -> {
           CoverAnnealer annealer =
               fresh.apply(new SplittableRandom(loop.random().nextLong() + runs));
-          GrowingRuns.repeat(rounds, own,
+          GrowingRuns.repeat(
+              rounds,
+              own,
               progress -> {
                 annealer.cool(from + (1 - from) * progress, loop);
                 afterRound.accept(annealer, loop);
@@ -199,8 +200,6 @@ public final class PartialCoverSearch {
         });
     return Collections.min(cooled, Comparator.comparingDouble(CoverAnnealer::area));
   }
-
-  
 
   private Points busiest(Points sites, int count) {
     var tree = new KdTree(Vectors.of(sites));

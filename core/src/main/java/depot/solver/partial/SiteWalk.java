@@ -1,8 +1,7 @@
 package depot.solver.partial;
 
-import depot.search.cells.AllowedPlaces;
-
 import depot.search.IntList;
+import depot.search.cells.AllowedPlaces;
 import depot.search.cells.CellBalls;
 import depot.spatial.Vectors;
 import java.util.SplittableRandom;
@@ -111,4 +110,3 @@ final class SiteWalk {
     return Math.sqrt(Vectors.squaredChord(a, 0, b, 0, 3));
   }
 }
-

@@ -1,11 +1,8 @@
 package depot.lab.fuzz;
 
-import depot.query.PivotCellsQuery;
-import depot.audit.TripAudit;
-import depot.query.TripQuery;
-
 import depot.audit.AuditRequest;
 import depot.audit.BandAudit;
+import depot.audit.TripAudit;
 import depot.coreset.HullExtractor;
 import depot.coreset.ZOrderRange;
 import depot.geometry.Points;
@@ -29,8 +26,10 @@ import depot.query.OccupancyQuery;
 import depot.query.OutermostDropsQuery;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
+import depot.query.PivotCellsQuery;
 import depot.query.ShrinkBoxesQuery;
 import depot.query.SplitBoxesQuery;
+import depot.query.TripQuery;
 import depot.spatial.Area;
 import depot.spatial.NestedGrid;
 import java.nio.ByteBuffer;
@@ -109,7 +108,12 @@ public final class QueryTargets {
       Points boxes = Points.of(space, -80, -80, -0.5, -0.5, 0, 0, 80, 80);
       queries.add(new SplitBoxesQuery(boxes, new byte[] {0, 14}));
       queries.add(new ShrinkBoxesQuery(boxes, new long[] {1, 2_000}));
-      queries.add(new PivotCellsQuery(boxes)); queries.add(new TripQuery(new TripAudit(FuzzSeeds.drops(space, 3), boxes, new int[] {0, 1, 3}, new int[] {2, 0, 1}))); queries.add(new BandQuery(new BandAudit(FuzzSeeds.drops(space, 3), 0, 0.5)));
+      queries.add(new PivotCellsQuery(boxes));
+      queries.add(
+          new TripQuery(
+              new TripAudit(
+                  FuzzSeeds.drops(space, 3), boxes, new int[] {0, 1, 3}, new int[] {2, 0, 1})));
+      queries.add(new BandQuery(new BandAudit(FuzzSeeds.drops(space, 3), 0, 0.5)));
     }
     return queries;
   }

@@ -1,12 +1,11 @@
 package depot.cli.common;
 
-import depot.plan.Capacity;
-
 import depot.formats.BadInputException;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Weights;
 import depot.plan.ByRoad;
+import depot.plan.Capacity;
 import depot.plan.Demand;
 import depot.plan.Distances;
 import depot.plan.MisplacedDepot;
@@ -61,7 +60,8 @@ public final class PlanSummaryText {
     String farthest =
         service == null
             ? "an upper bound, from one round"
-            : plan.details(PartialCover.Outcome.class).isPresent() && plan.details(Capacity.Outcome.class).isEmpty()
+            : plan.details(PartialCover.Outcome.class).isPresent()
+                    && plan.details(Capacity.Outcome.class).isEmpty()
                 ? "the least at which these sites cover enough"
                 : "to the drop at %s in partition %s"
                     .formatted(

@@ -1,13 +1,13 @@
 package depot.cli.plans;
 
-import java.util.ArrayList;
+import depot.cli.common.PlanSummaryText;
+import depot.geometry.Weights;
 import depot.plan.Capacity;
-import java.util.List;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
-import depot.cli.common.PlanSummaryText;
 import depot.plan.Question;
-import depot.geometry.Weights;
+import java.util.ArrayList;
+import java.util.List;
 
 /// What the commands print of a plan under a [Capacity].
 final class CapacityText {
@@ -18,12 +18,15 @@ final class CapacityText {
     long figure = plan.details(Capacity.Outcome.class).map(Capacity.Outcome::perDepot).orElse(0L);
     boolean someOwn = !rule.fixed().isEmpty() || !rule.candidates().isEmpty();
     parts.add(
-        figure == 0 ? "each depot's own"
-            : "%s%s for each depot%s".formatted(
-                PlanSummaryText.weight(Weights.decimal(figure)),
-                rule.unit() == Capacity.Unit.WEIGHT ? "" : " (%s)".formatted(rule.text()),
-                someOwn ? " that has none of its own" : ""));
-    if (plan.question().kind() == Question.Kind.PLAN && plan.question().rules().find(PartialCover.class).isEmpty()) {
+        figure == 0
+            ? "each depot's own"
+            : "%s%s for each depot%s"
+                .formatted(
+                    PlanSummaryText.weight(Weights.decimal(figure)),
+                    rule.unit() == Capacity.Unit.WEIGHT ? "" : " (%s)".formatted(rule.text()),
+                    someOwn ? " that has none of its own" : ""));
+    if (plan.question().kind() == Question.Kind.PLAN
+        && plan.question().rules().find(PartialCover.class).isEmpty()) {
       parts.add(CoverText.NO_GUARANTEE);
     }
     return List.of("  capacity     " + String.join("; ", parts));

@@ -1,11 +1,10 @@
 package depot.cli.plans;
 
-import depot.plan.Capacity;
-
 import depot.cli.common.PlanSummaryText;
 import depot.formats.Gazetteer;
 import depot.geometry.Space;
 import depot.geometry.Weights;
+import depot.plan.Capacity;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.Question;
@@ -17,7 +16,7 @@ import java.util.Locale;
 /// What the commands print of a plan under [PartialCover].
 final class CoverText {
   static final String NO_GUARANTEE = "the factor is proved, but none is guaranteed beforehand";
-private static final int MAX_SITES_SHOWN = 3;
+  private static final int MAX_SITES_SHOWN = 3;
 
   private CoverText() {}
 
@@ -33,13 +32,15 @@ private static final int MAX_SITES_SHOWN = 3;
             .formatted(
                 asked,
                 what,
-                plan.question().kind() == Question.Kind.PLAN
-                    ? "; " + NO_GUARANTEE
-                    : ""));
+                plan.question().kind() == Question.Kind.PLAN ? "; " + NO_GUARANTEE : ""));
     plan.details(PartialCover.Outcome.class)
         .map(PartialCover.Outcome::beyond)
         .ifPresent(beyond -> {
-          String label = plan.details(Capacity.Outcome.class).isPresent() ? "  unserved     " : "  beyond it    "; lines.add(label + amount(plan, beyond.drops(), beyond.weight()));
+          String label =
+              plan.details(Capacity.Outcome.class).isPresent()
+                  ? "  unserved     "
+                  : "  beyond it    ";
+          lines.add(label + amount(plan, beyond.drops(), beyond.weight()));
           beyond.sites().stream()
               .filter(near -> near.site() >= 0 && near.site() < plan.sites().size())
               .limit(MAX_SITES_SHOWN)

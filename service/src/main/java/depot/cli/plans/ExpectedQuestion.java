@@ -1,28 +1,27 @@
 package depot.cli.plans;
 
-import depot.plan.Capacity;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Optional;
-import depot.plan.SiteColumns;
-
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.RuleJson;
 import depot.geometry.Points;
+import depot.plan.Capacity;
 import depot.plan.DateWindow;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.ServiceRules;
+import depot.plan.SiteColumns;
 import depot.plan.Siting;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -45,15 +44,21 @@ final class ExpectedQuestion {
 
   private Scope ownScope = Scope.EVERYTHING;
   private @Nullable Siting ownSiting;
-  private @Nullable Points ownFixed; private SiteColumns.Given ownColumns = SiteColumns.Given.NONE;
+  private @Nullable Points ownFixed;
+  private SiteColumns.Given ownColumns = SiteColumns.Given.NONE;
 
   /// Call it first.
   void readFiles(FileOptions reading) {
     ownScope = service.scope().scope(reading.polygons());
-    Optional<QuestionFiles.SiteTable> candidates = Optional.ofNullable(sites).flatMap(it -> QuestionFiles.candidates(it, reading));
- Optional<QuestionFiles.SiteTable> depots = Optional.ofNullable(fixed).map(it -> QuestionFiles.sites(it, Question.MAX_SITES, reading));
- ownSiting = sites == null ? null : QuestionFiles.siting(sites, candidates); ownFixed = depots.map(QuestionFiles.SiteTable::points).orElse(null);
- ownColumns = new SiteColumns.Given(PlanCommand.columnsOf(depots), PlanCommand.columnsOf(candidates), SiteColumns.NONE);
+    Optional<QuestionFiles.SiteTable> candidates =
+        Optional.ofNullable(sites).flatMap(it -> QuestionFiles.candidates(it, reading));
+    Optional<QuestionFiles.SiteTable> depots =
+        Optional.ofNullable(fixed).map(it -> QuestionFiles.sites(it, Question.MAX_SITES, reading));
+    ownSiting = sites == null ? null : QuestionFiles.siting(sites, candidates);
+    ownFixed = depots.map(QuestionFiles.SiteTable::points).orElse(null);
+    ownColumns =
+        new SiteColumns.Given(
+            PlanCommand.columnsOf(depots), PlanCommand.columnsOf(candidates), SiteColumns.NONE);
   }
 
   /// How a plan's question differs from the options that were given. Order and repeats are ignored.
@@ -71,7 +76,11 @@ final class ExpectedQuestion {
     if (ownFixed != null) {
       compare("fixed depots", "--fixed", asked.fixedIn(ownFixed.space()), ownFixed, faults);
     }
-    asked.rules().find(Capacity.class).ifPresent(stated -> compareCapacities(stated, asked, faults)); Scope own = ownScope;
+    asked
+        .rules()
+        .find(Capacity.class)
+        .ifPresent(stated -> compareCapacities(stated, asked, faults));
+    Scope own = ownScope;
     if (!own.window().equals(DateWindow.ALL_TIME) && !mayHaveBecome(own.window(), plan)) {
       faults.add("the plan's window is %s, not %s".formatted(asked.scope().window(), own.window()));
     }
@@ -88,18 +97,39 @@ final class ExpectedQuestion {
   }
 
   private void compareCapacities(Capacity stated, Question asked, List<String> faults) {
- Capacity own = Capacity.parse(stated.text()).withColumns(ownColumns);
- if (ownFixed != null) { compare("capacities", "--fixed", withCapacities(asked.fixedIn(ownFixed.space()), stated.fixed()), withCapacities(ownFixed, own.fixed()), faults); }
- if (ownSiting instanceof Siting.Among among && asked.siting() instanceof Siting.Among theirs) { compare("capacities", "--sites", withCapacities(theirs.candidates(), stated.candidates()), withCapacities(among.candidates(), own.candidates()), faults); } }
+    Capacity own = Capacity.parse(stated.text()).withColumns(ownColumns);
+    if (ownFixed != null) {
+      compare(
+          "capacities",
+          "--fixed",
+          withCapacities(asked.fixedIn(ownFixed.space()), stated.fixed()),
+          withCapacities(ownFixed, own.fixed()),
+          faults);
+    }
+    if (ownSiting instanceof Siting.Among among && asked.siting() instanceof Siting.Among theirs) {
+      compare(
+          "capacities",
+          "--sites",
+          withCapacities(theirs.candidates(), stated.candidates()),
+          withCapacities(among.candidates(), own.candidates()),
+          faults);
+    }
+  }
 
- /// Each place, with the own capacities of all the depots there.
- private static List<Map.Entry<Points, List<Long>>> withCapacities(Points places, List<Long> capacities) {
- var byPlace = new HashMap<Points, List<Long>>();
- for (int site = 0; site < places.size(); site++) { byPlace.computeIfAbsent(places.select(site), _ -> new ArrayList<>()).add(site < capacities.size() ? capacities.get(site) : 0); }
- byPlace.values().forEach(Collections::sort);
- return List.copyOf(byPlace.entrySet()); }
+  /// Each place, with the own capacities of all the depots there.
+  private static List<Map.Entry<Points, List<Long>>> withCapacities(
+      Points places, List<Long> capacities) {
+    var byPlace = new HashMap<Points, List<Long>>();
+    for (int site = 0; site < places.size(); site++) {
+      byPlace
+          .computeIfAbsent(places.select(site), _ -> new ArrayList<>())
+          .add(site < capacities.size() ? capacities.get(site) : 0);
+    }
+    byPlace.values().forEach(Collections::sort);
+    return List.copyOf(byPlace.entrySet());
+  }
 
- /// The plan with any road map that was given. Call it once there are no differences.
+  /// The plan with any road map that was given. Call it once there are no differences.
   Plan withRoads(Plan plan) {
     return service.roads().attachTo(plan);
   }

@@ -1,7 +1,5 @@
 package depot.cli.plans;
 
-import depot.formats.PlanFiles;
-
 import static depot.formats.BadInputException.quote;
 
 import depot.cli.common.ClusterOptions;
@@ -9,6 +7,7 @@ import depot.cli.common.FileOptions;
 import depot.cli.common.Terminal;
 import depot.cli.common.ThreadsOption;
 import depot.cli.plans.QuestionFiles.SiteTable;
+import depot.formats.PlanFiles;
 import depot.plan.Question;
 import depot.plan.SiteColumns;
 import java.io.IOException;
@@ -190,7 +189,8 @@ public final class PlanCommand implements Callable<Integer> {
     Question question = service.applyTo(general, reading.polygons());
     List<Path> directories =
         PlanOutput.directories(out, question.forEachK().stream().map(Question::k).toList());
-    PlanOutput.requireWritable(spec, out, directories); PlanFiles.requireRoomFor(question, out);
+    PlanOutput.requireWritable(spec, out, directories);
+    PlanFiles.requireRoomFor(question, out);
     try (Terminal terminal = Terminal.of(spec);
         PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
       int exitCode = PlanOutput.deliver(source.answer(question, service::requireIn), out, terminal);

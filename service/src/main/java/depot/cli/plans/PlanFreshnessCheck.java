@@ -1,13 +1,12 @@
 package depot.cli.plans;
 
-import depot.formats.AssignmentCsv;
-
 import depot.cli.common.ParallelTasks;
 import depot.cli.common.PlanSummaryText;
 import depot.client.ClusterConnection;
 import depot.client.ClusterException;
 import depot.client.PartitionClient;
 import depot.client.PlanClient;
+import depot.formats.AssignmentCsv;
 import depot.formats.CertificateCsv;
 import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
@@ -142,8 +141,11 @@ record PlanFreshnessCheck(List<String> faults, List<String> notes) {
             different.add(name);
           }
         });
-    if (!Arrays.equals(AssignmentCsv.write(plan).orElse(null), AssignmentCsv.write(archived).orElse(null))) { different.add(PlanFiles.ASSIGNMENT); }
-return different;
+    if (!Arrays.equals(
+        AssignmentCsv.write(plan).orElse(null), AssignmentCsv.write(archived).orElse(null))) {
+      different.add(PlanFiles.ASSIGNMENT);
+    }
+    return different;
   }
 
   private void describeLags(Plan plan, SortedMap<Integer, Long> lags) {

@@ -1,11 +1,10 @@
 package depot.cli.plans;
 
-import depot.plan.Capacity;
-
 import depot.files.PolygonReader;
 import depot.formats.DistanceLiteral;
 import depot.geometry.Space;
 import depot.plan.ByRoad;
+import depot.plan.Capacity;
 import depot.plan.NearestSite;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
@@ -46,10 +45,14 @@ final class ServiceOptions {
       description = "This many drops, or this much of their weight, may be beyond the radius.")
   private @Nullable Double leaveOut;
 
-  @Option(names = "--capacity", paramLabel = "U|2x|N/day", description = "The most drops, or weight, that one depot serves: a number, a multiple of the mean, or so much for each day of the window. A column 'capacity' gives fixed depots and candidates their own; say 'column' if all have one.")
- private @Nullable String capacity;
+  @Option(
+      names = "--capacity",
+      paramLabel = "U|2x|N/day",
+      description =
+          "The most drops, or weight, that one depot serves: a number, a multiple of the mean, or so much for each day of the window. A column 'capacity' gives fixed depots and candidates their own; say 'column' if all have one.")
+  private @Nullable String capacity;
 
- private final List<DistanceLiteral> lengths = new ArrayList<>();
+  private final List<DistanceLiteral> lengths = new ArrayList<>();
 
   /// The lines that a plan's summary and its verification have for its rules.
   static List<String> describe(Plan plan) {
@@ -59,7 +62,7 @@ final class ServiceOptions {
           switch (rule) {
             case ByRoad _ -> RoadOptions.describe(plan);
             case Capacity limit -> CapacityText.of(limit, plan);
-case NearestSite _ -> List.<String>of();
+            case NearestSite _ -> List.<String>of();
             case PartialCover partial -> CoverText.of(partial, plan);
             case ShorterTrips trips ->
                 List.of(
@@ -86,9 +89,16 @@ case NearestSite _ -> List.<String>of();
     if (leaveOut != null) {
       rules = rules.with(PartialCover.leavingOut(leaveOut));
     }
-    if (capacity != null) { Capacity given = Capacity.parse(capacity);
- rules = rules.with(defaults.find(Capacity.class).filter(own -> own.text().equals(given.text())).orElse(given)); }
- if (shortenTrips != null) {
+    if (capacity != null) {
+      Capacity given = Capacity.parse(capacity);
+      rules =
+          rules.with(
+              defaults
+                  .find(Capacity.class)
+                  .filter(own -> own.text().equals(given.text()))
+                  .orElse(given));
+    }
+    if (shortenTrips != null) {
       rules = rules.with(ShorterTrips.parse(shortenTrips));
     }
     return rules;

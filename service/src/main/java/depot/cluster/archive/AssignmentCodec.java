@@ -1,11 +1,11 @@
 package depot.cluster.archive;
 
-import java.util.Arrays;
+import depot.geometry.Space;
 import depot.plan.Assignment;
 import java.nio.ByteBuffer;
-import java.util.stream.IntStream;
+import java.util.Arrays;
 import java.util.Optional;
-import depot.geometry.Space;
+import java.util.stream.IntStream;
 
 /// The binary form of an [Assignment].
 ///
@@ -38,7 +38,8 @@ final class AssignmentCodec {
     }
     int rows = in.position(in.position() + Long.BYTES).getInt();
     if (rows < 0 || rows > in.remaining() / ROW_BYTES) {
-      throw new IllegalArgumentException("an assignment of %s rows in %s bytes".formatted(rows, in.remaining()));
+      throw new IllegalArgumentException(
+          "an assignment of %s rows in %s bytes".formatted(rows, in.remaining()));
     }
     ByteBuffer own = in.slice(in.position(), ROW_BYTES * rows);
     in.position(in.position() + own.remaining());

@@ -1,11 +1,10 @@
 package depot.cluster.archive;
 
-import depot.plan.PricedBoxes;
-
 import depot.formats.CertificateHeader;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
+import depot.plan.PricedBoxes;
 import depot.plan.RowBoxes;
 import depot.plan.SolidDiscs;
 import java.nio.ByteBuffer;
@@ -21,22 +20,25 @@ import java.util.stream.Stream;
 /// ```
 ///
 /// If the rows are boxes, [#BOXES] comes before them, and their greatest corners and demands
-/// follow. Any priced boxes come first of all: [#PRICES], their number i64, and then their least and greatest corners, demands and prices.
+/// follow. Any priced boxes come first of all: [#PRICES], their number i64, and then their least
+/// and greatest corners, demands and prices.
 public final class CertificateCodec {
   private static final int WORDS_PER_DISC = 5;
 
   /// The bits of a NaN, which no coordinate has.
   private static final long BOXES = -1;
 
-private static final long PRICES = -2;
-private static final int WORDS_PER_PRICED_BOX = 6;
+  private static final long PRICES = -2;
+  private static final int WORDS_PER_PRICED_BOX = 6;
 
   private CertificateCodec() {}
 
   public static int sizeBytes(Certificate certificate) {
     int rowWords = certificate.rows().coordinates().length + certificate.weights().length;
-    int priced = pricedBoxes(certificate).size(); return Long.BYTES
-        * ((priced == 0 ? 0 : 2 + WORDS_PER_PRICED_BOX * priced) +WORDS_PER_DISC * certificate.discs().count()
+    int priced = pricedBoxes(certificate).size();
+    return Long.BYTES
+        * ((priced == 0 ? 0 : 2 + WORDS_PER_PRICED_BOX * priced)
+            + WORDS_PER_DISC * certificate.discs().count()
             + (certificate.boxes() == null ? rowWords : 1 + 2 * rowWords));
   }
 
@@ -45,8 +47,15 @@ private static final int WORDS_PER_PRICED_BOX = 6;
     if (discs.kernelTables() != null) {
       throw new IllegalArgumentException("a cluster stores only discs with the proved kernels");
     }
-    PricedBoxes priced = pricedBoxes(certificate); if (priced.size() > 0) { out.putLong(PRICES).putLong(priced.size()); writePoints(priced.lows(), out); writePoints(priced.highs(), out); Arrays.stream(priced.demands()).forEachOrdered(out::putLong); Arrays.stream(priced.prices()).forEachOrdered(out::putDouble); }
-Stream.of(discs.centres().coordinates(), discs.sizes(), discs.holes())
+    PricedBoxes priced = pricedBoxes(certificate);
+    if (priced.size() > 0) {
+      out.putLong(PRICES).putLong(priced.size());
+      writePoints(priced.lows(), out);
+      writePoints(priced.highs(), out);
+      Arrays.stream(priced.demands()).forEachOrdered(out::putLong);
+      Arrays.stream(priced.prices()).forEachOrdered(out::putDouble);
+    }
+    Stream.of(discs.centres().coordinates(), discs.sizes(), discs.holes())
         .flatMapToDouble(Arrays::stream)
         .forEachOrdered(out::putDouble);
     Arrays.stream(discs.weights()).forEachOrdered(out::putLong);
@@ -65,7 +74,8 @@ Stream.of(discs.centres().coordinates(), discs.sizes(), discs.holes())
   /// Takes all the bytes that remain.
   public static Certificate read(CertificateHeader header, ByteBuffer in) {
     Space space = header.space();
-    PricedBoxes priced = readPricedBoxes(in, space); int discCount = header.discs();
+    PricedBoxes priced = readPricedBoxes(in, space);
+    int discCount = header.discs();
     if (discCount > in.remaining() / Long.BYTES / (space.axes() + 3)) {
       throw new IllegalArgumentException(
           "%s discs in %s bytes".formatted(discCount, in.remaining()));
@@ -88,16 +98,31 @@ Stream.of(discs.centres().coordinates(), discs.sizes(), discs.holes())
         boxes ? new RowBoxes(readPoints(in, space, rows), longs(in, rows), priced) : null);
   }
 
-  private static PricedBoxes pricedBoxes(Certificate certificate) { RowBoxes boxes = certificate.boxes(); return boxes == null ? PricedBoxes.none(certificate.rows().space()) : boxes.priced(); }
+  private static PricedBoxes pricedBoxes(Certificate certificate) {
+    RowBoxes boxes = certificate.boxes();
+    return boxes == null ? PricedBoxes.none(certificate.rows().space()) : boxes.priced();
+  }
 
-private static PricedBoxes readPricedBoxes(ByteBuffer in, Space space) {
- if (in.remaining() < 2 * Long.BYTES || in.getLong(in.position()) != PRICES) { return PricedBoxes.none(space); }
- long stated = in.position(in.position() + Long.BYTES).getLong();
- if (space.axes() != 2 || stated < 0 || stated > in.remaining() / Long.BYTES / WORDS_PER_PRICED_BOX) { throw new IllegalArgumentException("%s priced boxes in %s bytes".formatted(stated, in.remaining())); }
- int count = (int) stated;
- return new PricedBoxes(readPoints(in, space, count), readPoints(in, space, count), longs(in, count), doubles(in, count)); }
+  private static PricedBoxes readPricedBoxes(ByteBuffer in, Space space) {
+    if (in.remaining() < 2 * Long.BYTES || in.getLong(in.position()) != PRICES) {
+      return PricedBoxes.none(space);
+    }
+    long stated = in.position(in.position() + Long.BYTES).getLong();
+    if (space.axes() != 2
+        || stated < 0
+        || stated > in.remaining() / Long.BYTES / WORDS_PER_PRICED_BOX) {
+      throw new IllegalArgumentException(
+          "%s priced boxes in %s bytes".formatted(stated, in.remaining()));
+    }
+    int count = (int) stated;
+    return new PricedBoxes(
+        readPoints(in, space, count),
+        readPoints(in, space, count),
+        longs(in, count),
+        doubles(in, count));
+  }
 
-public static void writePoints(Points points, ByteBuffer out) {
+  public static void writePoints(Points points, ByteBuffer out) {
     Arrays.stream(points.coordinates()).forEachOrdered(out::putDouble);
   }
 

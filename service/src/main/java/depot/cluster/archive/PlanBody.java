@@ -1,13 +1,11 @@
 package depot.cluster.archive;
 
-import depot.plan.Assignment;
-import java.util.Optional;
-
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.formats.CertificateHeader;
 import depot.formats.PlanJson;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Assignment;
 import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.Question;
@@ -18,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /// A plan as the archive stores and sends it, before it has an id.
@@ -59,7 +58,8 @@ record PlanBody(byte[] bytes) {
             .put(json)
             .array(),
         back(
-            plan.question(), plan.details(Assignment.class).map(AssignmentCodec::bytes).orElse(new byte[0]),
+            plan.question(),
+            plan.details(Assignment.class).map(AssignmentCodec::bytes).orElse(new byte[0]),
             plan.smallerPlans().stream().map(Plan::certificate).toList(),
             plan.certificate()));
   }
@@ -69,9 +69,15 @@ record PlanBody(byte[] bytes) {
         ByteBuffer.allocate(front.length + back.length).put(front).put(back).array());
   }
 
-  static byte[] back(Question question, List<Certificate> ofSmallerPlans, Certificate certificate) { return back(question, new byte[0], ofSmallerPlans, certificate); }
+  static byte[] back(Question question, List<Certificate> ofSmallerPlans, Certificate certificate) {
+    return back(question, new byte[0], ofSmallerPlans, certificate);
+  }
 
-private static byte[] back(Question question, byte[] assignment, List<Certificate> ofSmallerPlans, Certificate certificate) {
+  private static byte[] back(
+      Question question,
+      byte[] assignment,
+      List<Certificate> ofSmallerPlans,
+      Certificate certificate) {
     double[] candidates =
         question.siting() instanceof Siting.Among among
             ? among.candidates().coordinates()
@@ -79,13 +85,15 @@ private static byte[] back(Question question, byte[] assignment, List<Certificat
     var bytes =
         ByteBuffer.allocate(
             Integer.BYTES
-                + Double.BYTES * candidates.length + assignment.length
+                + Double.BYTES * candidates.length
+                + assignment.length
                 + ofSmallerPlans.stream()
                     .mapToInt(it -> Integer.BYTES + CertificateCodec.sizeBytes(it))
                     .sum()
                 + CertificateCodec.sizeBytes(certificate));
     bytes.putInt(candidates.length);
-    Arrays.stream(candidates).forEachOrdered(bytes::putDouble); bytes.put(assignment);
+    Arrays.stream(candidates).forEachOrdered(bytes::putDouble);
+    bytes.put(assignment);
     for (Certificate smaller : ofSmallerPlans) {
       bytes.putInt(CertificateCodec.sizeBytes(smaller));
       CertificateCodec.write(smaller, bytes);
@@ -132,16 +140,20 @@ private static byte[] back(Question question, byte[] assignment, List<Certificat
     };
   }
 
-  /// The plan of a body that has been checked. From the front alone its certificate has no rows, it has no assignment,
-  /// and its own sites stand in for any candidates.
+  /// The plan of a body that has been checked. From the front alone its certificate has no rows, it
+  /// has no assignment, and its own sites stand in for any candidates.
   Plan plan() {
     var back = ByteBuffer.wrap(bytes).position(frontLength());
     if (back.hasRemaining()) {
       int candidateBytes = Double.BYTES * candidateCoordinates(back);
       back.position(back.position() + candidateBytes);
     }
-    Optional<ByteBuffer> assignment = AssignmentCodec.take(back); Plan plan = PlanJson.read(json(), header -> nextCertificate(header, back), this::candidates);
-return assignment.map(rows -> plan.toBuilder().addDetails(List.of(AssignmentCodec.read(rows, plan.space()))).build()).orElse(plan);
+    Optional<ByteBuffer> assignment = AssignmentCodec.take(back);
+    Plan plan = PlanJson.read(json(), header -> nextCertificate(header, back), this::candidates);
+    return assignment
+        .map(rows ->
+            plan.toBuilder().addDetails(List.of(AssignmentCodec.read(rows, plan.space()))).build())
+        .orElse(plan);
   }
 
   /// The plan's JSON, in which the id is 0.

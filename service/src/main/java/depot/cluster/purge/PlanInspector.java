@@ -1,13 +1,12 @@
 package depot.cluster.purge;
 
-import depot.plan.Assignment;
-
 import depot.cut.BoxFetcher;
 import depot.cut.Cut;
 import depot.cut.VacatedSites;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import depot.plan.Assignment;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.RowBoxes;
@@ -35,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 /// kinds, and none counts while the cluster has a drop on it. Not thread-safe.
 ///
 /// - A *drop*: a row of the certificate, the farthest drop, or the drop under a site. It counts if
-///   it is gone, whatever took it. The sides of a box of the certificate or the assignment show the drops that touched
-///   them, so a box counts once a side touches none.
+///   it is gone, whatever took it. The sides of a box of the certificate or the assignment show the
+///   drops that touched them, so a box counts once a side touches none.
 /// - A *given* place: a fixed depot, a candidate, a site to start from, or a vertex of the
 ///   question's area. It counts in an erased polygon, and on a retracted row. So does every site of
 ///   a plan that started from one which is gone, since that may have been given the site.
@@ -137,22 +136,28 @@ final class PlanInspector {
     Points drops = plan.certificate().rows();
     RowBoxes boxes = plan.certificate().boxes();
     if (boxes != null) {
-      if (lacksASide(drops, boxes.highs()) || lacksASide(boxes.priced().lows(), boxes.priced().highs())) {
+      if (lacksASide(drops, boxes.highs())
+          || lacksASide(boxes.priced().lows(), boxes.priced().highs())) {
         return true;
       }
       drops = Points.of(space);
     }
     Assignment assignment = plan.details(Assignment.class).orElse(null);
- if (assignment != null && lacksASide(assignment.boxLows(), assignment.boxHighs())) { return true; }
- if (statistics != null) {
+    if (assignment != null && lacksASide(assignment.boxLows(), assignment.boxHighs())) {
+      return true;
+    }
+    if (statistics != null) {
       drops = drops.concat(Points.of(space, statistics.farthestDrop()));
     }
     return cuts.get().ask(new DropLookupQuery(drops)).cardinality() < drops.size();
   }
 
-  private boolean lacksASide(Points lows, Points highs) { CellBoxes shown = CellBoxes.between(lows, highs); return !Arrays.equals(shown.corners(), new BoxFetcher(cuts.get()).recount(shown).corners()); }
+  private boolean lacksASide(Points lows, Points highs) {
+    CellBoxes shown = CellBoxes.between(lows, highs);
+    return !Arrays.equals(shown.corners(), new BoxFetcher(cuts.get()).recount(shown).corners());
+  }
 
-private boolean showsOther(Plan plan, Points places) {
+  private boolean showsOther(Plan plan, Points places) {
     return anyVacant(places, place -> isRemovedFor(plan, places, place));
   }
 

@@ -1,7 +1,5 @@
 package depot.server.api;
 
-import depot.formats.AssignmentCsv;
-
 import static java.util.Comparator.comparingLong;
 
 import depot.cluster.archive.ArchiveUnavailableException;
@@ -10,6 +8,7 @@ import depot.cluster.archive.PlanChainReply;
 import depot.cluster.archive.PlanHeader;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.rpc.Timeouts;
+import depot.formats.AssignmentCsv;
 import depot.formats.CertificateCsv;
 import depot.formats.DropCsv;
 import depot.formats.PlanJson;
@@ -96,7 +95,7 @@ public final class PlanRoutes {
             "/v1/plans/{id}/discs.csv",
             file("discs.csv", certificate(it -> CertificateCsv.write(it.discs()))))
         .get("/v1/plans/{id}/assignment.csv", file("assignment.csv", this::assignment))
-.get("/v1/plans/{id}/candidate-sites.csv", file("candidate-sites.csv", this::candidates))
+        .get("/v1/plans/{id}/candidate-sites.csv", file("candidate-sites.csv", this::candidates))
         .get(
             "/v1/plans/{id}/curve.csv",
             file(
@@ -259,11 +258,21 @@ public final class PlanRoutes {
                     csv.apply(chosen(archive.read(listing, timeout), k).certificate())));
   }
 
-  private HttpReply assignment(PlanListing listing, Optional<Long> k, Duration timeout) throws Exception {
- return memoryLimit.withReservation(CERTIFICATE_HEAP_MULTIPLE * listing.header().bodyBytes(), () -> AssignmentCsv.write(chosen(archive.read(listing, timeout), k)).map(csv -> HttpReply.of(200, "text/csv", csv))
- .orElseThrow(() -> new ProblemException(404, "plan %s has no capacity, so each drop goes to its nearest site".formatted(listing.id())))); }
+  private HttpReply assignment(PlanListing listing, Optional<Long> k, Duration timeout)
+      throws Exception {
+    return memoryLimit.withReservation(
+        CERTIFICATE_HEAP_MULTIPLE * listing.header().bodyBytes(),
+        () ->
+            AssignmentCsv.write(chosen(archive.read(listing, timeout), k))
+                .map(csv -> HttpReply.of(200, "text/csv", csv))
+                .orElseThrow(() ->
+                    new ProblemException(
+                        404,
+                        "plan %s has no capacity, so each drop goes to its nearest site"
+                            .formatted(listing.id()))));
+  }
 
-private HttpReply candidates(PlanListing listing, Optional<Long> k, Duration timeout)
+  private HttpReply candidates(PlanListing listing, Optional<Long> k, Duration timeout)
       throws Exception {
     return memoryLimit.withReservation(
         CERTIFICATE_HEAP_MULTIPLE * listing.header().bodyBytes(),

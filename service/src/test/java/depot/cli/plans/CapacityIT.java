@@ -1,21 +1,21 @@
 package depot.cli.plans;
 
-import java.math.BigDecimal;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import depot.plan.PartialCover;
-import java.nio.file.Path;
-import depot.plan.Plan;
-import depot.formats.PlanFiles;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import depot.cluster.TestCluster;
+import static depot.cli.CommandRun.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static depot.cli.CommandRun.depot;
+import depot.cluster.TestCluster;
+import depot.formats.PlanFiles;
+import depot.plan.PartialCover;
+import depot.plan.Plan;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class CapacityIT {
   private static final String KG = "--weight-column=kg";
@@ -32,11 +32,34 @@ class CapacityIT {
       String url = "--url=" + cluster.url();
       depot("ingest", drops(), KG, "--date-column=day", url).exits(0);
 
-      assertThat(depot("plan", "-k=5", "--capacity=10/day", "--cover=99%", "--since=2025-12-01", "--until=2025-12-31", "--seconds=0.5", "--out", out, url).exits(0).out())
+      assertThat(
+              depot(
+                      "plan",
+                      "-k=5",
+                      "--capacity=10/day",
+                      "--cover=99%",
+                      "--since=2025-12-01",
+                      "--until=2025-12-31",
+                      "--seconds=0.5",
+                      "--out",
+                      out,
+                      url)
+                  .exits(0)
+                  .out())
           .contains("310 (10/day) for each depot", "unserved");
       depot("verify", out, "--capacity=10/day", "--cover=99%", url).exits(0);
       depot("verify", out, "--capacity=9/day", "--cover=99%", url).exits(1);
-      depot("plan", "--radius=60km", "--capacity=300", "--fixed", depots, "--seconds=0", "--out", out, url).exits(0);
+      depot(
+              "plan",
+              "--radius=60km",
+              "--capacity=300",
+              "--fixed",
+              depots,
+              "--seconds=0",
+              "--out",
+              out,
+              url)
+          .exits(0);
       depot("verify", out, url).exits(0);
       depot("score", depots, "--capacity=100", "--out", out, url).exits(1);
       depot("score", depots, "--capacity=2x", "--out", out, url).exits(0);
@@ -46,7 +69,9 @@ class CapacityIT {
 
       var node = cluster.nodes().getFirst();
       String assignment = "/v1/plans/%s/assignment.csv".formatted(score.id());
-      assertThat(cluster.send(node, "POST", "/v1/plans", "{\"k\": 2, \"capacity\": 5}").statusCode()).isEqualTo(422);
+      assertThat(
+              cluster.send(node, "POST", "/v1/plans", "{\"k\": 2, \"capacity\": 5}").statusCode())
+          .isEqualTo(422);
       assertThat(cluster.send(node, "GET", assignment, "").body()).contains("41.125");
       depot("erase", "--within", write("area.json", AROUND_HOME), url).exits(0);
       depot("admin", "purge", url).exits(0);
@@ -58,7 +83,17 @@ class CapacityIT {
   void assignedRowsGiveEachSiteExactlyItsWeight() throws IOException {
     Path out = directory.resolve("plan");
     Path rows = directory.resolve("rows.csv");
-    depot("plan", drops(), KG, "-k=7", "--capacity=1.01x", "--leave-out=20", "--seconds=0", "--out", out).exits(0);
+    depot(
+            "plan",
+            drops(),
+            KG,
+            "-k=7",
+            "--capacity=1.01x",
+            "--leave-out=20",
+            "--seconds=0",
+            "--out",
+            out)
+        .exits(0);
     depot("assign", out, drops(), "--out", rows).exits(0);
 
     Plan plan = PlanFiles.read(out);
@@ -68,12 +103,16 @@ class CapacityIT {
     for (String line : lines.subList(1, lines.size())) {
       String[] fields = line.split(",", -1);
       bySite.merge(fields[4], new BigDecimal(fields[7]), BigDecimal::add);
-      assertThat(fields[5].isEmpty() ? 0 : Double.parseDouble(fields[5])).isLessThanOrEqualTo(plan.radius());
+      assertThat(fields[5].isEmpty() ? 0 : Double.parseDouble(fields[5]))
+          .isLessThanOrEqualTo(plan.radius());
     }
     for (int site = 0; site < plan.sites().size(); site++) {
-      assertThat(bySite.get(Long.toString(plan.labels().get(site).id()))).isEqualByComparingTo(plan.weight(site).orElseThrow());
+      assertThat(bySite.get(Long.toString(plan.labels().get(site).id())))
+          .isEqualByComparingTo(plan.weight(site).orElseThrow());
     }
-    assertThat(bySite.get("")).isEqualByComparingTo(plan.details(PartialCover.Outcome.class).orElseThrow().beyond().weight());
+    assertThat(bySite.get(""))
+        .isEqualByComparingTo(
+            plan.details(PartialCover.Outcome.class).orElseThrow().beyond().weight());
   }
 
   @Test
@@ -85,7 +124,8 @@ class CapacityIT {
     depot("plan", drops(), "-k=2", "--seconds=0", "--out", out).exits(0);
     depot("assign", out, drops(), "--out", own).exits(0);
     String assigned = Files.readString(own);
-    depot("plan", drops(), "-k=2", "--capacity=2x", "--seconds=0", "--out", out).complains("assignment.csv");
+    depot("plan", drops(), "-k=2", "--capacity=2x", "--seconds=0", "--out", out)
+        .complains("assignment.csv");
 
     assertThat(own).hasContent(assigned);
   }
@@ -106,7 +146,13 @@ class CapacityIT {
     var rows = new StringBuilder("lat,lon,kg,day\n41.125,-98.875,1.25,2025-12-24\n");
     var random = new SplittableRandom(1);
     for (int drop = 0; drop < 1_000; drop++) {
-      rows.append("%s,%s,%s,2025-%s-15\n".formatted(random.nextDouble(40, 41), random.nextDouble(-101, -99), 1 + drop % 3, 11 + drop % 2));
+      rows.append(
+          "%s,%s,%s,2025-%s-15\n"
+              .formatted(
+                  random.nextDouble(40, 41),
+                  random.nextDouble(-101, -99),
+                  1 + drop % 3,
+                  11 + drop % 2));
     }
     return write("0.csv", rows.toString());
   }

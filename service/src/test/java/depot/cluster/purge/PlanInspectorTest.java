@@ -1,9 +1,5 @@
 package depot.cluster.purge;
 
-import depot.plan.Assignment;
-import depot.plan.PlanBuilder;
-import depot.plan.PricedBoxes;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cut.Cut;
@@ -11,9 +7,12 @@ import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.plan.Assignment;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
+import depot.plan.PlanBuilder;
+import depot.plan.PricedBoxes;
 import depot.plan.Question;
 import depot.plan.RowBoxes;
 import depot.plan.Scope;
@@ -202,16 +201,25 @@ class PlanInspectorTest {
     assertThat(isWithdrawn(plan, FAR.concat(NEIGHBOUR))).isFalse();
   }
 
-  @Test void aPricedBoxOrOneOfTheAssignmentShowsTheDropsOnItsSides() {
- Points none = Points.of(Space.GEO); long[] weight = {2_000};
- var prices = new RowBoxes(none, new long[0], new PricedBoxes(HOME, NEIGHBOUR, weight, new double[] {1}));
- Plan plain = plan(IN_TOWN, NEIGHBOUR, 2);
+  @Test
+  void aPricedBoxOrOneOfTheAssignmentShowsTheDropsOnItsSides() {
+    Points none = Points.of(Space.GEO);
+    long[] weight = {2_000};
+    var prices =
+        new RowBoxes(none, new long[0], new PricedBoxes(HOME, NEIGHBOUR, weight, new double[] {1}));
+    Plan plain = plan(IN_TOWN, NEIGHBOUR, 2);
 
- for (PlanBuilder plan : List.of(plain.toBuilder().certificate(Certificate.ofBoxes(none, new long[0], 1, prices)), plain.toBuilder().addDetails(List.of(new Assignment(HOME, NEIGHBOUR, new int[1], weight))))) {
- assertThat(isWithdrawn(plan.build(), FAR.concat(NEIGHBOUR))).isTrue();
- assertThat(isWithdrawn(plan.build(), FAR.concat(NEIGHBOUR).concat(HOME))).isFalse(); } }
+    for (PlanBuilder plan :
+        List.of(
+            plain.toBuilder().certificate(Certificate.ofBoxes(none, new long[0], 1, prices)),
+            plain.toBuilder()
+                .addDetails(List.of(new Assignment(HOME, NEIGHBOUR, new int[1], weight))))) {
+      assertThat(isWithdrawn(plan.build(), FAR.concat(NEIGHBOUR))).isTrue();
+      assertThat(isWithdrawn(plan.build(), FAR.concat(NEIGHBOUR).concat(HOME))).isFalse();
+    }
+  }
 
- @Test
+  @Test
   void aBoxOfTheCertificateShowsTheDropsOnItsSides() {
     var box =
         Certificate.ofBoxes(HOME, new long[] {1}, 1, new RowBoxes(NEIGHBOUR, new long[] {2_000}));
