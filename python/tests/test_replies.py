@@ -92,6 +92,12 @@ class RepliesTest(unittest.TestCase):
             {"from": {"id": ["8", "10"]}, "fixed": {"id": ["3", ""], "name": ["Reno", ""]}},
         )
 
+    def test_a_capacity_takes_the_column_of_the_given_sites(self):
+        depots = pandas.DataFrame({"lat": [5, 6], "lon": [7, 8], "Capacity": [300, None]})
+        self.cluster().plan(2, fixed=depots, capacity="2x")
+        asked = json.loads(self.heard[1][1])
+        self.assertEqual((asked["capacity"], asked["fixedCapacities"]), ("2x", ["300", ""]))
+
     def test_what_is_no_point_is_refused_before_anything_is_sent(self):
         masked = np.ma.masked_equal([[0.0, 0.0], [40.0, -100.0]], 0)
         solid = pandas.DataFrame({"x": [1], "y": [2], "z": [3]})

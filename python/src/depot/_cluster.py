@@ -169,12 +169,15 @@ class Cluster:
 
         The other arguments are the fields of `POST /v1/plans`, in Python's spelling: `seconds`,
         `radius`, `allow_partial`, `from_` and so on. `fixed`, `sites`, `score` and `from_` take
-        arrays, data frames or plans, whose sites keep their `id`, `name` and code. `progress` gets a
+        arrays, data frames or plans, whose sites keep their `id`, `name` and code, and under a
+        `capacity` their own from a column of that name. `progress` gets a
         `Progress` a few times a second. An interrupt cancels the request. A plan whose cut grew
         over 10 s old during the wait is not returned: the error's `problem` names that `plan`.
         """
         fields = {_field_name(name): value for name, value in {"k": k, **question}.items()}
         body = {name: self._to_json(name, it) for name, it in fields.items() if it is not None}
+        if "capacity" in body:
+            body = {**_own_capacities(fields), **body}
         columns = _columns_of_sites(fields)
         for kind, table in body.get("columns", {}).items():
             columns[kind] = {**columns.get(kind, {}), **table}
@@ -266,9 +269,17 @@ def _columns_of_sites(fields):
     return columns
 
 
+def _own_capacities(fields: dict[str, object]) -> dict[str, list[str]]:
+    """The given sites' column `capacity`. Unlike their names, it is sent however long it is."""
+    names = {"score": "fixedCapacities", "fixed": "fixedCapacities", "sites": "candidateCapacities"}
+    tables = [(name, _labels(fields.get(field), ["capacity"])) for field, name in names.items()]
+    return {name: table["capacity"] for name, table in tables if "capacity" in table}
+
+
 def _labels(sites, wanted):
     if isinstance(sites, Plan):
-        table = {name: [site.get(name) for site in site_records(sites)] for name in wanted}
+        rows = [{**{name.lower(): it for name, it in site.get("columns", {}).items()}, **site} for site in site_records(sites)]
+        table = {name: [row.get(name) for row in rows] for name in wanted}
     else:
         # As in a file, `ID` counts as `id` unless there are both.
         names = sorted(getattr(sites, "columns", []), key=lambda name: name in wanted)

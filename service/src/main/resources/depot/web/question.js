@@ -52,6 +52,7 @@ async function questionIn(form, space, pinned, corners) {
     since: field.since.value || undefined, until: field.until.value || undefined, last: field.last.value.trim() || undefined,
     months: rangesIn(field.months.value, 'months'), undated: field.undated.value || undefined,
     cover: field.cover.value.trim() || undefined, leaveOut: field.leaveOut.value ? Number(field.leaveOut.value) : undefined,
+    capacity: field.capacity.value.trim() || undefined,
     allowPartial: field.allowPartial.checked, name: field.name.value || undefined,
   };
   const kept = [...pinned.map((site) => depotOf(space, site)), ...(depots ? depotsIn(depots, space) : [])];
