@@ -51,10 +51,10 @@ class CapacityTest {
 
   @Test
   void manySitesComeNearTheirBound() {
-    Points drops = Workload.named("courier", 10_000, 1, 1).partition(0);
+    Points drops = Workload.named("courier", 30_000, 1, 1).partition(0);
     Plan fewest = solve(Question.fewestSites(0.07).withSeconds(0.5).withCapacity("30"), COUNTRY);
 
-    assertThat(solve(Question.of(160, 1).withCapacity("2x"), drops).factor()).isLessThan(1.3);
+    assertThat(solve(Question.of(160, 3).withCapacity("2x"), drops).factor()).isLessThan(1.3);
     assertThat(fewest.k()).isBetween(67, fewest.leastSites() * 4 / 3);
   }
 
