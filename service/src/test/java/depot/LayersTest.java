@@ -310,7 +310,7 @@ class LayersTest {
                 Siting.class,
                 Certificate.class,
                 SolidDiscs.class,
-                RowBoxes.class,
+                RowBoxes.class, PricedBoxes.class, Capacity.Unit.class,
                 PartialCover.class,
                 DiscKernel.class,
                 Distances.class,

@@ -188,9 +188,9 @@ public final class TripAudit {
   }
 
   private final class Walk extends BoxTraversal {
-    private final IntList found = new IntList();
+    
     private final SortedMap<Integer, Extremes> bySite = new TreeMap<>();
-    private long[] drops = new long[16];
+    private int[] found = new int[16]; private long[] drops = new long[16]; private int size;
 
     Walk(Segment segment) {
       super(corners.coordinates(), segment);
@@ -213,7 +213,7 @@ public final class TripAudit {
                       it.nearest))
               .toList();
       return new Result(
-          found.toArray(), Arrays.copyOf(drops, found.size()), new AuditResult(trips));
+          Arrays.copyOf(found, size), Arrays.copyOf(drops, size), new AuditResult(trips));
     }
 
     @Override
@@ -231,12 +231,7 @@ public final class TripAudit {
     }
 
     private void count(int box, long more) {
-      if (found.size() == 0 || found.get(found.size() - 1) != box) {
-        found.add(box);
-        drops = found.size() > drops.length ? Arrays.copyOf(drops, 2 * drops.length) : drops;
-      }
-      drops[found.size() - 1] += more;
-    }
+if (size == found.length) { found = Arrays.copyOf(found, 2 * size); drops = Arrays.copyOf(drops, 2 * size); } if (size == 0 || found[size - 1] != box) { found[size++] = box; } drops[size - 1] += more; }
 
     private void forExtremeRows(int box, Consumer<Extremes> task) {
       for (int row = boxStarts[box]; row < boxStarts[box + 1]; row++) {

@@ -177,7 +177,7 @@ public final class BottleneckAssignment {
           Cell cell = blockage.cells.get(i);
           double depth = chord + cell.reach() - blockage.chordToExit(i);
           return cell.reach() > minReach && depth > 0
-              ? cell.weight() * Math.pow(depth / (2 * cell.reach()), 2)
+              ? cell.weight() * Vec.square(depth / (2 * cell.reach()))
               : 0;
         });
     var chosen = new ArrayList<Cell>();
