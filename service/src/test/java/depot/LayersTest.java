@@ -1,5 +1,8 @@
 package depot;
 
+import depot.plan.Capacity;
+import depot.plan.PricedBoxes;
+
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;

@@ -1,5 +1,7 @@
 package depot.solver.capacity;
 
+import depot.spatial.Vec;
+
 import depot.geometry.Points;
 import depot.search.IntList;
 import depot.search.cells.CellBalls;

@@ -74,7 +74,7 @@ class CapacityIT {
           .isEqualTo(422);
       assertThat(cluster.send(node, "GET", assignment, "").body()).contains("41.125");
       depot("erase", "--within", write("area.json", AROUND_HOME), url).exits(0);
-      depot("admin", "purge", url).exits(0);
+      depot("purge", url).exits(0);
       assertThat(cluster.send(node, "GET", assignment, "").statusCode()).isEqualTo(410);
     }
   }
@@ -117,13 +117,13 @@ class CapacityIT {
 
   @Test
   void aUsersOwnAssignmentFileIsNeverLost() throws IOException {
-    Path out = Files.createDirectory(directory.resolve("plan"));
-    Path own = write("plan/assignment.csv", "mine");
+    Path out = directory.resolve("plan");
+    Path own = out.resolve("assignment.csv");
 
-    depot("plan", drops(), "-k=2", "--seconds=0", "--out", out).exits(0);
+    
     depot("plan", drops(), "-k=2", "--seconds=0", "--out", out).exits(0);
     depot("assign", out, drops(), "--out", own).exits(0);
-    String assigned = Files.readString(own);
+    String assigned = Files.readString(own); depot("plan", drops(), "-k=2", "--seconds=0", "--out", out).exits(0);
     depot("plan", drops(), "-k=2", "--capacity=2x", "--seconds=0", "--out", out)
         .complains("assignment.csv");
 
