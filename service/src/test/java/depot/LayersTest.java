@@ -126,6 +126,8 @@ class LayersTest {
     oneWay("server", "api", "http");
     oneWay(
         "cluster",
+        "backup",
+        "objectstore",
         "purge",
         "jobs",
         "workers",
@@ -291,6 +293,17 @@ class LayersTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage("org.apache.ratis..")
+        .check(SHIPPED);
+  }
+
+  @Test
+  void onlyTheObjectStoreUsesTheS3Client() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("depot.cluster.objectstore")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("software.amazon..")
         .check(SHIPPED);
   }
 
