@@ -1,5 +1,6 @@
 package depot.verify;
 
+import java.util.BitSet;
 import depot.geometry.Points;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -34,13 +35,23 @@ final class ClaimedDrops {
     }
   }
 
+  private static final int FILTER_BITS_PER_POINT = 64;
+
   private final Points points;
   private final Set<Place> unseen;
+
+  /// A Bloom filter of the points, with one hash. It spares most drops the look-up in the set.
+  private final BitSet filter = new BitSet();
+
+  private final int filterMask;
 
   ClaimedDrops(Points points) {
     this.points = points;
     unseen = ConcurrentHashMap.newKeySet(points.size());
     IntStream.range(0, points.size()).forEach(point -> unseen.add(Place.of(points, point)));
+    filterMask =
+        Integer.highestOneBit(Math.clamp((long) FILTER_BITS_PER_POINT * points.size(), 1, 1 << 30)) - 1;
+    IntStream.range(0, points.size()).forEach(point -> filter.set(filterBit(points, point)));
   }
 
   void markSeen(Points drops) {
@@ -48,6 +59,9 @@ final class ClaimedDrops {
       return;
     }
     for (int drop = 0; drop < drops.size(); drop++) {
+      if (!filter.get(filterBit(drops, drop))) {
+        continue;
+      }
       Place place = Place.of(drops, drop);
       // `contains` takes no lock, whereas `remove` does.
       if (unseen.contains(place)) {
@@ -76,5 +90,9 @@ final class ClaimedDrops {
   IntStream unmatched() {
     return IntStream.range(0, points.size())
         .filter(point -> unseen.contains(Place.of(points, point)));
+  }
+
+  private int filterBit(Points some, int point) {
+    return Place.of(some, point).hashCode() & filterMask;
   }
 }

@@ -59,6 +59,9 @@ final class DiscSolidityCheck {
   /// The memory is compared with its limit after so many drops.
   private static final int DROPS_PER_MEMORY_CHECK = 4_096;
 
+  /// Or after one for every so many bytes of the limit. A larger group shares more of its descent.
+  private static final int BYTES_PER_UNCHECKED_DROP = 16_384;
+
   /// A node with its claims, but without its drops.
   private static final int NODE_BYTES = 400;
 
@@ -68,6 +71,23 @@ final class DiscSolidityCheck {
   /// The edge of what a share's drops reach is traced by regions this many times narrower than the
   /// hole. Any number is exact; a greater one takes longer and leaves fewer border drops.
   private static final double EDGE_REGIONS_PER_HOLE = 32;
+
+  /// Spares the large regions a test of each drop.
+  private record BoundingBall(double[] centre, double radius) {
+    static final BoundingBall EVERYWHERE =
+        new BoundingBall(new double[ReferenceGeometry.STRIDE], Double.POSITIVE_INFINITY);
+
+    static BoundingBall of(double[] vectors, int[] drops) {
+      int first = drops[0] * ReferenceGeometry.STRIDE;
+      double[] centre = Arrays.copyOfRange(vectors, first, first + ReferenceGeometry.STRIDE);
+      double square = 0;
+      for (int drop : drops) {
+        double own = ReferenceGeometry.squaredChord(centre, 0, vectors, drop);
+        square = own > square ? own : square;
+      }
+      return new BoundingBall(centre, Math.sqrt(square));
+    }
+  }
 
   private record BorderDrop(double x, double y, double z) {}
 
@@ -161,14 +181,14 @@ final class DiscSolidityCheck {
   void accept(double[] vectors) {
     checksum.addAndGet(checksumOf(vectors));
     int count = vectors.length / ReferenceGeometry.STRIDE;
+    int step = Math.clamp(maxBytes / BYTES_PER_UNCHECKED_DROP, DROPS_PER_MEMORY_CHECK, 1 << 20);
     for (Tree tree : trees) {
       double[] relative = relativeTo(tree.origin, vectors);
-      for (int from = 0; from < count; from += DROPS_PER_MEMORY_CHECK) {
-        int[] some =
-            IntStream.range(from, Math.min(count, from + DROPS_PER_MEMORY_CHECK)).toArray();
+      for (int from = 0; from < count; from += step) {
+        int[] some = indices(from, Math.min(count, from + step));
         deferral.readLock().lock();
         try {
-          tree.root.add(relative, some);
+          tree.root.add(relative, some, BoundingBall.of(relative, some));
         } finally {
           deferral.readLock().unlock();
         }
@@ -297,6 +317,14 @@ final class DiscSolidityCheck {
   /// How many drops the leaves hold. Call it only while no drops are being added.
   long heldDrops() {
     return trees.stream().mapToLong(tree -> tree.root.heldDrops()).sum();
+  }
+
+  private static int[] indices(int from, int to) {
+    var indices = new int[to - from];
+    for (int i = 0; i < indices.length; i++) {
+      indices[i] = from + i;
+    }
+    return indices;
   }
 
   private static long checksumOf(double[] vectors) {
@@ -642,17 +670,27 @@ final class DiscSolidityCheck {
       capacity = LEAF_CAPACITY;
     }
 
-    void add(double[] vectors, int[] drops) {
+    /// @param ball holds all the drops
+    void add(double[] vectors, int[] drops, BoundingBall ball) {
       if (isClosed() || deferred || passedOn) {
         return;
       }
-      int[] near = claims.within(claims.maxHole + claims.boundingRadius, vectors, drops);
+      double reach = claims.maxHole + claims.boundingRadius;
+      double apart = claims.chordToMiddle(ball.centre, 0);
+      if (apart > (reach + ball.radius) * (1 + 8 * ReferenceGeometry.RELATIVE_ERROR)) {
+        return;
+      }
+      int[] near = apart + ball.radius <= reach ? drops : claims.within(reach, vectors, drops);
       int taken = near.length > 0 && children == null ? addToLeaf(vectors, near) : 0;
       List<RegionNode> halves = children;
       if (taken < near.length && halves != null) {
         int[] rest = taken == 0 ? near : Arrays.copyOfRange(near, taken, near.length);
-        halves.forEach(half -> half.add(vectors, rest));
-        if (halves.stream().allMatch(RegionNode::isClosed)) {
+        boolean allClosed = true;
+        for (RegionNode half : halves) {
+          half.add(vectors, rest, ball);
+          allClosed &= half.isClosed();
+        }
+        if (allClosed) {
           children = List.of();
         }
       }
@@ -711,7 +749,7 @@ final class DiscSolidityCheck {
           RegionClaims half = claims.half(upper);
           if (half.findGap(held, all) != null) {
             halves.add(new RegionNode(half));
-            halves.getLast().add(held, all);
+            halves.getLast().add(held, all, BoundingBall.EVERYWHERE);
           }
         }
       }
@@ -799,7 +837,7 @@ final class DiscSolidityCheck {
     }
 
     private int[] allHeld() {
-      return IntStream.range(0, heldCount).toArray();
+      return indices(0, heldCount);
     }
   }
 }

@@ -1,5 +1,6 @@
 package depot.verify;
 
+import depot.geometry.Space;
 import depot.geometry.Points;
 import depot.plan.Plan;
 import java.io.DataInput;
@@ -17,9 +18,18 @@ final class NearestSiteCheck implements RuleCheck {
   /// within the errors of both programs: on the Earth, a tenth of a micrometre.
   private static final int TIE_TOLERANCE_CHORD_ERRORS = 5;
 
+  /// Between these chords, the arc that follows from one is right to [#ESTIMATE_ERROR] of itself.
+  private static final double MIN_ESTIMATED_METRES = 100;
+
+  private static final double MAX_ESTIMATED_METRES = 5e6;
+  private static final double ESTIMATE_ERROR = 1e-9;
+
+  /// No tolerance about the radius reaches down to this share of it.
+  private static final double MAX_ESTIMATED_RADII = 1 - 1e-4;
+
   private final Plan plan;
   private final ReferenceGeometry geometry;
-  private final VantagePointTree sites;
+  private final CandidateGrid sites;
   private final ClaimedDrops farthestDrop;
   private final DistancesCheck distances;
 
@@ -30,8 +40,7 @@ final class NearestSiteCheck implements RuleCheck {
     this.plan = plan;
     geometry = new ReferenceGeometry(plan.space());
     sites =
-        new VantagePointTree(
-            geometry.vectors(plan.sites()), TIE_TOLERANCE_CHORD_ERRORS * geometry.chordError());
+        new CandidateGrid(geometry.vectors(plan.sites()), plan.space().components(), TIE_TOLERANCE_CHORD_ERRORS * geometry.chordError());
     distances = new DistancesCheck(plan);
     Plan.SiteStatistics statistics = plan.statistics();
     farthestDrop =
@@ -56,11 +65,12 @@ final class NearestSiteCheck implements RuleCheck {
     Points places = drops.places();
     long[] counts = drops.counts();
     NearestSiteCounts counter = takeCounter();
-    VantagePointTree.Search search = sites.new Search(drops.vectors());
+    CandidateGrid.Search search = sites.new Search(drops.vectors());
     var toSite = new double[places.size()];
     for (int place = 0; place < places.size(); place++) {
-      int[] nearest = search.nearest(place, -1);
-      toSite[place] = minDistance(places, place, nearest);
+      int[] nearest = search.nearest(place);
+      double estimate = estimate(drops.vectors(), place, nearest, counter);
+      toSite[place] = estimate >= 0 ? estimate : minDistance(places, place, nearest);
       listener.measured(place, nearest, toSite[place]);
       counter.add(nearest, toSite[place], counts[place], drops.weights()[place]);
     }
@@ -134,6 +144,23 @@ final class NearestSiteCheck implements RuleCheck {
     return groups;
   }
 
+  /// A distance on the sphere from its chord, at a fifth of the cost. Negative unless that is
+  /// enough: the drop is well within the radius, and neither its site's nearest nor its farthest.
+  private double estimate(double[] vectors, int place, int[] nearest, NearestSiteCounts seen) {
+    if (plan.space() != Space.GEO || nearest.length != 1) {
+      return -1;
+    }
+    double chord = sites.chord(vectors, place, nearest[0]);
+    if (chord < MIN_ESTIMATED_METRES || chord > MAX_ESTIMATED_METRES) {
+      return -1;
+    }
+    double arc = geometry.arc(chord);
+    return arc < MAX_ESTIMATED_RADII * plan.radius()
+            && seen.spans(nearest[0], arc * (1 - ESTIMATE_ERROR), arc * (1 + ESTIMATE_ERROR))
+        ? arc
+        : -1;
+  }
+
   private double minDistance(Points places, int place, int[] candidates) {
     double least = Double.POSITIVE_INFINITY;
     for (int site : candidates) {
@@ -163,7 +190,7 @@ final class NearestSiteCheck implements RuleCheck {
         "the farthest drop %s is not a covered drop of partition %s",
         Verifier.text(drop, 0),
         statistics.farthestPartition());
-    double distance = minDistance(drop, 0, sites.new Search(geometry.vectors(drop)).nearest(0, -1));
+    double distance = minDistance(drop, 0, sites.new Search(geometry.vectors(drop)).nearest(0));
     errors.require(
         VerificationErrors.isAtMostRoundedUp(farthest, distance),
         "the farthest drop %s is only %s from its nearest site",

@@ -52,6 +52,11 @@ final class NearestSiteCounts {
     }
   }
 
+  /// Whether a site has a drop of its own that is nearer than `low`, and one beyond `high`.
+  boolean spans(int site, double low, double high) {
+    return nearest[site] < low && high < radii[site];
+  }
+
   void writeShare(DataOutput out) throws IOException {
     var groups = new HashMap<List<Integer>, Group>();
     addTo(groups);

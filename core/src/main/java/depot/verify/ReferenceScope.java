@@ -1,5 +1,6 @@
 package depot.verify;
 
+import java.util.Arrays;
 import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Points;
@@ -28,9 +29,15 @@ final class ReferenceScope {
 
   /// The indexes of the rows that are in the scope.
   int[] select(Drops rows) {
-    return IntStream.range(0, rows.size())
-        .filter(row -> isInArea(rows.places(), row) && isInWindow(rows.day(row)))
-        .toArray();
+    boolean everywhere = within.isEmpty() && exclude.isEmpty();
+    var selected = new int[rows.size()];
+    int count = 0;
+    for (int row = 0; row < selected.length; row++) {
+      if ((everywhere || isInArea(rows.places(), row)) && isInWindow(rows.day(row))) {
+        selected[count++] = row;
+      }
+    }
+    return count == selected.length ? selected : Arrays.copyOf(selected, count);
   }
 
   void writeShare(DataOutput out) throws IOException {

@@ -108,16 +108,24 @@ public final class Verifier {
       return;
     }
     RuleCheck first = rules.getFirst();
-    int[] inScope =
-        IntStream.of(scope.select(rows))
-            .filter(row -> !first.leavesOut(places, row, rows.count(row)))
-            .toArray();
-    long[] counts = IntStream.of(inScope).mapToLong(rows::count).toArray();
-    long[] weights = IntStream.of(inScope).mapToLong(rows::weight).toArray();
-    long drops = Arrays.stream(counts).sum();
+    int[] inScope = scope.select(rows);
+    int kept = 0;
+    for (int row : inScope) {
+      if (!first.leavesOut(places, row, rows.count(row))) {
+        inScope[kept++] = row;
+      }
+    }
+    var counts = new long[kept];
+    var weights = new long[kept];
+    long drops = 0;
+    for (int i = 0; i < kept; i++) {
+      counts[i] = rows.count(inScope[i]);
+      weights[i] = rows.weight(inScope[i]);
+      drops += counts[i];
+    }
     coverage.addLeftOut(partition, rows.count() - drops);
     coverage.addDrops(partition, drops);
-    Points selected = places.select(inScope);
+    Points selected = kept == places.size() ? places : places.select(Arrays.copyOf(inScope, kept));
     acceptInScope(
         new RuleCheck.DropsInScope(
             partition, selected, geometry.vectors(selected), counts, weights));
