@@ -11,7 +11,6 @@ import de.siegmar.fastcsv.reader.RecordType;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.ByteArrayInputStream;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -48,8 +47,8 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   /// This row's field in the geometry's column.
   private String geometry = "";
 
-  /// The fields of this row, if they are kept.
-  private @Nullable List<String> values;
+  /// The fields of the rows, if they are kept.
+  private @Nullable PackedRowTexts values;
 
   /// The block's lines, split only when a message needs one.
   private @Nullable List<String> lines;
@@ -102,7 +101,8 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     block.requireUtf8(header.source());
     var parser = new CsvRowParser(header, block, rules, -1, _ -> {}, ambiguity);
 
-    parser.values = new ArrayList<>();
+    parser.values = new PackedRowTexts(header.names(), parser.coordinateNames, block.length());
+    parser.parsed.keepTextsIn(parser.values);
     return parse(parser, block);
   }
 
@@ -148,7 +148,7 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     lastSlotLine = -1;
     error = null;
     if (values != null) {
-      values.clear();
+      values.beginRow();
     }
   }
 
@@ -162,7 +162,7 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
       return;
     }
     if (values != null) {
-      values.add(new String(text, offset, length));
+      values.addField(text, offset, length);
     }
     int slot = header.slotByColumn()[column];
     if (slot >= 0) {
@@ -206,7 +206,7 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     } else if (!inHeader) {
       parsed.add(slots);
       if (values != null) {
-        parsed.addText(new RowText(header.names(), List.copyOf(values), coordinateNames));
+        values.keepRow();
       }
     }
     inHeader = false;

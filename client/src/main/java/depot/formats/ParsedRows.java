@@ -18,7 +18,7 @@ public final class ParsedRows {
   private final List<Integer> partitions = new ArrayList<>();
 
   private final List<RejectedRow> rejects = new ArrayList<>();
-  private final List<RowText> texts = new ArrayList<>();
+  private List<RowText> texts = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
 
   private int goodRows;
@@ -48,6 +48,11 @@ public final class ParsedRows {
   /// The fields of the row that was added last, if the reader was asked to keep them.
   public void addText(RowText row) {
     texts.add(row);
+  }
+
+  /// In place of [#addText]: a list that the reader fills itself.
+  void keepTextsIn(List<RowText> rows) {
+    texts = rows;
   }
 
   /// One for each good row, or none.

@@ -60,7 +60,12 @@ public final class SiteFormats {
   /// The same for someone other than the question's author: a text that a spreadsheet would run as
   /// a formula gets an apostrophe in front.
   public static byte[] csvWithoutFormulas(Plan plan) {
-    return csv(plan, text -> isFormula(text) ? "'" + text : text);
+    return csv(plan, SiteFormats::withoutFormula);
+  }
+
+  /// A field that a spreadsheet will not run.
+  public static String withoutFormula(String text) {
+    return isFormula(text) ? "'" + text : text;
   }
 
   private static boolean isFormula(String text) {

@@ -35,7 +35,7 @@ public final class AuditRequest {
   /// On the sphere, the cosine of each site's latitude. Otherwise empty.
   private final double[] cosines;
 
-  private @Nullable SiteNeighbours neighbours;
+  private volatile @Nullable SiteNeighbours neighbours;
 
   /// A negative `beyond` asks for a [#counting] audit.
   ///
@@ -106,10 +106,16 @@ public final class AuditRequest {
 
   /// The site for which a counting audit counts a drop.
   public int siteOf(Points drops, int drop) {
+    return siteOf(drops, drop, -1);
+  }
+
+  /// The same, but sooner if it is given a site nearby, in place of -1.
+  public int siteOf(Points drops, int drop, int guess) {
     Space space = sites.space();
     var vector = new double[space.components()];
     space.embed(drops.coordinates(), drops.offset(drop), vector, 0);
-    int nearest = neighbours().nearest(vector);
+    int nearest =
+        guess < 0 ? neighbours().nearest(vector) : neighbours().nearEnough(vector, guess, -1);
     if (!space.isTooShortForChords(vectors.squaredChord(nearest, vector, 0))) {
       return nearest;
     }
@@ -155,7 +161,12 @@ public final class AuditRequest {
   }
 
   /// Built on first use.
-  synchronized SiteNeighbours neighbours() {
+  SiteNeighbours neighbours() {
+    SiteNeighbours built = neighbours;
+    return built == null ? buildNeighbours() : built;
+  }
+
+  private synchronized SiteNeighbours buildNeighbours() {
     if (neighbours == null) {
       neighbours = new SiteNeighbours(vectors);
     }

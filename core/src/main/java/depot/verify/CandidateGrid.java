@@ -43,7 +43,8 @@ final class CandidateGrid {
     side = medianSpacing(count) / CELLS_PER_SPACING;
     cellRadius = side * Math.sqrt(components) / 2;
     alone = IntStream.range(0, count).mapToObj(point -> new int[] {point}).toArray(int[][]::new);
-    cells = new Cell[Integer.highestOneBit(Math.clamp((long) SLOTS_PER_POINT * count, 1, MAX_SLOTS))];
+    cells =
+        new Cell[Integer.highestOneBit(Math.clamp((long) SLOTS_PER_POINT * count, 1, MAX_SLOTS))];
   }
 
   private double medianSpacing(int count) {
@@ -118,7 +119,8 @@ final class CandidateGrid {
         cells[slot] = cell;
       }
       return cell.candidates.length > 0
-              && ReferenceGeometry.squaredChord(queries, query, cell.middle, 0) <= cellRadius * cellRadius
+              && ReferenceGeometry.squaredChord(queries, query, cell.middle, 0)
+                  <= cellRadius * cellRadius
           ? cell.candidates
           : null;
     }

@@ -1,10 +1,10 @@
 package depot.verify;
 
-import java.util.BitSet;
 import depot.geometry.Points;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -50,7 +50,8 @@ final class ClaimedDrops {
     unseen = ConcurrentHashMap.newKeySet(points.size());
     IntStream.range(0, points.size()).forEach(point -> unseen.add(Place.of(points, point)));
     filterMask =
-        Integer.highestOneBit(Math.clamp((long) FILTER_BITS_PER_POINT * points.size(), 1, 1 << 30)) - 1;
+        Integer.highestOneBit(Math.clamp((long) FILTER_BITS_PER_POINT * points.size(), 1, 1 << 30))
+            - 1;
     IntStream.range(0, points.size()).forEach(point -> filter.set(filterBit(points, point)));
   }
 

@@ -1,7 +1,7 @@
 package depot.verify;
 
-import depot.geometry.Space;
 import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.plan.Plan;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -40,7 +40,10 @@ final class NearestSiteCheck implements RuleCheck {
     this.plan = plan;
     geometry = new ReferenceGeometry(plan.space());
     sites =
-        new CandidateGrid(geometry.vectors(plan.sites()), plan.space().components(), TIE_TOLERANCE_CHORD_ERRORS * geometry.chordError());
+        new CandidateGrid(
+            geometry.vectors(plan.sites()),
+            plan.space().components(),
+            TIE_TOLERANCE_CHORD_ERRORS * geometry.chordError());
     distances = new DistancesCheck(plan);
     Plan.SiteStatistics statistics = plan.statistics();
     farthestDrop =

@@ -1,6 +1,5 @@
 package depot.verify;
 
-import java.util.Arrays;
 import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Points;
@@ -11,8 +10,8 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
 
 /// The verifier's own test of which drops of a partition are in a [Scope].
 final class ReferenceScope {

@@ -17,12 +17,16 @@ class CandidateGridTest {
     var geometry = new ReferenceGeometry(space);
     double[] points =
         geometry.vectors(
-            new Points(space, random.ints(150L * space.axes(), -10, 10).asDoubleStream().toArray()));
+            new Points(
+                space, random.ints(150L * space.axes(), -10, 10).asDoubleStream().toArray()));
     double[] queries =
         geometry.vectors(
             new Points(
                 space,
-                random.ints(20_000L * space.axes(), -120, 120).mapToDouble(it -> it / 8.0).toArray()));
+                random
+                    .ints(20_000L * space.axes(), -120, 120)
+                    .mapToDouble(it -> it / 8.0)
+                    .toArray()));
     double tolerance = 5 * geometry.chordError();
     var grid = new CandidateGrid(points, space.components(), tolerance).new Search(queries);
     var tree = new VantagePointTree(points, tolerance).new Search(queries);

@@ -164,6 +164,11 @@ public record DropFiles(
     return new DropFiles(byName, columns, true, keepText, true);
   }
 
+  /// The same files read one after another, each still under its partition.
+  public DropFiles inTurn() {
+    return new DropFiles(byPartition, columns, true, keepText, true);
+  }
+
   /// The size of all the files; a pipe counts as nothing.
   public long bytes() {
     return byPartition.values().stream().mapToLong(DropFile::bytes).sum();

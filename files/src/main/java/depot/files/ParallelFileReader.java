@@ -9,6 +9,7 @@ import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.geometry.Weights;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.Map;
@@ -21,7 +22,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /// One pass over many files. Each thread takes a file of its own while there are any, and then
 /// helps with those still open, so one huge file is parsed by them all. A thread holds one chunk at
@@ -206,10 +206,8 @@ final class ParallelFileReader {
       var _ =
           totalWeight.accumulateAndGet(
               Math.max(drops.weight(), drops.count() * Weights.UNIT), Weights::add);
-      int[] partitions =
-          IntStream.range(0, rows.texts().size())
-              .map(row -> rows.partitionOf(row, partition))
-              .toArray();
+      var partitions = new int[rows.texts().size()];
+      Arrays.setAll(partitions, row -> rows.partitionOf(row, partition));
       sink.accept(
           new Chunk(
               file.file,

@@ -1,5 +1,6 @@
 package depot.cli;
 
+import depot.cli.plans.CompareCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cli.common.ExitCode;
@@ -46,6 +47,7 @@ import picocli.CommandLine.Command;
       ScoreCommand.class,
       VerifyCommand.class,
       AssignCommand.class,
+      CompareCommand.class,
       RoadsCommand.class,
       GenerateCommand.class,
       IngestCommand.class,

@@ -48,8 +48,12 @@ class Chart {
     } else {
       this.map.on('move', () => drawAxes(this.map, this.projection));
     }
+    this.takeIn(groups, margin);
+  }
+
+  takeIn(groups, margin) {
     // A few remote points should not shrink all the others to a speck.
-    const corners = extent(space === 'geo' ? groups.flatMap(withoutOutliers) : groups.flat());
+    const corners = extent(this.projection === sphere ? groups.flatMap(withoutOutliers) : groups.flat());
     this.fit(corners.flatMap((corner) => this.projection.circle(corner, margin, 8)), {padding: 30, animate: false});
   }
 
@@ -96,6 +100,10 @@ class Chart {
     const [nearest] = this.map.queryRenderedFeatures([[x - REACH_PIXELS, y - REACH_PIXELS], [x + REACH_PIXELS, y + REACH_PIXELS]], {layers: ['sites']})
       .sort((a, b) => pixels(a) - pixels(b));
     return nearest && this.sites.find((site) => site.id === nearest.properties.id);
+  }
+
+  townAt(point) {
+    return towns[this.map.queryRenderedFeatures(point, {layers: ['towns']})[0]?.properties.rank];
   }
 
   pointAt({lngLat}) {

@@ -3,6 +3,19 @@
 /** The same limit as a node has for a client that waits in a plain POST. */
 const MAX_CUT_AGE_SECONDS = 10;
 
+const RETRY_GAP_MS = 2_000;
+
+/** A request is followed for this long without an answer from the page's node. */
+const MAX_SILENCE_MS = 20_000;
+
+/** The status of a problem that no node has sent. */
+const NO_ANSWER = 0;
+
+const pause = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
+
+/** A header can hold nothing else, so a token loses any curly quotes that it was pasted with. */
+const storedToken = () => sessionStorage.getItem('token')?.replace(/[^ -~]/g, '').trim();
+
 class Problem extends Error {
   constructor(status, body) {
     super(body.detail ?? `The node answered ${status}.`);
@@ -11,9 +24,12 @@ class Problem extends Error {
 }
 
 async function call(path, options = {}) {
-  const token = sessionStorage.getItem('token');
-  const response = await fetch(path, {...options, headers: {...options.headers, ...(token && {Authorization: `Bearer ${token}`})}});
+  const token = storedToken();
+  const response = await fetch(path, {...options, headers: {...options.headers, ...(token && {Authorization: `Bearer ${token}`})}}).catch(() => {
+    throw new Problem(NO_ANSWER, {detail: 'The node that serves this page does not answer. Try again, or open the page at another node.'});
+  });
   if (response.status === 401 || response.status === 403) $('login').hidden = false;
+  if (response.status === 401) throw new Problem(401, {detail: token ? 'This cluster does not know that token.' : 'Sign in with a token first.'});
   if (!response.ok) throw new Problem(response.status, await response.json().catch(() => ({})));
   return response;
 }
@@ -33,19 +49,35 @@ function requireCurrent(plan, age, waitedSeconds) {
   }
 }
 
-/** Asks, and follows the request to its plan. The node holds each reply for a moment, so this does not spin. */
+/** Asks, and follows the request to its plan. */
 async function ask(question, onAccepted, onProgress) {
-  const startMillis = performance.now();
+  const askedAtMillis = Date.now();
   const accepted = await call('/v1/plans', {
     method: 'POST', body: JSON.stringify(question), headers: {'Content-Type': 'application/json', Prefer: 'respond-async'},
   });
-  const path = accepted.headers.get('Location');
-  onAccepted(() => call(path, {method: 'DELETE'}));
-  for (;;) {
-    const response = await call(`${path}?redirect=false`);
+  const request = {path: accepted.headers.get('Location'), askedAtMillis};
+  onAccepted(request);
+  return follow(request, onProgress);
+}
+
+/** The node holds each reply for a moment, so this does not spin. A request outlives a restart of that node. */
+async function follow({path, askedAtMillis}, onProgress) {
+  for (let heardMillis = performance.now(); ;) {
+    const response = await call(`${path}?redirect=false`).catch((failure) => {
+      if (failure.status === 410) throw new Problem(410, {detail: 'The question was cancelled, or its plan has left the archive.'});
+      if (failure.status !== NO_ANSWER) throw failure;
+    });
+    if (!response) {
+      if (performance.now() - heardMillis > MAX_SILENCE_MS) {
+        throw new Problem(NO_ANSWER, {detail: 'The node that serves this page has stopped answering. The plan may still be published: look in the Archive at another node.'});
+      }
+      await pause(RETRY_GAP_MS);
+      continue;
+    }
+    heardMillis = performance.now();
     const reply = await response.json();
     if (reply.state === 'published') {
-      requireCurrent(reply.plan, response.headers.get('Depot-Cut-Age'), (performance.now() - startMillis) / 1000);
+      requireCurrent(reply.plan, response.headers.get('Depot-Cut-Age'), (Date.now() - askedAtMillis) / 1000);
       return getJson(`/v1/plans/${reply.plan}`);
     }
     onProgress(reply);

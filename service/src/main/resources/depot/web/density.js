@@ -11,14 +11,18 @@ const SETTLE_MS = 200;
 class DensityLayer {
   /** @param fetchWithin gives the density in a box. A file has no cluster to ask, and so has none */
   constructor(chart, whole, fetchWithin) {
-    Object.assign(this, {chart, whole, fetchWithin});
-    this.draw(whole);
-    if (!fetchWithin || whole.squares.length === 0) return;
+    Object.assign(this, {chart, fetchWithin});
     chart.map.on('moveend', () => this.sharpenSoon());
+    this.renew(whole);
+  }
+
+  renew(whole) {
+    this.draw(this.whole = whole);
     this.sharpenSoon();
   }
 
   sharpenSoon() {
+    if (!this.fetchWithin || this.whole.squares.length === 0) return;
     this.chart.whileBusy(async () => {
       const turn = this.turn = Symbol();
       await new Promise((resolve) => setTimeout(resolve, SETTLE_MS));

@@ -48,6 +48,7 @@ function describeSilence() {
 function describeHealth(status) {
   Object.assign($('health-badge'), {hidden: false, textContent: `cluster ${status.state}`, className: `badge ${status.state}`});
   $('health-words').textContent = dropsWords(status);
+  $('no-drops').hidden = status.drops > 0 || !status.partitions.every(isAvailable);
   $('problems').replaceChildren(...status.problems.slice(0, PROBLEMS_SHOWN).map((problem) => element('li', {}, problem)));
   const groups = [status.catalog, ...status.partitions];
   const squares = new Map();

@@ -28,14 +28,19 @@ function remember(changes, isStep = false) {
 // Showing plans
 
 function show(plan, other) {
+  const isFirst = !shown;
   shown = plan;
   describePlan(plan, isServed ? downloadsOf(plan) : {'plan.json': () => new Blob([JSON.stringify(plan)])}, (at) => chart?.goTo(at));
-  const givenAndNew = [...Map.groupBy(plan.sites, (site) => isGiven(plan, site)).values()];
-  chart?.frame(space, givenAndNew.map((sites) => sites.map((site) => site.at)), straightRadius(plan), carried.basemap);
+  const givenAndNew = [...Map.groupBy(plan.sites, (site) => isGiven(plan, site)).values()].map((sites) => sites.map((site) => site.at));
+  // A page that was opened with no drops shows the whole world.
+  if (isFirst && densityLayer?.whole.squares.length === 0) chart.takeIn(givenAndNew, straightRadius(plan));
+  chart?.frame(space, givenAndNew, straightRadius(plan), carried.basemap);
   chart?.show(plan);
   compareWith(other);
   showSites();
   showMarks();
+  $('no-drops').hidden = true;
+  if (space === 'geo' && isFirst) loadTowns().then(() => address.search && showSites());
 }
 
 function compareWith(other) {
@@ -91,14 +96,16 @@ function showMarks() {
 async function step(plan, pins, other) {
   remember({plan: plan.id, site: undefined, pins: new Set(pins)}, true);
   show(plan, other);
-  await Promise.all([listArchive(), shadeOnce()]);
+  await Promise.all([listArchive(), shade(plan.kind !== 'score')]);
 }
 
-async function shadeOnce() {
-  if (!chart || densityLayer?.whole.squares.length) return;
+/** @param again whether to fetch the density even if it is already drawn */
+async function shade(again = false) {
+  if (!chart || (!again && densityLayer?.whole.squares.length)) return;
   await chart.whileBusy(async () => {
     const whole = isServed ? await getJson('/v1/density') : carried.density;
     if (!whole) return;
+    if (densityLayer) return densityLayer.renew(whole);
     // Without a plan, the drops say where to look. A plot with neither has no scale yet.
     const points = whole.squares.length ? whole.squares.map((square) => square.slice(0, 2)) : space === 'geo' && WHOLE_WORLD;
     if (points) chart.frame(space, [points], whole.side, carried.basemap);
@@ -134,26 +141,31 @@ async function openingPlan() {
   return named ?? getJson('/v1/plans/latest').catch(unlessAbsent);
 }
 
+function withoutComparison(failure) {
+  Object.assign($('trouble'), {hidden: false, textContent: `The plan to compare with cannot be shown: ${failure.message}`});
+}
+
 /** Makes the page what its address says. */
 async function followAddress() {
   address = readAddress();
-  const {plan: id, compare, site, view} = address;
+  const {plan: id, compare, site, view, search} = address;
+  if (search) $('sites').open = true;
   try {
     const plan = carried.plan ?? await (id === undefined ? openingPlan() : fetchPlan(id));
     $('no-plan').hidden = Boolean(plan);
     if (plan) {
       address.plan = plan.id;
       if (!shown) $('question').elements.k.value = plan.k || plan.sites.length;
-      show(plan, isServed && compare !== undefined ? await fetchPlan(compare) : undefined);
+      show(plan, isServed && compare !== undefined ? await fetchPlan(compare).catch(withoutComparison) : undefined);
       choose(plan.sites.find((it) => it.id === site));
     } else {
-      await shadeOnce();
+      await shade();
     }
     if (view && chart?.projection) chart.setView(view);
   } finally {
     if (isServed) await listArchive();
   }
-  await shadeOnce();
+  await shade();
 }
 
 // Asking
@@ -161,26 +173,46 @@ async function followAddress() {
 async function whatIf() {
   const pinned = shown?.sites.filter((site) => address.pins.has(site.id)) ?? [];
   const question = await questionIn($('question'), space, pinned, address.area);
+  await awaitWhatIf({seconds: question.seconds, measure: measureOf({...question, space}), pins: pinned.length}, question);
+}
+
+/** Asks a question or, given none, goes on following the what-if that this tab asked before a reload. */
+async function awaitWhatIf(running, question) {
+  const {seconds, measure, pins} = running;
   const drafts = [];
+  let cancelled = false;
   const busy = (is) => {
     $('ask').disabled = is;
     $('progress').hidden = $('withdraw').hidden = !is;
   };
-  useTool('look');
-  $('progress-bar').max = question.seconds || 1;
-  drawProgress(drafts, question.seconds, space);
+  const onAccepted = (request) => {
+    sessionStorage.setItem('running', JSON.stringify({...running, request}));
+    $('withdraw').onclick = attempt(() => {
+      cancelled = true;
+      return call(request.path, {method: 'DELETE'});
+    });
+  };
+  const onProgress = (draft) => {
+    if (draft.radius === undefined) return;
+    drafts.push(draft);
+    drawProgress(drafts, seconds, measure);
+  };
+  if (question) useTool('look');
+  else onAccepted(running.request);
+  $('progress-bar').max = seconds || 1;
+  drawProgress(drafts, seconds, measure);
   busy(true);
   $('progress').scrollIntoView({block: 'nearest'});
   try {
-    const plan = await ask(question, (withdraw) => ($('withdraw').onclick = attempt(withdraw)), (draft) => {
-      if (draft.radius === undefined) return;
-      drafts.push(draft);
-      drawProgress(drafts, question.seconds, space);
-    });
+    const answer = question ? ask(question, onAccepted, onProgress) : follow(running.request, onProgress);
+    const plan = await answer.finally(() => sessionStorage.removeItem('running'));
     // The next what-if would otherwise take this plan's place under the name.
     $('question').elements.name.value = '';
     // Given depots come first and in their order, and the pinned ones first among them.
-    await step(plan, plan.sites.slice(0, pinned.length).map((site) => site.id));
+    await step(plan, plan.sites.slice(0, pins).map((site) => site.id));
+  } catch (failure) {
+    if (failure.body?.plan) await listArchive();
+    if (!cancelled || failure.status !== 410) throw failure;
   } finally {
     busy(false);
   }
@@ -228,12 +260,23 @@ function useTool(name) {
   showMarks();
 }
 
+function chooseDepotOf(town) {
+  const {site} = depotOfTown(shown, town);
+  if (!chart.map.getBounds().contains(sphere.toMap(site.at))) chart.goTo(site.at);
+  remember({search: `${town.name} ${town.region}`});
+  $('sites').open = true;
+  showSites();
+  choose(site);
+}
+
 async function clickMap(event) {
   if (tool === 'draw') {
     address.area.push(chart.pointAt(event));
     return showMarks();
   }
   const site = shown && chart.siteNear(event.point);
+  const town = shown && !site && tool === 'look' && chart.townAt(event.point);
+  if (town) return chooseDepotOf(town);
   if (site || tool === 'look' || !shown || !isFlat(shown) || chart.popup.isOpen()) return choose(site);
   const id = [...edited, ...chart.sites.map((it) => it.id)].reduce((least, it) => Math.min(least, it), 0) - 1;
   await score([...chart.sites, {id, at: chart.pointAt(event)}], id);
@@ -247,9 +290,20 @@ async function connect() {
   ({space} = await getJson('/v1/partitions'));
   $('login').hidden = true;
   $('live').hidden = false;
+  $('sign-out').hidden = !storedToken();
   $('tools').hidden = !chart;
   checkHealth();
   await followAddress();
+}
+
+/** A page that is opened during an outage fills itself once that is over. */
+async function connectWhenPossible() {
+  await connect().catch((failure) => {
+    if (failure.status === NO_ANSWER || failure.status >= 500) setTimeout(() => shown || attempt(connectWhenPossible)(), RETRY_GAP_MS);
+    throw failure;
+  });
+  const running = JSON.parse(sessionStorage.getItem('running'));
+  if (running && !$('ask').disabled) attempt(() => awaitWhatIf(running))();
 }
 
 // Events
@@ -287,14 +341,19 @@ $('health-badge').onclick = async () => {
 };
 $('login').onsubmit = attempt(({target}) => {
   sessionStorage.setItem('token', target.elements.token.value);
-  return connect();
+  return connectWhenPossible();
 });
+$('sign-out').onclick = () => {
+  sessionStorage.clear();
+  location.reload();
+};
+$('own-url').textContent = location.origin;
 addEventListener('hashchange', attempt(followAddress));
 
-await attempt(isServed ? connect : followAddress)();
+await attempt(isServed ? connectWhenPossible : followAddress)();
 if (isServed) {
   // A request for a token is not shown as an error.
-  if (!$('login').hidden && !sessionStorage.getItem('token')) $('trouble').hidden = true;
+  if (!$('login').hidden && !storedToken()) $('trouble').hidden = true;
   // A status asks every node, so only a page that someone is looking at repeats it.
   setInterval(() => document.hidden || $('live').hidden || checkHealth(), HEALTH_GAP_MS);
 }

@@ -65,6 +65,9 @@ function listChanges(plan, moves, goTo, rows = ROWS_AT_ONCE) {
   ];
   fillTable('changes', changes.length ? ['Id', 'Place', 'Change'] : [],
     changes.slice(0, rows).map(([site, change]) => [String(site.id), link(placeOf(site), () => goTo(site.at)), change]));
+  $('save-changes').onclick = () => save('changes.csv', new Blob([Papa.unparse([
+    ['id', 'place', ...axesOf(plan.space), 'change'], ...changes.map(([site, change]) => [site.id, placeOf(site), ...site.at, change]),
+  ], {escapeFormulae: true})]));
   Object.assign($('more-changes'), {hidden: changes.length <= rows, onclick: () => listChanges(plan, moves, goTo, 4 * rows)});
 }
 

@@ -22,7 +22,7 @@ function matchingSites(plan, search) {
   const words = searchable(search).split(/\s+/).filter(Boolean);
   return plan.sites.filter((site) => {
     const text = searchable([`#${site.id}`, site.name, site.town, isGiven(plan, site) && 'given', ...Object.values(site.columns ?? {})].filter(Boolean).join(' '));
-    return words.every((word) => text.includes(word));
+    return words.every((word) => (/^#\d+$/.test(word) ? text.split(' ').includes(word) : text.includes(word)));
   });
 }
 
@@ -32,7 +32,10 @@ function listSites(plan, {search, sort}, {onSort, onChoose}, rows = ROWS_AT_ONCE
   const sign = sort === sortKey ? 1 : -1;
   const [, valueOf] = SITE_COLUMNS[Object.hasOwn(SITE_COLUMNS, sortKey) ? sortKey : 'id'];
   const compare = sortKey === 'place' ? new Intl.Collator().compare : (a = -1, b = -1) => a - b;
-  const sites = matchingSites(plan, search).sort((a, b) => sign * compare(valueOf(a), valueOf(b)));
+  const found = matchingTowns(plan, search);
+  listTowns(plan, found, onChoose);
+  const serving = found[0]?.isServed ? [found[0].site] : [];
+  const sites = [...new Set([...serving, ...matchingSites(plan, search).sort((a, b) => sign * compare(valueOf(a), valueOf(b)))])];
   const headings = Object.entries(SITE_COLUMNS).map(([key, [heading]]) => {
     const first = key === 'id' || key === 'place' ? key : `-${key}`;
     if (key !== sortKey) return link(heading, () => onSort(first));

@@ -5,13 +5,10 @@ function unzipped(id) {
   return new Response(new Blob([bytes]).stream().pipeThrough(new DecompressionStream('gzip')));
 }
 
-/** The table has the most populous first. Each zoom level admits towns a third of the size. */
-function townsIn(table) {
-  return table.trimEnd().split('\n').slice(1).map((line, rank) => {
-    const [lat, lon, population, name] = line.split('\t');
-    const minZoom = Math.floor(3 + Math.log(1e6 / population) / Math.log(3));
-    return feature('Point', [Number(lon), Number(lat)], {label: name, rank, minZoom, pixels: population > 5e5 ? 13 : 11});
-  });
+/** Each zoom level admits towns a third of the size. */
+function townLabel({at: [lat, lon], population, name}, rank) {
+  const minZoom = Math.floor(3 + Math.log(1e6 / population) / Math.log(3));
+  return feature('Point', [lon, lat], {label: name, rank, minZoom, pixels: population > 5e5 ? 13 : 11});
 }
 
 async function drawWorld(chart) {
@@ -21,11 +18,12 @@ async function drawWorld(chart) {
   const shapes = (name) => topojson.feature(outlines, outlines.objects[name]);
   chart.draw('land', shapes('land').features);
   chart.draw('borders', [shapes('countries'), shapes('states')]);
-  const towns = townsIn(await unzipped('towns').text());
+  await loadTowns();
+  const labels = towns.map(townLabel);
   // All the towns take seconds to index on a slow device, so only those in view are handed to the map.
   const drawTowns = () => {
     const [view, zoom] = [chart.map.getBounds(), chart.map.getZoom()];
-    chart.draw('towns', towns.filter(({geometry, properties}) => properties.minZoom <= zoom && view.contains(geometry.coordinates)));
+    chart.draw('towns', labels.filter(({geometry, properties}) => properties.minZoom <= zoom && view.contains(geometry.coordinates)));
   };
   chart.map.on('moveend', drawTowns);
   drawTowns();

@@ -147,13 +147,15 @@ class MapIT {
       browse(
           url,
           page -> {
-            signIn(page, Files.readString(tokens.resolve("read-token")).strip());
+            signIn(page, "“" + Files.readString(tokens.resolve("read-token")).strip() + "”");
             assertThat(page.locator("#plan-title")).hasText("Plan 1 “weekly”");
             assertThat(page.locator("#archive")).containsText("1 weekly");
             assertThat(page.locator("#archive")).not().containsText("what-if");
             assertThat(page.locator("#login")).isHidden();
             assertThat(page.locator("#trouble")).isHidden();
             page.waitForDownload(() -> click(page, "certificate.csv"));
+            click(page, "Sign out");
+            assertThat(page.locator("#login")).isVisible();
           });
     }
   }

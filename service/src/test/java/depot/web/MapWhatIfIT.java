@@ -167,6 +167,71 @@ class MapWhatIfIT {
   }
 
   @Test
+  void aTownsDepotIsFoundAndALinkOutlivesItsComparison() throws IOException {
+    visit(
+        "#plan=1&compare=99&search=boston",
+        page -> {
+          assertThat(page.locator("#plan-title")).hasText("Plan 1");
+          assertThat(page.locator("#trouble")).containsText("to compare with cannot be shown");
+          assertThat(page.locator("#town-table")).isVisible();
+          assertThat(page.locator("#town-table tr").nth(1)).containsText("Boston (US-MA)#170");
+          assertThat(page.locator("#site-table td").first()).hasText("170");
+          page.locator("#site-search").fill("Saint Louis, MO");
+          assertThat(page.locator("#town-table tr").nth(1)).containsText("Louis (US-MO)#2");
+          page.locator("#site-search").fill("#17");
+          assertThat(page.locator("#site-count")).hasText("1 of 1 site");
+
+          page.evaluate("location.hash = 'plan=1&view=42.258,-71.16,42.458,-70.96'");
+          assertThat(page.locator("#site-search")).isEmpty();
+          MapIT.screenshot(page, 1, "boston");
+          page.locator("#map").click();
+          assertThat(page.locator(".maplibregl-popup")).containsText("Depot 170");
+          MapIT.screenshot(page, 1, "depot-of-boston");
+        },
+        score(
+            """
+            {"lat": 36.7, "lon": -78.9, "id": "17"}, {"lat": 42.27, "lon": -71.8, "id": "170"},
+            {"lat": 41.8, "lon": -87.6, "id": "2"}, {"lat": 34, "lon": -118, "id": "3"}\
+            """));
+  }
+
+  @Test
+  void anEmptyPageFollowsItsClusterAndAReloadKeepsTheRunningWhatIf() throws IOException {
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 1, 1, "--single-copy")) {
+      MapIT.browse(
+          cluster.url().toString(),
+          page -> {
+            page.route("**/v1/partitions", route -> route.abort());
+            page.reload();
+            assertThat(page.locator("#trouble")).containsText("does not answer");
+            page.unroute("**/v1/partitions");
+            assertThat(page.locator("#no-drops")).isVisible();
+
+            cluster.send("node-00", "PUT", "/v1/partitions/0/batches/a", DROPS);
+            ask(page, 2, 0);
+            assertThat(page.locator("#density-key")).isVisible();
+            assertThat(page.locator("#no-drops")).isHidden();
+            cluster.send(
+                "node-00",
+                "PUT",
+                "/v1/partitions/0/batches/b",
+                "[" + "[30, -90], ".repeat(6) + "[30, -90]]");
+            page.route("**/v1/requests/*", route -> route.abort());
+            page.waitForRequest("**/v1/requests/*", () -> ask(page, 3, 0));
+            page.reload();
+            assertThat(page.locator("#withdraw")).isVisible();
+            page.unroute("**/v1/requests/*");
+            assertThat(page.locator("#withdraw")).isHidden();
+            assertThat(page.locator("#archive tr")).hasCount(3);
+
+            cluster.send("node-00", "PUT", "/v1/partitions/0/batches/c", "[[30, -90]]");
+            ask(page, 3, 0);
+            assertThat(page.locator("#densest")).containsText("8 drops");
+          });
+    }
+  }
+
+  @Test
   void theFormAsksForAWindow() throws IOException {
     visit(
         "",

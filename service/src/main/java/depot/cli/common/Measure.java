@@ -4,6 +4,9 @@ import depot.geometry.Space;
 import depot.plan.ByRoad;
 import depot.plan.Plan;
 import depot.plan.Question;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 
 /// What a plan's distances are in, and the unit in which each is shown.
 public enum Measure {
@@ -31,6 +34,18 @@ public enum Measure {
 
   public static Measure of(Plan plan) {
     return of(plan.space(), plan.question());
+  }
+
+  /// A distance rounded down to one digit, as an option takes it.
+  public String roundLiteral(double distance) {
+    BigDecimal number =
+        BigDecimal.valueOf(distance / unitSize(distance))
+            .round(new MathContext(1, RoundingMode.DOWN));
+    String digits =
+        Math.abs(number.scale()) < 10
+            ? number.toPlainString()
+            : number.toString().replace('E', 'e');
+    return digits + suffix(distance).strip();
   }
 
   /// The size of the unit in which a distance is shown.

@@ -387,6 +387,15 @@ public final class PlanSummaryText {
     return length(Measure.of(plan), distance, RoundingMode.UP);
   }
 
+  /// A sum of many distances, with no exponent.
+  public static String total(Plan plan, double distance) {
+    Measure measure = Measure.of(plan);
+    double number = distance / measure.unitSize(distance);
+    return number < 1_000
+        ? length(measure, distance, RoundingMode.HALF_UP)
+        : String.format(Locale.ROOT, "%,.0f%s", number, measure.suffix(distance));
+  }
+
   public static String bound(Plan plan, double distance) {
     return length(Measure.of(plan), distance, RoundingMode.DOWN);
   }

@@ -134,7 +134,7 @@ public final class PlanOutput {
     directories.forEach(PlanOutput::requireWritableAncestor);
   }
 
-  private static void requireWritableAncestor(Path directory) {
+  static void requireWritableAncestor(Path directory) {
     Path existing = directory.toAbsolutePath();
     while (!Files.exists(existing) && existing.getParent() != null) {
       existing = existing.getParent();

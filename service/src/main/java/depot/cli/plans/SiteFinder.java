@@ -1,6 +1,5 @@
 package depot.cli.plans;
 
-import depot.audit.AuditRequest;
 import depot.geometry.Points;
 import depot.geometry.RoadGraph;
 import depot.plan.ByRoad;
@@ -13,8 +12,8 @@ import depot.search.schedule.Scheduler;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/// Finds the site of a plan that serves a place, by that plan's own measure. For one thread at a
-/// time.
+/// Finds the site of a plan that serves a place, by that plan's own measure. Safe for any number of
+/// threads.
 interface SiteFinder {
   /// @param distance in the unit of the plan's radius
   record Trip(int site, double distance) {}
@@ -23,18 +22,24 @@ interface SiteFinder {
   @Nullable Trip find(Points places, int place);
 
   static SiteFinder of(Plan plan, int threads) {
-    return plan.question()
-        .rules()
-        .find(ByRoad.class)
-        .map(rule -> byRoad(plan.sites(), rule, threads))
-        .orElseGet(() -> nearest(plan.sites()));
+    return of(plan, plan, threads);
   }
 
-  private static SiteFinder nearest(Points sites) {
-    AuditRequest audit = AuditRequest.counting(sites);
+  /// By the measure of another plan.
+  static SiteFinder of(Plan plan, Plan measuredAs, int threads) {
+    return measuredAs
+        .question()
+        .rules()
+        .find(ByRoad.class)
+        .map(rule -> oneAtATime(byRoad(plan.sites(), rule, threads)))
+        .orElseGet(() -> new NearestSiteFinder(plan.sites(), plan.radius()));
+  }
+
+  private static SiteFinder oneAtATime(SiteFinder finder) {
     return (places, place) -> {
-      int site = audit.siteOf(places, place);
-      return new Trip(site, places.distance(place, sites, site));
+      synchronized (finder) {
+        return finder.find(places, place);
+      }
     };
   }
 

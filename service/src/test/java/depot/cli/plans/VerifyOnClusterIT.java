@@ -94,6 +94,17 @@ class VerifyOnClusterIT {
   }
 
   @Test
+  void twoPlansAreComparedOnTheDropsAsTheyAreNow() throws IOException {
+    Path east = plan("--only", 0);
+    Path all = plan();
+    save(0, "for-comparing", "[[40.5, -74.5]]");
+
+    assertThat(run(Stream.of("compare", east, all), "--bands", "2000km").exits(0).out())
+        .contains("the same %s drops".formatted(PlanFiles.read(all).coverage().drops() + 1))
+        .containsPattern("Within 2000km +\\d\\d.\\d\\d% +100.00%");
+  }
+
+  @Test
   void eachVersionThatLagsIsNamed() throws IOException {
     Path out = plan();
     assertThat(verify(out).exits(0).out()).contains("No partition has changed");

@@ -1,0 +1,50 @@
+// The bundled towns, and the depot that is nearest to one.
+
+const TOWNS_AT_ONCE = 5;
+
+/** Of the many towns whose names begin alike, only the most populous are measured. */
+const MAX_TOWNS_MEASURED = 60;
+
+/** The most populous first. Empty until they are loaded. */
+let towns = [];
+let townsLoaded;
+
+function loadTowns() {
+  return townsLoaded ??= unzipped('towns').text().then((table) => {
+    towns = table.trimEnd().split('\n').slice(1).map((line) => {
+      const [lat, lon, population, name, region] = line.split('\t');
+      return {at: [Number(lat), Number(lon)], population: Number(population), name, region};
+    });
+  });
+}
+
+/** Words with one space after each, so that "st louis" and "Saint Louis" find St. Louis. */
+const townWords = (text) => `${searchable(text).replace(/[^\p{L}\p{N}]+/gu, ' ').replace(/\bsaint\b/g, 'st').trim()} `;
+
+/** A town with its nearest depot in a straight line, and whether that is within the plan's radius. */
+function depotOfTown(plan, town) {
+  const {site, apart} = plan.sites.reduce((best, other) => {
+    const distance = sphere.distance(town.at, other.at);
+    return distance < best.apart ? {site: other, apart: distance} : best;
+  }, {apart: Infinity});
+  return {town, site, apart, isServed: apart <= straightRadius(plan)};
+}
+
+/** The towns whose name and region begin with a search: those that it names in full first, and of those the ones that the plan serves. */
+function matchingTowns(plan, search) {
+  const words = townWords(search);
+  if (plan.space !== 'geo' || words.length < 3 || search.includes('#')) return [];
+  const spellings = (town) => town.spellings ??= [town.region, town.region.split('-').at(-1)].map((region) => townWords(`${town.name} ${region}`));
+  const beginsWith = (text) => (town) => spellings(town).some((spelling) => spelling.startsWith(text));
+  const isWhole = beginsWith(words);
+  return towns.filter(beginsWith(words.trim())).sort((a, b) => isWhole(b) - isWhole(a)).slice(0, MAX_TOWNS_MEASURED)
+    .map((town) => depotOfTown(plan, town))
+    .sort((a, b) => isWhole(b.town) - isWhole(a.town) || b.isServed - a.isServed).slice(0, TOWNS_AT_ONCE);
+}
+
+function listTowns(plan, found, onChoose) {
+  fillTable('town-table', found.length ? ['Town', 'Nearest depot', 'In a straight line'] : [], found.map(({town, site, apart, isServed}) => [
+    `${town.name} (${town.region})`, link(site.name ? `#${site.id} ${site.name}` : `#${site.id}`, () => onChoose(site)),
+    length('geo', apart) + (isServed || plan.roads ? '' : ', beyond the radius'),
+  ]));
+}
