@@ -46,4 +46,4 @@ Limits that remain:
 
 - Drops in random order are kept until their area is full. With δ = L/50, the peak was 14,000 drops of 32 bytes for each L² of the discs' area. It grows as (L/δ)², [up to a limit](../bugs/discs-in-several-passes.md).
 - A disc whose whole rim is within the required margin of failing took 2.7 s on its own.
-- Partial verifications carry nothing about holes. The verifier that merges them must see the drops again, for the discs alone.
+- Partial verifications carried nothing about holes, until [shares](verifying-in-shares.md) passed on their border drops.

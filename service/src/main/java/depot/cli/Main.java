@@ -1,6 +1,5 @@
 package depot.cli;
 
-import depot.cli.plans.CompareCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cli.common.ExitCode;
@@ -21,6 +20,7 @@ import depot.cli.nodes.StatusCommand;
 import depot.cli.nodes.TrainCommand;
 import depot.cli.nodes.UpCommand;
 import depot.cli.plans.AssignCommand;
+import depot.cli.plans.CompareCommand;
 import depot.cli.plans.PlanCommand;
 import depot.cli.plans.ScoreCommand;
 import depot.cli.plans.VerifyCommand;
