@@ -29,8 +29,11 @@ record ClusterDrops(PartitionClient client, int threads, Terminal terminal) {
   /// A node whose disk is low drops a version after one minute unused.
   private static final Duration PAUSE_BETWEEN_RENEWALS = Duration.ofSeconds(30);
 
-  /// All shares together renew some 1,000 versions a second at most.
+  /// All shares together renew some 1,000 versions a second.
   private static final Duration PAUSE_PER_SHARE = Duration.ofMillis(1);
+
+  /// Well within the 15 minutes for which a node usually keeps an unused version.
+  private static final Duration MAX_ROUND = Duration.ofMinutes(10);
 
   /// The drops of a partition that are numbered from `from`, and below `to`.
   record Range(int partition, long version, long from, long to) {}
@@ -107,7 +110,7 @@ record ClusterDrops(PartitionClient client, int threads, Terminal terminal) {
     try {
       while (true) {
         for (Range partition : inTurn) {
-          Thread.sleep(PAUSE_PER_SHARE.multipliedBy(share.count()));
+          Thread.sleep(Collections.min(List.of(PAUSE_PER_SHARE.multipliedBy(share.count()), MAX_ROUND.dividedBy(inTurn.size()))));
           try {
             client.renew(partition.partition, partition.version);
           } catch (IOException _) {
