@@ -116,7 +116,7 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
   public ShareFile.Reading feed(
       Plan plan, Share share, String work, BiConsumer<Integer, Drops> sink) throws IOException {
     var client = new PartitionClient(connection);
-    int partitions = client.shape().partitions();
+    int partitions = client.partitionsAt(plan.id());
     new ClusterDrops(client, threads, terminal).read(plan, share, work, sink);
     return new ShareFile.Reading(
         SOURCE, IntStream.range(0, partitions).boxed().collect(toSet()), 0, 0);
