@@ -10,8 +10,8 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
 
 /// The verifier's own test of which drops of a partition are in a [Scope].
 final class ReferenceScope {
@@ -28,9 +28,15 @@ final class ReferenceScope {
 
   /// The indexes of the rows that are in the scope.
   int[] select(Drops rows) {
-    return IntStream.range(0, rows.size())
-        .filter(row -> isInArea(rows.places(), row) && isInWindow(rows.day(row)))
-        .toArray();
+    boolean everywhere = within.isEmpty() && exclude.isEmpty();
+    var selected = new int[rows.size()];
+    int count = 0;
+    for (int row = 0; row < selected.length; row++) {
+      if ((everywhere || isInArea(rows.places(), row)) && isInWindow(rows.day(row))) {
+        selected[count++] = row;
+      }
+    }
+    return count == selected.length ? selected : Arrays.copyOf(selected, count);
   }
 
   void writeShare(DataOutput out) throws IOException {
