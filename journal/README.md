@@ -18,10 +18,12 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [A batch counts once, for ever](decisions/batch-ids.md) | Receipts in the same file as the drops |
 | [A plan on billions of drops in four dimensions](decisions/billions-in-four-dimensions.md) | Branch and bound over long boxes; a late proof lowers its bound to end in time |
 | [One command that founds, joins and rejoins](decisions/bootstrap-and-identity.md) | Unanimous seeds, and a name that outlives the disk |
+| [Capacities: an assignment of boxes, and prices beside the rows](decisions/capacities.md) |  |
 | [Catching up before voting](decisions/catching-up.md) | Copy from a peer's files, with no leader |
 | [Backups by the cluster](decisions/cluster-backups.md) |  |
 | [The factors that plans reach on a cluster](decisions/cluster-factors.md) | Every target for the factor, met or missed |
 | [Which disk is foreign](decisions/cluster-identity.md) | Decide before touching the disk; a running cluster prevails, or else the later one with a quorum |
+| [Comparing plans, and assigning rows](decisions/comparing-plans.md) | Both plans meet each drop in one pass; `assign` writes while it reads |
 | [Comparing replicas by their versions](decisions/comparing-versions.md) | A partition's replicas are compared by the digests of their versions, however long ago they parted |
 | [Constraint generation: from the net's radius to the true one](decisions/constraint-generation.md) | Audit and repair periodically, and keep the target radius until time runs short |
 | [Counting real copies](decisions/counting-copies.md) | `healthy`, `ready` and removal ask the disks, of plans too |
@@ -114,6 +116,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Vector loops](decisions/vector-loops.md) | Twins of the inner loops in the Vector API, with the same bits, no flag and no warning |
 | [How the verifier checks a certificate](decisions/verifying-certificates.md) | Branch and bound over regions of centres |
 | [Verifying solid discs](decisions/verifying-discs.md) | A Taylor bound on the discs' weight, and a tree of regions for their holes |
+| [Verifying in shares](decisions/verifying-in-shares.md) | Each share passes on the regions that it fills, and the drops along their border |
 | [Old versions must not hold compaction back](decisions/versions-under-compaction.md) | Merges mostly ignore pins, and one file serves many versions |
 | [Warm plans on a cluster](decisions/warm-plans.md) | Cached nets are used without a refresh, moving sites is penalised, and dense drops are annealed with a price on moves |
 | [Weights and counts of drops](decisions/weights.md) |  |

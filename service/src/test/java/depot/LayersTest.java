@@ -1,8 +1,5 @@
 package depot;
 
-import depot.plan.Capacity;
-import depot.plan.PricedBoxes;
-
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
@@ -32,6 +29,7 @@ import depot.geometry.RoadGraph;
 import depot.geometry.Space;
 import depot.geometry.Weights;
 import depot.plan.ByRoad;
+import depot.plan.Capacity;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.DateWindow;
@@ -40,6 +38,7 @@ import depot.plan.Distances;
 import depot.plan.Goal;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
+import depot.plan.PricedBoxes;
 import depot.plan.Question;
 import depot.plan.RoadMap;
 import depot.plan.RowBoxes;
@@ -326,7 +325,9 @@ class LayersTest {
                 Siting.class,
                 Certificate.class,
                 SolidDiscs.class,
-                RowBoxes.class, PricedBoxes.class, Capacity.Unit.class,
+                RowBoxes.class,
+                PricedBoxes.class,
+                Capacity.Unit.class,
                 PartialCover.class,
                 DiscKernel.class,
                 Distances.class,

@@ -7,7 +7,6 @@ import depot.geometry.Weights;
 import depot.index.Segment;
 import depot.index.SegmentLeaf;
 import depot.index.SegmentNode;
-import depot.search.IntList;
 import depot.spatial.CellBoxes;
 import depot.spatial.Slack;
 import depot.spatial.Vectors;
@@ -188,9 +187,11 @@ public final class TripAudit {
   }
 
   private final class Walk extends BoxTraversal {
-    
+
     private final SortedMap<Integer, Extremes> bySite = new TreeMap<>();
-    private int[] found = new int[16]; private long[] drops = new long[16]; private int size;
+    private int[] found = new int[16];
+    private long[] drops = new long[16];
+    private int size;
 
     Walk(Segment segment) {
       super(corners.coordinates(), segment);
@@ -231,7 +232,15 @@ public final class TripAudit {
     }
 
     private void count(int box, long more) {
-if (size == found.length) { found = Arrays.copyOf(found, 2 * size); drops = Arrays.copyOf(drops, 2 * size); } if (size == 0 || found[size - 1] != box) { found[size++] = box; } drops[size - 1] += more; }
+      if (size == found.length) {
+        found = Arrays.copyOf(found, 2 * size);
+        drops = Arrays.copyOf(drops, 2 * size);
+      }
+      if (size == 0 || found[size - 1] != box) {
+        found[size++] = box;
+      }
+      drops[size - 1] += more;
+    }
 
     private void forExtremeRows(int box, Consumer<Extremes> task) {
       for (int row = boxStarts[box]; row < boxStarts[box + 1]; row++) {

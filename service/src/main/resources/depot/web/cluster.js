@@ -37,7 +37,7 @@ async function call(path, options = {}) {
 const getJson = async (path, options) => (await call(path, options)).json();
 
 function downloadsOf(plan) {
-  const names = ['sites.csv', ...(plan.space === 'geo' ? ['sites.geojson'] : []), ...(plan.kind === 'score' ? [] : ['certificate.csv']), ...(plan.certificate.discs > 0 ? ['discs.csv'] : [])];
+  const names = ['sites.csv', ...(plan.space === 'geo' ? ['sites.geojson'] : []), ...(plan.kind === 'score' ? [] : ['certificate.csv']), ...(plan.certificate.discs > 0 ? ['discs.csv'] : []), ...(plan.question?.capacity ? ['assignment.csv'] : [])];
   const blobAt = (path) => async () => (await call(`/v1/plans/${plan.id}${path}`)).blob();
   return Object.fromEntries([['plan.json', blobAt('')], ...names.map((name) => [name, blobAt(`/${name}`)])]);
 }

@@ -62,13 +62,21 @@ class MapWhatIfIT {
         "{\"k\": 2, \"seconds\": 0}");
   }
 
-  @Test void aCapacityIsAskedByTheForm() throws IOException { visit("#plan=1", page -> {
- assertThat(page.locator("#headline")).containsText("Every one of 6 drops");
- page.locator("[name=capacity]").fill("1x"); ask(page, 2, 0);
- assertThat(page.locator("#headline")).containsText("No plan within the capacities");
- assertThat(page.locator("body")).containsText("No depot serves more than 3,"); }, "{\"k\": 2, \"seconds\": 0}"); }
+  @Test
+  void aCapacityIsAskedByTheForm() throws IOException {
+    visit(
+        "#plan=1",
+        page -> {
+          assertThat(page.locator("#headline")).containsText("Every one of 6 drops");
+          page.locator("[name=capacity]").fill("1x");
+          ask(page, 2, 0);
+          assertThat(page.locator("#headline")).containsText("No plan within the capacities");
+          assertThat(page.locator("body")).containsText("No depot serves more than 3,");
+        },
+        "{\"k\": 2, \"seconds\": 0}");
+  }
 
- @Test
+  @Test
   void theHeadlineAndTheArchiveSayWhatTheQuestionRuledOut() throws IOException {
     String kept = "{\"k\": 1, \"seconds\": 0, \"fixed\": [[40.7, -74]], \"sites\": \"drops\"}";
     String west =

@@ -1,7 +1,5 @@
 package depot.solver.capacity;
 
-import depot.spatial.Vec;
-
 import depot.geometry.Points;
 import depot.search.IntList;
 import depot.search.cells.CellBalls;
@@ -10,6 +8,7 @@ import depot.solver.capacity.CellFlow.Cell;
 import depot.solver.capacity.CellFlow.Station;
 import depot.spatial.CellBoxes;
 import depot.spatial.NestedGrid;
+import depot.spatial.Vec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;

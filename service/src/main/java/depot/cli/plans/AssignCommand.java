@@ -31,6 +31,7 @@ import picocli.CommandLine.Spec;
     name = "assign",
     description = {
       "Writes the rows of some files, each with the id of its nearest site and the distance to it (in metres for geo, and in seconds by road).",
+      "Under a capacity it follows the plan's assignment, and writes a row once for each site that gets part of it, with that part in siteWeight.",
       "If the given depots have codes of their own, such as DEP-7, the site's is in the column siteCode.",
       "A row that the plan's question leaves out has neither, and says so in the column leftOut."
     },

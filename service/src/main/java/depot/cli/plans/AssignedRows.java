@@ -5,7 +5,10 @@ import depot.cli.common.PlanSummaryText;
 import depot.files.DropFiles;
 import depot.formats.BadInputException;
 import depot.formats.RowText;
+import depot.geometry.Drops;
 import depot.geometry.Points;
+import depot.geometry.Weights;
+import depot.plan.Assignment;
 import depot.plan.ByRoad;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// The output of `depot assign`. It takes the chunks one at a time, in order.
 final class AssignedRows {
@@ -27,6 +31,8 @@ final class AssignedRows {
   private final List<String> codes;
   private final Set<String> columnsSeen;
   private final SiteFinder finder;
+  private final @Nullable AssignmentDealer dealer;
+  private final boolean hasCover;
   private final boolean mayLeaveOut;
   private final boolean hasCodes;
 
@@ -38,6 +44,8 @@ final class AssignedRows {
   private long beyondRadius;
   private long leftOut;
   private long unreachable;
+  private long unserved;
+  private long unplanned;
 
   AssignedRows(Plan plan, SiteFinder finder, List<String> knownColumns) {
     this.plan = plan;
@@ -47,8 +55,11 @@ final class AssignedRows {
     this.ids = plan.labels().stream().map(label -> Long.toString(label.id())).toList();
     this.codes = plan.labels().stream().map(SiteLabel::code).toList();
     this.finder = finder;
+    this.dealer = plan.details(Assignment.class).map(AssignmentDealer::new).orElse(null);
+    this.hasCover = plan.details(PartialCover.Outcome.class).isPresent();
     this.mayLeaveOut =
-        !scope.scope().equals(Scope.EVERYTHING)
+        (dealer != null && hasCover)
+            || !scope.scope().equals(Scope.EVERYTHING)
             || !plan.complete()
             || plan.details(ByRoad.MapUse.class).isPresent();
     this.hasCodes = plan.labels().stream().anyMatch(label -> !label.code().isEmpty());
@@ -79,7 +90,7 @@ final class AssignedRows {
     hasHeader = true;
     columns = columnsSeen();
     var added = new ArrayList<String>();
-    addTo(added, "site", "distance", "leftOut", "siteCode");
+    addTo(added, "site", "distance", "leftOut", "siteWeight", "siteCode");
     csv.writeRecord(
         RowText.distinctNames(
             Stream.concat(
@@ -90,11 +101,19 @@ final class AssignedRows {
 
   /// The fields that this plan adds to a row, or their names.
   private void addTo(
-      List<String> fields, String site, String distance, String isLeftOut, String code) {
+      List<String> fields,
+      String site,
+      String distance,
+      String isLeftOut,
+      String weight,
+      String code) {
     fields.add(site);
     fields.add(distance);
     if (mayLeaveOut) {
       fields.add(isLeftOut);
+    }
+    if (dealer != null) {
+      fields.add(weight);
     }
     if (hasCodes) {
       fields.add(code);
@@ -124,44 +143,88 @@ final class AssignedRows {
         for (int column = 0; column < columns.size(); column++) {
           fields.add(inHeaderOrder ? row.values().get(column) : row.get(columns.get(column)));
         }
-        addSite(fields, chunk, drop);
-        csv.writeRecord(fields);
+        writeWithSite(fields, chunk, drop, csv);
       }
     }
   }
 
-  private void addSite(List<String> fields, DropFiles.Chunk chunk, int drop) {
+  private void writeWithSite(List<String> fields, DropFiles.Chunk chunk, int drop, CsvWriter csv) {
     int partition = chunk.partitions()[drop];
     if (missing.contains(partition) || !scope.includes(partition, chunk.drops(), drop)) {
       leftOut++;
-      addTo(fields, "", "", "true", "");
-    } else if (finder.find(chunk.drops().places(), drop)
-        instanceof SiteFinder.Trip(int site, double distance)) {
-      assigned++;
-      beyondRadius += distance > plan.radius() ? 1 : 0;
-      addTo(fields, ids.get(site), Double.toString(distance), "false", codes.get(site));
+      writeTrip(fields, null, "", csv);
+    } else if (dealer != null) {
+      writeParts(fields, dealer, chunk.drops(), drop, csv);
     } else {
-      unreachable++;
-      addTo(fields, "", "", "true", "");
+      SiteFinder.Trip trip = finder.find(chunk.drops().places(), drop);
+      assigned += trip == null ? 0 : 1;
+      unreachable += trip == null ? 1 : 0;
+      writeTrip(fields, trip, "", csv);
     }
   }
 
+  /// Writes a row once for each site that gets some of its weight.
+  private void writeParts(
+      List<String> fields, AssignmentDealer from, Drops drops, int drop, CsvWriter csv) {
+    Points places = drops.places();
+    boolean served = false;
+    for (AssignmentDealer.Part part : from.deal(places, drop, drops.weight(drop))) {
+      int site = part.site();
+      SiteFinder.Trip trip = null;
+      if (site == AssignmentDealer.NO_SITE && hasCover) {
+        unserved++;
+      } else {
+        if (site == AssignmentDealer.NO_SITE) {
+          unplanned++;
+          site = from.mainSite(places, drop);
+        }
+        trip =
+            site == AssignmentDealer.NO_SITE
+                ? finder.find(places, drop)
+                : new SiteFinder.Trip(site, places.distance(drop, plan.sites(), site));
+        served = true;
+      }
+      writeTrip(new ArrayList<>(fields), trip, Weights.decimal(part.weight()).toString(), csv);
+    }
+    assigned += served ? 1 : 0;
+  }
+
+  private void writeTrip(
+      List<String> fields, SiteFinder.@Nullable Trip trip, String weight, CsvWriter csv) {
+    if (trip == null) {
+      addTo(fields, "", "", "true", weight, "");
+    } else {
+      beyondRadius += trip.distance() > plan.radius() ? 1 : 0;
+      addTo(
+          fields,
+          ids.get(trip.site()),
+          Double.toString(trip.distance()),
+          "false",
+          weight,
+          codes.get(trip.site()));
+    }
+    csv.writeRecord(fields);
+  }
+
   String summary() {
-    return "Assigned %s%s%s%s"
+    return "Assigned %s%s%s%s%s%s"
         .formatted(
             PlanSummaryText.count(assigned, "row"),
             beyondRadius == 0
                 ? ""
                 : ", of which %,d are beyond the plan's radius%s"
-                    .formatted(
-                        beyondRadius,
-                        plan.details(PartialCover.Outcome.class).isPresent()
-                            ? ""
-                            : ", as it was not made for them"),
+                    .formatted(beyondRadius, hasCover ? "" : ", as it was not made for them"),
             leftOut == 0 ? "" : ", and left out %,d, as the plan did".formatted(leftOut),
             unreachable == 0
                 ? ""
                 : ". No site serves %,d more, which are off the map or cut off by road"
-                    .formatted(unreachable));
+                    .formatted(unreachable),
+            unserved == 0
+                ? ""
+                : ". The plan's cover gives no depot to %,d, wholly or in part".formatted(unserved),
+            unplanned == 0
+                ? ""
+                : ". The plan's assignment has no room for %,d, so depots may be over their capacities"
+                    .formatted(unplanned));
   }
 }

@@ -120,10 +120,10 @@ class CapacityIT {
     Path out = directory.resolve("plan");
     Path own = out.resolve("assignment.csv");
 
-    
     depot("plan", drops(), "-k=2", "--seconds=0", "--out", out).exits(0);
     depot("assign", out, drops(), "--out", own).exits(0);
-    String assigned = Files.readString(own); depot("plan", drops(), "-k=2", "--seconds=0", "--out", out).exits(0);
+    String assigned = Files.readString(own);
+    depot("plan", drops(), "-k=2", "--seconds=0", "--out", out).exits(0);
     depot("plan", drops(), "-k=2", "--capacity=2x", "--seconds=0", "--out", out)
         .complains("assignment.csv");
 

@@ -1,0 +1,31 @@
+# Capacities: an assignment of boxes, and prices beside the rows
+
+On the courier's drops the busiest of 2,000 depots gets 119 times the mean demand. With a limit, a drop no longer goes to its nearest site, so the audit, the proof and both searches change.
+
+## The choices
+
+- **Every served drop is in a listed box.** Letting unlisted drops go to their nearest site would save rows, but needs a filter that hides boxes from every audit, and a rule for ties between stacked depots.
+- **The final cut takes two queries.** One corner of each cell is a pivot, and `PivotCellsQuery` returns the largest grid cells with at most one pivot: the old cells, and new ones for late drops.
+  The flow goes on from the old assignment. `TripQuery` then counts each box's drops and finds each site's farthest.
+- **The flow is parametric, with arcs on demand.** A cell has arcs only to the depots that it needed, so one remote drop that sets a long radius does not join every cell to every depot.
+- **Pieces, in place of groups.** Two distant towns of 1.1 capacities need four depots, and a linear programme proves 2.2 at every radius, so no bound at all for k = 3.
+  A box therefore counts once for each depot that its demand takes. That is local to a row, and the verifier need not show that no ball touches two groups.
+- **Prices stay fixed during a sweep,** at most 1 for a full depot, so the sweep mends only rows and remains a proof in one pass.
+- **No factor is guaranteed beforehand.** Khuller and Sussmann's construction was not built: it does not survive unequal capacities or a cover.
+- **A candidate may take several depots,** so the bound holds under either reading.
+
+## What failed
+
+All on `courier`, 100 million drops, `2x`, 600 rounds of annealing; single runs.
+
+| Tried | Result |
+|---|---|
+| Multipliers without limit, for cells and for audited drops alike | A multiplier above 1 rewards supplying a cell twice, and one that fades makes an island's only depot look worthless. At k = 700, holes of 110 to 460 km for a radius of 76. Multipliers now stop at 0.1, and the stiffness grows instead |
+| Cells alone | Shares of a cell add up even where they are the same part of it. At k = 2,000 the radius was 88 km for an estimate of 42. Audited drops now pull at their nearest site |
+| One stiffness for each cell | An island of three cells lost its depot: 116 to 152 km at k = 700. With one stiffness for the cells of each neighbourhood, rims counted short where depots stack, and no relocation late in freezing: 81 to 82 km |
+| A final stiffness of 30 for mass, and 10 when freezing begins | 81.9 km; with 100 and 20, 78.9 |
+| Keeping a moved site in place for a while | A ratchet: the estimate rose from 76 to 86 km |
+| Withdrawing a depot's supply while it walks, on several threads | Neighbours saw a shortage of 2 to 8 depots that was not there. Writing only the difference, with neighbours on one thread, leaves 0.3 |
+| Freezing again whenever any gap is left | 43.3 km became 48.1 at k = 2,000. One site in 150 is now kept for such gaps |
+| Annealing alone for 2 to 7 places | A fifth of the cases were over 1.55 times the optimum. With `SwapSearch`, nine in ten are optimal |
+| Counting as left out only the need above the greatest price | Stiffness stops growing at that price, so the count was near 0 and the price never rose: 144 km, where 125 is found now, for 16,474 towns, k = 200 and 99% |
